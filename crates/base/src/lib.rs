@@ -1,0 +1,11 @@
+//! What every other crate shares. It knows nothing about training.
+
+mod buffer;
+mod digest;
+mod error;
+mod size;
+
+pub use buffer::Buffer;
+pub use digest::{Digest, Hasher};
+pub use error::{Error, ErrorKind, Result};
+pub use size::ByteSize;
