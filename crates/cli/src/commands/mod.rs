@@ -1,0 +1,21 @@
+//! One file for each command, with its `Args` and its `run`.
+
+mod completions;
+
+use rotamax_base::Result;
+
+use crate::Global;
+
+/// In the order of `--help`. A command's summary is the comment on its `Args`.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    Completions(completions::Args),
+}
+
+impl Command {
+    pub fn run(self, global: &Global) -> Result<()> {
+        match self {
+            Self::Completions(args) => completions::run(args, global),
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The `rotamax` command. It is a library so that the Python package can ship the same command.
+
+mod commands;
+mod output;
+
+use std::{
+    ffi::OsString,
+    io::{self, IsTerminal, Write},
+    path::PathBuf,
+};
+
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+
+/// Exact softmax regression over very many classes, with the same bits on one machine or a thousand
+#[derive(Parser)]
+#[command(name = "rotamax", bin_name = "rotamax", version, max_term_width = 100)]
+#[command(after_help = "Exit status: 0 done, 2 bad usage or bad input, 3 refused for lack of \
+                        room, 4 an audit failed, 1 anything else.")]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+    #[command(flatten)]
+    global: Global,
+}
+
+/// The options that every command takes.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Global options")]
+pub struct Global {
+    /// Print the result as one JSON object
+    #[arg(long, global = true)]
+    json: bool,
+    /// The folder of `cluster up`, or a connection file
+    #[arg(long, global = true, env = "ROTAMAX_CLUSTER", value_name = "PATH")]
+    cluster: Option<PathBuf>,
+}
+
+/// Runs one command line, whose first word is the program's name, and returns its exit status.
+pub fn run(arguments: impl IntoIterator<Item = OsString>) -> u8 {
+    let cli = match Cli::try_parse_from(arguments) {
+        Ok(cli) => cli,
+        Err(usage) => {
+            let _ = usage.print();
+            return if usage.use_stderr() { 2 } else { 0 };
+        }
+    };
+    log_to_stderr();
+    match cli.command.run(&cli.global) {
+        Ok(()) => 0,
+        Err(error) if error == output::reader_left() => 0,
+        Err(error) => {
+            let _ = writeln!(io::stderr(), "error: {error}");
+            error.exit_status()
+        }
+    }
+}
+
+/// `ROTAMAX_LOG` takes a level or a filter, such as `debug` or `rotamax_node=trace`.
+fn log_to_stderr() {
+    let filter = EnvFilter::try_from_env("ROTAMAX_LOG")
+        .unwrap_or_else(|_| EnvFilter::new("warn,rotamax=info"));
+    // This fails only when an earlier call in the same process has already done it.
+    let _ = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .with_target(false)
+        .try_init();
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn no_two_options_clash() {
+        super::Cli::command().debug_assert();
+    }
+}
