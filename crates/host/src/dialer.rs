@@ -1,0 +1,129 @@
+//! Outgoing connections. Each carries one conversation at a time, and a few idle ones are kept.
+
+use std::{
+    collections::VecDeque,
+    ops::{Deref, DerefMut},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use rotamax_base::Result;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Connection, Runtime, Stream};
+
+/// The bound that keeps a node's connections from growing with the cluster.
+const MAX_IDLE_CONNECTIONS: usize = 32;
+const MAX_IDLE_TIME: Duration = Duration::from_secs(20);
+
+#[async_trait]
+pub trait Network: Send + Sync + 'static {
+    /// `address` is `host:port`.
+    async fn connect(&self, address: &str) -> Result<Stream>;
+}
+
+struct Idle {
+    address: String,
+    connection: Connection,
+    since: Duration,
+}
+
+pub struct Dialer {
+    network: Arc<dyn Network>,
+    runtime: Arc<dyn Runtime>,
+    patience: Duration,
+    idle: Mutex<VecDeque<Idle>>,
+}
+
+impl Dialer {
+    pub fn new(network: Arc<dyn Network>, runtime: Arc<dyn Runtime>, patience: Duration) -> Self {
+        Self { network, runtime, patience, idle: Mutex::default() }
+    }
+
+    pub async fn connect(&self, address: &str) -> Result<Connection> {
+        let stream = self.runtime.within(self.patience, self.network.connect(address)).await?;
+        Ok(Connection::new(stream, self.runtime.clone(), self.patience))
+    }
+
+    /// Sends a request and waits for its first reply. The request may arrive twice.
+    pub async fn open<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: &impl Serialize,
+    ) -> Result<(Conversation<'_>, T)> {
+        let mut reused = self.take_idle(address);
+        loop {
+            let was_idle = reused.is_some();
+            let mut connection = match reused.take() {
+                Some(connection) => connection,
+                None => self.connect(address).await.map_err(|error| error.at(address))?,
+            };
+            let started = self.runtime.now();
+            let exchange = async {
+                connection.sender.send(request).await?;
+                connection.await_reply().await
+            };
+            match exchange.await {
+                Ok(reply) => {
+                    let address = address.to_owned();
+                    return Ok((Conversation { dialer: self, address, connection }, reply?));
+                }
+                // The peer closed it while it lay idle. Silence, though, is not worth a second wait.
+                Err(_) if was_idle && self.runtime.now() - started < self.patience => {}
+                Err(error) => return Err(error.at(address)),
+            }
+        }
+    }
+
+    /// A conversation of one request and one reply.
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: &impl Serialize,
+    ) -> Result<T> {
+        let (conversation, reply) = self.open(address, request).await?;
+        conversation.end();
+        Ok(reply)
+    }
+
+    fn take_idle(&self, address: &str) -> Option<Connection> {
+        let now = self.runtime.now();
+        let mut idle = self.idle.lock().unwrap();
+        idle.retain(|idle| now - idle.since < MAX_IDLE_TIME);
+        let newest = idle.iter().rposition(|idle| idle.address == address)?;
+        idle.remove(newest).map(|idle| idle.connection)
+    }
+}
+
+/// Dropping it closes the connection, which is right after an error. `end` keeps it for reuse.
+pub struct Conversation<'a> {
+    dialer: &'a Dialer,
+    address: String,
+    connection: Connection,
+}
+
+impl Conversation<'_> {
+    pub fn end(self) {
+        let Self { dialer, address, connection } = self;
+        let mut idle = dialer.idle.lock().unwrap();
+        if idle.len() == MAX_IDLE_CONNECTIONS {
+            idle.pop_front();
+        }
+        idle.push_back(Idle { address, connection, since: dialer.runtime.now() });
+    }
+}
+
+impl Deref for Conversation<'_> {
+    type Target = Connection;
+
+    fn deref(&self) -> &Connection {
+        &self.connection
+    }
+}
+
+impl DerefMut for Conversation<'_> {
+    fn deref_mut(&mut self) -> &mut Connection {
+        &mut self.connection
+    }
+}

@@ -1,0 +1,19 @@
+//! Everything that a node or a client needs from the world: time, threads, sockets, a disk and
+//! etcd. `rotamax-node` supplies the real things and `rotamax-sim` supplies simulated ones, so the
+//! code above these traits is the same in production and in the simulator.
+//!
+//! That code must not reach round them: no `tokio::spawn`, no `tokio::time`, no unbiased
+//! `select!`, no iteration over a `HashMap`.
+
+mod dialer;
+mod disk;
+mod etcd;
+mod runtime;
+mod wire;
+
+pub use async_trait::async_trait;
+pub use dialer::{Conversation, Dialer, Network};
+pub use disk::{Disk, NewFile, OpenFile};
+pub use etcd::{Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict};
+pub use runtime::{Runtime, Spawned};
+pub use wire::{Connection, Duplex, MAX_FRAME_BYTES, PIECE_BYTES, Receiver, Sender, Stream};

@@ -1,0 +1,168 @@
+//! Frames on a byte stream.
+//!
+//! A message is `length, CRC-32, postcard`. Bulk bytes follow the message that announces them, in
+//! pieces of `bytes, CRC-32`, and are read straight into memory that the receiver has set aside.
+//! Each piece must move within the connection's patience, so no wait here is unbounded.
+
+use std::{sync::Arc, time::Duration};
+
+use rotamax_base::{Error, Result};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
+
+use crate::Runtime;
+
+pub const MAX_FRAME_BYTES: usize = 8 << 20;
+/// Both ends cut bulk bytes at multiples of this.
+pub const PIECE_BYTES: usize = 128 << 10;
+
+pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
+pub type Stream = Box<dyn Duplex>;
+
+#[derive(Serialize, Deserialize)]
+enum Reply<T> {
+    /// Still working. It tells a busy peer from a dead one.
+    Wait,
+    Done(Result<T>),
+}
+
+#[derive(Clone)]
+struct Patience {
+    runtime: Arc<dyn Runtime>,
+    limit: Duration,
+}
+
+impl Patience {
+    async fn allow<T>(&self, io: impl Future<Output = std::io::Result<T>>) -> Result<T> {
+        self.runtime.within(self.limit, async { io.await.map_err(Error::unavailable) }).await
+    }
+}
+
+pub struct Sender {
+    stream: WriteHalf<Stream>,
+    patience: Patience,
+}
+
+impl Sender {
+    pub async fn send<T: Serialize>(&mut self, message: &T) -> Result<()> {
+        let mut frame = postcard::to_extend(message, vec![0; 8]).map_err(Error::bad_input)?;
+        let (header, body) = frame.split_at_mut(8);
+        if body.len() > MAX_FRAME_BYTES {
+            return Err(Error::bad_input(format!("a message of {} bytes is too big", body.len())));
+        }
+        header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
+        header[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+        for piece in frame.chunks(PIECE_BYTES) {
+            self.patience.allow(self.stream.write_all(piece)).await?;
+        }
+        self.patience.allow(self.stream.flush()).await
+    }
+
+    pub async fn send_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        for piece in bytes.chunks(PIECE_BYTES) {
+            let write = async {
+                self.stream.write_all(piece).await?;
+                self.stream.write_all(&crc32fast::hash(piece).to_le_bytes()).await
+            };
+            self.patience.allow(write).await?;
+        }
+        self.patience.allow(self.stream.flush()).await
+    }
+}
+
+pub struct Receiver {
+    stream: ReadHalf<Stream>,
+    patience: Patience,
+}
+
+impl Receiver {
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
+        self.receive_within(self.patience.limit).await
+    }
+
+    /// Waits up to `silence` for the message to begin.
+    pub async fn receive_within<T: DeserializeOwned>(&mut self, silence: Duration) -> Result<T> {
+        let first = Patience { limit: silence, ..self.patience.clone() };
+        let mut header = [[0; 4]; 2];
+        first.allow(self.stream.read_exact(header.as_flattened_mut())).await?;
+        let [length, checksum] = header.map(u32::from_le_bytes);
+        let length = length as usize;
+        if length > MAX_FRAME_BYTES {
+            return Err(Error::damaged(format!("a frame claims {length} bytes")));
+        }
+        // Grown as bytes arrive, so that a false length takes no memory.
+        let mut body = Vec::new();
+        while body.len() < length {
+            let filled = body.len();
+            body.resize(length.min(filled + PIECE_BYTES), 0);
+            self.patience.allow(self.stream.read_exact(&mut body[filled..])).await?;
+        }
+        verify(&body, checksum)?;
+        postcard::from_bytes(&body).map_err(|error| Error::damaged(error).at("a frame"))
+    }
+
+    pub async fn receive_bytes(&mut self, into: &mut [u8]) -> Result<()> {
+        for piece in into.chunks_mut(PIECE_BYTES) {
+            let read = async {
+                self.stream.read_exact(piece).await?;
+                self.stream.read_u32_le().await
+            };
+            let checksum = self.patience.allow(read).await?;
+            verify(piece, checksum)?;
+        }
+        Ok(())
+    }
+}
+
+fn verify(bytes: &[u8], checksum: u32) -> Result<()> {
+    if crc32fast::hash(bytes) == checksum {
+        Ok(())
+    } else {
+        Err(Error::damaged("bytes were changed on the wire"))
+    }
+}
+
+pub struct Connection {
+    pub sender: Sender,
+    pub receiver: Receiver,
+}
+
+impl Connection {
+    pub fn new(stream: Stream, runtime: Arc<dyn Runtime>, patience: Duration) -> Self {
+        let patience = Patience { runtime, limit: patience };
+        let (read, write) = tokio::io::split(stream);
+        Self {
+            sender: Sender { stream: write, patience: patience.clone() },
+            receiver: Receiver { stream: read, patience },
+        }
+    }
+
+    pub async fn reply<T: Serialize>(&mut self, result: Result<T>) -> Result<()> {
+        self.sender.send(&Reply::Done(result)).await
+    }
+
+    /// Runs `work` while telling the peer to go on waiting for its reply.
+    pub async fn keep_waiting<T>(&mut self, work: impl Future<Output = T>) -> Result<T> {
+        let Patience { runtime, limit } = self.sender.patience.clone();
+        let mut work = std::pin::pin!(work);
+        loop {
+            tokio::select! {
+                biased;
+                value = &mut work => return Ok(value),
+                () = async { runtime.sleep((limit / 5).min(Duration::from_millis(500))).await } => {
+                    self.sender.send(&Reply::<()>::Wait).await?;
+                }
+            }
+        }
+    }
+
+    /// The outer error is the connection's, and the inner one is the peer's answer.
+    pub async fn await_reply<T: DeserializeOwned>(&mut self) -> Result<Result<T>> {
+        loop {
+            if let Reply::Done(result) = self.receiver.receive().await? {
+                return Ok(result);
+            }
+        }
+    }
+}
