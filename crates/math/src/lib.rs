@@ -1,0 +1,22 @@
+//! Arithmetic that gives the same bits on every machine. It knows no files, threads or clocks.
+//!
+//! Only exactly rounded operations are used, fused multiply-add is explicit, and every sum has one
+//! fixed order or is done in fixed point.
+
+mod elementary;
+mod hash;
+mod kernel;
+mod lanes;
+mod mass;
+mod rows;
+mod tile;
+mod vector;
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
+pub use elementary::{exp, ln};
+pub use hash::{hash_words, mix};
+pub use kernel::{Kernel, MAX_WIDTH};
+pub use mass::{Normalizer, Tally};
+pub use rows::{FeatureNumber, RowHead, Rows};
+pub use tile::{Rates, Tile};

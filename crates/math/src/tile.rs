@@ -1,0 +1,133 @@
+//! The hot loop: one example block against one class block.
+//!
+//! For each row `x` in turn, with scores `s = scale · (W·x) + c`:
+//!
+//! ```text
+//! a wrong class    g = min(exp(s) / Z, 1)           and exp(s) / R goes into the mass
+//! the true class   g = −1 / (1 + exp(s) / R)
+//! W −= step · g · x / scale        c −= intercept_step · g        scale ·= decay
+//! ```
+//!
+//! If the true class is elsewhere and the largest `g` is under `τ`, the update is made with
+//! probability `g / τ` and is scaled by `τ / g`.
+
+use crate::{FeatureNumber, Normalizer, Rows, Tally, lanes::Lanes, mix, vector::Vector};
+
+/// How fast one tile learns.
+#[derive(Clone, Copy, Debug)]
+pub struct Rates {
+    pub step: f32,
+    pub intercept_step: f32,
+    /// A row's step is at most this over its `‖x‖²`.
+    pub step_cap: f32,
+    /// `τ`: updates smaller than this are sampled.
+    pub sample_below: f32,
+    /// What the L2 penalty multiplies the weights by, for each row.
+    pub decay: f64,
+}
+
+/// Everything that one tile reads and writes.
+pub struct Tile<'a, F> {
+    pub rows: Rows<'a, F>,
+    pub normalizers: &'a [Normalizer],
+    /// By class. Times a row's own weight, it averages 1 over the data set.
+    pub class_weights: &'a [f32],
+    pub rates: Rates,
+    /// The seed of this tile's draws.
+    pub key: u64,
+    pub first_class: u32,
+    /// One for each lane. Their number is the block's width.
+    pub intercepts: &'a mut [f32],
+    /// Feature by feature, one for each lane. The true weights are these times `scale`.
+    pub weights: &'a mut [f32],
+    pub scale: &'a mut f64,
+    pub tallies: &'a mut [Tally],
+}
+
+#[inline(always)]
+pub(crate) fn run_at_width<V: Vector, const N: usize, F: FeatureNumber>(tile: Tile<F>) {
+    let Tile { rows, normalizers, rates, weights, tallies, .. } = tile;
+    assert!(rows.heads.len() == normalizers.len() && rows.heads.len() == tallies.len());
+    let mut intercepts = Lanes::<V, N>::load(tile.intercepts);
+    let mut scale = *tile.scale;
+
+    for (i, (head, features, values)) in rows.enumerate() {
+        let Normalizer { log_rest, rest_share } = normalizers[i];
+        let weight = head.weight * tile.class_weights[head.class as usize];
+        let (draw, dither) = uniform_pair(tile.key.wrapping_add(i as u64));
+        scale *= rates.decay;
+
+        let dot: Lanes<V, N> = gather(weights, features, values);
+        let mut scores = dot.mul_add(Lanes::splat(scale as f32), intercepts);
+        let true_lane = head.class.wrapping_sub(tile.first_class) as usize;
+        let true_score = if true_lane < Lanes::<V, N>::WIDTH {
+            Some(scores.replace(true_lane, f32::MIN))
+        } else {
+            None
+        };
+        let masses = scores.add(Lanes::splat(-log_rest)).exp();
+        tallies[i] = Tally::of_mass(masses.sum(), dither);
+
+        let mut gradient = masses.mul(Lanes::splat(rest_share)).min(Lanes::splat(1.0));
+        let mut boost = 1.0;
+        if let Some(score) = true_score {
+            tallies[i] = tallies[i].with_true_score(score);
+            gradient.replace(true_lane, -1.0 / (1.0 + Vector::exp(score - log_rest)));
+        } else {
+            let largest = gradient.largest().mul(V::splat(weight));
+            if !largest.any_above(V::splat(draw * rates.sample_below)) {
+                continue;
+            }
+            boost = (rates.sample_below / largest.max_lane()).max(1.0);
+        }
+
+        // The share of the step that the cap leaves to this row.
+        let share = (rates.step_cap / (rates.step * head.squared_norm)).min(weight) * boost;
+        let change = gradient.mul(Lanes::splat(-share * rates.step / scale as f32));
+        scatter(weights, features, values, change);
+        intercepts = gradient.mul_add(Lanes::splat(-share * rates.intercept_step), intercepts);
+    }
+    intercepts.store(tile.intercepts);
+    *tile.scale = scale;
+}
+
+/// Two independent numbers, uniform in (0, 1).
+#[inline(always)]
+fn uniform_pair(position: u64) -> (f32, f32) {
+    const UNIT: f32 = 1.0 / (1 << 24) as f32;
+    let bits = mix(position);
+    (((bits >> 40) as i32 | 1) as f32 * UNIT, (bits as i32 & 0xff_ffff | 1) as f32 * UNIT)
+}
+
+/// `W·x`. Even and odd non-zeros have a sum each, which halves the chain of dependent additions.
+#[inline(always)]
+fn gather<V: Vector, const N: usize, F: FeatureNumber>(
+    weights: &[f32],
+    features: &[F],
+    values: &[f32],
+) -> Lanes<V, N> {
+    let width = Lanes::<V, N>::WIDTH;
+    let mut sums = [Lanes::splat(0.0); 2];
+    for (i, feature) in features.iter().enumerate() {
+        let value = Lanes::splat(values[i.min(values.len() - 1)]);
+        let row = Lanes::load(&weights[feature.index() * width..][..width]);
+        sums = [sums[1], row.mul_add(value, sums[0])];
+    }
+    sums[0].add(sums[1])
+}
+
+/// `W += change · x`.
+#[inline(always)]
+fn scatter<V: Vector, const N: usize, F: FeatureNumber>(
+    weights: &mut [f32],
+    features: &[F],
+    values: &[f32],
+    change: Lanes<V, N>,
+) {
+    let width = Lanes::<V, N>::WIDTH;
+    for (i, feature) in features.iter().enumerate() {
+        let value = Lanes::splat(values[i.min(values.len() - 1)]);
+        let row = &mut weights[feature.index() * width..][..width];
+        change.mul_add(value, Lanes::load(row)).store(row);
+    }
+}

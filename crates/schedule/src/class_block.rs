@@ -1,0 +1,152 @@
+//! The weights of a few classes, stored feature by feature so that a vector's lanes are classes.
+
+use std::ops::Range;
+
+use bytemuck::{cast_slice, cast_slice_mut};
+use rotamax_base::{Buffer, Digest, Hasher};
+
+use crate::{
+    Layout,
+    packed::{Header, MAGIC, Regions},
+};
+
+/// The intercept of a lane beyond the last class. Its `exp` is zero, so the lane never learns.
+const UNUSED_LANE: f32 = -1e30;
+
+/// A class block, unpacked. It lives in one buffer, which [`ClassBlock::pack`] gives back.
+#[derive(Clone, Debug)]
+pub struct ClassBlock {
+    pub(crate) header: Header,
+    pub(crate) buffer: Buffer,
+}
+
+impl ClassBlock {
+    /// A block whose weights and intercepts are zero. The buffer may be dirty, and is replaced if
+    /// it is too small.
+    pub fn zeroed(layout: &Layout, index: u32, mut buffer: Buffer) -> Self {
+        assert!(index < layout.class_blocks, "there is no class block {index}");
+        let bytes = layout.block_buffer_bytes as usize;
+        if buffer.capacity() < bytes {
+            buffer = Buffer::zeroed(bytes);
+        } else {
+            buffer.set_len(bytes);
+            buffer.fill(0);
+        }
+        let header = Header {
+            magic: MAGIC,
+            index,
+            width: layout.block_width,
+            classes: layout.classes_of(index).len() as u32,
+            features: layout.shape.features,
+            stored_rows: 0,
+            scale: 1.0,
+        };
+        let mut block = Self { header, buffer };
+        block.parts_mut().0[header.classes as usize..].fill(UNUSED_LANE);
+        block
+    }
+
+    pub fn index(&self) -> u32 {
+        self.header.index
+    }
+
+    pub fn classes(&self) -> Range<u32> {
+        self.header.class_range()
+    }
+
+    /// The distance between rows in [`Self::weights`]. The last block may have fewer classes.
+    pub fn width(&self) -> usize {
+        self.header.width as usize
+    }
+
+    pub fn features(&self) -> u32 {
+        self.header.features
+    }
+
+    /// One for each class.
+    pub fn intercepts(&self) -> &[f32] {
+        &cast_slice(&self.buffer[self.regions().intercepts()])[..self.header.classes as usize]
+    }
+
+    pub fn intercepts_mut(&mut self) -> &mut [f32] {
+        let classes = self.header.classes as usize;
+        &mut self.parts_mut().0[..classes]
+    }
+
+    /// `features × width` numbers. In the middle of a lap they still lack the L2 factor.
+    pub fn weights(&self) -> &[f32] {
+        cast_slice(&self.buffer[self.regions().rows..])
+    }
+
+    /// One feature's weight for each class.
+    pub fn row(&self, feature: u32) -> &[f32] {
+        &self.weights()[feature as usize * self.width()..][..self.header.classes as usize]
+    }
+
+    pub fn row_mut(&mut self, feature: u32) -> &mut [f32] {
+        let (width, classes) = (self.width(), self.header.classes as usize);
+        &mut self.parts_mut().1[feature as usize * width..][..classes]
+    }
+
+    /// The hash of the intercepts and then each feature's row, as little-endian `f32`, with −0 as
+    /// +0. How the block is stored or sent does not change it.
+    pub fn digest(&self) -> Digest {
+        /// Enough at a time for the hash to use its widest instructions.
+        const BATCH: usize = 16 << 10;
+        let (width, classes) = (self.width(), self.header.classes as usize);
+        let scale = self.header.scale as f32;
+        let mut hasher = Hasher::default();
+        let mut canonical: Vec<f32> = self.intercepts().iter().map(|c| c + 0.0).collect();
+        for rows in self.weights().chunks(BATCH) {
+            for row in rows.chunks_exact(width) {
+                canonical.extend(row[..classes].iter().map(|w| w * scale + 0.0));
+            }
+            // Whole batches keep the hash's tree aligned.
+            let whole = canonical.len() / BATCH * BATCH;
+            hasher.update(cast_slice(&canonical[..whole]));
+            canonical.drain(..whole);
+        }
+        hasher.update(cast_slice(&canonical)).finish()
+    }
+
+    /// Gives up the weights, to use the memory again.
+    pub fn into_buffer(self) -> Buffer {
+        self.buffer
+    }
+
+    /// Multiplies the L2 factor into the weights, and turns −0 into +0.
+    pub(crate) fn fold_scale(&mut self) {
+        let width = self.width();
+        let (_, weights, scale) = self.parts_mut();
+        let scale = std::mem::replace(scale, 1.0) as f32;
+        // Rows of zeros are not written, so their pages need never exist.
+        for row in weights.chunks_exact_mut(width).filter(|row| !is_zero(row)) {
+            row.iter_mut().for_each(|w| *w = *w * scale + 0.0);
+        }
+    }
+
+    /// Every lane's intercept, the weights, and the L2 factor.
+    pub(crate) fn parts_mut(&mut self) -> (&mut [f32], &mut [f32], &mut f64) {
+        let regions = self.regions();
+        let (front, rows) = self.buffer.split_at_mut(regions.rows);
+        let intercepts = cast_slice_mut(&mut front[regions.intercepts()]);
+        (intercepts, cast_slice_mut(rows), &mut self.header.scale)
+    }
+
+    fn regions(&self) -> Regions {
+        self.header.regions()
+    }
+}
+
+pub(crate) fn is_zero(row: &[f32]) -> bool {
+    row.iter().fold(0, |bits, w| bits | w.to_bits()) == 0
+}
+
+/// A model's name: the hash of its class blocks' digests, in order.
+pub fn fingerprint(class_blocks: &[Digest]) -> Digest {
+    let mut hasher = Hasher::default();
+    for digest in class_blocks {
+        hasher.update(&digest.0);
+    }
+    hasher.finish()
+}

@@ -1,0 +1,193 @@
+//! A run of shuffled rows. Its bytes are the same in memory, on disk and on the wire:
+//!
+//! ```text
+//! header | a head for each row | values (f32) | feature numbers (u16 if they all fit, else u32)
+//! ```
+
+use bytemuck::{Pod, Zeroable, cast_slice};
+use rotamax_base::{Buffer, Error, Result};
+use rotamax_math::{FeatureNumber, RowHead, Rows};
+
+const MAGIC: [u8; 8] = *b"rmxrows1";
+pub(crate) const HEADER_BYTES: usize = size_of::<Header>();
+pub(crate) const ROW_BYTES: usize = size_of::<RowHead>();
+
+pub(crate) fn feature_bytes(features: u32) -> usize {
+    if features <= 1 << 16 { 2 } else { 4 }
+}
+
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+struct Header {
+    magic: [u8; 8],
+    features: u32,
+    rows: u32,
+    nonzeros: u64,
+    stored_values: u64,
+}
+
+impl Header {
+    fn block_bytes(&self) -> u128 {
+        HEADER_BYTES as u128
+            + u128::from(self.rows) * ROW_BYTES as u128
+            + u128::from(self.stored_values) * 4
+            + u128::from(self.nonzeros) * feature_bytes(self.features) as u128
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ExampleBlock {
+    header: Header,
+    buffer: Buffer,
+}
+
+pub(crate) enum AnyRows<'a> {
+    Narrow(Rows<'a, u16>),
+    Wide(Rows<'a, u32>),
+}
+
+impl ExampleBlock {
+    pub fn from_buffer(buffer: Buffer) -> Result<Self> {
+        let damaged = || Error::damaged("these bytes are not an example block");
+        let header: Header = *bytemuck::from_bytes(buffer.get(..HEADER_BYTES).ok_or_else(damaged)?);
+        if header.magic != MAGIC || header.block_bytes() != buffer.len() as u128 {
+            return Err(damaged());
+        }
+        let block = Self { header, buffer };
+        let sound = match block.any_rows() {
+            AnyRows::Narrow(rows) => is_sound(rows, header.features),
+            AnyRows::Wide(rows) => is_sound(rows, header.features),
+        };
+        if sound { Ok(block) } else { Err(damaged()) }
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.buffer
+    }
+
+    pub fn into_buffer(self) -> Buffer {
+        self.buffer
+    }
+
+    pub fn rows(&self) -> usize {
+        self.header.rows as usize
+    }
+
+    pub fn nonzeros(&self) -> u64 {
+        self.header.nonzeros
+    }
+
+    /// The data set's number of features.
+    pub fn features(&self) -> u32 {
+        self.header.features
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Row<'_>> {
+        let mut rows = self.any_rows();
+        std::iter::from_fn(move || match &mut rows {
+            AnyRows::Narrow(rows) => rows.next().map(|(head, f, v)| Row::new(head, f, &[], v)),
+            AnyRows::Wide(rows) => rows.next().map(|(head, f, v)| Row::new(head, &[], f, v)),
+        })
+    }
+
+    pub(crate) fn heads(&self) -> &[RowHead] {
+        cast_slice(&self.buffer[HEADER_BYTES..][..self.rows() * ROW_BYTES])
+    }
+
+    pub(crate) fn any_rows(&self) -> AnyRows<'_> {
+        let heads = self.heads();
+        let (values, features) = self.buffer[HEADER_BYTES + size_of_val(heads)..]
+            .split_at(self.header.stored_values as usize * 4);
+        let values = cast_slice(values);
+        match feature_bytes(self.header.features) {
+            2 => AnyRows::Narrow(Rows { heads, values, features: cast_slice(features) }),
+            _ => AnyRows::Wide(Rows { heads, values, features: cast_slice(features) }),
+        }
+    }
+}
+
+/// The scans do not stop early, so that they compile to vector code.
+fn is_sound<F: FeatureNumber>(rows: Rows<F>, features: u32) -> bool {
+    let Rows { heads, .. } = rows;
+    heads.iter().map(RowHead::nonzeros).sum::<usize>() == rows.features.len()
+        && heads.iter().map(RowHead::stored_values).sum::<usize>() == rows.values.len()
+        && heads.iter().all(|h| h.weight.is_finite() && h.weight >= 0.0 && h.squared_norm >= 0.0)
+        && rows.values.iter().fold(true, |sound, value| sound & value.is_finite())
+        && rows.features.iter().fold(true, |sound, &feature| sound & (feature.into() < features))
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Row<'a> {
+    pub class: u32,
+    pub weight: f32,
+    narrow: &'a [u16],
+    wide: &'a [u32],
+    values: &'a [f32],
+}
+
+impl<'a> Row<'a> {
+    fn new(head: &RowHead, narrow: &'a [u16], wide: &'a [u32], values: &'a [f32]) -> Self {
+        Self { class: head.class, weight: head.weight, narrow, wide, values }
+    }
+
+    /// Each feature number with its value, in the order in which they were pushed.
+    pub fn nonzeros(&self) -> impl Iterator<Item = (u32, f32)> + use<'a> {
+        let features = self.narrow.iter().map(|&f| u32::from(f)).chain(self.wide.iter().copied());
+        features.zip(self.values.iter().copied().cycle())
+    }
+}
+
+#[derive(Debug)]
+pub struct ExampleBlockBuilder {
+    features: u32,
+    heads: Vec<RowHead>,
+    values: Vec<f32>,
+    narrow: Vec<u16>,
+    wide: Vec<u32>,
+}
+
+impl ExampleBlockBuilder {
+    /// `features` is the data set's number of features.
+    pub fn new(features: u32) -> Self {
+        Self { features, heads: vec![], values: vec![], narrow: vec![], wide: vec![] }
+    }
+
+    /// Adds a row. Its numbers must be finite, and its weight not negative.
+    pub fn push(&mut self, class: u32, weight: f32, features: &[u32], values: &[f32]) -> &mut Self {
+        assert_eq!(features.len(), values.len());
+        assert!(features.iter().fold(true, |sound, &feature| sound & (feature < self.features)));
+        let head = RowHead::new(class, weight, values);
+        self.values.extend_from_slice(&values[..head.stored_values()]);
+        match feature_bytes(self.features) {
+            2 => self.narrow.extend(features.iter().map(|&feature| feature as u16)),
+            _ => self.wide.extend_from_slice(features),
+        }
+        self.heads.push(head);
+        self
+    }
+
+    /// The block of the rows pushed so far. The builder is left empty, and can be used again.
+    pub fn finish(&mut self) -> ExampleBlock {
+        let header = Header {
+            magic: MAGIC,
+            features: self.features,
+            rows: self.heads.len().try_into().expect("an example block has under 2^32 rows"),
+            nonzeros: (self.narrow.len() + self.wide.len()) as u64,
+            stored_values: self.values.len() as u64,
+        };
+        let mut buffer = Buffer::zeroed(header.block_bytes() as usize);
+        let mut end = 0;
+        for section in [
+            bytemuck::bytes_of(&header),
+            cast_slice(&self.heads),
+            cast_slice(&self.values),
+            cast_slice(&self.narrow),
+            cast_slice(&self.wide),
+        ] {
+            buffer[end..][..section.len()].copy_from_slice(section);
+            end += section.len();
+        }
+        *self = Self::new(self.features);
+        ExampleBlock { header, buffer }
+    }
+}

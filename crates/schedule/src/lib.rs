@@ -1,0 +1,25 @@
+//! Blocks, tiles and laps: everything that decides a model's bits. It knows no cluster.
+//!
+//! The data is cut into example blocks and the classes into class blocks. A tile is one of each.
+//! In every epoch each class block makes one lap, meeting every example block once in a fixed
+//! order. Laps do not depend on each other, so who runs them, and when, cannot reach the result.
+
+mod class_block;
+mod config;
+mod example_block;
+mod layout;
+mod packed;
+mod recipe;
+mod shape;
+
+pub use class_block::{ClassBlock, fingerprint};
+pub use config::{ClassWeight, Config, RECIPE};
+pub use example_block::{ExampleBlock, ExampleBlockBuilder, Row};
+pub use layout::Layout;
+pub use packed::PackedHeader;
+pub use recipe::{LossSum, Schedule};
+pub use rotamax_math::{Kernel, Normalizer, Tally};
+pub use shape::{ClassStats, DataStats, Shape, example_block_count, example_block_of, shuffle_key};
+
+#[cfg(target_endian = "big")]
+compile_error!("blocks are stored as they lie in memory, which must be little-endian");

@@ -1,0 +1,245 @@
+//! The recipe: where training starts, how fast each tile learns, and what ends an epoch.
+
+use rotamax_base::{Buffer, Error, Result};
+use rotamax_math::{FeatureNumber, Rates, Rows, Tile, hash_words, ln};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ClassBlock, ClassWeight, Config, DataStats, ExampleBlock, Kernel, Layout, Normalizer, Tally,
+    example_block::AnyRows, shape::label_key,
+};
+
+/// One row's step is at most this over its own `‖x‖²`, so a few huge rows cannot wreck a model.
+const STEP_CAP: f32 = 16.0;
+
+/// Intercepts learn like a feature that holds this share of a typical row's `‖x‖²`.
+const INTERCEPT_SHARE: f64 = 0.02;
+
+/// `τ`: updates smaller than this are sampled.
+const SAMPLE_BELOW: f32 = 0.01;
+
+/// The penalty shrinks the weights by at most e to this power in a lap. A larger step would only
+/// forget more of the data, and the L2 factor would leave the range of an `f32`.
+const MAX_LAP_DECAY: f64 = 8.0;
+
+/// The prior of a class that has no weight.
+const MIN_PRIOR: f64 = 1e-12;
+
+/// A loss of 1 in a [`LossSum`].
+const LOSS_ONE: f64 = (1 << 24) as f64;
+
+/// The sum of some examples' weighted log-losses, in fixed point so that order does not matter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossSum(u64);
+
+impl LossSum {
+    pub fn add(&mut self, other: Self) {
+        self.0 = self.0.saturating_add(other.0);
+    }
+}
+
+/// One job's training, as pure functions. Epochs count from 1; epoch 0 is the initial state.
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    layout: Layout,
+    epochs: u32,
+    seed: u64,
+    first_step: f64,
+    typical_norm: f64,
+    /// `λ`: the objective is the mean loss plus `λ·‖W‖²/2`.
+    penalty: f64,
+    /// Times a row's own weight, these average 1 over the data set.
+    class_weights: Vec<f32>,
+    priors: Vec<f64>,
+    kernel: Kernel,
+}
+
+impl Schedule {
+    pub fn new(config: &Config, stats: &DataStats) -> Result<Self> {
+        config.validate()?;
+        check_stats(stats)?;
+        let factors = class_factors(config, stats)?;
+        let totals: Vec<f64> =
+            stats.classes.iter().zip(&factors).map(|(class, f)| class.weight * f).collect();
+        let total: f64 = totals.iter().sum();
+        if !(total > 0.0 && total.is_finite()) {
+            return Err(Error::bad_input("every row's weight is zero; some must be positive"));
+        }
+        let mean_weight = total / stats.shape.rows as f64;
+        let typical_norm =
+            if stats.typical_norm > 0.0 { stats.typical_norm.clamp(1e-20, 1e20) } else { 1.0 };
+        let c = config.c.clamp(1e-100, 1e100);
+        Ok(Self {
+            layout: Layout::new(config, stats.shape),
+            epochs: config.epochs,
+            seed: config.seed,
+            first_step: (config.step / typical_norm).min(MAX_LAP_DECAY * c * mean_weight),
+            typical_norm,
+            penalty: 1.0 / (c * total),
+            class_weights: factors
+                .iter()
+                .map(|f| ((f / mean_weight) as f32).min(f32::MAX))
+                .collect(),
+            priors: totals.iter().map(|class| (class / total).max(MIN_PRIOR)).collect(),
+            kernel: Kernel::fastest(),
+        })
+    }
+
+    /// Runs tiles with other instructions than the fastest. The bits stay the same.
+    #[must_use]
+    pub fn with_kernel(self, kernel: Kernel) -> Self {
+        Self { kernel, ..self }
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    /// The last epoch. Use this, and not the configuration's number, to run a job.
+    pub fn epochs(&self) -> u32 {
+        self.epochs
+    }
+
+    /// `λ`: the objective is the mean loss plus `λ·‖W‖²/2`.
+    pub fn penalty(&self) -> f64 {
+        self.penalty
+    }
+
+    /// A class block at epoch 0: no weights, and the log prior for intercepts. The buffer may be
+    /// dirty, and is replaced if it is too small.
+    pub fn initial_block(&self, class_block: u32, buffer: Buffer) -> ClassBlock {
+        let mut block = ClassBlock::zeroed(&self.layout, class_block, buffer);
+        let priors = &self.priors[block.classes().start as usize..];
+        for (intercept, &prior) in block.intercepts_mut().iter_mut().zip(priors) {
+            *intercept = ln(prior) as f32;
+        }
+        block
+    }
+
+    pub fn initial_normalizers(&self, examples: &ExampleBlock) -> Vec<Normalizer> {
+        let priors = examples.heads().iter().map(|head| self.priors[head.class as usize]);
+        priors.map(Normalizer::from_probability).collect()
+    }
+
+    /// Trains `block` on one example block, whose normalizers are those of `epoch − 1`, and
+    /// overwrites `tallies` with what it found.
+    pub fn run_tile(
+        &self,
+        epoch: u32,
+        block: &mut ClassBlock,
+        example_block: u32,
+        examples: &ExampleBlock,
+        normalizers: &[Normalizer],
+        tallies: &mut [Tally],
+    ) {
+        let at = (epoch, example_block);
+        match examples.any_rows() {
+            AnyRows::Narrow(rows) => self.run_rows(at, block, rows, normalizers, tallies),
+            AnyRows::Wide(rows) => self.run_rows(at, block, rows, normalizers, tallies),
+        }
+    }
+
+    fn run_rows<F: FeatureNumber>(
+        &self,
+        (epoch, example_block): (u32, u32),
+        block: &mut ClassBlock,
+        rows: Rows<F>,
+        normalizers: &[Normalizer],
+        tallies: &mut [Tally],
+    ) {
+        let (class_block, first_class) = (block.index(), block.classes().start);
+        let (intercepts, weights, scale) = block.parts_mut();
+        self.kernel.run(Tile {
+            rows,
+            normalizers,
+            class_weights: &self.class_weights,
+            rates: self.rates(epoch, self.layout.lap_position(class_block, example_block)),
+            key: hash_words(&[self.seed, epoch.into(), class_block.into(), example_block.into()]),
+            first_class,
+            intercepts,
+            weights,
+            scale,
+            tallies,
+        });
+    }
+
+    /// The step falls linearly to zero over the job, a little with each tile.
+    fn rates(&self, epoch: u32, lap_position: u32) -> Rates {
+        assert!((1..=self.epochs).contains(&epoch), "there is no epoch {epoch}");
+        let lap_share =
+            (f64::from(lap_position) + 0.5) / f64::from(self.layout.shape.example_blocks);
+        let left = 1.0 - (f64::from(epoch - 1) + lap_share) / f64::from(self.epochs);
+        let step = self.first_step * left;
+        Rates {
+            step: step as f32,
+            intercept_step: (step * INTERCEPT_SHARE * self.typical_norm) as f32,
+            step_cap: STEP_CAP,
+            sample_below: SAMPLE_BELOW,
+            decay: 1.0 / (1.0 + step * self.penalty),
+        }
+    }
+
+    /// Ends a lap, after its last tile: the L2 factor is multiplied into the weights.
+    pub fn finish_lap(&self, _epoch: u32, block: &mut ClassBlock) {
+        block.fold_scale();
+    }
+
+    /// Ends an epoch for one example block. `total` holds each class block's tallies exactly once.
+    pub fn next_normalizers(
+        &self,
+        _epoch: u32,
+        examples: &ExampleBlock,
+        old: &[Normalizer],
+        total: &[Tally],
+    ) -> (Vec<Normalizer>, LossSum) {
+        assert!(examples.rows() == old.len() && examples.rows() == total.len());
+        let mut sum = LossSum::default();
+        let rows = examples.heads().iter().zip(old).zip(total);
+        let next = rows.map(|((head, old), &total)| {
+            let (next, loss) = old.next(total);
+            let weight = head.weight * self.class_weights[head.class as usize];
+            sum.add(LossSum((loss * f64::from(weight) * LOSS_ONE + 0.5) as u64));
+            next
+        });
+        (next.collect(), sum)
+    }
+
+    /// An epoch's mean log-loss, each example being scored just before it was learnt from.
+    pub fn mean_loss(&self, sum: LossSum) -> f64 {
+        sum.0 as f64 / LOSS_ONE / self.layout.shape.rows as f64
+    }
+}
+
+fn check_stats(stats: &DataStats) -> Result<()> {
+    let shape = stats.shape;
+    if shape.rows == 0 {
+        Err(Error::bad_input("the data has no rows"))
+    } else if shape.classes < 2 {
+        Err(Error::bad_input("the data has only one class; a classifier needs two or more"))
+    } else if stats.classes.len() != shape.classes as usize || shape.example_blocks == 0 {
+        Err(Error::damaged("the data set's statistics do not match its shape"))
+    } else {
+        Ok(())
+    }
+}
+
+/// What the configuration multiplies each class's sample weights by.
+fn class_factors(config: &Config, stats: &DataStats) -> Result<Vec<f64>> {
+    let classes = &stats.classes;
+    let even_share = classes.iter().map(|class| class.weight).sum::<f64>() / classes.len() as f64;
+    let mut factors: Vec<f64> = classes
+        .iter()
+        .map(|class| match config.class_weight {
+            ClassWeight::Balanced if class.weight > 0.0 => even_share / class.weight,
+            _ => 1.0,
+        })
+        .collect();
+    for (label, weight) in &config.label_weights {
+        let key = label_key(label);
+        let class = classes.iter().position(|class| class.label_key == key).ok_or_else(|| {
+            Error::bad_input(format!("`{label}` has a weight, but no row has that label"))
+        })?;
+        factors[class] *= weight;
+    }
+    Ok(factors)
+}
