@@ -23,9 +23,10 @@ pub enum ClassWeight {
 pub struct Config {
     pub epochs: u32,
     pub seed: u64,
-    /// The inverse strength of the L2 penalty, as in scikit-learn.
+    /// The inverse strength of the L2 penalty, as in scikit-learn. By default it is 30 over a
+    /// typical row's `‖x‖²`, so that the units of the features do not matter.
     #[serde(rename = "C", alias = "c")]
-    pub c: f64,
+    pub c: Option<f64>,
     /// The first step, over a typical row's `‖x‖²`. It falls linearly to zero.
     pub step: f64,
     pub class_weight: ClassWeight,
@@ -43,7 +44,7 @@ impl Default for Config {
         Self {
             epochs: 10,
             seed: 0,
-            c: 1.0,
+            c: None,
             step: 4.0,
             class_weight: ClassWeight::Uniform,
             label_weights: BTreeMap::new(),
@@ -65,7 +66,9 @@ impl Config {
             (1..=1_000_000).contains(&epochs),
             format!("epochs is {epochs}; it must be from 1 to 1000000"),
         )?;
-        check(c > 0.0 && c.is_finite(), format!("C is {c}; it must be positive and finite"))?;
+        if let Some(c) = c {
+            check(c > 0.0 && c.is_finite(), format!("C is {c}; it must be positive and finite"))?;
+        }
         check(
             step > 0.0 && step <= 1000.0,
             format!("step is {step}; it must be above 0 and at most 1000"),

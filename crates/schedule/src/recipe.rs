@@ -9,6 +9,9 @@ use crate::{
     example_block::AnyRows, shape::label_key,
 };
 
+/// The default `C` for rows of unit length.
+const DEFAULT_C: f64 = 30.0;
+
 /// One row's step is at most this over its own `‖x‖²`, so a few huge rows cannot wreck a model.
 const STEP_CAP: f32 = 16.0;
 
@@ -46,6 +49,7 @@ pub struct Schedule {
     seed: u64,
     first_step: f64,
     typical_norm: f64,
+    c: f64,
     /// `λ`: the objective is the mean loss plus `λ·‖W‖²/2`.
     penalty: f64,
     /// Times a row's own weight, these average 1 over the data set.
@@ -68,13 +72,14 @@ impl Schedule {
         let mean_weight = total / stats.shape.rows as f64;
         let typical_norm =
             if stats.typical_norm > 0.0 { stats.typical_norm.clamp(1e-20, 1e20) } else { 1.0 };
-        let c = config.c.clamp(1e-100, 1e100);
+        let c = config.c.unwrap_or(DEFAULT_C / typical_norm).clamp(1e-100, 1e100);
         Ok(Self {
             layout: Layout::new(config, stats.shape),
             epochs: config.epochs,
             seed: config.seed,
             first_step: (config.step / typical_norm).min(MAX_LAP_DECAY * c * mean_weight),
             typical_norm,
+            c,
             penalty: 1.0 / (c * total),
             class_weights: factors
                 .iter()
@@ -98,6 +103,11 @@ impl Schedule {
     /// The last epoch. Use this, and not the configuration's number, to run a job.
     pub fn epochs(&self) -> u32 {
         self.epochs
+    }
+
+    /// The configuration's `C`, or the default for this data.
+    pub fn c(&self) -> f64 {
+        self.c
     }
 
     /// `λ`: the objective is the mean loss plus `λ·‖W‖²/2`.
