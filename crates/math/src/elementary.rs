@@ -11,6 +11,12 @@ pub fn exp(x: f64) -> f64 {
     series * f64::from_bits(((twos + 1023) as u64) << 52)
 }
 
+/// The kernel's e^x, to a relative error under 4e-6. It is zero from −40 down.
+#[inline(always)]
+pub fn fast_exp(x: f32) -> f32 {
+    crate::vector::Vector::exp(x)
+}
+
 /// The natural logarithm, to about 1e-15. Arguments below the least normal number count as it.
 pub fn ln(x: f64) -> f64 {
     let bits = x.max(f64::MIN_POSITIVE).to_bits();

@@ -14,7 +14,7 @@ mod vector;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
-pub use elementary::{exp, ln};
+pub use elementary::{exp, fast_exp, ln};
 pub use hash::{hash_words, mix};
 pub use kernel::{Kernel, MAX_WIDTH};
 pub use mass::{Normalizer, Tally};

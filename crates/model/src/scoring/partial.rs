@@ -1,0 +1,101 @@
+//! What some of the class blocks say about one query.
+
+use serde::{Deserialize, Serialize};
+
+use super::exp_sum::ExpSum;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scored {
+    pub class: u32,
+    pub score: f32,
+}
+
+impl Scored {
+    /// Ties go to the earlier class.
+    fn beats(self, other: Self) -> bool {
+        self.score > other.score || (self.score == other.score && self.class < other.class)
+    }
+}
+
+/// Once every class block is in it exactly once, it is the model's answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Partial {
+    top: u32,
+    best: Vec<Scored>,
+    sum: ExpSum,
+    true_score: Option<f32>,
+    classes_seen: u32,
+}
+
+impl Partial {
+    /// An empty one, which will keep the `top` best classes.
+    pub fn new(top: u32) -> Self {
+        Self { top, best: Vec::new(), sum: ExpSum::EMPTY, true_score: None, classes_seen: 0 }
+    }
+
+    /// Takes in what other class blocks found. Neither order nor grouping changes the result.
+    pub fn merge(&mut self, other: &Self) {
+        other.best.iter().for_each(|&scored| self.offer(scored));
+        self.sum.add(other.sum);
+        self.true_score = self.true_score.or(other.true_score);
+        self.classes_seen = self.classes_seen.saturating_add(other.classes_seen);
+    }
+
+    /// Best first.
+    pub fn best(&self) -> &[Scored] {
+        &self.best
+    }
+
+    /// A whole answer has seen as many classes as the model has.
+    pub fn classes_seen(&self) -> u32 {
+        self.classes_seen
+    }
+
+    pub fn probability(&self, scored: Scored) -> f64 {
+        // `exp` stops falling at −700.
+        let log_share = self.sum.log_share(scored.score);
+        if log_share > -700.0 { rotamax_math::exp(log_share) } else { 0.0 }
+    }
+
+    /// `−ln p` of the query's true class, if it has one.
+    pub fn loss(&self) -> Option<f64> {
+        self.true_score.map(|score| 0.0 - self.sum.log_share(score))
+    }
+
+    /// Takes in one block's `scores`, given the largest, `m`, and `Σ exp(s − m)`.
+    #[inline(always)]
+    pub(super) fn add(
+        &mut self,
+        first_class: u32,
+        scores: &[f32],
+        largest: f32,
+        sum_exp: f32,
+        true_class: Option<u32>,
+    ) {
+        self.sum.add(ExpSum::term(largest, sum_exp));
+        self.classes_seen += scores.len() as u32;
+        let true_lane = true_class.and_then(|class| class.checked_sub(first_class));
+        if let Some(&score) = true_lane.and_then(|lane| scores.get(lane as usize)) {
+            self.true_score = Some(score);
+        }
+        if self.admits(Scored { class: first_class, score: largest }) {
+            for (class, &score) in (first_class..).zip(scores) {
+                self.offer(Scored { class, score });
+            }
+        }
+    }
+
+    #[inline]
+    fn admits(&self, scored: Scored) -> bool {
+        self.best.len() < self.top as usize || self.best.last().is_some_and(|&b| scored.beats(b))
+    }
+
+    #[inline]
+    fn offer(&mut self, scored: Scored) {
+        if self.admits(scored) {
+            self.best.truncate(self.top as usize - 1);
+            let place = self.best.partition_point(|better| better.beats(scored));
+            self.best.insert(place, scored);
+        }
+    }
+}
