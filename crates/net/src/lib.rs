@@ -1,0 +1,19 @@
+//! Real time, threads and sockets behind the traits of `rotamax-host`: all that a client needs from
+//! the world, and the first half of what a node needs. It knows nothing about what is said.
+
+mod connection_file;
+mod credentials;
+mod link;
+mod listener;
+mod network;
+mod runtime;
+mod socket;
+mod tls;
+
+pub use connection_file::ConnectionFile;
+pub use credentials::{Credentials, Holder, Identity, write_private};
+pub use link::{BitRate, Link};
+pub use listener::{Listener, Role};
+pub use network::TcpNetwork;
+pub use runtime::TokioRuntime;
+pub use tls::ServerTls;

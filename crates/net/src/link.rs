@@ -1,0 +1,118 @@
+//! A process's share of the network: what all its sockets have carried, and how fast they may.
+//!
+//! A socket moves at most one quantum, pays for it afterwards, and rests until the link has caught
+//! up with that payment. So busy sockets take turns, and a heartbeat on a quiet one never waits.
+
+use std::{
+    fmt,
+    str::FromStr,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use rotamax_base::Error;
+use tokio::time::Instant;
+
+/// How much idle time a link can make up for. Timers fire a millisecond or two late, and without
+/// this the link would fall short of its rate.
+const BURST: Duration = Duration::from_millis(5);
+const QUANTUM: Duration = Duration::from_millis(2);
+
+/// Bits a second, written like `625Mbit`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BitRate(u64);
+
+impl FromStr for BitRate {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let lower = text.to_ascii_lowercase();
+        let bare = lower.strip_suffix("/s").unwrap_or(&lower);
+        [("gbit", 1e9), ("mbit", 1e6), ("kbit", 1e3), ("bit", 1.0)]
+            .into_iter()
+            .find_map(|(unit, scale)| Some(bare.strip_suffix(unit)?.parse::<f64>().ok()? * scale))
+            .filter(|bits| bits.is_finite() && *bits >= 1e3)
+            .map(|bits| Self(bits as u64))
+            .ok_or_else(|| {
+                Error::bad_input(format!("`{text}` is not a rate; write it like 625Mbit"))
+            })
+    }
+}
+
+impl fmt::Display for BitRate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}Mbit", self.0 as f64 / 1e6)
+    }
+}
+
+pub struct Link {
+    pub(crate) outgoing: Lane,
+    pub(crate) incoming: Lane,
+}
+
+impl Link {
+    /// `rate` caps each direction.
+    pub fn new(rate: Option<BitRate>) -> Arc<Self> {
+        Arc::new(Self { outgoing: Lane::new(rate), incoming: Lane::new(rate) })
+    }
+
+    /// As they went on the wire, TLS included.
+    pub fn sent_bytes(&self) -> u64 {
+        self.outgoing.carried_bytes.load(Relaxed)
+    }
+
+    pub fn received_bytes(&self) -> u64 {
+        self.incoming.carried_bytes.load(Relaxed)
+    }
+}
+
+/// One direction of a link.
+pub(crate) struct Lane {
+    carried_bytes: AtomicU64,
+    bytes_per_second: Option<f64>,
+    busy_until: Mutex<Instant>,
+}
+
+impl Lane {
+    fn new(rate: Option<BitRate>) -> Self {
+        Self {
+            carried_bytes: AtomicU64::new(0),
+            bytes_per_second: rate.map(|BitRate(bits)| bits as f64 / 8.0),
+            busy_until: Mutex::new(Instant::now()),
+        }
+    }
+
+    /// The most that a socket may move in one turn.
+    pub fn quantum_bytes(&self) -> usize {
+        let quantum = |rate: f64| ((rate * QUANTUM.as_secs_f64()) as usize).max(1500);
+        self.bytes_per_second.map_or(usize::MAX, quantum)
+    }
+
+    /// Accounts for bytes just moved. Returns when the socket's next turn is, unless it is now.
+    pub fn pay(&self, bytes: usize) -> Option<Instant> {
+        self.carried_bytes.fetch_add(bytes as u64, Relaxed);
+        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second?);
+        let now = Instant::now();
+        let mut busy_until = self.busy_until.lock().unwrap();
+        *busy_until = (*busy_until).max(now - BURST) + cost;
+        (*busy_until > now).then_some(*busy_until)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_and_writes_rates() {
+        assert_eq!("625Mbit".parse(), Ok(BitRate(625_000_000)));
+        assert_eq!("2.5Gbit/s".parse(), Ok(BitRate(2_500_000_000)));
+        assert_eq!(BitRate(208_333_000).to_string().parse(), Ok(BitRate(208_333_000)));
+        for bad in ["625", "625MB", "0Mbit", "-1Gbit", "infbit"] {
+            assert!(bad.parse::<BitRate>().is_err(), "{bad}");
+        }
+    }
+}

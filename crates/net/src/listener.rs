@@ -1,0 +1,138 @@
+//! Incoming connections. Whatever strangers send, they hold a bounded amount of memory for a bounded
+//! time, and they cannot keep anyone else out.
+
+use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
+
+use rotamax_base::{Error, Result};
+use rotamax_host::{PIECE_BYTES, Stream};
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::Semaphore,
+    task::JoinHandle,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{Link, ServerTls, socket::Socket};
+
+/// A whole cluster calls a new leader at the same moment.
+const BACKLOG: u32 = 4096;
+const MAX_HANDSHAKES: usize = 256;
+const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+/// When every place is taken, a handshake of this age gives way to a newcomer.
+const CROWDED_HANDSHAKE_TIME: Duration = Duration::from_millis(200);
+/// Counted apart, so that clients cannot crowd nodes out.
+const MAX_NODE_CONNECTIONS: usize = 8192;
+const MAX_CLIENT_CONNECTIONS: usize = 512;
+
+/// Who signed for a caller. Without credentials there is no telling, and everyone is a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Node,
+    Client,
+}
+
+pub struct Listener {
+    socket: TcpListener,
+    door: Arc<Door>,
+}
+
+struct Door {
+    tls: Option<ServerTls>,
+    link: Arc<Link>,
+    nodes: Arc<Semaphore>,
+    clients: Arc<Semaphore>,
+}
+
+impl Listener {
+    pub fn bind(address: SocketAddr, tls: Option<ServerTls>, link: Arc<Link>) -> Result<Self> {
+        let listen = || {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            socket.listen(BACKLOG)
+        };
+        let socket =
+            listen().map_err(|e| Error::from(e).at(format!("cannot listen on {address}")))?;
+        let nodes = Arc::new(Semaphore::new(MAX_NODE_CONNECTIONS));
+        let clients = Arc::new(Semaphore::new(MAX_CLIENT_CONNECTIONS));
+        Ok(Self { socket, door: Arc::new(Door { tls, link, nodes, clients }) })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.socket.local_addr().expect("it is bound")
+    }
+
+    /// Runs `serve` as a task of its own for each caller that is admitted. It never returns.
+    pub async fn run<S, F>(self, serve: S)
+    where
+        S: Fn(Stream, Role) -> F + Clone + Send + 'static,
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let mut handshakes = VecDeque::new();
+        loop {
+            match self.socket.accept().await {
+                Ok((stream, _)) => {
+                    make_room(&mut handshakes).await;
+                    let task = tokio::spawn(self.door.clone().admit(stream, serve.clone()));
+                    handshakes.push_back((Instant::now(), task));
+                }
+                // Out of descriptors, most likely. Some will be closed soon.
+                Err(error) => {
+                    tracing::warn!("cannot accept a connection: {error}");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+}
+
+async fn make_room(handshakes: &mut VecDeque<(Instant, JoinHandle<()>)>) {
+    loop {
+        handshakes.retain(|(_, task)| !task.is_finished());
+        match handshakes.front() {
+            Some((started, oldest)) if handshakes.len() >= MAX_HANDSHAKES => {
+                if started.elapsed() >= CROWDED_HANDSHAKE_TIME {
+                    oldest.abort();
+                    handshakes.pop_front();
+                } else {
+                    sleep(Duration::from_millis(2)).await;
+                }
+            }
+            _ => return,
+        }
+    }
+}
+
+impl Door {
+    async fn admit<F>(self: Arc<Self>, stream: TcpStream, serve: impl Fn(Stream, Role) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let (stream, role) = match timeout(HANDSHAKE_TIME, self.handshake(stream)).await {
+            Ok(Ok(caller)) => caller,
+            // Not a warning, or a stranger could fill the disk with them.
+            Ok(Err(error)) => return tracing::debug!("turned a caller away: {error}"),
+            Err(_) => return tracing::debug!("turned a silent caller away"),
+        };
+        let places = if role == Role::Node { &self.nodes } else { &self.clients };
+        let Ok(place) = places.clone().try_acquire_owned() else {
+            return tracing::debug!("turned a caller away: too many of the role {role:?}");
+        };
+        let conversations = Box::pin(serve(stream, role));
+        tokio::spawn(async move {
+            conversations.await;
+            drop(place);
+        });
+    }
+
+    async fn handshake(&self, stream: TcpStream) -> io::Result<(Stream, Role)> {
+        let socket = Socket::new(stream, self.link.clone())?;
+        let Some(tls) = &self.tls else { return Ok((Box::new(socket.trusted()), Role::Node)) };
+        let mut stream = tls.acceptor.accept(socket).await?;
+        let (socket, session) = stream.get_mut();
+        socket.trust();
+        session.set_buffer_limit(Some(PIECE_BYTES));
+        let role = tls.role(session.peer_certificates().unwrap_or_default());
+        Ok((Box::new(stream), role))
+    }
+}

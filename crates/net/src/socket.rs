@@ -1,0 +1,155 @@
+//! What lies under TLS: a TCP stream that is counted, paced and read ahead.
+
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
+
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+    time::{Instant, Sleep, sleep_until},
+};
+
+use crate::Link;
+
+/// rustls asks for 4 KiB at a time, which would be 1,500 system calls for one class block.
+const READ_AHEAD_BYTES: usize = 64 << 10;
+/// An honest handshake takes under 3 KiB. This bounds what a stranger can make rustls buffer.
+const HANDSHAKE_BYTES: usize = 8 << 10;
+
+/// The wait for a socket's next turn on one lane.
+#[derive(Default)]
+struct Rest(Option<Pin<Box<Sleep>>>);
+
+impl Rest {
+    fn until(turn: Option<Instant>) -> Self {
+        Self(turn.map(|turn| Box::pin(sleep_until(turn))))
+    }
+
+    fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        if let Some(sleep) = &mut self.0 {
+            ready!(sleep.as_mut().poll(cx));
+            self.0 = None;
+        }
+        Poll::Ready(())
+    }
+}
+
+pub(crate) struct Socket {
+    stream: TcpStream,
+    link: Arc<Link>,
+    reading: Rest,
+    writing: Rest,
+    /// Allocated only while bytes are arriving, so that a leader's thousand quiet sockets are cheap.
+    ahead: Vec<u8>,
+    consumed: usize,
+    /// How much more the peer may say before it has proved who it is.
+    allowance: Option<usize>,
+}
+
+impl Socket {
+    pub fn new(stream: TcpStream, link: Arc<Link>) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        Ok(Self {
+            stream,
+            link,
+            reading: Rest::default(),
+            writing: Rest::default(),
+            ahead: Vec::new(),
+            consumed: 0,
+            allowance: Some(HANDSHAKE_BYTES),
+        })
+    }
+
+    pub fn trust(&mut self) {
+        self.allowance = None;
+    }
+
+    pub fn trusted(mut self) -> Self {
+        self.trust();
+        self
+    }
+
+    /// Leaves `ahead` empty only at the end of the stream.
+    fn poll_fill(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.allowance == Some(0) {
+            return Poll::Ready(Err(io::Error::other("the handshake is too long")));
+        }
+        ready!(self.reading.poll(cx));
+        ready!(self.stream.poll_read_ready(cx))?;
+        let most = self.allowance.map_or(READ_AHEAD_BYTES, |left| left.min(2048));
+        let mut ahead = Vec::with_capacity(most.min(self.link.incoming.quantum_bytes()));
+        let read = tokio::io::AsyncReadExt::read_buf(&mut self.stream, &mut ahead);
+        let bytes = ready!(std::pin::pin!(read).poll(cx))?;
+        // The reader may leave a short message's tail here for a long time.
+        if bytes < READ_AHEAD_BYTES / 4 {
+            ahead.shrink_to_fit();
+        }
+        (self.ahead, self.consumed) = (ahead, 0);
+        self.allowance = self.allowance.map(|left| left.saturating_sub(bytes));
+        self.reading = Rest::until(self.link.incoming.pay(bytes));
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.ahead.is_empty() {
+            ready!(self.poll_fill(cx))?;
+        }
+        let unread = &self.ahead[self.consumed..];
+        let bytes = unread.len().min(into.remaining());
+        into.put_slice(&unread[..bytes]);
+        self.consumed += bytes;
+        if self.consumed == self.ahead.len() {
+            self.ahead = Vec::new();
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        ready!(self.writing.poll(cx));
+        let mut room = self.link.outgoing.quantum_bytes();
+        let mut turn = [IoSlice::new(&[]); 16];
+        for (taken, slice) in turn.iter_mut().zip(slices) {
+            *taken = IoSlice::new(&slice[..slice.len().min(room)]);
+            room -= taken.len();
+        }
+        let bytes = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, &turn))?;
+        self.writing = Rest::until(self.link.outgoing.pay(bytes));
+        Poll::Ready(Ok(bytes))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}

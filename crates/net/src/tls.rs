@@ -1,0 +1,94 @@
+//! Mutual TLS 1.3, for both ends.
+
+use std::sync::Arc;
+
+use rotamax_base::{Error, Result};
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    client::Resumption,
+    crypto::{CryptoProvider, ring},
+    pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
+    server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier},
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::{Credentials, Holder, Identity, Role};
+
+/// Every class block is encrypted at every hop, so there is one cipher: the cheapest.
+#[allow(
+    deprecated,
+    reason = "ring lacks post-quantum key exchange, but is small and quick to build"
+)]
+fn provider() -> Arc<CryptoProvider> {
+    let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+}
+
+fn unusable(error: impl std::fmt::Display) -> Error {
+    Error::bad_input(error).at("the credentials are unusable")
+}
+
+fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>> {
+    CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>().map_err(unusable)
+}
+
+fn key(identity: &Identity) -> Result<PrivateKeyDer<'static>> {
+    PrivateKeyDer::from_pem_slice(identity.key.as_bytes()).map_err(unusable)
+}
+
+fn roots(authorities: &[&str]) -> Result<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    for certificate in certificates(&authorities.join("\n"))? {
+        roots.add(certificate).map_err(unusable)?;
+    }
+    Ok(roots)
+}
+
+fn verifier(authorities: &[&str]) -> Result<Arc<dyn ClientCertVerifier>> {
+    let roots = Arc::new(roots(authorities)?);
+    WebPkiClientVerifier::builder_with_provider(roots, provider()).build().map_err(unusable)
+}
+
+pub(crate) fn connector(identity: &Identity) -> Result<TlsConnector> {
+    let mut config = ClientConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .map_err(unusable)?
+        .with_root_certificates(roots(&[&identity.authority])?)
+        .with_client_auth_cert(certificates(&identity.certificate)?, key(identity)?)
+        .map_err(unusable)?;
+    // All nodes share a name but not a session cache, so a ticket would only be turned down.
+    config.resumption = Resumption::disabled();
+    Ok(Arc::new(config).into())
+}
+
+/// A node's end: it admits nodes and clients, and tells them apart.
+#[derive(Clone)]
+pub struct ServerTls {
+    pub(crate) acceptor: TlsAcceptor,
+    members: Arc<dyn ClientCertVerifier>,
+}
+
+impl ServerTls {
+    pub fn new(credentials: &Credentials) -> Result<Self> {
+        let node = credentials.identity(Holder::Node)?;
+        let everyone = verifier(&[&node.authority, &credentials.client_authority()?])?;
+        let mut config = ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .map_err(unusable)?
+            .with_client_cert_verifier(everyone)
+            .with_single_cert(certificates(&node.certificate)?, key(&node)?)
+            .map_err(unusable)?;
+        config.send_tls13_tickets = 0;
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        let members = verifier(&[&node.authority])?;
+        Ok(Self { acceptor: Arc::new(config).into(), members })
+    }
+
+    /// `chain` has passed the handshake, so one of the two authorities signed it.
+    pub(crate) fn role(&self, chain: &[CertificateDer<'_>]) -> Role {
+        let is_member = chain.split_first().is_some_and(|(leaf, rest)| {
+            self.members.verify_client_cert(leaf, rest, UnixTime::now()).is_ok()
+        });
+        if is_member { Role::Node } else { Role::Client }
+    }
+}

@@ -1,0 +1,121 @@
+//! Real sockets on loopback: who gets in, what strangers can do, and whether a capped link is honest.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use rotamax_host::{Network, Stream};
+use rotamax_net::{Credentials, Holder, Identity, Link, Listener, Role, ServerTls, TcpNetwork};
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::{Instant, timeout},
+};
+
+fn credentials() -> (TempDir, Credentials) {
+    let folder = tempfile::tempdir().unwrap();
+    let credentials = Credentials::create(folder.path(), &[]).unwrap();
+    (folder, credentials)
+}
+
+/// Says whether the caller is a node, then reads counted runs of bytes and acknowledges each.
+fn serve(credentials: &Credentials, link: Arc<Link>) -> String {
+    let tls = ServerTls::new(credentials).unwrap();
+    let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), Some(tls), link).unwrap();
+    let address = listener.address().to_string();
+    tokio::spawn(listener.run(|mut stream, role| async move {
+        let mut answer = u8::from(role == Role::Node);
+        while stream.write_u8(answer).await.is_ok() && stream.flush().await.is_ok() {
+            let Ok(length) = stream.read_u32().await else { return };
+            let mut bytes = vec![0; length as usize];
+            stream.read_exact(&mut bytes).await.unwrap();
+            answer = u8::from(bytes == pattern(length));
+        }
+    }));
+    address
+}
+
+fn pattern(length: u32) -> Vec<u8> {
+    (0..length).map(|i| (i % 251) as u8).collect()
+}
+
+async fn call(identity: &Identity, link: Arc<Link>, address: &str) -> Option<(Stream, bool)> {
+    let network = TcpNetwork::new(Some(identity), link).unwrap();
+    let mut stream = network.connect(address).await.ok()?;
+    let is_node = stream.read_u8().await.ok()? == 1;
+    Some((stream, is_node))
+}
+
+async fn send(stream: &mut Stream, length: u32) {
+    stream.write_u32(length).await.unwrap();
+    stream.write_all(&pattern(length)).await.unwrap();
+    stream.flush().await.unwrap();
+    assert_eq!(stream.read_u8().await.unwrap(), 1, "the bytes changed");
+}
+
+#[tokio::test]
+async fn nodes_and_clients_are_told_apart_and_others_are_refused() {
+    let ((_a, ours), (_b, theirs)) = (credentials(), credentials());
+    let address = serve(&ours, Link::new(None));
+    let role = async |identity| call(&identity, Link::new(None), &address).await.map(|c| c.1);
+
+    let node = ours.identity(Holder::Node).unwrap();
+    let stranger = theirs.identity(Holder::Node).unwrap();
+    assert_eq!(role(node.clone()).await, Some(true));
+    assert_eq!(role(ours.identity(Holder::Client).unwrap()).await, Some(false));
+    assert_eq!(
+        role(Identity { authority: node.authority.clone(), ..stranger.clone() }).await,
+        None
+    );
+    // And a caller does not talk to a node that it has no reason to trust.
+    assert_eq!(role(Identity { authority: stranger.authority, ..node }).await, None);
+}
+
+#[tokio::test]
+async fn garbage_and_a_crowd_of_silent_callers_keep_nobody_out() {
+    let (_folder, ours) = credentials();
+    let address = serve(&ours, Link::new(None));
+    let mut garbage = TcpStream::connect(&address).await.unwrap();
+    let _ = garbage.write_all(&pattern(100_000)).await;
+    let hung_up = timeout(Duration::from_secs(5), garbage.read_to_end(&mut Vec::new())).await;
+    assert!(hung_up.is_ok());
+
+    let mut crowd = Vec::new();
+    for _ in 0..400 {
+        let mut caller = TcpStream::connect(&address).await.unwrap();
+        caller.write_all(&[0x16, 3, 1]).await.unwrap();
+        crowd.push(caller);
+    }
+    let client = ours.identity(Holder::Client).unwrap();
+    let admitted = timeout(Duration::from_secs(5), call(&client, Link::new(None), &address)).await;
+    assert!(admitted.unwrap().is_some());
+    let oldest = timeout(Duration::from_secs(1), crowd[0].read_u8()).await;
+    assert!(oldest.expect("the oldest has given way").is_err());
+}
+
+#[tokio::test]
+async fn a_cap_is_shared_by_all_connections_and_starves_no_heartbeat() {
+    let (_folder, ours) = credentials();
+    let node = ours.identity(Holder::Node).unwrap();
+    let capped = || Link::new(Some("32Mbit".parse().unwrap()));
+    for (sender, receiver) in [(capped(), Link::new(None)), (Link::new(None), capped())] {
+        let address = serve(&ours, receiver);
+        let connect = async || call(&node, sender.clone(), &address).await.unwrap().0;
+        let started = Instant::now();
+        let bulk = join_all((0..4).map(|_| async { send(&mut connect().await, 2_000_000).await }));
+        let heartbeats = async {
+            let mut stream = connect().await;
+            for _ in 0..10 {
+                send(&mut stream, 100).await;
+            }
+        };
+        tokio::pin!(bulk);
+        tokio::select! {
+            _ = &mut bulk => panic!("the heartbeats waited for the bulk"),
+            () = heartbeats => drop(bulk.await),
+        }
+        // 8 MB at 4 MB/s.
+        assert!(started.elapsed() > Duration::from_millis(1980), "{:?}", started.elapsed());
+        assert!((8_000_000..8_100_000).contains(&sender.sent_bytes()));
+    }
+}
