@@ -2,6 +2,7 @@
 
 mod commands;
 mod output;
+pub mod read_args;
 
 use std::{
     ffi::OsString,

@@ -1,0 +1,85 @@
+use std::path::{Path, PathBuf};
+
+use rotamax_base::{Error, Result};
+use rotamax_data::{
+    list_parts,
+    synth::{Spec, Synth},
+};
+use serde::Serialize;
+
+use crate::Global;
+
+/// Make up a product catalogue to try things on
+///
+/// Writes DIR/train/part-*.svm and DIR/test.svm. The rows depend on the sizes and the seed alone,
+/// so many machines can each make some of the parts.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Training rows. The test file has a tenth as many, and at most 100,000
+    #[arg(long, value_name = "N")]
+    rows: u64,
+    #[arg(long, value_name = "D")]
+    features: u32,
+    #[arg(long, value_name = "K")]
+    classes: u32,
+    /// Non-zeros in a row
+    #[arg(long, default_value_t = 40)]
+    nnz: u32,
+    #[arg(long, default_value_t = 0, value_name = "S")]
+    seed: u64,
+    /// How many files share the training rows [default: one for every 100,000 rows]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
+    parts: Option<u64>,
+    /// Write only this part, counted from 0, and no test file
+    #[arg(long, value_name = "I")]
+    part: Option<u64>,
+    /// Write only the test file
+    #[arg(long, conflicts_with = "part")]
+    test_only: bool,
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+}
+
+#[derive(Serialize)]
+struct Written {
+    train_rows: u64,
+    test_rows: u64,
+    parts: u64,
+}
+
+pub fn run(args: Args, global: &Global) -> Result<()> {
+    let Args { rows, features, classes, nnz: nonzeros, seed, ref out, .. } = args;
+    let synth = Synth::new(Spec { rows, features, classes, nonzeros, seed })?;
+    let parts = args.parts.unwrap_or(synth.default_parts());
+    let test_rows = synth.test_rows().count() as u64;
+    let written = if args.test_only {
+        synth.write_file(synth.test_rows(), &Synth::test_path(out))?;
+        Written { train_rows: 0, test_rows, parts }
+    } else if let Some(part) = args.part {
+        if part >= parts {
+            return Err(Error::bad_input(format!("the parts are numbered 0 to {}", parts - 1)));
+        }
+        let rows = synth.part_rows(part, parts);
+        synth.write_file(rows.clone(), &Synth::part_path(out, part))?;
+        Written { train_rows: rows.count() as u64, test_rows: 0, parts }
+    } else {
+        refuse_leftovers(out, parts)?;
+        synth.write_all(out, parts)?;
+        Written { train_rows: rows, test_rows, parts }
+    };
+    global.report(&written, |Written { train_rows, test_rows, .. }| {
+        format!("Wrote {train_rows} training rows and {test_rows} test rows to {}", out.display())
+    })
+}
+
+/// Parts from an earlier, larger run would silently become part of the new data set.
+fn refuse_leftovers(out: &Path, parts: u64) -> Result<()> {
+    let ours: Vec<_> = (0..parts).map(|part| Synth::part_path(out, part)).collect();
+    let present = list_parts(&[out.join("train")]).unwrap_or_default();
+    match present.iter().find(|part| !ours.iter().any(|path| path == Path::new(&part.name))) {
+        Some(part) => {
+            Err(Error::bad_input("it would mix with the new parts; remove it").at(&part.name))
+        }
+        None => Ok(()),
+    }
+}

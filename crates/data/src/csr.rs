@@ -1,0 +1,100 @@
+//! Rows that are already in memory, as SciPy keeps them.
+
+use std::{
+    io::{BufWriter, Write},
+    ops::Range,
+};
+
+use rotamax_base::{Error, Result};
+
+use crate::{
+    RawRow,
+    read::{RowSource, rows_file::MAGIC},
+    record,
+};
+
+/// A compressed sparse row matrix with labels. Indices may be unsorted, and zeros explicit.
+#[derive(Clone, Copy, Debug)]
+pub struct CsrRows<'a> {
+    /// SciPy's `indptr`: one more than there are rows.
+    pub row_starts: &'a [u64],
+    pub indices: &'a [u32],
+    pub values: &'a [f32],
+    /// The names of the classes, in any order. One that no row has gets no class.
+    pub labels: &'a [String],
+    /// Each row's place in `labels`. Empty if the rows have no labels.
+    pub row_labels: &'a [u32],
+    pub weights: Option<&'a [f32]>,
+}
+
+impl<'a> CsrRows<'a> {
+    pub fn rows(&self) -> usize {
+        self.row_starts.len().saturating_sub(1)
+    }
+
+    /// Overwrites `row` with the row at `index`.
+    pub fn read_row(&self, index: usize, row: &mut RawRow) -> Result<()> {
+        row.clear();
+        row.text = None;
+        let filled = self.fill(index, row);
+        let filled = filled.ok_or_else(|| Error::bad_input("the arrays do not fit together"));
+        filled.and_then(|()| row.tidy()).map_err(|error| error.at(format_args!("row {index}")))
+    }
+
+    fn fill(&self, index: usize, row: &mut RawRow) -> Option<()> {
+        let span = *self.row_starts.get(index)? as usize..*self.row_starts.get(index + 1)? as usize;
+        row.keys.extend(self.indices.get(span.clone())?.iter().map(|&key| u64::from(key)));
+        row.values.extend_from_slice(self.values.get(span)?);
+        if !self.row_labels.is_empty() {
+            row.label.push_str(self.labels.get(*self.row_labels.get(index)? as usize)?);
+        }
+        if let Some(weights) = self.weights {
+            row.weight = *weights.get(index)?;
+        }
+        Some(())
+    }
+
+    /// Writes a part that any reader recognises, and that gives back exactly these rows.
+    pub fn write_to(&self, out: impl Write) -> Result<()> {
+        let mut out = BufWriter::new(out);
+        out.write_all(MAGIC)?;
+        out.write_all(&(self.rows() as u64).to_le_bytes())?;
+        let (mut row, mut bytes) = (RawRow::default(), Vec::new());
+        for index in 0..self.rows() {
+            self.read_row(index, &mut row)?;
+            bytes.clear();
+            record::write(&mut bytes, row.label.as_bytes(), row.weight, &row.keys, &row.values);
+            out.write_all(&bytes)?;
+        }
+        Ok(out.flush()?)
+    }
+
+    /// The rows in `range`, sharing these arrays. Each can be written as a part of its own.
+    pub fn slice(&self, range: Range<usize>) -> Self {
+        Self {
+            row_starts: self.row_starts.get(range.start..=range.end).unwrap_or_default(),
+            row_labels: self.row_labels.get(range.clone()).unwrap_or_default(),
+            weights: self.weights.map(|weights| weights.get(range).unwrap_or_default()),
+            ..*self
+        }
+    }
+
+    pub(crate) fn source(self, range: Range<usize>) -> impl RowSource + 'a {
+        CsrSource { rows: self, range }
+    }
+}
+
+struct CsrSource<'a> {
+    rows: CsrRows<'a>,
+    range: Range<usize>,
+}
+
+impl RowSource for CsrSource<'_> {
+    fn next_row(&mut self, row: &mut RawRow) -> Result<bool> {
+        self.range.next().map_or(Ok(false), |index| self.rows.read_row(index, row).map(|()| true))
+    }
+
+    fn blame(&self, error: Error) -> Error {
+        error.at(format_args!("row {}", self.range.start - 1))
+    }
+}

@@ -1,0 +1,252 @@
+//! The four steps of ingest on one machine, on the threads of the current rayon pool.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use rayon::prelude::*;
+use rotamax_base::{Buffer, Digest, Error, Result};
+use rotamax_schedule::ExampleBlock;
+
+use crate::{
+    Catalogue, CsrRows, Parser, ReadOptions, Summary, assemble, cut_pieces, data_hash, list_parts,
+    scatter,
+    shelf::{Item, Shelf},
+    shuffle::section_range,
+};
+
+const CHUNK_BYTES: u64 = 4 << 20;
+/// What one thread needs to assemble an example block, which is the largest step.
+const THREAD_BYTES: u64 = 16 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Parse,
+    Scatter,
+    Assemble,
+}
+
+/// Told the share of a step that is done, from any thread. An error from it stops the ingest.
+type Progress<'a> = &'a (dyn Fn(Step, f64) -> Result<()> + Sync);
+
+#[derive(Clone, Default)]
+pub struct IngestOptions<'a> {
+    pub read: ReadOptions,
+    /// Without it, everything stays in memory: briefly about twice the example blocks' size.
+    pub spill: Option<Spill>,
+    pub progress: Option<Progress<'a>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Spill {
+    /// For scratch files, which have no names and vanish with the [`Dataset`].
+    pub folder: PathBuf,
+    /// The most that ingest may use while it runs, beside the catalogue.
+    pub memory_bytes: u64,
+    /// The example blocks stay in memory afterwards only if they take no more than this.
+    pub resident_bytes: u64,
+}
+
+pub struct Dataset {
+    catalogue: Catalogue,
+    hash: Digest,
+    blocks: Vec<Block>,
+    shelf: Shelf,
+}
+
+struct Block {
+    rows: usize,
+    bytes: usize,
+    digest: Digest,
+    place: Place,
+}
+
+enum Place {
+    Memory(Arc<ExampleBlock>),
+    Shelf(Item),
+}
+
+impl Dataset {
+    pub fn catalogue(&self) -> &Catalogue {
+        &self.catalogue
+    }
+
+    pub fn hash(&self) -> Digest {
+        self.hash
+    }
+
+    /// Shared if it is in memory, and otherwise read from disk afresh.
+    pub fn block(&self, example_block: u32) -> Result<Arc<ExampleBlock>> {
+        match &self.blocks[example_block as usize].place {
+            Place::Memory(block) => Ok(block.clone()),
+            Place::Shelf(item) => {
+                let mut buffer = Buffer::zeroed(item.len());
+                self.shelf.read(item, 0, &mut buffer)?;
+                ExampleBlock::from_buffer(buffer).map(Arc::new)
+            }
+        }
+    }
+
+    pub fn block_rows(&self, example_block: u32) -> usize {
+        self.blocks[example_block as usize].rows
+    }
+
+    pub fn largest_block_bytes(&self) -> usize {
+        self.blocks.iter().map(|block| block.bytes).max().unwrap_or(0)
+    }
+
+    /// How much of the example blocks is in memory: all or none.
+    pub fn resident_bytes(&self) -> u64 {
+        let resident = self.blocks.iter().filter(|block| matches!(block.place, Place::Memory(_)));
+        resident.map(|block| block.bytes as u64).sum()
+    }
+}
+
+/// Reads files and folders.
+pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dataset> {
+    let parts = list_parts(paths)?;
+    let job = Ingest::new(options);
+    let total_bytes: u64 = parts.iter().map(|part| part.bytes).sum();
+    let piece_bytes = (total_bytes / (4 * job.threads as u64)).clamp(1 << 20, 256 << 20);
+    let pieces = cut_pieces(&parts, piece_bytes);
+    let (chunks, summary) = job.parse(pieces.len(), |i| Parser::open(&pieces[i], &options.read))?;
+    let names: Vec<_> = paths.iter().take(3).map(|p| p.as_ref().display().to_string()).collect();
+    let place = names.join(", ") + if paths.len() > names.len() { ", ..." } else { "" };
+    let catalogue = Catalogue::from_summary(summary, &options.read).map_err(|e| e.at(place))?;
+    job.shuffle(chunks, catalogue)
+}
+
+/// Gives the same data set as the same rows in files would.
+pub fn ingest_rows(rows: CsrRows, options: &IngestOptions) -> Result<Dataset> {
+    let job = Ingest::new(options);
+    let share = rows.rows().div_ceil(job.threads).max(4096);
+    let open = |i: usize| Ok(Parser::new(rows.source(i * share..rows.rows().min((i + 1) * share))));
+    let (chunks, summary) = job.parse(rows.rows().div_ceil(share), open)?;
+    job.shuffle(chunks, Catalogue::from_summary(summary, &options.read)?)
+}
+
+struct Ingest<'a> {
+    options: &'a IngestOptions<'a>,
+    threads: usize,
+    chunk_bytes: usize,
+}
+
+/// Every chunk, in row order, with its number of rows.
+struct Chunks {
+    shelf: Shelf,
+    items: Vec<(u64, Item)>,
+}
+
+impl<'a> Ingest<'a> {
+    fn new(options: &'a IngestOptions<'a>) -> Self {
+        // Half of the memory is for the threads to work in, and a quarter for each of two shelves.
+        let working_bytes = options.spill.as_ref().map_or(u64::MAX, |spill| spill.memory_bytes / 2);
+        let threads = (working_bytes / THREAD_BYTES).clamp(1, rayon::current_num_threads() as u64);
+        let chunk_bytes = (working_bytes / threads / 4).clamp(64 << 10, CHUNK_BYTES);
+        Self { options, threads: threads as usize, chunk_bytes: chunk_bytes as usize }
+    }
+
+    fn shelf(&self) -> Shelf {
+        match &self.options.spill {
+            Some(spill) => Shelf::new(spill.memory_bytes / 4, &spill.folder),
+            None => Shelf::new(u64::MAX, Path::new("")),
+        }
+    }
+
+    fn parse<'p>(
+        &self,
+        pieces: usize,
+        open: impl Fn(usize) -> Result<Parser<'p>> + Sync,
+    ) -> Result<(Chunks, Summary)> {
+        let (shelf, merged) = (self.shelf(), Mutex::new(None));
+        let by_piece = self.each(Step::Parse, 0..pieces, |piece| {
+            let (mut parser, mut items) = (open(piece)?, Vec::new());
+            while let Some(mut chunk) = parser.next_chunk(self.chunk_bytes)? {
+                chunk.bytes.shrink_to_fit();
+                items.push((chunk.rows, shelf.put(chunk.bytes)?));
+            }
+            merge_into(&merged, parser.finish());
+            Ok(items)
+        })?;
+        let summary = merged.into_inner().expect("no thread panicked").unwrap_or_default();
+        Ok((Chunks { shelf, items: by_piece.into_iter().flatten().collect() }, summary))
+    }
+
+    fn shuffle(&self, chunks: Chunks, catalogue: Catalogue) -> Result<Dataset> {
+        let mut rows_before = 0;
+        let numbered = chunks.items.into_iter().map(|(rows, item)| {
+            rows_before += rows;
+            (rows_before - rows, item)
+        });
+        let run_shelf = self.shelf();
+        let runs = self.each(Step::Scatter, numbered, |(first_row, item)| {
+            let run = scatter(&chunks.shelf.get(&item, 0..item.len())?, first_row, &catalogue)?;
+            Ok((run.offsets, run_shelf.put(run.bytes)?))
+        })?;
+        drop(chunks.shelf);
+
+        let shape = catalogue.shape();
+        let fits =
+            |spill: &Spill| shape.data_bytes() <= spill.resident_bytes.min(spill.memory_bytes / 4);
+        let (resident, shelf) = (self.options.spill.as_ref().is_none_or(fits), self.shelf());
+        let blocks = self.each(Step::Assemble, 0..shape.example_blocks, |index| {
+            let sections =
+                runs.iter().map(|(offsets, run)| run_shelf.get(run, section_range(offsets, index)));
+            let sections = sections.collect::<Result<Vec<_>>>()?;
+            let block = assemble(&catalogue, sections.iter().map(|section| &section[..]))?;
+            let (rows, bytes) = (block.rows(), block.as_bytes().len());
+            let digest = Digest::of(block.as_bytes());
+            let place = match resident {
+                true => Place::Memory(Arc::new(block)),
+                false => Place::Shelf(shelf.put_on_disk(block.as_bytes())?),
+            };
+            Ok(Block { rows, bytes, digest, place })
+        })?;
+        if blocks.iter().map(|block| block.rows as u64).sum::<u64>() != shape.rows {
+            return Err(Error::damaged("rows went missing from the scratch files"));
+        }
+        runs.into_par_iter().for_each(drop);
+        let digests: Vec<_> = blocks.iter().map(|block| block.digest).collect();
+        Ok(Dataset { hash: data_hash(catalogue.digest(), &digests), catalogue, blocks, shelf })
+    }
+
+    /// Starts tasks in order and none after a failure, so the error is always the earliest one.
+    fn each<T: Send, R: Send>(
+        &self,
+        step: Step,
+        tasks: impl ExactSizeIterator<Item = T> + Send,
+        work: impl Fn(T) -> Result<R> + Sync,
+    ) -> Result<Vec<R>> {
+        let total = tasks.len();
+        let queue = Mutex::new(tasks.enumerate());
+        let next = || queue.lock().expect("no thread panicked").next();
+        let (done, failures) = (AtomicUsize::new(0), AtomicU64::new(0));
+        let run = |(index, task)| {
+            let result = work(task).and_then(|result| {
+                let share = (done.fetch_add(1, Relaxed) + 1) as f64 / total as f64;
+                self.options.progress.map_or(Ok(()), |report| report(step, share)).map(|()| result)
+            });
+            failures.fetch_add(result.is_err().into(), Relaxed);
+            (index, result)
+        };
+        let worker = |_| std::iter::from_fn(|| (failures.load(Relaxed) == 0).then(next)?).map(run);
+        let mut results: Vec<_> =
+            (0..self.threads.min(total)).into_par_iter().flat_map_iter(worker).collect();
+        results.sort_unstable_by_key(|&(index, _)| index);
+        results.into_iter().map(|(_, result)| result).collect()
+    }
+}
+
+/// Merges outside the lock, so that threads which finish together do not queue.
+fn merge_into(merged: &Mutex<Option<Summary>>, mut summary: Summary) {
+    loop {
+        let mut slot = merged.lock().expect("no thread panicked");
+        let Some(other) = slot.take() else { return *slot = Some(summary) };
+        drop(slot);
+        summary.merge(other);
+    }
+}

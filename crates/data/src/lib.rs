@@ -1,0 +1,41 @@
+//! From people's files to example blocks. It knows nothing about training or clusters.
+//!
+//! Ingest is a map-reduce of four pure steps, none of which sees all the rows:
+//!
+//! 1. A [`Parser`] turns a [`Piece`] of a file into [`Chunk`]s of rows, and a [`Summary`].
+//! 2. The summaries are merged, in any order, and give the [`Catalogue`] of labels and features.
+//! 3. [`scatter`] renumbers a chunk's rows and groups them by example block, in a [`Run`].
+//! 4. [`assemble`] makes one example block from its section of every run.
+//!
+//! The catalogue and the example blocks depend on the rows and their order alone: not on files,
+//! pieces, chunks or formats. [`ingest`] runs the steps on one machine, and a cluster runs the same.
+
+mod catalogue;
+mod csr;
+mod ingest;
+mod key_map;
+mod names;
+mod options;
+mod parser;
+mod part;
+mod piece;
+mod read;
+mod record;
+mod row;
+mod shelf;
+mod shuffle;
+mod store;
+mod summary;
+pub mod synth;
+
+pub use catalogue::{Catalogue, data_hash};
+pub use csr::CsrRows;
+pub use ingest::{Dataset, IngestOptions, Spill, Step, ingest, ingest_rows};
+pub use options::{Format, ReadOptions};
+pub use parser::{Chunk, Parser};
+pub use part::{Part, compare_names, list_parts};
+pub use piece::{Piece, cut_pieces, locate_error};
+pub use read::RowReader;
+pub use row::{EncodedRow, RawRow};
+pub use shuffle::{Run, assemble, scatter};
+pub use summary::Summary;

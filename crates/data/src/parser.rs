@@ -1,0 +1,93 @@
+//! The first step of ingest: a piece becomes chunks of rows, and a summary of them.
+
+use std::io::Read;
+
+use rotamax_base::{Error, Result};
+
+use crate::{
+    Piece, RawRow, ReadOptions, Summary,
+    read::{PieceReader, Purpose, RowSource},
+    record,
+    summary::Census,
+};
+
+/// Consecutive rows, parsed but not yet numbered.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Chunk {
+    pub rows: u64,
+    pub bytes: Vec<u8>,
+}
+
+pub struct Parser<'a> {
+    source: Box<dyn RowSource + 'a>,
+    row: RawRow,
+    census: Census,
+}
+
+impl<'a> Parser<'a> {
+    /// Reads the piece from where it is stored.
+    pub fn open(piece: &Piece, options: &ReadOptions) -> Result<Self> {
+        Ok(Self::new(PieceReader::open(piece, options, Purpose::Training)?))
+    }
+
+    /// Reads what [`Piece::open`] gave on another machine, and never touches the piece's path.
+    /// That machine can put a true line number into an error with [`crate::locate_error`].
+    pub fn from_reader(
+        piece: &Piece,
+        bytes: impl Read + Send + 'a,
+        options: &ReadOptions,
+    ) -> Result<Self> {
+        Ok(Self::new(PieceReader::from_stream(piece, Box::new(bytes), options, Purpose::Training)?))
+    }
+
+    pub(crate) fn new(source: impl RowSource + 'a) -> Self {
+        Self { source: Box::new(source), row: RawRow::default(), census: Census::default() }
+    }
+
+    /// Refuses a line longer than this. Parsing one takes up to about eight times its length.
+    #[must_use]
+    pub fn with_longest_line(mut self, bytes: usize) -> Self {
+        self.source.set_longest_line(bytes);
+        self
+    }
+
+    /// The next rows: at least one, and no more once they reach `max_bytes`.
+    pub fn next_chunk(&mut self, max_bytes: usize) -> Result<Option<Chunk>> {
+        let (mut chunk, row) = (Chunk::default(), &mut self.row);
+        while (chunk.rows == 0 || chunk.bytes.len() < max_bytes) && self.source.next_row(row)? {
+            if row.label.is_empty() {
+                return Err(self.source.blame(Error::bad_input("the row has no label")));
+            }
+            self.census.add(row);
+            record::write(
+                &mut chunk.bytes,
+                row.label.as_bytes(),
+                row.weight,
+                &row.keys,
+                &row.values,
+            );
+            chunk.rows += 1;
+            reserve_once(&mut chunk.bytes, max_bytes);
+        }
+        Ok((chunk.rows > 0).then_some(chunk))
+    }
+
+    /// About how much memory the summary takes so far. It grows with the number of distinct features.
+    pub fn summary_memory_bytes(&self) -> usize {
+        self.census.memory_bytes()
+    }
+
+    /// The summary of the chunks given out so far.
+    pub fn finish(self) -> Summary {
+        self.census.finish()
+    }
+}
+
+/// A chunk that is clearly not tiny goes straight to its full size: doubling would overshoot it.
+fn reserve_once(bytes: &mut Vec<u8>, max_bytes: usize) {
+    const TINY_BYTES: usize = 16 << 10;
+    let full = max_bytes.min(256 << 20) + TINY_BYTES;
+    if bytes.len() > TINY_BYTES && bytes.capacity() < full {
+        bytes.reserve_exact(full - bytes.len());
+    }
+}

@@ -1,0 +1,87 @@
+//! The files of a data set, and their order.
+
+use std::{cmp::Ordering, path::Path};
+
+use rayon::prelude::*;
+use rotamax_base::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::{Format, read::sniff, store};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// A path, an `s3://` address, or `-` for the standard input.
+    pub name: String,
+    /// As stored. Zero for a pipe.
+    pub bytes: u64,
+    /// The format that its start suggests, if it is plain lines and so can be cut.
+    pub lines: Option<Format>,
+}
+
+/// The files at or under `paths`, in the order of [`compare_names`], which numbers the rows.
+pub fn list_parts(paths: &[impl AsRef<Path>]) -> Result<Vec<Part>> {
+    let mut entries = Vec::new();
+    for path in paths {
+        for (name, bytes) in list_one(path.as_ref())? {
+            entries.push((absolute(&name), name, bytes));
+        }
+    }
+    entries.sort_by(|a, b| compare_names(&a.0, &b.0));
+    if let Some(twins) = entries.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+        return Err(Error::bad_input("the file is given twice").at(&twins[1].1));
+    }
+    let describe = |(_, name, bytes): (_, String, Option<u64>)| {
+        let lines = if bytes > Some(0) { sniff::plain_lines(&name)? } else { None };
+        Ok(Part { name, bytes: bytes.unwrap_or(0), lines })
+    };
+    let parts: Vec<_> = entries.into_par_iter().map(describe).collect();
+    parts.into_iter().collect()
+}
+
+pub(crate) fn list_one(path: &Path) -> Result<Vec<store::Entry>> {
+    let mut entries = store::list(&store::name_of(path)?)?;
+    if entries.is_empty() {
+        return Err(Error::bad_input("the folder has no data files").at(path.display()));
+    }
+    entries.sort_by(|a, b| compare_names(&a.0, &b.0));
+    Ok(entries)
+}
+
+/// So that the order does not depend on how a path was spelled.
+fn absolute(name: &str) -> String {
+    let path = std::path::absolute(name).unwrap_or_else(|_| name.into());
+    let mut plain = std::path::PathBuf::new();
+    for component in path.components() {
+        match component {
+            std::path::Component::ParentDir => drop(plain.pop()),
+            other => plain.push(other),
+        }
+    }
+    plain.to_string_lossy().into_owned()
+}
+
+/// Byte order, except that runs of digits compare as numbers: `part-2` is before `part-10`.
+pub fn compare_names(a: &str, b: &str) -> Ordering {
+    fn atoms(name: &str) -> impl Iterator<Item = (u8, usize, &[u8])> {
+        name.as_bytes().chunk_by(|x, y| x.is_ascii_digit() && y.is_ascii_digit()).map(|atom| {
+            let digits = &atom[atom.iter().take_while(|&&byte| byte == b'0').count()..];
+            (if atom[0].is_ascii_digit() { b'0' } else { atom[0] }, digits.len(), digits)
+        })
+    }
+    atoms(a).cmp(atoms(b)).then_with(|| a.cmp(b))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_in_names_sort_as_numbers() {
+        let sorted = ["a", "a/x", "p-0", "p-02", "p-2", "p-2.gz", "p-10", "p-a", "q"];
+        for (i, a) in sorted.iter().enumerate() {
+            for (j, b) in sorted.iter().enumerate() {
+                assert_eq!(compare_names(a, b), i.cmp(&j), "{a} and {b}");
+            }
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! `label index:value index:value ... # comment`
+
+use rotamax_base::{Error, Result};
+
+use super::{Decoder, excerpt, lines::Lines, number};
+use crate::{RawRow, ReadOptions};
+
+pub struct Libsvm<'a> {
+    lines: Lines<'a>,
+    first_label: bool,
+}
+
+impl<'a> Libsvm<'a> {
+    pub fn new(lines: Lines<'a>, options: &ReadOptions) -> Self {
+        Self { lines, first_label: options.first_label }
+    }
+}
+
+impl Decoder for Libsvm<'_> {
+    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool> {
+        row.text = None;
+        loop {
+            let is_first = self.lines.next_is_first_of_file();
+            let Some(line) = self.lines.next(longest_line)? else { return Ok(false) };
+            let line = line.trim_ascii();
+            if line.is_empty() || line[0] == b'#' || (is_first && is_size_header(line)) {
+                continue;
+            }
+            let first = word_at(line, 0);
+            let label = if number::any_pair(first).is_some() { &[][..] } else { first };
+            read_label(label, self.first_label, &mut row.label)?;
+            read_pairs(line, if label.is_empty() { 0 } else { label.len() + 1 }, row)?;
+            return Ok(true);
+        }
+    }
+
+    fn position(&self) -> u64 {
+        self.lines.number()
+    }
+}
+
+/// The Extreme Classification Repository's files start with their rows, features and labels.
+fn is_size_header(line: &[u8]) -> bool {
+    let mut words = line.split(|&byte| byte == b' ');
+    words.clone().count() == 3 && words.all(is_digits)
+}
+
+fn is_digits(word: &[u8]) -> bool {
+    !word.is_empty() && word.iter().all(u8::is_ascii_digit)
+}
+
+pub fn looks_like_pair(word: &[u8]) -> bool {
+    memchr::memchr(b':', word).is_some_and(|at| is_digits(&word[..at]) || &word[..at] == b"qid")
+}
+
+fn word_at(line: &[u8], at: usize) -> &[u8] {
+    let rest = &line[at..];
+    &rest[..rest.iter().position(u8::is_ascii_whitespace).unwrap_or(rest.len())]
+}
+
+fn read_label(word: &[u8], first_label: bool, label: &mut String) -> Result<()> {
+    let mut text = super::text::label(word)?;
+    if let Some((first, _)) = text.split_once(',')
+        && word.split(|&byte| byte == b',').all(is_digits)
+    {
+        if !first_label {
+            return Err(super::text::several_labels());
+        }
+        text = first;
+    }
+    if ["nan", "-nan", "inf", "-inf"].iter().any(|bad| text.eq_ignore_ascii_case(bad)) {
+        return Err(Error::bad_input(format!("the label is {text}")));
+    }
+    match whole_number(text) {
+        Some(number) => *label = number.to_string(),
+        None => label.push_str(text),
+    }
+    Ok(())
+}
+
+/// Sees the integer in `+1`, `3.0` and `3e+00`. Codes like `007`, `1.10` and `1e5` stay as they are.
+fn whole_number(label: &str) -> Option<i64> {
+    if !label.contains(['+', '.']) {
+        return None;
+    }
+    let number: f64 = label.parse().ok()?;
+    (number.fract() == 0.0 && number.abs() < 1e15).then_some(number as i64)
+}
+
+fn read_pairs(line: &[u8], mut at: usize, row: &mut RawRow) -> Result<()> {
+    while at < line.len() {
+        if let Some((index, value, next)) = number::plain_pair(line, at) {
+            row.keys.push(index);
+            row.values.push(value);
+            at = next;
+            continue;
+        }
+        let word = word_at(line, at);
+        let comment = memchr::memchr(b'#', word);
+        read_odd_word(&word[..comment.unwrap_or(word.len())], row)?;
+        at = if comment.is_some() { line.len() } else { at + word.len() + 1 };
+    }
+    Ok(())
+}
+
+fn read_odd_word(word: &[u8], row: &mut RawRow) -> Result<()> {
+    if let Some((index, value)) = number::any_pair(word) {
+        row.keys.push(index);
+        row.values.push(value);
+    } else if let Some(weight) = word.strip_prefix(b"cost:").and_then(number::any_value) {
+        row.weight = weight;
+    } else if !word.is_empty() && !word.strip_prefix(b"qid:").is_some_and(is_digits) {
+        let hint = if word.contains(&b':') { "" } else { "; for raw text, use --format tsv" };
+        return Err(Error::bad_input(format!(
+            "expected index:value, like 12:0.5, but found {}{hint}",
+            excerpt(word)
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,197 @@
+//! Readers: bytes in some format go in, and tidy rows come out.
+
+mod libsvm;
+mod lines;
+mod number;
+pub(crate) mod rows_file;
+pub(crate) mod sniff;
+pub(crate) mod text;
+
+use std::{io, path::Path};
+
+use rotamax_base::{Error, Result};
+
+use crate::{
+    Catalogue, EncodedRow, Format, Piece, RawRow, ReadOptions, locate_error, part, store::Stream,
+};
+
+const LONGEST_LINE_BYTES: usize = 256 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Training,
+    /// Rows for a model, which need no labels and must be of the model's kind.
+    Query {
+        text: bool,
+    },
+}
+
+/// Whatever a parser can take rows from. Its errors say where they happened.
+pub(crate) trait RowSource: Send {
+    /// Overwrites `row`, or returns false at the end.
+    fn next_row(&mut self, row: &mut RawRow) -> Result<bool>;
+    /// Attributes an error to the last row.
+    fn blame(&self, error: Error) -> Error;
+    fn set_longest_line(&mut self, _bytes: usize) {}
+}
+
+/// One format's reader, which leaves it to [`PieceReader`] to check rows and to place errors.
+trait Decoder: Send {
+    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool>;
+    /// The line or row that was read last, from 1.
+    fn position(&self) -> u64;
+}
+
+pub(crate) struct PieceReader<'a> {
+    piece: Piece,
+    /// Whether the piece's name may be opened to count lines.
+    reachable: bool,
+    longest_line: usize,
+    decoder: Box<dyn Decoder + 'a>,
+}
+
+impl<'a> PieceReader<'a> {
+    pub fn open(piece: &Piece, options: &ReadOptions, purpose: Purpose) -> Result<Self> {
+        Ok(Self { reachable: true, ..Self::from_stream(piece, piece.open()?, options, purpose)? })
+    }
+
+    pub fn from_stream(
+        piece: &Piece,
+        stream: Stream<'a>,
+        options: &ReadOptions,
+        purpose: Purpose,
+    ) -> Result<Self> {
+        options.validate()?;
+        let decoder = decoder(piece, stream, options, purpose).map_err(|e| e.at(&piece.name))?;
+        Ok(Self {
+            piece: piece.clone(),
+            reachable: false,
+            longest_line: LONGEST_LINE_BYTES,
+            decoder,
+        })
+    }
+}
+
+fn decoder<'a>(
+    piece: &Piece,
+    stream: Stream<'a>,
+    options: &ReadOptions,
+    purpose: Purpose,
+) -> Result<Box<dyn Decoder + 'a>> {
+    let (stream, seen) = match piece.range {
+        Some(_) => (stream, piece.format),
+        None => sniff::unwrap(&piece.name, stream).map_err(read_error)?,
+    };
+    let format = match (options.format, seen, purpose) {
+        (Format::Auto, Format::Libsvm, Purpose::Query { text: true }) => Format::Tsv,
+        (Format::Auto, Format::Tsv | Format::Fasttext, Purpose::Query { text: false }) => {
+            Format::Libsvm
+        }
+        (Format::Auto, seen, _) => seen,
+        (chosen, ..) => chosen,
+    };
+    let lines = |stream| lines::Lines::new(stream, piece.start() == 0);
+    Ok(match format {
+        Format::Auto | Format::Libsvm => Box::new(libsvm::Libsvm::new(lines(stream), options)),
+        Format::Tsv | Format::Fasttext => {
+            Box::new(text::Text::new(lines(stream), format, options, purpose))
+        }
+        Format::Rows => Box::new(rows_file::RowsFile::new(stream)?),
+        Format::Parquet => return Err(Error::bad_input("Parquet cannot be read yet")),
+    })
+}
+
+impl RowSource for PieceReader<'_> {
+    fn next_row(&mut self, row: &mut RawRow) -> Result<bool> {
+        row.clear();
+        match self.decoder.next_row(row, self.longest_line) {
+            Ok(true) => row.tidy().map(|()| true),
+            other => other,
+        }
+        .map_err(|error| self.blame(error))
+    }
+
+    fn blame(&self, error: Error) -> Error {
+        let error = error.at(self.piece.place(self.decoder.position()));
+        if self.reachable { locate_error(std::slice::from_ref(&self.piece), error) } else { error }
+    }
+
+    fn set_longest_line(&mut self, bytes: usize) {
+        self.longest_line = bytes;
+    }
+}
+
+/// Decompressors mark what they cannot decode as invalid data, which is the input's fault.
+fn read_error(error: io::Error) -> Error {
+    match error.kind() {
+        io::ErrorKind::InvalidData => Error::bad_input(error),
+        _ => error.into(),
+    }
+}
+
+/// Shows a user a little of what could not be read.
+fn excerpt(bytes: &[u8]) -> String {
+    let shown = String::from_utf8_lossy(&bytes[..bytes.len().min(40)]);
+    format!("`{}{}`", shown.escape_debug(), if bytes.len() > 40 { "..." } else { "" })
+}
+
+/// Streams rows to a model: the paths in the order given, and each folder's files by name.
+pub struct RowReader<'a> {
+    catalogue: &'a Catalogue,
+    options: ReadOptions,
+    waiting: std::vec::IntoIter<Piece>,
+    current: Option<PieceReader<'static>>,
+    row: RawRow,
+}
+
+impl<'a> RowReader<'a> {
+    pub fn open(paths: &[impl AsRef<Path>], catalogue: &'a Catalogue) -> Result<Self> {
+        let mut pieces = Vec::new();
+        for path in paths {
+            let entries = part::list_one(path.as_ref())?;
+            pieces
+                .extend(entries.iter().map(|(name, bytes)| Piece::whole(name, bytes.unwrap_or(0))));
+        }
+        let options = catalogue.options().clone();
+        Ok(Self {
+            catalogue,
+            options,
+            waiting: pieces.into_iter(),
+            current: None,
+            row: RawRow::default(),
+        })
+    }
+
+    #[must_use]
+    pub fn with_format(mut self, format: Format) -> Self {
+        self.options.format = format;
+        self
+    }
+
+    /// The next row, in the catalogue's numbers.
+    pub fn next_row(&mut self) -> Result<Option<EncodedRow>> {
+        loop {
+            if let Some(reader) = &mut self.current
+                && reader.next_row(&mut self.row)?
+            {
+                return self.catalogue.encode(&self.row).map(Some).map_err(|e| reader.blame(e));
+            }
+            let Some(piece) = self.waiting.next() else { return Ok(None) };
+            let purpose = Purpose::Query { text: self.catalogue.is_text() };
+            self.current = Some(PieceReader::open(&piece, &self.options, purpose)?);
+        }
+    }
+
+    /// The last row as its file has it. Its label is empty if it has none.
+    pub fn raw_row(&self) -> &RawRow {
+        &self.row
+    }
+
+    /// Adds the last row's file and line to an error.
+    pub fn blame(&self, error: Error) -> Error {
+        match &self.current {
+            Some(reader) => reader.blame(error),
+            None => error,
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Rows exactly as they were in memory: a mark, their number, and then a record for each.
+
+use std::io::{self, BufReader, Read};
+
+use rotamax_base::{Error, Result};
+
+use super::{Decoder, read_error};
+use crate::{
+    RawRow,
+    record::{self, Record},
+    store::Stream,
+};
+
+pub const MAGIC: &[u8; 16] = b"\0rotamax rows 1\n";
+
+pub(super) struct RowsFile<'a> {
+    stream: BufReader<Stream<'a>>,
+    rows: u64,
+    position: u64,
+    record: Vec<u8>,
+}
+
+impl<'a> RowsFile<'a> {
+    pub fn new(stream: Stream<'a>) -> Result<Self> {
+        let mut stream = BufReader::new(stream);
+        let (mut magic, mut rows) = ([0; MAGIC.len()], [0; 8]);
+        stream
+            .read_exact(&mut magic)
+            .and_then(|()| stream.read_exact(&mut rows))
+            .map_err(cut_short)?;
+        if &magic != MAGIC {
+            return Err(Error::bad_input("this is not a file of rows"));
+        }
+        Ok(Self { stream, rows: u64::from_le_bytes(rows), position: 0, record: Vec::new() })
+    }
+}
+
+impl Decoder for RowsFile<'_> {
+    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool> {
+        if self.position == self.rows {
+            return match self.stream.read(&mut [0]).map_err(read_error)? {
+                0 => Ok(false),
+                _ => Err(Error::bad_input("the file goes on after its last row")),
+            };
+        }
+        self.position += 1;
+        let mut header = [0; record::HEADER_BYTES];
+        self.stream.read_exact(&mut header).map_err(cut_short)?;
+        let length: usize = record::lengths(&header).map_err(Error::bad_input)?.iter().sum();
+        if length > longest_line {
+            return Err(Error::bad_input("the row is too long"));
+        }
+        self.record.clear();
+        self.record.extend(header);
+        (&mut self.stream).take(length as u64).read_to_end(&mut self.record).map_err(read_error)?;
+        let record = Record::take(&mut &self.record[..])
+            .map_err(|_| cut_short(io::ErrorKind::UnexpectedEof.into()))?;
+        let label =
+            str::from_utf8(record.tag).map_err(|_| Error::bad_input("the label is not UTF-8"));
+        row.label.push_str(label?);
+        (row.weight, row.text) = (record.weight, None);
+        record.unpack(&mut row.keys, &mut row.values);
+        Ok(true)
+    }
+
+    fn position(&self) -> u64 {
+        self.position
+    }
+}
+
+fn cut_short(error: io::Error) -> Error {
+    match error.kind() {
+        io::ErrorKind::UnexpectedEof => Error::bad_input("the file is cut short"),
+        _ => read_error(error),
+    }
+}

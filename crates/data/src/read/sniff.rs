@@ -1,0 +1,117 @@
+//! Tells a part's compression and format from its name and first bytes.
+
+use std::io::{self, BufReader, Cursor, Read};
+
+use rotamax_base::Result;
+
+use super::{libsvm, lines::BYTE_ORDER_MARK, read_error, rows_file, text::LABEL_PREFIX};
+use crate::{
+    Format,
+    store::{self, Stream},
+};
+
+const HEAD_BYTES: u64 = 16 << 10;
+const COMPRESSED_BUFFER_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy)]
+enum Compression {
+    Gzip,
+    Zstd,
+}
+
+/// The format of a stored part, if it is uncompressed lines.
+pub fn plain_lines(name: &str) -> Result<Option<Format>> {
+    let head = read_head(&mut store::open(name, 0)?).map_err(|e| read_error(e).at(name))?;
+    let lines = |format: &Format| !matches!(format, Format::Parquet | Format::Rows);
+    Ok(Some(format(name, &head)).filter(lines).filter(|_| compression(&head).is_none()))
+}
+
+/// The part's bytes, decompressed, and their format.
+pub fn unwrap<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream<'a>, Format)> {
+    let mut head = read_head(&mut stream)?;
+    if let Some(compression) = compression(&head) {
+        stream = decompress(compression, Box::new(Cursor::new(head).chain(stream)))?;
+        head = read_head(&mut stream)?;
+    }
+    let format = format(name, &head);
+    Ok((Box::new(Cursor::new(head).chain(stream)), format))
+}
+
+fn read_head(stream: &mut Stream) -> io::Result<Vec<u8>> {
+    let mut head = Vec::new();
+    stream.take(HEAD_BYTES).read_to_end(&mut head)?;
+    Ok(head)
+}
+
+fn compression(head: &[u8]) -> Option<Compression> {
+    match head {
+        [0x1f, 0x8b, ..] => Some(Compression::Gzip),
+        // Parallel zstd starts with a skippable frame.
+        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
+            Some(Compression::Zstd)
+        }
+        _ => None,
+    }
+}
+
+fn format(name: &str, head: &[u8]) -> Format {
+    // A label may start with these letters too, but would not go on with a Thrift field.
+    if head.strip_prefix(b"PAR1").and_then(|rest| rest.first()).is_some_and(|&byte| byte == 0x15) {
+        return Format::Parquet;
+    }
+    if head.starts_with(rows_file::MAGIC) {
+        return Format::Rows;
+    }
+    let name = name.trim_end_matches(".gz").trim_end_matches(".zst");
+    let extension = name.rsplit_once('.').map_or("", |(_, extension)| extension);
+    match extension {
+        "parquet" => return Format::Parquet,
+        "svm" | "libsvm" | "svmlight" => return Format::Libsvm,
+        _ => {}
+    }
+    let head = head.strip_prefix(BYTE_ORDER_MARK).unwrap_or(head);
+    let lines = || head.split(|&byte| byte == b'\n').filter(|line| !line.starts_with(b"#"));
+    let words = |line| <[u8]>::split(line, u8::is_ascii_whitespace).filter(|w| !w.is_empty());
+    let count = |kind: fn(&[u8]) -> bool| {
+        lines().flat_map(|line| words(line).skip(1)).filter(|word| kind(word)).count()
+    };
+    if lines().flat_map(words).any(|word| word.starts_with(LABEL_PREFIX)) {
+        return Format::Fasttext;
+    }
+    // A vote, so that neither a broken pair nor a title with a time of day in it decides.
+    let is_text = 2 * count(libsvm::looks_like_pair) < count(|_| true);
+    let has_tabs = lines().any(|line| line.contains(&b'\t'));
+    if is_text && has_tabs { Format::Tsv } else { Format::Libsvm }
+}
+
+fn decompress(compression: Compression, stream: Stream) -> io::Result<Stream> {
+    let stream = BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, Stored(stream));
+    Ok(match compression {
+        Compression::Gzip => {
+            Box::new(Decoded(flate2::bufread::MultiGzDecoder::new(stream), "gzip"))
+        }
+        Compression::Zstd => Box::new(Decoded(zstd::Decoder::with_buffer(stream)?, "zstd")),
+    })
+}
+
+/// Wraps the errors of the disk or the network, to tell them from the decompressor's own.
+struct Stored<R>(R);
+
+impl<R: Read> Read for Stored<R> {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        self.0.read(out).map_err(|error| io::Error::new(error.kind(), error))
+    }
+}
+
+struct Decoded<R>(R, &'static str);
+
+impl<R: Read> Read for Decoded<R> {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        self.0.read(out).map_err(|error| {
+            error.downcast::<io::Error>().unwrap_or_else(|error| {
+                let message = format!("the {} data is cut short or damaged ({error})", self.1);
+                io::Error::new(io::ErrorKind::InvalidData, message)
+            })
+        })
+    }
+}

@@ -1,0 +1,104 @@
+//! One row, as a file has it and as a model sees it.
+
+use std::ops::Range;
+
+use rotamax_base::{Error, Result};
+
+/// Weights are totalled in fixed point, which needs a bound.
+const LARGEST_WEIGHT: f32 = 1e12;
+const LONGEST_LABEL_BYTES: usize = 4096;
+
+/// A row before any catalogue has numbered it.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct RawRow {
+    /// Empty if the row has none.
+    pub label: String,
+    pub weight: f32,
+    /// Ascending. A key is the feature's index in the file or, for text, the hash of its words.
+    pub keys: Vec<u64>,
+    /// Finite, and never zero. For text, how often the feature occurs.
+    pub values: Vec<f32>,
+    pub(crate) text: Option<Words>,
+}
+
+/// The names of a text row's features.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Words {
+    /// Lower-case words with one space after each, so that every n-gram is a substring.
+    pub spaced: String,
+    /// Where each key's name is in `spaced`.
+    pub spans: Vec<Range<usize>>,
+}
+
+/// A row in a catalogue's numbers, without the features that the catalogue does not know.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct EncodedRow {
+    /// `None` if the row has no label, or one that the catalogue does not know.
+    pub class: Option<u32>,
+    pub weight: f32,
+    pub features: Vec<u32>,
+    pub values: Vec<f32>,
+}
+
+impl RawRow {
+    /// A row of (index, value) pairs in any order. `label` may be empty.
+    pub fn from_pairs(label: &str, pairs: impl IntoIterator<Item = (u64, f32)>) -> Result<Self> {
+        let (keys, values) = pairs.into_iter().unzip();
+        let mut row = Self { label: label.to_owned(), weight: 1.0, keys, values, text: None };
+        row.tidy()?;
+        Ok(row)
+    }
+
+    pub fn is_text(&self) -> bool {
+        self.text.is_some()
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.label.clear();
+        self.weight = 1.0;
+        self.keys.clear();
+        self.values.clear();
+    }
+
+    /// Checks a row from any source and puts it in its one canonical form.
+    pub(crate) fn tidy(&mut self) -> Result<()> {
+        if !(0.0..=LARGEST_WEIGHT).contains(&self.weight) {
+            return Err(Error::bad_input(format!(
+                "the weight {} is not between 0 and {LARGEST_WEIGHT:e}",
+                self.weight
+            )));
+        }
+        self.weight = self.weight.abs();
+        if self.label.len() > LONGEST_LABEL_BYTES {
+            return Err(Error::bad_input(format!("the label is over {LONGEST_LABEL_BYTES} bytes")));
+        }
+        // Folds without an early exit, so that the usual, tidy row is checked in SIMD.
+        let ascending = self.keys.windows(2).fold(true, |so_far, k| so_far & (k[0] < k[1]));
+        let usable =
+            self.values.iter().fold(true, |so_far, v| so_far & v.is_finite() & (*v != 0.0));
+        if ascending && usable { Ok(()) } else { self.sort_and_drop_zeros() }
+    }
+
+    fn sort_and_drop_zeros(&mut self) -> Result<()> {
+        let mut pairs: Vec<_> = self.keys.drain(..).zip(self.values.drain(..)).collect();
+        pairs.sort_unstable_by_key(|&(key, _)| key);
+        if let Some(twins) = pairs.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+            return Err(Error::bad_input(format!(
+                "index {} occurs twice; add the two values, or drop one",
+                twins[0].0
+            )));
+        }
+        for (key, value) in pairs {
+            if !value.is_finite() {
+                return Err(Error::bad_input(format!(
+                    "index {key} has the value {value}; values must be finite as 32-bit floats"
+                )));
+            }
+            if value != 0.0 {
+                self.keys.push(key);
+                self.values.push(value);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,183 @@
+//! What some rows contribute to the catalogue. It holds only integers, so merging is order-free.
+
+use std::{cmp::Ordering, collections::BTreeMap};
+
+use foldhash::HashMap;
+use rotamax_base::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::{RawRow, key_map::KeyMap, names::Names};
+
+/// Sample weights are added in units of 2^-48.
+const WEIGHT_ONE: f64 = (1_u64 << 48) as f64;
+/// Squared norms are counted in buckets: their f32 bits, rounded to 7 bits of mantissa.
+const NORM_BITS_DROPPED: u32 = 16;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LabelTotal {
+    pub rows: u64,
+    weight: u128,
+}
+
+impl LabelTotal {
+    pub fn weight(&self) -> f64 {
+        self.weight as f64 / WEIGHT_ONE
+    }
+
+    fn add(&mut self, other: Self) {
+        self.rows = self.rows.saturating_add(other.rows);
+        self.weight = self.weight.saturating_add(other.weight);
+    }
+}
+
+/// The default is the summary of no rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub(crate) numeric_rows: u64,
+    pub(crate) text_rows: u64,
+    pub(crate) labels: BTreeMap<String, LabelTotal>,
+    /// Each key, ascending, with the number of rows that have it.
+    pub(crate) features: Vec<(u64, u64)>,
+    /// One for each of `features` if all the rows are text, and otherwise none.
+    pub(crate) names: Names,
+    norms: BTreeMap<u32, u64>,
+}
+
+impl Summary {
+    pub fn rows(&self) -> u64 {
+        self.numeric_rows.saturating_add(self.text_rows)
+    }
+
+    /// Associative and commutative.
+    pub fn merge(&mut self, other: Self) {
+        let named = self.numeric_rows == 0 && other.numeric_rows == 0;
+        (self.features, self.names) = merge_features(self, &other, named);
+        self.numeric_rows = self.numeric_rows.saturating_add(other.numeric_rows);
+        self.text_rows = self.text_rows.saturating_add(other.text_rows);
+        for (label, total) in other.labels {
+            self.labels.entry(label).or_default().add(total);
+        }
+        for (bucket, rows) in other.norms {
+            let total = self.norms.entry(bucket).or_default();
+            *total = total.saturating_add(rows);
+        }
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a summary can be serialized")
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let sound = |summary: &Self| {
+            let names = if summary.numeric_rows == 0 { summary.features.len() } else { 0 };
+            summary.names.len() == names && summary.features.is_sorted_by(|a, b| a.0 < b.0)
+        };
+        let summary = postcard::from_bytes(bytes).ok().filter(sound);
+        summary.ok_or_else(|| Error::damaged("the summary of the rows is damaged"))
+    }
+
+    /// About how much memory it takes. A merge briefly needs as much again as both sides.
+    pub fn memory_bytes(&self) -> usize {
+        let labels: usize = self.labels.keys().map(|label| label.len() + 96).sum();
+        labels + self.features.len() * 16 + self.names.memory_bytes() + self.norms.len() * 24
+    }
+
+    /// The median squared norm of the rows that are not empty, to within 0.4%.
+    pub(crate) fn typical_norm(&self) -> f32 {
+        let half = self.norms.values().map(|&rows| u128::from(rows)).sum::<u128>().div_ceil(2);
+        let mut seen = 0;
+        let median = self.norms.iter().find(|&(_, &rows)| {
+            seen += u128::from(rows);
+            seen >= half
+        });
+        median.map_or(1.0, |(&bucket, _)| f32::from_bits(bucket << NORM_BITS_DROPPED))
+    }
+}
+
+fn merge_features(a: &Summary, b: &Summary, named: bool) -> (Vec<(u64, u64)>, Names) {
+    let mut features = Vec::with_capacity(a.features.len().max(b.features.len()));
+    let mut names = Names::default();
+    let (mut i, mut j) = (0, 0);
+    loop {
+        let (order, feature) = match (a.features.get(i), b.features.get(j)) {
+            (None, None) => return (features, names),
+            (Some(x), Some(y)) if x.0 == y.0 => (Ordering::Equal, (x.0, x.1.saturating_add(y.1))),
+            (Some(x), Some(y)) if x.0 > y.0 => (Ordering::Greater, *y),
+            (Some(x), _) => (Ordering::Less, *x),
+            (None, Some(y)) => (Ordering::Greater, *y),
+        };
+        features.push(feature);
+        if named {
+            names.push(if order.is_le() { a.names.get(i) } else { b.names.get(j) });
+        }
+        i += usize::from(order.is_le());
+        j += usize::from(order.is_ge());
+    }
+}
+
+/// A summary in the making, laid out for adding one row at a time.
+#[derive(Default)]
+pub(crate) struct Census {
+    numeric_rows: u64,
+    text_rows: u64,
+    labels: HashMap<String, LabelTotal>,
+    features: KeyMap<u64>,
+    /// The text features in the order that they were first seen.
+    named_keys: Vec<u64>,
+    names: Names,
+    norms: HashMap<u32, u64>,
+}
+
+impl Census {
+    pub fn add(&mut self, row: &RawRow) {
+        let total = LabelTotal { rows: 1, weight: (f64::from(row.weight) * WEIGHT_ONE) as u128 };
+        match self.labels.get_mut(&row.label) {
+            Some(so_far) => so_far.add(total),
+            None => drop(self.labels.insert(row.label.clone(), total)),
+        }
+        if let Some(words) = &row.text {
+            self.text_rows += 1;
+            for (&key, span) in row.keys.iter().zip(&words.spans) {
+                let rows = self.features.entry(key);
+                if *rows == 0 {
+                    self.named_keys.push(key);
+                    self.names.push(&words.spaced[span.clone()]);
+                }
+                *rows += 1;
+            }
+        } else {
+            self.numeric_rows += 1;
+            row.keys.iter().for_each(|&key| *self.features.entry(key) += 1);
+            if !row.values.is_empty() {
+                *self.norms.entry(norm_bucket(&row.values)).or_default() += 1;
+            }
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let names = self.named_keys.len() * 8 + self.names.memory_bytes();
+        self.labels.len() * 128 + self.features.memory_bytes() + names
+    }
+
+    pub fn finish(self) -> Summary {
+        let mut features: Vec<_> = self.features.iter().collect();
+        drop(self.features);
+        features.sort_unstable();
+        let mut by_key: Vec<_> = (0..self.named_keys.len()).collect();
+        by_key.sort_unstable_by_key(|&seen| self.named_keys[seen]);
+        Summary {
+            numeric_rows: self.numeric_rows,
+            text_rows: self.text_rows,
+            labels: self.labels.into_iter().collect(),
+            features,
+            names: by_key.into_iter().map(|seen| self.names.get(seen)).collect(),
+            norms: self.norms.into_iter().collect(),
+        }
+    }
+}
+
+fn norm_bucket(values: &[f32]) -> u32 {
+    let squared: f64 = values.iter().map(|&value| f64::from(value) * f64::from(value)).sum();
+    let bits = (squared.clamp(1e-37, 1e38) as f32).to_bits();
+    (bits + (1 << (NORM_BITS_DROPPED - 1))) >> NORM_BITS_DROPPED
+}
