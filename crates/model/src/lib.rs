@@ -1,7 +1,21 @@
 //! The model on disk, and what is done with it: predict, evaluate and compare.
+//!
+//! It knows nothing about how a model was trained, or about clusters: a cluster's model is just
+//! another [`Scorer`].
 
+mod evaluate;
+mod folder;
+mod local;
+mod scorer;
 mod scoring;
 
+pub use evaluate::{EVALUATED_TOP, Evaluation, Metrics, evaluate};
+pub use folder::{
+    BlockEntry, Folder, Manifest, ModelWriter, NormalizerReader, NormalizerWriter, Provenance,
+    Shard,
+};
+pub use local::LocalModel;
+pub use scorer::{Answer, Answers, Batch, Batches, Scorer, row_bytes};
 pub use scoring::{
     Partial, Query, Scored, SelectedRows, Weights, fill_scores, score, squared_norm,
 };

@@ -26,6 +26,12 @@ pub struct Query {
     pub nonzeros: Vec<(u32, f32)>,
 }
 
+impl From<rotamax_data::EncodedRow> for Query {
+    fn from(row: rotamax_data::EncodedRow) -> Self {
+        Self { class: row.class, nonzeros: row.features.into_iter().zip(row.values).collect() }
+    }
+}
+
 /// Adds one class block's share to each query's partial.
 pub fn score(block: &impl Weights, queries: &[Query], partials: &mut [Partial]) {
     assert_eq!(queries.len(), partials.len());
@@ -72,11 +78,12 @@ fn each_score_at(
     queries: &[Query],
     found: &mut impl FnMut(usize, &[f32]),
 ) {
+    let (intercepts, row_of) = (&block.intercepts()[..width], block.rows_by_feature());
     for (row, query) in queries.iter().enumerate() {
         let mut sums = [0.0; MAX_WIDTH];
-        sums[..width].copy_from_slice(&block.intercepts()[..width]);
+        sums[..width].copy_from_slice(intercepts);
         for &(feature, value) in &query.nonzeros {
-            let Some(weights) = block.row(feature) else { continue };
+            let Some(weights) = row_of(feature) else { continue };
             for (sum, weight) in sums[..width].iter_mut().zip(&weights[..width]) {
                 *sum = weight.mul_add(value, *sum);
             }

@@ -12,8 +12,8 @@ pub trait Weights {
     fn classes(&self) -> Range<u32>;
     /// One for each class.
     fn intercepts(&self) -> &[f32];
-    /// A feature's weight for each class. `None` stands for zeros.
-    fn row(&self, feature: u32) -> Option<&[f32]>;
+    /// Looks up a feature's weights, which start with one for each class. `None` stands for zeros.
+    fn rows_by_feature<'a>(&'a self) -> impl Fn(u32) -> Option<&'a [f32]>;
 }
 
 impl Weights for ClassBlock {
@@ -26,8 +26,9 @@ impl Weights for ClassBlock {
     }
 
     #[inline(always)]
-    fn row(&self, feature: u32) -> Option<&[f32]> {
-        (feature < self.features()).then(|| self.row(feature))
+    fn rows_by_feature<'a>(&'a self) -> impl Fn(u32) -> Option<&'a [f32]> {
+        let (weights, width) = (self.weights(), self.width());
+        move |feature| weights.get(feature as usize * width..)?.get(..width)
     }
 }
 
@@ -102,9 +103,11 @@ impl Weights for SelectedRows {
         &self.intercepts
     }
 
-    fn row(&self, feature: u32) -> Option<&[f32]> {
-        let (row, width) = (self.features.binary_search(&feature).ok()?, self.intercepts.len());
-        Some(&self.rows[row * width..][..width])
+    fn rows_by_feature<'a>(&'a self) -> impl Fn(u32) -> Option<&'a [f32]> {
+        let width = self.intercepts.len();
+        move |feature| {
+            Some(&self.rows[self.features.binary_search(&feature).ok()? * width..][..width])
+        }
     }
 }
 

@@ -1,0 +1,25 @@
+//! The hash of every other file, in the form that `b3sum --check` reads.
+
+use std::{collections::BTreeMap, fmt};
+
+use rotamax_base::Digest;
+
+#[derive(Debug, Default)]
+pub(super) struct Checksums(pub BTreeMap<String, Digest>);
+
+impl Checksums {
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
+        let entry = |line: &str| {
+            let (digest, name) = line.split_once("  ")?;
+            let stays_inside = name.split('/').all(|part| !matches!(part, "" | "." | ".."));
+            stays_inside.then_some((name.to_owned(), digest.parse().ok()?))
+        };
+        str::from_utf8(bytes).ok()?.lines().map(entry).collect::<Option<_>>().map(Self)
+    }
+}
+
+impl fmt::Display for Checksums {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|(name, digest)| writeln!(f, "{digest}  {name}"))
+    }
+}

@@ -1,0 +1,46 @@
+//! The model on disk. `docs/model-format.md` describes the files.
+
+mod checksums;
+mod manifest;
+mod normalizers;
+mod reader;
+mod shard;
+mod staging;
+mod tensors;
+mod writer;
+
+pub use self::{
+    manifest::{BlockEntry, Manifest, Provenance},
+    normalizers::{NormalizerReader, NormalizerWriter},
+    reader::Folder,
+    shard::Shard,
+    writer::ModelWriter,
+};
+
+const MANIFEST: &str = "manifest.json";
+const CHECKSUMS: &str = "checksums.b3";
+const CATALOGUE: &str = "catalogue.bin";
+const LABELS: &str = "labels.json";
+const FEATURES: &str = "features.safetensors";
+const WORDS: &str = "words.json";
+const WEIGHTS: &str = "weights";
+const NORMALIZERS: &str = "normalizers";
+
+/// Everything that a model's folder may hold at its top.
+const ENTRIES: [&str; 8] =
+    [MANIFEST, CHECKSUMS, CATALOGUE, LABELS, FEATURES, WORDS, WEIGHTS, NORMALIZERS];
+
+fn shard_name(class_block: u32) -> String {
+    format!("{WEIGHTS}/block-{class_block:05}.safetensors")
+}
+
+fn normalizers_name(epoch: u32) -> String {
+    format!("{NORMALIZERS}/epoch-{epoch:04}.safetensors")
+}
+
+/// Names the file in an error from reading or writing it.
+fn at<E: Into<rotamax_base::Error>>(
+    path: &std::path::Path,
+) -> impl Fn(E) -> rotamax_base::Error + '_ {
+    |error| error.into().at(path.display())
+}

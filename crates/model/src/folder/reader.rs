@@ -1,0 +1,154 @@
+//! Reads a model's files. No byte is used before its file's checksum has been checked.
+
+use std::{
+    fs::{self, File},
+    io::{self, Read},
+    path::{Path, PathBuf},
+};
+
+use rayon::prelude::*;
+use rotamax_base::{Buffer, Digest, Error, Hasher, Result};
+use rotamax_data::Catalogue;
+use rotamax_schedule::{ClassBlock, Layout};
+
+use super::{
+    CATALOGUE, CHECKSUMS, MANIFEST, Manifest, NormalizerReader, Shard, at, checksums::Checksums,
+    normalizers_name, shard_name, staging::Staging,
+};
+use crate::Weights;
+
+/// A model's folder. Opening it reads the manifest and the catalogue, and no weights.
+#[derive(Debug)]
+pub struct Folder {
+    files: Files,
+    manifest: Manifest,
+    layout: Layout,
+    catalogue: Catalogue,
+}
+
+impl Folder {
+    pub fn open(path: &Path) -> Result<Self> {
+        let files = Files::open(path)?;
+        let manifest = files.parse(MANIFEST, |bytes| Manifest::parse(&bytes))?;
+        let catalogue = files.parse(CATALOGUE, |bytes| match Catalogue::from_bytes(&bytes)? {
+            catalogue if catalogue.shape() == manifest.shape => Ok(catalogue),
+            _ => Err(Error::damaged("it is another model's")),
+        })?;
+        Ok(Self { files, layout: manifest.layout(), manifest, catalogue })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.files.path
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    pub fn catalogue(&self) -> &Catalogue {
+        &self.catalogue
+    }
+
+    pub fn shard(&self, class_block: u32) -> Result<Shard> {
+        let rows = self.manifest.class_blocks[class_block as usize].stored_rows;
+        let parse = |bytes| Shard::parse(bytes, &self.layout, class_block, rows);
+        self.files.parse(&shard_name(class_block), parse)
+    }
+
+    /// The block as training holds it. The buffer may be dirty, and is replaced if it is too small.
+    pub fn class_block(&self, class_block: u32, buffer: Buffer) -> Result<ClassBlock> {
+        let shard = self.shard(class_block)?;
+        let mut block = ClassBlock::zeroed(&self.layout, class_block, buffer);
+        block.intercepts_mut().copy_from_slice(shard.intercepts());
+        shard.rows().for_each(|(feature, row)| block.row_mut(feature).copy_from_slice(row));
+        Ok(block)
+    }
+
+    /// The normalizers that `epoch` ended with, from 1.
+    pub fn normalizers(&self, epoch: u32) -> Result<NormalizerReader> {
+        let name = normalizers_name(epoch);
+        let file = self.files.stream(&name, |_| Ok(()))?;
+        NormalizerReader::new(&self.path().join(name), file, self.manifest.shape)
+    }
+
+    /// Checks every file against its checksum.
+    pub fn verify(&self) -> Result<()> {
+        let check = |(name, _): (&String, _)| self.files.stream(name, |_| Ok(())).err();
+        self.files.checksums.0.par_iter().find_map_first(check).map_or(Ok(()), Err)
+    }
+
+    /// Makes a checked copy, which appears whole or not at all, as a new model does.
+    pub fn copy_to(&self, destination: &Path) -> Result<()> {
+        let staging = Staging::begin(destination)?;
+        self.files.checksums.0.par_iter().try_for_each(|(name, _)| {
+            let mut copy = staging.create(name)?;
+            self.files.stream(name, |bytes| copy.write(bytes))?;
+            copy.finish()
+        })?;
+        staging.commit()
+    }
+}
+
+#[derive(Debug)]
+struct Files {
+    path: PathBuf,
+    checksums: Checksums,
+}
+
+impl Files {
+    fn open(path: &Path) -> Result<Self> {
+        let list = path.join(CHECKSUMS);
+        if !list.exists() && !path.join(MANIFEST).exists() {
+            let problem =
+                if path.exists() { "it is not a model" } else { "there is no such model" };
+            return Err(Error::bad_input(problem).at(path.display()));
+        }
+        let checksums = Checksums::parse(&fs::read(&list).map_err(unreadable(&list))?);
+        let checksums = checksums.ok_or_else(|| damaged(&list, "it is not a list of checksums"))?;
+        Ok(Self { path: path.to_owned(), checksums })
+    }
+
+    fn parse<T>(&self, name: &str, parse: impl FnOnce(Buffer) -> Result<T>) -> Result<T> {
+        let path = self.path.join(name);
+        let mut file = File::open(&path).map_err(unreadable(&path))?;
+        let mut bytes = Buffer::zeroed(file.metadata().map_err(at(&path))?.len() as usize);
+        file.read_exact(&mut bytes).map_err(at(&path))?;
+        self.check(name, Digest::of(&bytes))?;
+        parse(bytes).map_err(at(&path))
+    }
+
+    /// Passes a file of any size through `each`, and returns it if it was sound.
+    fn stream(&self, name: &str, mut each: impl FnMut(&[u8]) -> Result<()>) -> Result<File> {
+        let path = self.path.join(name);
+        let mut file = File::open(&path).map_err(unreadable(&path))?;
+        let (mut hasher, mut chunk) = (Hasher::default(), vec![0; 64 << 10]);
+        while let read @ 1.. = file.read(&mut chunk).map_err(at(&path))? {
+            hasher.update(&chunk[..read]);
+            each(&chunk[..read])?;
+        }
+        self.check(name, hasher.finish()).map(|()| file)
+    }
+
+    fn check(&self, name: &str, found: Digest) -> Result<()> {
+        if self.checksums.0.get(name) == Some(&found) {
+            Ok(())
+        } else if Self::open(&self.path).is_ok_and(|now| now.checksums.0 != self.checksums.0) {
+            let problem = "the model was replaced while it was being read; try again";
+            Err(Error::unavailable(problem).at(self.path.display()))
+        } else {
+            Err(damaged(&self.path.join(name), &format!("it does not match {CHECKSUMS}")))
+        }
+    }
+}
+
+fn damaged(path: &Path, problem: &str) -> Error {
+    Error::damaged(format!("{problem}, so the model is damaged; restore it or train it again"))
+        .at(path.display())
+}
+
+fn unreadable(path: &Path) -> impl Fn(io::Error) -> Error + '_ {
+    |error| match error.kind() {
+        io::ErrorKind::NotFound => damaged(path, "it is missing"),
+        _ => at(path)(error),
+    }
+}

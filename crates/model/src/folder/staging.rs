@@ -1,0 +1,186 @@
+//! A folder that is filled beside its destination, and takes its place whole or not at all.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, BufWriter, Write},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::Mutex,
+};
+
+use rotamax_base::{Error, Hasher, Result};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+
+use super::{CHECKSUMS, ENTRIES, NORMALIZERS, WEIGHTS, at, checksums::Checksums};
+
+const NEW: &str = "new";
+const OLD: &str = "old";
+
+pub(super) struct Staging {
+    destination: PathBuf,
+    /// `.NAME.partial`. Its name is fixed, so that the next writer clears up after a killed one.
+    workshop: PathBuf,
+    checksums: Mutex<Checksums>,
+    _lock: File,
+}
+
+impl Staging {
+    pub fn begin(destination: &Path) -> Result<Self> {
+        let destination = resolve(destination)?;
+        check_replaceable(&destination)?;
+        let name = destination.file_name().unwrap_or_default().to_string_lossy();
+        let workshop = destination.with_file_name(format!(".{name}.partial"));
+        let _lock = lock(&workshop).map_err(at(&destination))?;
+        let staging = Self { destination, workshop, checksums: Mutex::default(), _lock };
+        staging.clear().map_err(at(&staging.destination))?;
+        Ok(staging)
+    }
+
+    fn clear(&self) -> io::Result<()> {
+        self.restore_old()?;
+        for leftover in fs::read_dir(&self.workshop)? {
+            fs::remove_dir_all(leftover?.path())?;
+        }
+        let new = self.workshop.join(NEW);
+        [WEIGHTS, NORMALIZERS].iter().try_for_each(|name| fs::create_dir_all(new.join(name)))
+    }
+
+    pub fn create(&self, name: &str) -> Result<NewFile<'_>> {
+        let shown = self.destination.join(name);
+        let file = File::create(self.workshop.join(NEW).join(name)).map_err(at(&shown))?;
+        let hashed = Hashed { file, hasher: Hasher::default() };
+        let out = BufWriter::with_capacity(64 << 10, hashed);
+        Ok(NewFile { staging: self, name: name.to_owned(), out })
+    }
+
+    pub fn write(&self, name: &str, parts: &[&[u8]]) -> Result<()> {
+        let mut file = self.create(name)?;
+        parts.iter().try_for_each(|part| file.write(part))?;
+        file.finish()
+    }
+
+    pub fn has(&self, name: &str) -> bool {
+        self.checksums.lock().expect("no writer panicked").0.contains_key(name)
+    }
+
+    pub fn commit(self) -> Result<()> {
+        let checksums = self.checksums.lock().expect("no writer panicked").to_string();
+        self.write(CHECKSUMS, &[checksums.as_bytes()])?;
+        check_replaceable(&self.destination)?;
+        self.swap_in().map_err(at(&self.destination))
+    }
+
+    fn swap_in(&self) -> io::Result<()> {
+        let new = self.workshop.join(NEW);
+        [new.join(WEIGHTS), new.join(NORMALIZERS), new.clone()].iter().try_for_each(|f| sync(f))?;
+        if !self.destination.try_exists()? {
+            fs::rename(&new, &self.destination)?;
+        } else if renameat_with(CWD, &new, CWD, &self.destination, RenameFlags::EXCHANGE).is_err() {
+            // NFS, for one, cannot exchange. If this stops half way, `restore_old` undoes it.
+            fs::rename(&self.destination, self.workshop.join(OLD))?;
+            fs::rename(&new, &self.destination)?;
+        }
+        self.destination.parent().map_or(Ok(()), sync)
+    }
+
+    fn restore_old(&self) -> io::Result<()> {
+        let old = self.workshop.join(OLD);
+        if old.try_exists()? && !self.destination.try_exists()? {
+            fs::rename(old, &self.destination)?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Staging {
+    /// Removes an unfinished model, or the one that was replaced. Failing that, the next writer will.
+    fn drop(&mut self) {
+        let _ = self.restore_old().and_then(|()| fs::remove_dir_all(&self.workshop));
+    }
+}
+
+/// Follows links, so that a link to a model stays a link and the model is replaced.
+fn resolve(path: &Path) -> Result<PathBuf> {
+    fs::canonicalize(path).or_else(|_| std::path::absolute(path)).map_err(at(path))
+}
+
+/// Replacing a folder deletes what it held, so that must be a model or nothing.
+pub(super) fn check_replaceable(destination: &Path) -> Result<()> {
+    let refuse = |problem: String| {
+        Err(Error::bad_input(format!("{problem}; choose another folder")).at(destination.display()))
+    };
+    let entries = match fs::read_dir(destination) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotADirectory => {
+            return refuse("it is not a folder".to_owned());
+        }
+        entries => entries.map_err(at(destination))?,
+    };
+    let is_model = destination.join(CHECKSUMS).exists();
+    for entry in entries {
+        let name = entry.map_err(at(destination))?.file_name();
+        if !(is_model && ENTRIES.iter().any(|&known| name == known)) {
+            return refuse(format!("it holds `{}`, which is no part of a model", name.display()));
+        }
+    }
+    Ok(())
+}
+
+fn lock(workshop: &Path) -> Result<File> {
+    fs::create_dir_all(workshop)?;
+    let folder = File::open(workshop)?;
+    let busy = || Error::unavailable("another process is writing this model");
+    // Where folders cannot be locked at all, it is better to write the model than to refuse.
+    if let Err(TryLockError::WouldBlock) = folder.try_lock() {
+        return Err(busy());
+    }
+    // The last holder may have removed the folder between our opening it and locking it.
+    let is_current = fs::metadata(workshop)?.ino() == folder.metadata()?.ino();
+    is_current.then_some(folder).ok_or_else(busy)
+}
+
+fn sync(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+/// A file in a [`Staging`], which counts once it is finished.
+pub(super) struct NewFile<'a> {
+    staging: &'a Staging,
+    name: String,
+    out: BufWriter<Hashed>,
+}
+
+impl NewFile<'_> {
+    pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        self.out.write_all(bytes).map_err(|error| self.blame(error))
+    }
+
+    pub fn finish(mut self) -> Result<()> {
+        let synced = self.out.flush().and_then(|()| self.out.get_ref().file.sync_all());
+        synced.map_err(|error| self.blame(error))?;
+        let mut checksums = self.staging.checksums.lock().expect("no writer panicked");
+        checksums.0.insert(self.name, self.out.get_ref().hasher.finish());
+        Ok(())
+    }
+
+    fn blame(&self, error: io::Error) -> Error {
+        at(&self.staging.destination.join(&self.name))(error)
+    }
+}
+
+struct Hashed {
+    file: File,
+    hasher: Hasher,
+}
+
+impl Write for Hashed {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.file.write(bytes)?;
+        self.hasher.update(&bytes[..written]);
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}

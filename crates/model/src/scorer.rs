@@ -1,0 +1,135 @@
+//! What `predict`, `evaluate` and `compare` need of a model, wherever its weights are.
+
+use std::path::Path;
+
+use rotamax_base::{Error, Result};
+use rotamax_data::{Catalogue, Format, RowReader};
+
+use crate::{Partial, Provenance, Query, Scored};
+
+/// One epoch of one model: a folder on this machine, or a job on a cluster.
+pub trait Scorer {
+    fn provenance(&self) -> &Provenance;
+    fn catalogue(&self) -> &Catalogue;
+    /// A whole answer to each query, with its `top` best classes.
+    fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>>;
+    /// `‖W‖²`: the sum of the class blocks' [`squared_norm`](crate::squared_norm), in their order.
+    fn squared_norm(&self) -> Result<f64>;
+    /// How much memory the queries and answers of one call to `score` should take.
+    fn batch_bytes(&self) -> usize {
+        8 << 20
+    }
+}
+
+/// Some rows of a file.
+#[derive(Debug, Default)]
+pub struct Batch {
+    /// As the file has them, whether or not the model knows them. Empty where a row has none.
+    pub labels: Vec<String>,
+    pub queries: Vec<Query>,
+}
+
+/// Rows from files and folders, in the order given, a batch at a time.
+pub struct Batches<'a> {
+    reader: RowReader<'a>,
+    needs_labels: bool,
+}
+
+impl<'a> Batches<'a> {
+    pub fn open(
+        paths: &[impl AsRef<Path>],
+        format: Format,
+        catalogue: &'a Catalogue,
+    ) -> Result<Self> {
+        Ok(Self {
+            reader: RowReader::open(paths, catalogue)?.with_format(format),
+            needs_labels: false,
+        })
+    }
+
+    /// Makes a row without a label an error.
+    #[must_use]
+    pub fn labelled(self) -> Self {
+        Self { needs_labels: true, ..self }
+    }
+
+    /// The next rows, which take about `bytes` together with answers of `top` classes.
+    pub fn next_batch(&mut self, bytes: usize, top: u32) -> Result<Option<Batch>> {
+        let (mut batch, mut used) = (Batch::default(), 0);
+        while let Some(row) = self.reader.next_row()? {
+            let (label, query) = (self.reader.raw_row().label.clone(), Query::from(row));
+            if self.needs_labels && label.is_empty() {
+                let problem = "the row has no label to check the model's answer against";
+                return Err(self.reader.blame(Error::bad_input(problem)));
+            }
+            used += label.len() + row_bytes(query.nonzeros.len(), top);
+            batch.labels.push(label);
+            batch.queries.push(query);
+            if used >= bytes {
+                break;
+            }
+        }
+        Ok((!batch.queries.is_empty()).then_some(batch))
+    }
+}
+
+/// About how much memory a query and its answer take, with what the allocator adds.
+pub fn row_bytes(nonzeros: usize, top: u32) -> usize {
+    256 + nonzeros * size_of::<(u32, f32)>() + 2 * top as usize * size_of::<Scored>()
+}
+
+/// A model's answer to one row.
+#[derive(Debug)]
+pub struct Answer {
+    pub label: String,
+    /// The label's class, if the model has it.
+    pub class: Option<u32>,
+    pub partial: Partial,
+}
+
+impl Answer {
+    pub fn is_in_top(&self, top: usize) -> bool {
+        self.partial.best().iter().take(top).any(|best| Some(best.class) == self.class)
+    }
+}
+
+impl Batch {
+    /// Pairs the rows with what every class block together said of them.
+    pub fn answered(self, partials: Vec<Partial>) -> impl Iterator<Item = Answer> {
+        let rows = self.labels.into_iter().zip(self.queries).zip(partials);
+        rows.map(|((label, query), partial)| Answer { label, class: query.class, partial })
+    }
+}
+
+/// The answer to each row in turn. Only one batch is in memory at a time.
+pub struct Answers<'a> {
+    model: &'a dyn Scorer,
+    batches: Batches<'a>,
+    top: u32,
+    ready: Box<dyn Iterator<Item = Answer>>,
+}
+
+impl<'a> Answers<'a> {
+    pub fn new(model: &'a dyn Scorer, batches: Batches<'a>, top: u32) -> Self {
+        let top = top.min(model.catalogue().shape().classes);
+        Self { model, batches, top, ready: Box::new(std::iter::empty()) }
+    }
+
+    pub fn next_answer(&mut self) -> Result<Option<Answer>> {
+        if let Some(answer) = self.ready.next() {
+            return Ok(Some(answer));
+        }
+        self.ready = Box::new(std::iter::empty());
+        let Some(batch) = self.batches.next_batch(self.model.batch_bytes(), self.top)? else {
+            return Ok(None);
+        };
+        let partials = self.model.score(&batch.queries, self.top)?;
+        let classes = self.model.catalogue().shape().classes;
+        let is_whole = |partial: &Partial| partial.classes_seen() == classes;
+        if partials.len() != batch.queries.len() || !partials.iter().all(is_whole) {
+            return Err(Error::damaged("an answer does not cover each class exactly once"));
+        }
+        self.ready = Box::new(batch.answered(partials));
+        Ok(self.ready.next())
+    }
+}
