@@ -8,7 +8,11 @@ use rotamax_schedule::{ClassStats, DataStats, Shape, example_block_count};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    EncodedRow, Format, RawRow, ReadOptions, Summary, key_map::KeyMap, names::Names, read::text,
+    EncodedRow, Format, RawRow, ReadOptions, Summary,
+    key_map::KeyMap,
+    names::Names,
+    read::text,
+    summary::{LabelKey, label_key},
 };
 
 /// A word that only one row has can teach nothing about another row.
@@ -18,7 +22,7 @@ const TEXT_MIN_COUNT: u64 = 2;
 pub struct Catalogue {
     options: ReadOptions,
     contents: Contents,
-    class_by_label: HashMap<Box<[u8]>, u32>,
+    class_by_label: HashMap<LabelKey, u32>,
     /// One more than each key's feature number.
     feature_by_key: KeyMap<u32>,
 }
@@ -78,7 +82,7 @@ impl Catalogue {
     }
 
     fn indexed(options: ReadOptions, contents: Contents) -> Self {
-        let labels = contents.labels.iter().map(|label| label.as_bytes().into());
+        let labels = contents.labels.iter().map(|label| label_key(label.as_bytes()));
         let keys = contents.keys.iter().enumerate().map(|(number, &key)| (key, number as u32 + 1));
         Self {
             // The format was that of the training files. Later files may have another.
@@ -123,7 +127,7 @@ impl Catalogue {
     }
 
     pub fn class_of(&self, label: impl AsRef<[u8]>) -> Option<u32> {
-        self.class_by_label.get(label.as_ref()).copied()
+        self.class_by_label.get(&label_key(label.as_ref())).copied()
     }
 
     /// By feature number. Keys mean the same in every catalogue, so they match two models' features.
@@ -156,7 +160,7 @@ impl Catalogue {
     /// About how much memory it takes.
     pub fn memory_bytes(&self) -> usize {
         let Contents { labels, keys, vocabulary, .. } = &self.contents;
-        let labels: usize = labels.iter().map(|label| 2 * label.len() + 128).sum();
+        let labels: usize = labels.iter().map(|label| label.len() + 128).sum();
         let words = vocabulary.as_ref().map_or(0, |v| v.names.memory_bytes() + v.idf.len() * 4);
         labels + keys.len() * 8 + words + self.feature_by_key.memory_bytes()
     }

@@ -9,6 +9,7 @@
 use rotamax_base::{Error, Result};
 
 pub const HEADER_BYTES: usize = 12;
+const PREFETCHED_LINES: usize = 6;
 
 #[derive(Clone, Copy)]
 pub struct Record<'a> {
@@ -60,6 +61,7 @@ pub fn write<K: Key>(out: &mut Vec<u8>, tag: &[u8], weight: f32, keys: &[K], val
 }
 
 /// The lengths of a record's tag, keys and values.
+#[inline]
 pub fn lengths(header: &[u8; HEADER_BYTES]) -> Result<[usize; 3]> {
     let [c0, c1, c2, c3, _, _, _, _, t0, t1, key_bytes, one_value] = *header;
     let count = u32::from_le_bytes([c0, c1, c2, c3]) as usize;
@@ -76,6 +78,7 @@ pub fn damaged() -> Error {
 
 impl<'a> Record<'a> {
     /// Takes the first record off the front of `bytes`.
+    #[inline]
     pub fn take(bytes: &mut &'a [u8]) -> Result<Self> {
         let (header, body) = bytes.split_first_chunk().ok_or_else(damaged)?;
         let [tag, keys, values] = lengths(header)?;
@@ -106,6 +109,20 @@ impl<'a> Record<'a> {
             values.resize(self.count, only);
         }
     }
+}
+
+/// Asks for the start of `bytes`. Records are found by following lengths or a shuffle, so without
+/// this every one is a wait for memory.
+#[inline]
+pub fn prefetch(bytes: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    for line in bytes.chunks(64).take(PREFETCHED_LINES) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: a prefetch is only a hint, and every x86-64 has SSE.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = (bytes, PREFETCHED_LINES);
 }
 
 fn each<const N: usize>(bytes: &[u8]) -> impl Iterator<Item = [u8; N]> {

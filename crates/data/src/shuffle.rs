@@ -12,6 +12,9 @@ use crate::{
 
 /// A scattered row's tag is its row number and then its class.
 const TAG_BYTES: usize = 12;
+/// How far ahead to prefetch.
+const AHEAD_BYTES: usize = 4096;
+const AHEAD_ROWS: usize = 6;
 
 /// One chunk's rows, numbered by the catalogue and grouped by example block.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,6 +49,7 @@ pub fn scatter(chunk: &[u8], first_row: u64, catalogue: &Catalogue) -> Result<Ru
         }
         let example_block = example_block_of(shuffle_key(number), shape.example_blocks);
         rows.push((example_block, number, chunk.len() - rest.len()));
+        record::prefetch(rest.get(AHEAD_BYTES..).unwrap_or_default());
         Record::take(&mut rest)?;
     }
     rows.sort_unstable_by_key(|&(example_block, ..)| example_block);
@@ -53,7 +57,8 @@ pub fn scatter(chunk: &[u8], first_row: u64, catalogue: &Catalogue) -> Result<Ru
     let mut bytes = Vec::with_capacity(chunk.len() + rows.len() * TAG_BYTES);
     let mut offsets = Vec::with_capacity(shape.example_blocks as usize + 1);
     let (mut keys, mut features, mut values) = (Vec::new(), Vec::new(), Vec::new());
-    for (example_block, number, start) in rows {
+    for (i, &(example_block, number, start)) in rows.iter().enumerate() {
+        record::prefetch(rows.get(i + AHEAD_ROWS).map_or(&[], |&(.., start)| &chunk[start..]));
         offsets.resize(example_block as usize + 1, bytes.len() as u32);
         let row = Record::take(&mut &chunk[start..])?;
         let class = catalogue.class_of(row.tag).ok_or_else(foreign_rows)?;
@@ -80,7 +85,9 @@ pub fn assemble<'a>(
     let shape = catalogue.shape();
     let mut rows = Vec::new();
     for mut section in sections {
+        section.chunks(256).take(AHEAD_BYTES / 256).for_each(record::prefetch);
         while !section.is_empty() {
+            record::prefetch(section.get(AHEAD_BYTES..).unwrap_or_default());
             let start = section;
             let (number, _) = read_tag(&Record::take(&mut section)?)?;
             rows.push((shuffle_key(number), start));
@@ -97,7 +104,8 @@ pub fn assemble<'a>(
 
     let mut block = ExampleBlockBuilder::new(shape.features);
     let (mut features, mut values) = (Vec::new(), Vec::new());
-    for (_, mut start) in rows {
+    for (i, &(_, mut start)) in rows.iter().enumerate() {
+        record::prefetch(rows.get(i + AHEAD_ROWS).map_or(&[], |&(_, start)| start));
         let row = Record::take(&mut start)?;
         let (_, class) = read_tag(&row)?;
         row.unpack(&mut features, &mut values);

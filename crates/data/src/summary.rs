@@ -13,6 +13,14 @@ const WEIGHT_ONE: f64 = (1_u64 << 48) as f64;
 /// Squared norms are counted in buckets: their f32 bits, rounded to 7 bits of mantissa.
 const NORM_BITS_DROPPED: u32 = 16;
 
+/// Stands for a label in tables that every row looks into, which saves following a pointer.
+pub(crate) type LabelKey = [u64; 2];
+
+pub(crate) fn label_key(label: &[u8]) -> LabelKey {
+    let hash = xxhash_rust::xxh3::xxh3_128(label);
+    [hash as u64, (hash >> 64) as u64]
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LabelTotal {
     pub rows: u64,
@@ -120,7 +128,8 @@ fn merge_features(a: &Summary, b: &Summary, named: bool) -> (Vec<(u64, u64)>, Na
 pub(crate) struct Census {
     numeric_rows: u64,
     text_rows: u64,
-    labels: HashMap<String, LabelTotal>,
+    labels: HashMap<LabelKey, LabelTotal>,
+    label_names: Names,
     features: KeyMap<u64>,
     /// The text features in the order that they were first seen.
     named_keys: Vec<u64>,
@@ -131,10 +140,11 @@ pub(crate) struct Census {
 impl Census {
     pub fn add(&mut self, row: &RawRow) {
         let total = LabelTotal { rows: 1, weight: (f64::from(row.weight) * WEIGHT_ONE) as u128 };
-        match self.labels.get_mut(&row.label) {
-            Some(so_far) => so_far.add(total),
-            None => drop(self.labels.insert(row.label.clone(), total)),
+        let so_far = self.labels.entry(label_key(row.label.as_bytes())).or_default();
+        if so_far.rows == 0 {
+            self.label_names.push(&row.label);
         }
+        so_far.add(total);
         if let Some(words) = &row.text {
             self.text_rows += 1;
             for (&key, span) in row.keys.iter().zip(&words.spans) {
@@ -156,7 +166,10 @@ impl Census {
 
     pub fn memory_bytes(&self) -> usize {
         let names = self.named_keys.len() * 8 + self.names.memory_bytes();
-        self.labels.len() * 128 + self.features.memory_bytes() + names
+        self.labels.len() * 128
+            + self.label_names.memory_bytes()
+            + self.features.memory_bytes()
+            + names
     }
 
     pub fn finish(self) -> Summary {
@@ -165,10 +178,13 @@ impl Census {
         features.sort_unstable();
         let mut by_key: Vec<_> = (0..self.named_keys.len()).collect();
         by_key.sort_unstable_by_key(|&seen| self.named_keys[seen]);
+        let labels = (0..self.label_names.len()).map(|seen| self.label_names.get(seen));
         Summary {
             numeric_rows: self.numeric_rows,
             text_rows: self.text_rows,
-            labels: self.labels.into_iter().collect(),
+            labels: labels
+                .map(|name| (name.into(), self.labels[&label_key(name.as_bytes())]))
+                .collect(),
             features,
             names: by_key.into_iter().map(|seen| self.names.get(seen)).collect(),
             norms: self.norms.into_iter().collect(),

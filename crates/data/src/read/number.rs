@@ -10,6 +10,17 @@ const POWERS_OF_TEN: [u64; 20] = {
     powers
 };
 
+/// The reciprocals of those, since multiplying is several times as quick as dividing.
+const TENTHS: [f64; 20] = {
+    let mut tenths = [1.0; 20];
+    let mut i = 1;
+    while i < 20 {
+        tenths[i] = 1.0 / POWERS_OF_TEN[i] as f64;
+        i += 1;
+    }
+    tenths
+};
+
 /// Eight bytes from `at`, padded with spaces.
 #[inline(always)]
 fn load(line: &[u8], at: usize) -> u64 {
@@ -71,18 +82,18 @@ pub fn plain_pair(line: &[u8], at: usize) -> Option<(u64, f32, usize)> {
     if !(1..=19).contains(&(whole_count + places)) || line.get(at).is_some_and(|&b| b != b' ') {
         return None;
     }
-    let value = quotient(whole * POWERS_OF_TEN[places] + fraction, POWERS_OF_TEN[places])?;
+    let value = scaled(whole * POWERS_OF_TEN[places] + fraction, places)?;
     Some((index, if negative { -value } else { value }, at + 1))
 }
 
-/// What rounding the quotient to f64 and then to f32 gives, if that is cheap to be sure of.
+/// What rounding `mantissa / 10^places` to f64 and then to f32 gives, if that is cheap to be sure of.
 #[inline(always)]
-fn quotient(mantissa: u64, power: u64) -> Option<f32> {
-    let value = i64::try_from(mantissa).ok()? as f64 / i64::try_from(power).ok()? as f64;
-    // Up to 2^53 the operands are exact. Beyond, the quotient can be two units out in its last
-    // place, which matters only beside the halfway point between two f32s.
+fn scaled(mantissa: u64, places: usize) -> Option<f32> {
+    let value = i64::try_from(mantissa).ok()? as f64 * TENTHS[places];
+    // Three roundings leave it a few units out in its last place, which matters only beside the
+    // halfway point between two f32s.
     let from_halfway = (value.to_bits() & 0x1fff_ffff).abs_diff(0x1000_0000);
-    (from_halfway > 4 || mantissa <= 1 << 53).then_some(value as f32)
+    (from_halfway > 8).then_some(value as f32)
 }
 
 /// Values go through f64, as they do in scikit-learn's reader, so both give the same bits.
