@@ -89,7 +89,12 @@ fn whole_number(label: &str) -> Option<i64> {
 
 fn read_pairs(line: &[u8], mut at: usize, row: &mut RawRow) -> Result<()> {
     while at < line.len() {
-        at = number::plain_pairs(line, at, &mut row.keys, &mut row.values).min(line.len());
+        if let Some((index, value, next)) = number::plain_pair(line, at) {
+            row.keys.push(index);
+            row.values.push(value);
+            at = next;
+            continue;
+        }
         let word = word_at(line, at);
         let comment = memchr::memchr(b'#', word);
         read_odd_word(&word[..comment.unwrap_or(word.len())], row)?;
