@@ -11,6 +11,7 @@ mod mass;
 mod rows;
 mod tile;
 mod vector;
+mod weights;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 

@@ -48,9 +48,24 @@ impl RowHead {
 /// Rows laid end to end. Each head says how many features and values belong to it.
 #[derive(Clone, Copy)]
 pub struct Rows<'a, F> {
-    pub heads: &'a [RowHead],
-    pub features: &'a [F],
-    pub values: &'a [f32],
+    pub(crate) heads: &'a [RowHead],
+    pub(crate) features: &'a [F],
+    values: &'a [f32],
+    pub(crate) feature_count: u32,
+}
+
+impl<'a, F> Rows<'a, F> {
+    /// # Safety
+    ///
+    /// Every feature number must be under `feature_count`. The kernel does not check them again.
+    pub unsafe fn new(
+        heads: &'a [RowHead],
+        features: &'a [F],
+        values: &'a [f32],
+        feature_count: u32,
+    ) -> Self {
+        Self { heads, features, values, feature_count }
+    }
 }
 
 impl<'a, F> Iterator for Rows<'a, F> {
@@ -59,10 +74,10 @@ impl<'a, F> Iterator for Rows<'a, F> {
 
     #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
-        let (head, heads) = self.heads.split_first()?;
-        let (features, later_features) = self.features.split_at(head.nonzeros());
-        let (values, later_values) = self.values.split_at(head.stored_values());
-        *self = Self { heads, features: later_features, values: later_values };
+        let head = self.heads.split_off_first()?;
+        let (features, values);
+        (features, self.features) = self.features.split_at(head.nonzeros());
+        (values, self.values) = self.values.split_at(head.stored_values());
         Some((head, features, values))
     }
 }

@@ -11,7 +11,13 @@
 //! If the true class is elsewhere and the largest `g` is under `τ`, the update is made with
 //! probability `g / τ` and is scaled by `τ / g`.
 
-use crate::{FeatureNumber, Normalizer, Rows, Tally, lanes::Lanes, mix, vector::Vector};
+use crate::{
+    FeatureNumber, Normalizer, Rows, Tally,
+    lanes::Lanes,
+    mix,
+    vector::Vector,
+    weights::{Lookahead, gather, scatter},
+};
 
 /// How fast one tile learns.
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +54,8 @@ pub struct Tile<'a, F> {
 pub(crate) fn run_at_width<V: Vector, const N: usize, F: FeatureNumber>(tile: Tile<F>) {
     let Tile { rows, normalizers, rates, weights, tallies, .. } = tile;
     assert!(rows.heads.len() == normalizers.len() && rows.heads.len() == tallies.len());
+    assert_eq!(weights.len(), rows.feature_count as usize * Lanes::<V, N>::WIDTH);
+    let mut lookahead = Lookahead::new(rows.features);
     let mut intercepts = Lanes::<V, N>::load(tile.intercepts);
     let mut scale = *tile.scale;
 
@@ -57,7 +65,8 @@ pub(crate) fn run_at_width<V: Vector, const N: usize, F: FeatureNumber>(tile: Ti
         let (draw, dither) = uniform_pair(tile.key.wrapping_add(i as u64));
         scale *= rates.decay;
 
-        let dot: Lanes<V, N> = gather(weights, features, values);
+        // SAFETY: `Rows` keeps its features under `feature_count`, and each of those has weights.
+        let dot: Lanes<V, N> = unsafe { gather(weights, features, values, &mut lookahead) };
         let mut scores = dot.mul_add(Lanes::splat(scale as f32), intercepts);
         let true_lane = head.class.wrapping_sub(tile.first_class) as usize;
         let true_score = if true_lane < Lanes::<V, N>::WIDTH {
@@ -97,37 +106,4 @@ fn uniform_pair(position: u64) -> (f32, f32) {
     const UNIT: f32 = 1.0 / (1 << 24) as f32;
     let bits = mix(position);
     (((bits >> 40) as i32 | 1) as f32 * UNIT, (bits as i32 & 0xff_ffff | 1) as f32 * UNIT)
-}
-
-/// `W·x`. Even and odd non-zeros have a sum each, which halves the chain of dependent additions.
-#[inline(always)]
-fn gather<V: Vector, const N: usize, F: FeatureNumber>(
-    weights: &[f32],
-    features: &[F],
-    values: &[f32],
-) -> Lanes<V, N> {
-    let width = Lanes::<V, N>::WIDTH;
-    let mut sums = [Lanes::splat(0.0); 2];
-    for (i, feature) in features.iter().enumerate() {
-        let value = Lanes::splat(values[i.min(values.len() - 1)]);
-        let row = Lanes::load(&weights[feature.index() * width..][..width]);
-        sums = [sums[1], row.mul_add(value, sums[0])];
-    }
-    sums[0].add(sums[1])
-}
-
-/// `W += change · x`.
-#[inline(always)]
-fn scatter<V: Vector, const N: usize, F: FeatureNumber>(
-    weights: &mut [f32],
-    features: &[F],
-    values: &[f32],
-    change: Lanes<V, N>,
-) {
-    let width = Lanes::<V, N>::WIDTH;
-    for (i, feature) in features.iter().enumerate() {
-        let value = Lanes::splat(values[i.min(values.len() - 1)]);
-        let row = &mut weights[feature.index() * width..][..width];
-        change.mul_add(value, Lanes::load(row)).store(row);
-    }
 }

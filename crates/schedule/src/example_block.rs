@@ -54,9 +54,10 @@ impl ExampleBlock {
             return Err(damaged());
         }
         let block = Self { header, buffer };
-        let sound = match block.any_rows() {
-            AnyRows::Narrow(rows) => is_sound(rows, header.features),
-            AnyRows::Wide(rows) => is_sound(rows, header.features),
+        let (heads, values, numbers) = block.sections();
+        let sound = match feature_bytes(header.features) {
+            2 => is_sound::<u16>(heads, values, cast_slice(numbers), header.features),
+            _ => is_sound::<u32>(heads, values, cast_slice(numbers), header.features),
         };
         if sound { Ok(block) } else { Err(damaged()) }
     }
@@ -95,25 +96,36 @@ impl ExampleBlock {
     }
 
     pub(crate) fn any_rows(&self) -> AnyRows<'_> {
-        let heads = self.heads();
-        let (values, features) = self.buffer[HEADER_BYTES + size_of_val(heads)..]
-            .split_at(self.header.stored_values as usize * 4);
-        let values = cast_slice(values);
-        match feature_bytes(self.header.features) {
-            2 => AnyRows::Narrow(Rows { heads, values, features: cast_slice(features) }),
-            _ => AnyRows::Wide(Rows { heads, values, features: cast_slice(features) }),
+        let ((heads, values, numbers), features) = (self.sections(), self.header.features);
+        // SAFETY: `from_buffer` and the builder both check the feature numbers, which never change.
+        unsafe {
+            match feature_bytes(features) {
+                2 => AnyRows::Narrow(Rows::new(heads, cast_slice(numbers), values, features)),
+                _ => AnyRows::Wide(Rows::new(heads, cast_slice(numbers), values, features)),
+            }
         }
+    }
+
+    fn sections(&self) -> (&[RowHead], &[f32], &[u8]) {
+        let heads = self.heads();
+        let (values, numbers) = self.buffer[HEADER_BYTES + size_of_val(heads)..]
+            .split_at(self.header.stored_values as usize * 4);
+        (heads, cast_slice(values), numbers)
     }
 }
 
 /// The scans do not stop early, so that they compile to vector code.
-fn is_sound<F: FeatureNumber>(rows: Rows<F>, features: u32) -> bool {
-    let Rows { heads, .. } = rows;
-    heads.iter().map(RowHead::nonzeros).sum::<usize>() == rows.features.len()
-        && heads.iter().map(RowHead::stored_values).sum::<usize>() == rows.values.len()
+fn is_sound<F: FeatureNumber>(
+    heads: &[RowHead],
+    values: &[f32],
+    numbers: &[F],
+    features: u32,
+) -> bool {
+    heads.iter().map(RowHead::nonzeros).sum::<usize>() == numbers.len()
+        && heads.iter().map(RowHead::stored_values).sum::<usize>() == values.len()
         && heads.iter().all(|h| h.weight.is_finite() && h.weight >= 0.0 && h.squared_norm >= 0.0)
-        && rows.values.iter().fold(true, |sound, value| sound & value.is_finite())
-        && rows.features.iter().fold(true, |sound, &feature| sound & (feature.into() < features))
+        && values.iter().fold(true, |sound, value| sound & value.is_finite())
+        && numbers.iter().fold(true, |sound, &number| sound & (number.into() < features))
 }
 
 #[derive(Clone, Copy, Debug)]

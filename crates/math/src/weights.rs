@@ -1,0 +1,120 @@
+//! One sparse row against a class block's weights.
+//!
+//! A class block seldom fits a core's cache, so the time goes on waiting for memory. The loads of
+//! one row are too few to hide that wait: the weights of later rows must be on their way already.
+
+use crate::{FeatureNumber, lanes::Lanes, vector::Vector};
+
+/// How many non-zeros ahead weights are prefetched. See journal/kernel.md.
+const LOOKAHEAD_NONZEROS: usize = 128;
+
+const LINE_FLOATS: usize = 16;
+
+/// Follows the rows' features from a little way in front.
+pub(crate) struct Lookahead<'a, F>(&'a [F]);
+
+impl<'a, F> Lookahead<'a, F> {
+    #[inline(always)]
+    pub fn new(all_features: &'a [F]) -> Self {
+        Self(all_features.get(LOOKAHEAD_NONZEROS..).unwrap_or_default())
+    }
+
+    /// A feature to prefetch for each of this row's. At the end of a tile they are its own.
+    #[inline(always)]
+    fn advance(&mut self, features: &'a [F]) -> &'a [F] {
+        let ahead;
+        (ahead, self.0) = self.0.split_at_checked(features.len()).unwrap_or((features, &[]));
+        ahead
+    }
+}
+
+/// `W·x`. `values` has one for each feature, or one for them all.
+///
+/// # Safety
+///
+/// `weights` must have a row for each of `features`.
+#[inline(always)]
+pub(crate) unsafe fn gather<'a, V: Vector, const N: usize, F: FeatureNumber>(
+    weights: &[f32],
+    features: &'a [F],
+    values: &[f32],
+    lookahead: &mut Lookahead<'a, F>,
+) -> Lanes<V, N> {
+    let ahead = lookahead.advance(features);
+    // SAFETY: the caller's promise is passed on.
+    unsafe {
+        match values {
+            &[shared] => gather_with(weights, features, ahead, |_| shared),
+            _ => {
+                assert_eq!(values.len(), features.len());
+                gather_with(weights, features, ahead, |i| *values.get_unchecked(i))
+            }
+        }
+    }
+}
+
+/// Even and odd non-zeros have a sum each, which halves the chain of dependent additions.
+///
+/// # Safety
+///
+/// As for [`gather`]. `value` is called only with indices of `features`.
+#[inline(always)]
+unsafe fn gather_with<V: Vector, const N: usize, F: FeatureNumber>(
+    weights: &[f32],
+    features: &[F],
+    ahead: &[F],
+    value: impl Fn(usize) -> f32,
+) -> Lanes<V, N> {
+    let width = Lanes::<V, N>::WIDTH;
+    let (mut even, mut odd) = (Lanes::splat(0.0), Lanes::splat(0.0));
+    macro_rules! add_nonzero {
+        ($i:expr, $sum:ident) => {
+            for line in (0..width).step_by(LINE_FLOATS) {
+                prefetch(weights.as_ptr().wrapping_add(ahead[$i].index() * width + line));
+            }
+            let start = features[$i].index() * width;
+            // SAFETY: the caller promises that this row exists.
+            let row = unsafe { weights.get_unchecked(start..start + width) };
+            $sum = Lanes::load(row).mul_add(Lanes::splat(value($i)), $sum);
+        };
+    }
+    assert_eq!(ahead.len(), features.len());
+    let mut i = 1;
+    while i < features.len() {
+        add_nonzero!(i - 1, even);
+        add_nonzero!(i, odd);
+        i += 2;
+    }
+    if i == features.len() {
+        add_nonzero!(i - 1, even);
+    }
+    even.add(odd)
+}
+
+/// `W += change · x`. The row has just been gathered, so its weights are in the cache.
+#[inline(always)]
+pub(crate) fn scatter<V: Vector, const N: usize, F: FeatureNumber>(
+    weights: &mut [f32],
+    features: &[F],
+    values: &[f32],
+    change: Lanes<V, N>,
+) {
+    let width = Lanes::<V, N>::WIDTH;
+    let value_stride = usize::from(values.len() > 1);
+    for (i, feature) in features.iter().enumerate() {
+        let row = &mut weights[feature.index() * width..][..width];
+        change.mul_add(Lanes::splat(values[i * value_stride]), Lanes::load(row)).store(row);
+    }
+}
+
+#[inline(always)]
+fn prefetch(address: *const f32) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch is a hint, which reads nothing and cannot fault.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(address.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}
