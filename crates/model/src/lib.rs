@@ -3,6 +3,7 @@
 //! It knows nothing about how a model was trained, or about clusters: a cluster's model is just
 //! another [`Scorer`].
 
+pub mod compare;
 mod evaluate;
 mod folder;
 mod local;

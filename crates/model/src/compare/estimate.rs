@@ -1,0 +1,128 @@
+//! 95% confidence intervals, for test rows that are an independent sample.
+
+use serde::Serialize;
+
+const Z: f64 = 1.959_963_984_540_054;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Estimate {
+    pub value: f64,
+    pub low: f64,
+    pub high: f64,
+}
+
+impl Estimate {
+    /// Wilson's interval for a share, which stays honest near 0 and 1.
+    pub fn share(count: u64, of: u64) -> Self {
+        let (value, n) = (count as f64 / of as f64, of as f64);
+        let centre = value + Z * Z / (2.0 * n);
+        let reach = Z * (value * (1.0 - value) / n + Z * Z / (4.0 * n * n)).sqrt();
+        let [low, high] = [centre - reach, centre + reach].map(|end| end / (1.0 + Z * Z / n));
+        Self { value, low: low.clamp(0.0, value), high: high.clamp(value, 1.0) }
+    }
+
+    pub fn excludes_zero(&self) -> bool {
+        self.low > 0.0 || self.high < 0.0
+    }
+
+    fn within(self, least: f64, most: f64) -> Self {
+        Self { low: self.low.max(least), high: self.high.min(most), ..self }
+    }
+}
+
+/// One metric for both models. The change is estimated row by row, so that what both models get
+/// right or wrong cancels: its interval is usually far narrower than either model's own.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Paired {
+    pub old: Estimate,
+    pub new: Estimate,
+    pub change: Estimate,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Mean {
+    count: u64,
+    sum: f64,
+    sum_of_squares: f64,
+}
+
+impl Mean {
+    fn add(&mut self, value: f64) {
+        self.count += 1;
+        self.sum += value;
+        self.sum_of_squares += value * value;
+    }
+
+    fn estimate(&self) -> Estimate {
+        let n = self.count as f64;
+        let value = self.sum / n;
+        let variance = (self.sum_of_squares - self.sum * value).max(0.0) / (n - 1.0);
+        // One value says nothing about its own spread.
+        let reach = if self.count > 1 { Z * (variance / n).sqrt() } else { f64::INFINITY };
+        Estimate { value, low: value - reach, high: value + reach }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Pairs {
+    old: Mean,
+    new: Mean,
+    change: Mean,
+}
+
+impl Pairs {
+    pub fn add(&mut self, old: impl Into<f64>, new: impl Into<f64>) {
+        let (old, new) = (old.into(), new.into());
+        self.old.add(old);
+        self.new.add(new);
+        self.change.add(new - old);
+    }
+
+    pub fn count(&self) -> u64 {
+        self.change.count
+    }
+
+    /// For values from 0 to `most`.
+    pub fn means(&self, most: f64) -> Paired {
+        let [old, new] = [self.old, self.new].map(|mean| mean.estimate().within(0.0, most));
+        Paired { old, new, change: self.change.estimate().within(-most, most) }
+    }
+
+    /// For values that are 0 or 1.
+    pub fn shares(&self) -> Paired {
+        let [old, new] = [self.old, self.new].map(|m| Estimate::share(m.sum as u64, m.count));
+        Paired { old, new, ..self.means(1.0) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_math::hash_words;
+
+    use super::*;
+
+    #[test]
+    fn wilson_matches_the_published_example() {
+        // Newcombe, Statistics in Medicine 17 (1998), table II.
+        for (count, of, low, high) in [(81, 263, 0.2553, 0.3662), (0, 20, 0.0, 0.1611)] {
+            let found = Estimate::share(count, of);
+            assert!((found.low - low).abs() < 5e-5 && (found.high - high).abs() < 5e-5);
+        }
+    }
+
+    #[test]
+    fn the_interval_of_a_change_covers_the_truth_95_times_in_100() {
+        let covers = |&trial: &u64| {
+            let mut pairs = Pairs::default();
+            for row in 0..1000 {
+                // Both are right on 50%, only the old one on 4%, and only the new one on 6%.
+                let draw = hash_words(&[trial, row]) % 100;
+                pairs.add(draw < 54, (4..60).contains(&draw));
+            }
+            let change = pairs.shares().change;
+            (change.low..change.high).contains(&0.02)
+        };
+        let covered = (0..2000).filter(covers).count();
+        assert!((1860..=1940).contains(&covered), "{covered} of 2000");
+    }
+}

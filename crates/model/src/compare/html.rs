@@ -1,0 +1,129 @@
+//! A comparison as one HTML file, which loads nothing and runs no script.
+
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+use super::{
+    ClassChange, Comparison, Estimate, Identity, TestSet,
+    report::{INTERVALS, Metric},
+};
+
+const CLASSES_SHOWN: usize = 20;
+
+impl Comparison {
+    pub fn to_html(&self) -> String {
+        let identity = &self.identity;
+        let page = html! {
+            (DOCTYPE)
+            html lang="en" {
+                head {
+                    meta charset="utf-8";
+                    meta name="viewport" content="width=device-width, initial-scale=1";
+                    title { (identity.old.name) " and " (identity.new.name) }
+                    style { (PreEscaped(include_str!("page.css"))) }
+                }
+                body {
+                    p.quiet { "rotamax compare" }
+                    h1 { (identity.verdict()) }
+                    (inputs(identity))
+                    @if let Some(test) = &self.test { (test_set(test)) }
+                    (labels("Classes added", &identity.classes_added))
+                    (labels("Classes gone", &identity.classes_gone))
+                }
+            }
+        };
+        page.into_string()
+    }
+}
+
+fn inputs(identity: &Identity) -> Markup {
+    let sides = [&identity.old, &identity.new];
+    html! {
+        table {
+            tr { th {} th { "old" } th { "new" } }
+            tr { td { "model" } @for side in sides { td { code { (side.name) } } } }
+            tr {
+                td { "fingerprint" }
+                @for fingerprint in sides.map(|side| side.provenance.fingerprint) {
+                    td { code title=(fingerprint) { (fingerprint.short()) } }
+                }
+            }
+            @for [name, old, new] in identity.differences.iter().map(|d| d.cells()) {
+                tr { td { (name) } td { code { (old) } } td { code { (new) } } }
+            }
+        }
+    }
+}
+
+fn test_set(test: &TestSet) -> Markup {
+    let metrics = test.metrics();
+    let reach = |metric: &Metric| metric.paired.change.high.max(-metric.paired.change.low);
+    let share_reach = metrics.iter().filter(|m| m.is_share).map(reach).fold(0.0, f64::max);
+    let largest = test.gained.iter().chain(&test.lost).map(|class| class.change().abs()).max();
+    html! {
+        h2 { "On " (test.rows) " test rows" }
+        table {
+            tr { th {} th { "old" } th { "new" } th colspan="3" { "change" } }
+            @for metric in &metrics {
+                tr {
+                    td { (metric.name) }
+                    @for (value, range) in metric.cells() { td { (value) " " span.quiet { (range) } } }
+                    td class=(metric.verdict()) {
+                        (interval(metric.paired.change, if metric.is_share { share_reach } else { reach(metric) }))
+                    }
+                    td class=(metric.verdict()) { (metric.verdict()) }
+                }
+            }
+        }
+        p { (test.churn()) }
+        p.quiet { (INTERVALS) }
+        @for (title, classes, mistake) in test.movers() {
+            @if !classes.is_empty() { (movers(title, classes, mistake, largest.unwrap_or(1))) }
+        }
+    }
+}
+
+/// A change's interval against a line at zero, on a scale from `−reach` to `reach`.
+fn interval(change: Estimate, reach: f64) -> Markup {
+    let x = |value: f64| match value / reach {
+        share if share.is_finite() => format!("{:.1}", 70.0 + 64.0 * share),
+        _ => "70".to_owned(),
+    };
+    html! {
+        svg width="140" height="18" aria-hidden="true" {
+            line.zero x1="70" x2="70" y1="0" y2="18" {}
+            line x1=(x(change.low)) x2=(x(change.high)) y1="9" y2="9" {}
+            circle cx=(x(change.value)) cy="9" r="3.5" {}
+        }
+    }
+}
+
+fn movers(title: &str, classes: &[ClassChange], mistake: &str, largest: i64) -> Markup {
+    let shown = &classes[..classes.len().min(CLASSES_SHOWN)];
+    html! {
+        h2 { (title) " " span.quiet { (shown.len()) " of " (classes.len()) " classes" } }
+        table.movers {
+            tr { th { "class" } th.number { "rows" } th.number { "right" } th { "change" } th { (mistake) } }
+            @for class in shown {
+                tr {
+                    td { (class.label) }
+                    td.number { (class.rows) }
+                    td.number { (class.old_right) " → " (class.new_right) }
+                    td.better[class.change() > 0].worse[class.change() < 0] {
+                        span.bar style={ "width:" (120 * class.change().abs() / largest) "px" } {}
+                        (format!("{:+}", class.change()))
+                    }
+                    td { (class.confused_with.as_deref().unwrap_or_default()) }
+                }
+            }
+        }
+    }
+}
+
+fn labels(title: &str, labels: &[String]) -> Markup {
+    html! {
+        @if !labels.is_empty() {
+            h2 { (title) " " span.quiet { (labels.len()) } }
+            p.labels { @for label in labels { code { (label) } " " } }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Whether two models are the same, and if not, which of their inputs differ.
+
+use rotamax_data::Catalogue;
+use serde::Serialize;
+use serde_json::Value;
+
+use crate::{Provenance, Scorer};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Identity {
+    /// The same weights, for the same labels and features.
+    pub identical: bool,
+    pub old: Side,
+    pub new: Side,
+    pub differences: Vec<Difference>,
+    pub classes_added: Vec<String>,
+    pub classes_gone: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Side {
+    pub name: String,
+    #[serde(flatten)]
+    pub provenance: Provenance,
+}
+
+/// The things that can change a model's bits. There are no others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Input {
+    Data,
+    Configuration,
+    Seed,
+    Recipe,
+    /// One job, looked at after different numbers of epochs.
+    Epoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Difference {
+    pub input: Input,
+    pub key: String,
+    pub old: Value,
+    pub new: Value,
+}
+
+impl Identity {
+    pub(super) fn of(old: (&str, &dyn Scorer), new: (&str, &dyn Scorer)) -> Self {
+        let side = |(name, model): (&str, &dyn Scorer)| Side {
+            name: name.to_owned(),
+            provenance: model.provenance().clone(),
+        };
+        let (before, after) = (old.1.catalogue(), new.1.catalogue());
+        Self {
+            identical: old.1.provenance().fingerprint == new.1.provenance().fingerprint
+                && before.labels() == after.labels()
+                && before.feature_keys() == after.feature_keys()
+                && before.idf() == after.idf(),
+            old: side(old),
+            new: side(new),
+            differences: differences(old.1, new.1),
+            classes_added: only_in(after, before),
+            classes_gone: only_in(before, after),
+        }
+    }
+}
+
+fn differences(old: &dyn Scorer, new: &dyn Scorer) -> Vec<Difference> {
+    let pairs = inputs(old).into_iter().zip(inputs(new));
+    let mut found: Vec<_> = pairs
+        .filter(|((_, _, old), (_, _, new))| old != new)
+        .map(|((input, key, old), (_, _, new))| Difference { input, key, old, new })
+        .collect();
+    // Jobs of different lengths end at different epochs, which needs no second mention.
+    let [old_left, new_left] = [old, new].map(|model| {
+        i64::from(model.provenance().config.epochs) - i64::from(model.provenance().epoch)
+    });
+    found.retain(|difference| difference.input != Input::Epoch || old_left != new_left);
+    found.sort_by_key(|difference| difference.input);
+    found
+}
+
+/// The same keys in the same order for every model.
+fn inputs(model: &dyn Scorer) -> Vec<(Input, String, Value)> {
+    let Provenance { epoch, data_hash, config, .. } = model.provenance();
+    let (shape, options) = (model.catalogue().shape(), model.catalogue().options());
+    let fixed = [
+        (Input::Data, "hash", data_hash.to_string().into()),
+        (Input::Data, "rows", shape.rows.into()),
+        (Input::Data, "nonzeros", shape.nonzeros.into()),
+        (Input::Data, "features", shape.features.into()),
+        (Input::Data, "classes", shape.classes.into()),
+        (Input::Configuration, "ngrams", options.ngrams.into()),
+        (Input::Configuration, "min_count", options.min_count.into()),
+        (Input::Epoch, "epoch", (*epoch).into()),
+    ];
+    let Ok(Value::Object(keys)) = serde_json::to_value(config) else {
+        unreachable!("a configuration is a JSON object")
+    };
+    let configured = keys.into_iter().map(|(key, value)| match key.as_str() {
+        "seed" => (Input::Seed, key, value),
+        "recipe" => (Input::Recipe, key, value),
+        _ => (Input::Configuration, key, value),
+    });
+    let fixed = fixed.into_iter().map(|(input, key, value)| (input, key.to_owned(), value));
+    fixed.chain(configured).collect()
+}
+
+fn only_in(catalogue: &Catalogue, other: &Catalogue) -> Vec<String> {
+    catalogue.labels().iter().filter(|label| other.class_of(label).is_none()).cloned().collect()
+}

@@ -1,0 +1,38 @@
+//! Two models side by side: first whether they are the same, and if not why, then how they do.
+
+mod estimate;
+mod html;
+mod identity;
+mod report;
+mod test_set;
+
+use std::path::Path;
+
+use rotamax_base::Result;
+use rotamax_data::Format;
+use serde::Serialize;
+
+pub use self::{
+    estimate::{Estimate, Paired},
+    identity::{Difference, Identity, Input, Side},
+    test_set::{ClassChange, TestSet},
+};
+use crate::Scorer;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Comparison {
+    #[serde(flatten)]
+    pub identity: Identity,
+    pub test: Option<TestSet>,
+}
+
+/// Each model comes with the name that the report should call it by. `data` may be empty.
+pub fn compare(
+    old: (&str, &dyn Scorer),
+    new: (&str, &dyn Scorer),
+    data: &[impl AsRef<Path>],
+    format: Format,
+) -> Result<Comparison> {
+    let test = (!data.is_empty()).then(|| TestSet::measure(old.1, new.1, data, format));
+    Ok(Comparison { identity: Identity::of(old, new), test: test.transpose()? })
+}

@@ -1,0 +1,181 @@
+//! A comparison in words. The terminal and the HTML page say the same things.
+
+use std::fmt;
+
+use serde_json::Value;
+
+use super::{ClassChange, Comparison, Difference, Estimate, Identity, Input, Paired, TestSet};
+
+const CLASSES_SHOWN: usize = 10;
+
+pub(super) const INTERVALS: &str = "Brackets hold 95% confidence intervals. They cover the luck \
+    of the test rows, not that of the seed.";
+
+impl Identity {
+    /// One sentence that says whether the models are the same, and if not why.
+    pub fn verdict(&self) -> String {
+        let mut inputs: Vec<_> = self.differences.iter().map(|d| d.input.name()).collect();
+        inputs.dedup();
+        let named = match &inputs[..] {
+            [most @ .., last] if !most.is_empty() => format!("{} and {last}", most.join(", ")),
+            _ => inputs.concat(),
+        };
+        match (self.identical, inputs.is_empty()) {
+            (true, true) => "The models are identical, bit for bit.".to_owned(),
+            (true, false) => format!("The models are identical, despite a change of {named}."),
+            (false, false) => format!("The models differ, because of a change of {named}."),
+            (false, true) => "The models differ although their inputs are the same, which should \
+                              never happen. Run `rotamax audit` on both."
+                .to_owned(),
+        }
+    }
+}
+
+impl Input {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Data => "data",
+            Self::Configuration => "configuration",
+            Self::Seed => "seed",
+            Self::Recipe => "recipe",
+            Self::Epoch => "epoch",
+        }
+    }
+}
+
+impl Difference {
+    /// What differs, and its old and new values.
+    pub(super) fn cells(&self) -> [String; 3] {
+        let shown = |value: &Value| match value {
+            Value::Null => "unset".to_owned(),
+            Value::String(text) => text.parse().map_or(text.clone(), |d: rotamax_base::Digest| d.short()),
+            other => other.to_string(),
+        };
+        let name = match self.input {
+            Input::Data => format!("data: {}", self.key),
+            Input::Configuration => format!("configuration: {}", self.key),
+            _ => self.key.clone(),
+        };
+        [name, shown(&self.old), shown(&self.new)]
+    }
+}
+
+pub(super) struct Metric {
+    pub name: &'static str,
+    pub paired: Paired,
+    /// A share, of which more is better. Otherwise it is a loss.
+    pub is_share: bool,
+}
+
+impl Metric {
+    /// The old value, the new one and the change, each with its interval.
+    pub fn cells(&self) -> [(String, String); 3] {
+        let Paired { old, new, change } = self.paired;
+        let (scale, digits, unit) = if self.is_share { (100.0, 2, "%") } else { (1.0, 4, "") };
+        let scaled = |e: Estimate| [e.value, e.low, e.high].map(|number| number * scale);
+        let [old, new] = [old, new].map(scaled).map(|[value, low, high]| {
+            (format!("{value:.digits$}{unit}"), format!("[{low:.digits$}, {high:.digits$}]"))
+        });
+        let [value, low, high] = scaled(change);
+        [old, new, (format!("{value:+.digits$}"), format!("[{low:+.digits$}, {high:+.digits$}]"))]
+    }
+
+    pub fn verdict(&self) -> &'static str {
+        let change = self.paired.change;
+        match (change.excludes_zero(), (change.value > 0.0) == self.is_share) {
+            (false, _) if change.low == change.high => "same",
+            (false, _) => "unclear",
+            (true, true) => "better",
+            (true, false) => "worse",
+        }
+    }
+}
+
+impl TestSet {
+    pub(super) fn metrics(&self) -> Vec<Metric> {
+        let shares = [("top-1", self.top1), ("top-5", self.top5), ("macro recall", self.macro_recall)];
+        let shares = shares.map(|(name, paired)| Metric { name, paired, is_share: true });
+        let loss = self.log_loss.map(|paired| Metric { name: "log-loss", paired, is_share: false });
+        shares.into_iter().chain(loss).collect()
+    }
+
+    pub(super) fn churn(&self) -> String {
+        let Self { changed, fixed_rows, broken_rows, .. } = self;
+        let [value, low, high] = [changed.value, changed.low, changed.high].map(|s| s * 100.0);
+        format!(
+            "{value:.2}% [{low:.2}, {high:.2}] of the predictions changed: {fixed_rows} became right \
+             and {broken_rows} became wrong."
+        )
+    }
+
+    /// A title, the classes, and the heading of their `confused_with` column.
+    pub(super) fn movers(&self) -> [(&'static str, &[ClassChange], &'static str); 2] {
+        [("Gained most", &self.gained, "was taken for"), ("Lost most", &self.lost, "now taken for")]
+    }
+}
+
+impl fmt::Display for Comparison {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let identity = &self.identity;
+        writeln!(f, "{}\n", identity.verdict())?;
+        let sides = [&identity.old, &identity.new];
+        let [old, new] = sides.map(|side| side.provenance.fingerprint.short());
+        let head = [
+            ["model".to_owned(), sides[0].name.clone(), sides[1].name.clone()],
+            ["fingerprint".to_owned(), old, new],
+        ];
+        let rows = head.into_iter().chain(identity.differences.iter().map(Difference::cells));
+        table(f, ["", "old", "new"], "<<<", rows)?;
+        for (what, labels) in [("added", &identity.classes_added), ("gone", &identity.classes_gone)] {
+            if !labels.is_empty() {
+                let shown = labels[..labels.len().min(CLASSES_SHOWN)].join(", ");
+                let more = if labels.len() > CLASSES_SHOWN { ", ..." } else { "" };
+                writeln!(f, "\nClasses {what} ({}): {shown}{more}", labels.len())?;
+            }
+        }
+        self.test.as_ref().map_or(Ok(()), |test| write!(f, "\n{test}"))
+    }
+}
+
+impl fmt::Display for TestSet {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rows = self.metrics().into_iter().map(|metric| {
+            let [old, new, change] = metric.cells().map(|(value, range)| format!("{value} {range}"));
+            [metric.name.to_owned(), old, new, change, metric.verdict().to_owned()]
+        });
+        table(f, [&format!("{} rows", self.rows), "old", "new", "change", ""], "<<<<<", rows)?;
+        writeln!(f, "\n{}", self.churn())?;
+        for (title, classes, mistake) in self.movers().into_iter().filter(|m| !m.1.is_empty()) {
+            let rows = classes.iter().take(CLASSES_SHOWN).map(|class| {
+                [
+                    class.label.clone(),
+                    class.rows.to_string(),
+                    format!("{} -> {}", class.old_right, class.new_right),
+                    format!("{:+}", class.change()),
+                    class.confused_with.clone().unwrap_or_default(),
+                ]
+            });
+            writeln!(f)?;
+            table(f, [title, "rows", "right", "change", mistake], "<>>><", rows)?;
+        }
+        writeln!(f, "\n{INTERVALS}")
+    }
+}
+
+/// `alignment` has a `<` or a `>` for each column.
+fn table<const N: usize>(
+    f: &mut fmt::Formatter<'_>,
+    head: [&str; N],
+    alignment: &str,
+    rows: impl Iterator<Item = [String; N]>,
+) -> fmt::Result {
+    let rows: Vec<_> = std::iter::once(head.map(str::to_owned)).chain(rows).collect();
+    let widths: [usize; N] =
+        std::array::from_fn(|i| rows.iter().map(|row| row[i].chars().count()).max().unwrap_or(0));
+    rows.iter().try_for_each(|row| {
+        let cells = row.iter().zip(widths).zip(alignment.chars()).map(|((cell, width), side)| {
+            if side == '<' { format!("{cell:<width$}") } else { format!("{cell:>width$}") }
+        });
+        writeln!(f, "{}", cells.collect::<Vec<_>>().join("  ").trim_end())
+    })
+}

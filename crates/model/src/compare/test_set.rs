@@ -1,0 +1,162 @@
+//! How two models do on the same rows. Classes are matched by label.
+
+use std::{cmp::Reverse, collections::BTreeMap, path::Path};
+
+use rotamax_base::{Error, Result};
+use rotamax_data::Format;
+use serde::Serialize;
+
+use super::estimate::{Estimate, Paired, Pairs};
+use crate::{Answer, Answers, Batches, EVALUATED_TOP, Scorer};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct TestSet {
+    pub rows: u64,
+    pub top1: Paired,
+    pub top5: Paired,
+    /// Its interval treats the labels, not the rows, as the sample.
+    pub macro_recall: Paired,
+    /// Over the rows whose label both models have, if there are any.
+    pub log_loss: Option<Paired>,
+    /// The share of rows whose best label changed.
+    pub changed: Estimate,
+    /// Rows that went from wrong to right.
+    pub fixed_rows: u64,
+    /// Rows that went from right to wrong.
+    pub broken_rows: u64,
+    /// Every class with more right answers than before, the largest gain first.
+    pub gained: Vec<ClassChange>,
+    /// Every class with fewer, the largest loss first.
+    pub lost: Vec<ClassChange>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct ClassChange {
+    pub label: String,
+    pub rows: u64,
+    pub old_right: u64,
+    pub new_right: u64,
+    /// The wrong label that most often stands in the place of the other model's right answer.
+    pub confused_with: Option<String>,
+}
+
+impl ClassChange {
+    pub fn change(&self) -> i64 {
+        self.new_right as i64 - self.old_right as i64
+    }
+}
+
+impl TestSet {
+    /// Each model reads the data for itself, because they may cut text into different features.
+    pub(super) fn measure(
+        old: &dyn Scorer,
+        new: &dyn Scorer,
+        data: &[impl AsRef<Path>],
+        format: Format,
+    ) -> Result<Self> {
+        let twice = || Error::bad_input("the data is read once for each model, so it must be files");
+        let is_stream = |path: &Path| path == "-" || (path.exists() && !path.is_file() && !path.is_dir());
+        if data.iter().any(|path| is_stream(path.as_ref())) {
+            return Err(twice());
+        }
+        let answers = |model| -> Result<Answers> {
+            let batches = Batches::open(data, format, Scorer::catalogue(model))?.labelled();
+            Ok(Answers::new(model, batches, EVALUATED_TOP))
+        };
+        let (mut old_answers, mut new_answers) = (answers(old)?, answers(new)?);
+        let mut counts = Counts::default();
+        loop {
+            match (old_answers.next_answer()?, new_answers.next_answer()?) {
+                (Some(a), Some(b)) if a.label == b.label => counts.add([(old, &a), (new, &b)]),
+                (None, None) => return counts.finish(),
+                _ => return Err(Error::bad_input("the two models read different rows from the data")),
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Counts<'a> {
+    top1: Pairs,
+    top5: Pairs,
+    loss: Pairs,
+    changed: u64,
+    by_label: BTreeMap<String, LabelCounts<'a>>,
+}
+
+#[derive(Default)]
+struct LabelCounts<'a> {
+    rows: u64,
+    both_right: u64,
+    /// What the old model said, where only the new one is right.
+    fixed: BTreeMap<&'a str, u64>,
+    /// What the new model says, where only the old one was right.
+    broken: BTreeMap<&'a str, u64>,
+}
+
+impl<'a> Counts<'a> {
+    fn add(&mut self, answers: [(&'a dyn Scorer, &Answer); 2]) {
+        let [old_label, new_label] = answers.map(|(model, answer)| {
+            model.catalogue().labels()[answer.partial.best()[0].class as usize].as_str()
+        });
+        let [(_, old), (_, new)] = answers;
+        self.top1.add(old.is_in_top(1), new.is_in_top(1));
+        self.top5.add(old.is_in_top(5), new.is_in_top(5));
+        if let (Some(old), Some(new)) = (old.partial.loss(), new.partial.loss()) {
+            self.loss.add(old, new);
+        }
+        self.changed += u64::from(old_label != new_label);
+        let label = self.by_label.entry(old.label.clone()).or_default();
+        label.rows += 1;
+        match (old.is_in_top(1), new.is_in_top(1)) {
+            (true, true) => label.both_right += 1,
+            (false, true) => *label.fixed.entry(old_label).or_default() += 1,
+            (true, false) => *label.broken.entry(new_label).or_default() += 1,
+            (false, false) => {}
+        }
+    }
+
+    fn finish(self) -> Result<TestSet> {
+        let rows = self.top1.count();
+        if rows == 0 {
+            return Err(Error::bad_input("the data has no rows"));
+        }
+        let classes: Vec<_> = self.by_label.iter().map(|(name, label)| label.change(name)).collect();
+        let mut recall = Pairs::default();
+        for ClassChange { rows, old_right, new_right, .. } in &classes {
+            recall.add(*old_right as f64 / *rows as f64, *new_right as f64 / *rows as f64);
+        }
+        let ranked = |sign: i64| {
+            let mut moved: Vec<_> = classes.iter().filter(|c| c.change() * sign > 0).cloned().collect();
+            moved.sort_by_key(|class| (Reverse(class.change() * sign), class.rows));
+            moved
+        };
+        Ok(TestSet {
+            rows,
+            top1: self.top1.shares(),
+            top5: self.top5.shares(),
+            macro_recall: recall.means(1.0),
+            log_loss: (self.loss.count() > 0).then(|| self.loss.means(f64::INFINITY)),
+            changed: Estimate::share(self.changed, rows),
+            fixed_rows: self.by_label.values().flat_map(|label| label.fixed.values()).sum(),
+            broken_rows: self.by_label.values().flat_map(|label| label.broken.values()).sum(),
+            gained: ranked(1),
+            lost: ranked(-1),
+        })
+    }
+}
+
+impl LabelCounts<'_> {
+    fn change(&self, label: &str) -> ClassChange {
+        let [fixed, broken] = [&self.fixed, &self.broken].map(|by| by.values().sum::<u64>());
+        let mistakes = if fixed > broken { &self.fixed } else { &self.broken };
+        let commonest = mistakes.iter().min_by_key(|&(_, count)| Reverse(count));
+        ClassChange {
+            label: label.to_owned(),
+            rows: self.rows,
+            old_right: self.both_right + broken,
+            new_right: self.both_right + fixed,
+            confused_with: commonest.map(|(&label, _)| label.to_owned()),
+        }
+    }
+}
