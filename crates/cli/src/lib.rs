@@ -1,6 +1,7 @@
 //! The `rotamax` command. It is a library so that the Python package can ship the same command.
 
 mod commands;
+mod models;
 mod output;
 pub mod read_args;
 

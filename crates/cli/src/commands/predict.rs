@@ -55,7 +55,11 @@ fn print_lines(model: &dyn Scorer, mut answers: Answers) -> Result<()> {
 /// One object, written a row at a time because the rows may not fit in memory.
 fn print_json(model: &dyn Scorer, mut answers: Answers) -> Result<()> {
     let (mut text, mut separator, of) = (Vec::new(), "", model.provenance());
-    write!(text, r#"{{"fingerprint": "{}", "epoch": {}, "predictions": ["#, of.fingerprint, of.epoch)?;
+    write!(
+        text,
+        r#"{{"fingerprint": "{}", "epoch": {}, "predictions": ["#,
+        of.fingerprint, of.epoch
+    )?;
     while let Some(answer) = answers.next_answer()? {
         writeln!(text, "{}", std::mem::replace(&mut separator, ","))?;
         let row: Vec<_> = predictions(model, &answer).collect();

@@ -48,7 +48,9 @@ impl Difference {
     pub(super) fn cells(&self) -> [String; 3] {
         let shown = |value: &Value| match value {
             Value::Null => "unset".to_owned(),
-            Value::String(text) => text.parse().map_or(text.clone(), |d: rotamax_base::Digest| d.short()),
+            Value::String(text) => {
+                text.parse().map_or(text.clone(), |d: rotamax_base::Digest| d.short())
+            }
             other => other.to_string(),
         };
         let name = match self.input {
@@ -93,7 +95,8 @@ impl Metric {
 
 impl TestSet {
     pub(super) fn metrics(&self) -> Vec<Metric> {
-        let shares = [("top-1", self.top1), ("top-5", self.top5), ("macro recall", self.macro_recall)];
+        let shares =
+            [("top-1", self.top1), ("top-5", self.top5), ("macro recall", self.macro_recall)];
         let shares = shares.map(|(name, paired)| Metric { name, paired, is_share: true });
         let loss = self.log_loss.map(|paired| Metric { name: "log-loss", paired, is_share: false });
         shares.into_iter().chain(loss).collect()
@@ -126,7 +129,8 @@ impl fmt::Display for Comparison {
         ];
         let rows = head.into_iter().chain(identity.differences.iter().map(Difference::cells));
         table(f, ["", "old", "new"], "<<<", rows)?;
-        for (what, labels) in [("added", &identity.classes_added), ("gone", &identity.classes_gone)] {
+        for (what, labels) in [("added", &identity.classes_added), ("gone", &identity.classes_gone)]
+        {
             if !labels.is_empty() {
                 let shown = labels[..labels.len().min(CLASSES_SHOWN)].join(", ");
                 let more = if labels.len() > CLASSES_SHOWN { ", ..." } else { "" };
@@ -140,7 +144,8 @@ impl fmt::Display for Comparison {
 impl fmt::Display for TestSet {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let rows = self.metrics().into_iter().map(|metric| {
-            let [old, new, change] = metric.cells().map(|(value, range)| format!("{value} {range}"));
+            let [old, new, change] =
+                metric.cells().map(|(value, range)| format!("{value} {range}"));
             [metric.name.to_owned(), old, new, change, metric.verdict().to_owned()]
         });
         table(f, [&format!("{} rows", self.rows), "old", "new", "change", ""], "<<<<<", rows)?;

@@ -54,8 +54,10 @@ impl TestSet {
         data: &[impl AsRef<Path>],
         format: Format,
     ) -> Result<Self> {
-        let twice = || Error::bad_input("the data is read once for each model, so it must be files");
-        let is_stream = |path: &Path| path == "-" || (path.exists() && !path.is_file() && !path.is_dir());
+        let twice =
+            || Error::bad_input("the data is read once for each model, so it must be files");
+        let is_stream =
+            |path: &Path| path == "-" || (path.exists() && !path.is_file() && !path.is_dir());
         if data.iter().any(|path| is_stream(path.as_ref())) {
             return Err(twice());
         }
@@ -69,7 +71,11 @@ impl TestSet {
             match (old_answers.next_answer()?, new_answers.next_answer()?) {
                 (Some(a), Some(b)) if a.label == b.label => counts.add([(old, &a), (new, &b)]),
                 (None, None) => return counts.finish(),
-                _ => return Err(Error::bad_input("the two models read different rows from the data")),
+                _ => {
+                    return Err(Error::bad_input(
+                        "the two models read different rows from the data",
+                    ));
+                }
             }
         }
     }
@@ -121,13 +127,15 @@ impl<'a> Counts<'a> {
         if rows == 0 {
             return Err(Error::bad_input("the data has no rows"));
         }
-        let classes: Vec<_> = self.by_label.iter().map(|(name, label)| label.change(name)).collect();
+        let classes: Vec<_> =
+            self.by_label.iter().map(|(name, label)| label.change(name)).collect();
         let mut recall = Pairs::default();
         for ClassChange { rows, old_right, new_right, .. } in &classes {
             recall.add(*old_right as f64 / *rows as f64, *new_right as f64 / *rows as f64);
         }
         let ranked = |sign: i64| {
-            let mut moved: Vec<_> = classes.iter().filter(|c| c.change() * sign > 0).cloned().collect();
+            let mut moved: Vec<_> =
+                classes.iter().filter(|c| c.change() * sign > 0).cloned().collect();
             moved.sort_by_key(|class| (Reverse(class.change() * sign), class.rows));
             moved
         };
