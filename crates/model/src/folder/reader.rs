@@ -110,7 +110,7 @@ impl Files {
 
     fn parse<T>(&self, name: &str, parse: impl FnOnce(Buffer) -> Result<T>) -> Result<T> {
         let path = self.path.join(name);
-        let mut file = File::open(&path).map_err(unreadable(&path))?;
+        let mut file = self.open_file(&path)?;
         let mut bytes = Buffer::zeroed(file.metadata().map_err(at(&path))?.len() as usize);
         file.read_exact(&mut bytes).map_err(at(&path))?;
         self.check(name, Digest::of(&bytes))?;
@@ -120,7 +120,7 @@ impl Files {
     /// Passes a file of any size through `each`, and returns it if it was sound.
     fn stream(&self, name: &str, mut each: impl FnMut(&[u8]) -> Result<()>) -> Result<File> {
         let path = self.path.join(name);
-        let mut file = File::open(&path).map_err(unreadable(&path))?;
+        let mut file = self.open_file(&path)?;
         let (mut hasher, mut chunk) = (Hasher::default(), vec![0; 64 << 10]);
         while let read @ 1.. = file.read(&mut chunk).map_err(at(&path))? {
             hasher.update(&chunk[..read]);
@@ -129,15 +129,23 @@ impl Files {
         self.check(name, hasher.finish()).map(|()| file)
     }
 
+    fn open_file(&self, path: &Path) -> Result<File> {
+        File::open(path).map_err(|error| self.if_replaced().unwrap_or(unreadable(path)(error)))
+    }
+
     fn check(&self, name: &str, found: Digest) -> Result<()> {
         if self.checksums.0.get(name) == Some(&found) {
-            Ok(())
-        } else if Self::open(&self.path).is_ok_and(|now| now.checksums.0 != self.checksums.0) {
-            let problem = "the model was replaced while it was being read; try again";
-            Err(Error::unavailable(problem).at(self.path.display()))
-        } else {
-            Err(damaged(&self.path.join(name), &format!("it does not match {CHECKSUMS}")))
+            return Ok(());
         }
+        let mismatch = damaged(&self.path.join(name), &format!("it does not match {CHECKSUMS}"));
+        Err(self.if_replaced().unwrap_or(mismatch))
+    }
+
+    /// Files that are not as they were may be a new model's, and not damaged at all.
+    fn if_replaced(&self) -> Option<Error> {
+        let problem = "the model was replaced while it was being read; try again";
+        let replaced = Self::open(&self.path).ok()?.checksums.0 != self.checksums.0;
+        replaced.then(|| Error::unavailable(problem).at(self.path.display()))
     }
 }
 

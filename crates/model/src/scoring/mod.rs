@@ -84,6 +84,8 @@ fn each_score_at(
         sums[..width].copy_from_slice(intercepts);
         for &(feature, value) in &query.nonzeros {
             let Some(weights) = row_of(feature) else { continue };
+            // Readers give finite values. Any other would tell a stored zero from a missing one.
+            let value = if value.is_finite() { value } else { 0.0 };
             for (sum, weight) in sums[..width].iter_mut().zip(&weights[..width]) {
                 *sum = weight.mul_add(value, *sum);
             }

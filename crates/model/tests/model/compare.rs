@@ -1,0 +1,74 @@
+use std::{fs, path::PathBuf};
+
+use rotamax_data::Format;
+use rotamax_model::{
+    compare::{Comparison, Input, compare},
+    evaluate,
+};
+use rotamax_schedule::Config;
+
+use crate::fixture::Fixture;
+
+/// A model that answers feature `i` with `answers[i]`.
+fn lookup(answers: &[&str], config: Config) -> Fixture {
+    let text: String =
+        answers.iter().enumerate().map(|(i, label)| format!("{label} {i}:1\n")).collect();
+    Fixture::new(&text, config, |label, key| match key {
+        Some(key) if answers[key as usize] == label => 3.0,
+        _ => 0.0,
+    })
+}
+
+fn compared(old: &Fixture, new: &Fixture, data: &[PathBuf]) -> Comparison {
+    compare(("last-week", &old.model()), ("today", &new.model()), data, Format::Auto).unwrap()
+}
+
+#[test]
+fn it_names_the_input_that_differs() {
+    let model = |answers, config| lookup(answers, config);
+    let base = model(&["cup", "mug"], Config::default());
+    for (other, identical, inputs) in [
+        (model(&["cup", "mug"], Config::default()), true, &[][..]),
+        (model(&["cup", "mug"], Config { seed: 1, ..Config::default() }), true, &[Input::Seed]),
+        (
+            model(&["cup", "mug"], Config { c: Some(2.0), ..Config::default() }),
+            true,
+            &[Input::Configuration],
+        ),
+        (model(&["mug", "cup"], Config::default()), false, &[Input::Data]),
+        // The same weights and so the same fingerprint, for other labels.
+        (model(&["cup", "pot"], Config::default()), false, &[Input::Data]),
+    ] {
+        let identity = compared(&base, &other, &[]).identity;
+        let found: Vec<_> =
+            identity.differences.iter().map(|difference| difference.input).collect();
+        assert_eq!((identity.identical, &found[..]), (identical, inputs));
+    }
+}
+
+#[test]
+fn a_week_of_changes() {
+    let old = lookup(&["cup", "cup", "mug", "pot", "urn", "pot"], Config::default());
+    let config = Config { c: Some(30.0), seed: 7, ..Config::default() };
+    let new = lookup(&["cup", "mug", "mug", "<b>jug", "pot", "pot", "<b>jug"], config);
+    let rows = [("cup 0:1\n", 40), ("mug 1:1\n", 25), ("cup 1:1\n", 5), ("mug 2:1\n", 15)];
+    let rows = rows.into_iter().chain([("<b>jug 3:1\n", 10), ("urn 4:1\n", 2), ("cup 5:1\n", 3)]);
+    fs::write(old.path("test.svm"), rows.map(|(row, n)| row.repeat(n)).collect::<String>())
+        .unwrap();
+    let data = [old.path("test.svm")];
+    let comparison = compared(&old, &new, &data);
+
+    let test = comparison.test.as_ref().unwrap();
+    assert_eq!((test.fixed_rows, test.broken_rows, test.changed.value), (35, 7, 0.42));
+    let alone = evaluate(&new.model(), &data, Format::Auto).unwrap();
+    assert_eq!(
+        (test.top1.new.value, test.macro_recall.new.value),
+        (alone.top1, alone.macro_recall)
+    );
+
+    let page = comparison.to_html();
+    assert!(page.contains("&lt;b&gt;jug") && !page.contains("<b>") && !page.contains("NaN"));
+    insta::with_settings!({ filters => [(r"\b[0-9a-f]{12}\b", "[   hash   ]")] }, {
+        insta::assert_snapshot!(comparison);
+    });
+}

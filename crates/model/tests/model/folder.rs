@@ -1,0 +1,163 @@
+use std::{
+    collections::BTreeMap,
+    fs,
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
+};
+
+use bytemuck::cast_slice;
+use rotamax_base::{Buffer, ErrorKind};
+use rotamax_model::Folder;
+use rotamax_schedule::fingerprint;
+
+use crate::fixture::{EPOCHS, Fixture};
+
+fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut found = BTreeMap::new();
+    for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+        let name = PathBuf::from(entry.file_name());
+        match fs::read(entry.path()) {
+            Ok(bytes) => found.extend([(name, bytes)]),
+            Err(_) => {
+                found.extend(files(&entry.path()).into_iter().map(|(n, b)| (name.join(n), b)))
+            }
+        }
+    }
+    found
+}
+
+#[test]
+fn what_is_written_is_read_back() {
+    let fixture = Fixture::random(21, 100, 8, 0);
+    let manifest = fixture.write(&fixture.path("new/folders/model")).unwrap();
+    let folder = Folder::open(&fixture.path("new/folders/model")).unwrap();
+    assert_eq!(folder.manifest(), &manifest);
+
+    let read = (0..3).map(|index| folder.class_block(index, Buffer::zeroed(0)).unwrap().digest());
+    let written: Vec<_> = fixture.blocks.iter().map(|block| block.digest()).collect();
+    assert_eq!(read.collect::<Vec<_>>(), written);
+    assert_eq!(manifest.provenance.fingerprint, fingerprint(&written));
+    assert!(manifest.class_blocks.iter().all(|block| (20..50).contains(&block.stored_rows)));
+
+    let normalizers = folder.normalizers(EPOCHS).unwrap();
+    for index in 0..manifest.shape.example_blocks {
+        let expected = fixture.schedule().initial_normalizers(&fixture.data.block(index).unwrap());
+        assert_eq!(
+            cast_slice::<_, u8>(&normalizers.read(index).unwrap()),
+            cast_slice::<_, u8>(&expected)
+        );
+    }
+    folder.copy_to(&fixture.path("copy")).unwrap();
+    assert_eq!(files(&fixture.path("copy")), files(folder.path()));
+}
+
+#[test]
+fn damage_to_any_file_is_found_and_named() {
+    let fixture = Fixture::random(10, 20, 4, 0);
+    let model = fixture.path("model");
+    fixture.write(&model).unwrap();
+    for (name, sound) in files(&model) {
+        let flipped = (0..sound.len()).step_by(37).map(|at| {
+            let mut bytes = sound.clone();
+            bytes[at] ^= 1;
+            Some(bytes)
+        });
+        for bytes in flipped.chain([Some(sound[..sound.len() / 2].to_vec()), Some(vec![]), None]) {
+            let path = model.join(&name);
+            bytes.map_or_else(|| fs::remove_file(&path), |bytes| fs::write(&path, bytes)).unwrap();
+            let error = Folder::open(&model).and_then(|folder| folder.verify()).unwrap_err();
+            assert_eq!(error.kind, ErrorKind::Damaged, "{error}");
+            assert!(
+                name == Path::new("checksums.b3") || error.message.contains(name.to_str().unwrap())
+            );
+        }
+        fs::write(model.join(&name), sound).unwrap();
+    }
+}
+
+#[test]
+fn damaged_weights_and_normalizers_are_never_returned() {
+    let fixture = Fixture::random(10, 20, 4, 0);
+    fixture.write(&fixture.path("model")).unwrap();
+    let folder = Folder::open(&fixture.path("model")).unwrap();
+    for name in ["weights/block-00001.safetensors", "normalizers/epoch-0001.safetensors"] {
+        let mut bytes = fs::read(folder.path().join(name)).unwrap();
+        bytes[260] ^= 1;
+        fs::write(folder.path().join(name), bytes).unwrap();
+    }
+    assert_eq!(folder.shard(1).unwrap_err().kind, ErrorKind::Damaged);
+    assert_eq!(folder.normalizers(1).unwrap_err().kind, ErrorKind::Damaged);
+    assert!(folder.shard(0).is_ok() && folder.normalizers(2).is_ok());
+}
+
+#[test]
+fn a_full_disk_leaves_the_old_model_and_nothing_else() {
+    let (old, new) = (Fixture::random(10, 20, 4, 1), Fixture::random(10, 20, 4, 2));
+    let model = old.path("model");
+    old.write(&model).unwrap();
+    let before = files(old.scratch.path());
+    let late_files = ["weights/block-00001.safetensors", "normalizers/epoch-0002.safetensors"];
+    for name in late_files.into_iter().chain(["manifest.json", "checksums.b3"]) {
+        let writer = new.writer(&model).unwrap();
+        symlink("/dev/full", old.path(".model.partial/new").join(name)).unwrap();
+        let error = new.fill(writer).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::NoRoom);
+        assert!(error.message.contains(name), "{error}");
+        assert!(!old.path(".model.partial").exists());
+        assert_eq!(files(old.scratch.path()), before);
+    }
+}
+
+#[test]
+fn a_replaced_model_is_never_mixed_with_its_successor() {
+    let (old, new) = (Fixture::random(10, 20, 4, 1), Fixture::random(6, 20, 4, 2));
+    old.write(&old.path("model")).unwrap();
+    let reader = Folder::open(&old.path("model")).unwrap();
+    new.write(&old.path("model")).unwrap();
+    for class_block in 0..3 {
+        assert_eq!(reader.shard(class_block).unwrap_err().kind, ErrorKind::Unavailable);
+    }
+    new.write(&new.path("model")).unwrap();
+    assert_eq!(files(&old.path("model")), files(&new.path("model")));
+}
+
+#[test]
+fn the_next_writer_clears_up_after_a_killed_one() {
+    let fixture = Fixture::random(10, 20, 4, 1);
+    let model = fixture.path("model");
+    fixture.write(&model).unwrap();
+    let before = files(fixture.scratch.path());
+
+    // It died between the two renames that stand in for an exchange.
+    fs::create_dir_all(fixture.path(".model.partial/new")).unwrap();
+    fs::write(fixture.path(".model.partial/new/half"), "written").unwrap();
+    fs::rename(&model, fixture.path(".model.partial/old")).unwrap();
+
+    let writer = fixture.writer(&model).unwrap();
+    assert_eq!(fixture.writer(&model).err().unwrap().kind, ErrorKind::Unavailable);
+    Folder::open(&model).unwrap().verify().unwrap();
+    fixture.fill(writer).unwrap();
+    assert_eq!(files(fixture.scratch.path()), before);
+}
+
+#[test]
+fn other_files_are_never_replaced() {
+    let fixture = Fixture::random(10, 20, 4, 1);
+    fixture.write(&fixture.path("annotated")).unwrap();
+    fs::write(fixture.path("annotated/notes.txt"), "mine").unwrap();
+    fs::create_dir_all(fixture.path("lookalike/weights")).unwrap();
+    fs::write(fixture.path("lookalike/weights/mine"), "mine").unwrap();
+    let before = files(fixture.scratch.path());
+    for name in ["annotated", "lookalike", "rows.svm", ""] {
+        assert_eq!(fixture.write(&fixture.path(name)).unwrap_err().kind, ErrorKind::BadInput);
+    }
+    assert_eq!(files(fixture.scratch.path()), before);
+}
+
+#[test]
+fn no_nan_reaches_a_model() {
+    let mut fixture = Fixture::random(10, 20, 4, 1);
+    fixture.blocks[1].row_mut(7)[2] = f32::NAN;
+    assert_eq!(fixture.write(&fixture.path("model")).unwrap_err().kind, ErrorKind::Damaged);
+    assert!(!fixture.path("model").exists());
+}

@@ -1,0 +1,6 @@
+//! These tests make up their weights, so a new training recipe changes nothing here.
+
+mod compare;
+mod fixture;
+mod folder;
+mod scoring;

@@ -1,0 +1,123 @@
+use std::fs;
+
+use proptest::prelude::*;
+use rotamax_base::{ByteSize, ErrorKind};
+use rotamax_data::Format;
+use rotamax_model::{LocalModel, Partial, Query, Scorer, SelectedRows, evaluate, score};
+use rotamax_schedule::Config;
+
+use crate::fixture::Fixture;
+
+fn queries(value: impl Strategy<Value = f32>) -> impl Strategy<Value = Vec<Query>> {
+    let nonzeros = prop::collection::vec((0..80_u32, value), 0..12);
+    let query = (prop::option::of(0..70_u32), nonzeros);
+    prop::collection::vec(query.prop_map(|(class, nonzeros)| Query { class, nonzeros }), 1..6)
+}
+
+/// Every class's score, the plain way and in double precision.
+fn plain_scores(fixture: &Fixture, query: &Query) -> Vec<f64> {
+    let lanes =
+        fixture.blocks.iter().flat_map(|b| (0..b.classes().len()).map(move |lane| (b, lane)));
+    let score = lanes.map(|(block, lane)| {
+        let known = query.nonzeros.iter().filter(|(feature, _)| *feature < block.features());
+        let dot: f64 =
+            known.map(|&(f, value)| f64::from(block.row(f)[lane]) * f64::from(value)).sum();
+        dot + f64::from(block.intercepts()[lane])
+    });
+    score.collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    /// What a cluster does: ranged reads of packed blocks, and partials sent back in any order.
+    #[test]
+    fn every_way_of_scoring_gives_the_same_bits(
+        (classes, features, width) in (2..140_u64, 1..70_u64, 0..7_u32),
+        queries in queries(prop_oneof![20 => -30.0..30_f32, 1 => prop::num::f32::ANY]),
+        (top, order) in (0..9_u32, any::<u64>()),
+    ) {
+        let fixture = Fixture::random(classes, features, 1 << width, 0);
+        let from_folder = fixture.model().score(&queries, top).unwrap();
+
+        let mut blocks = fixture.blocks.clone();
+        blocks.sort_by_key(|block| rotamax_math::hash_words(&[order, block.index().into()]));
+        let empty = vec![Partial::new(top); queries.len()];
+        let (mut dense, mut merged) = (empty.clone(), empty.clone());
+        for block in blocks {
+            score(&block, &queries, &mut dense);
+            let mut partials = empty.clone();
+            score(&SelectedRows::from_packed(&queries, &block.pack()).unwrap(), &queries, &mut partials);
+            let sent: Vec<Partial> = postcard::from_bytes(&postcard::to_stdvec(&partials).unwrap()).unwrap();
+            merged.iter_mut().zip(&sent).for_each(|(total, partial)| total.merge(partial));
+        }
+        let bits = |partials: &[Partial]| postcard::to_stdvec(partials).unwrap();
+        prop_assert_eq!(bits(&dense), bits(&from_folder));
+        prop_assert_eq!(bits(&merged), bits(&from_folder));
+        for partial in &merged {
+            prop_assert!(partial.loss().is_none_or(f64::is_finite));
+            prop_assert!(partial.best().iter().all(|&b| (0.0..=1.0).contains(&partial.probability(b))));
+        }
+    }
+
+    #[test]
+    fn it_is_softmax(width in 0..7_u32, queries in queries(-3.0..3_f32)) {
+        let fixture = Fixture::random(70, 60, 1 << width, 0);
+        for (query, partial) in queries.iter().zip(fixture.model().score(&queries, 5).unwrap()) {
+            let scores = plain_scores(&fixture, query);
+            let log_sum = scores.iter().map(|score| score.exp()).sum::<f64>().ln();
+            let mut ranked = scores.clone();
+            ranked.sort_by(|a, b| b.total_cmp(a));
+            prop_assert_eq!(partial.best().len(), 5);
+            for (&best, expected) in partial.best().iter().zip(ranked) {
+                prop_assert!((scores[best.class as usize] - expected).abs() < 1e-5);
+                prop_assert!((partial.probability(best) - (expected - log_sum).exp()).abs() < 1e-5);
+            }
+            let loss = query.class.map(|class| log_sum - scores[class as usize]);
+            prop_assert!((partial.loss().unwrap_or(-1.0) - loss.unwrap_or(-1.0)).abs() < 2e-5);
+        }
+    }
+}
+
+#[test]
+fn ties_go_to_the_earlier_class() {
+    let text: String = (0..20).map(|class| format!("{class} 1:1\n")).collect();
+    let config = Config { block_width: Some(4), ..Config::default() };
+    let fixture = Fixture::new(&text, config, |label, _| f32::from(["17", "5"].contains(&label)));
+    let answer = &fixture.model().score(&[Query::default()], 4).unwrap()[0];
+    assert_eq!(answer.best().iter().map(|best| best.class).collect::<Vec<_>>(), [5, 17, 0, 1]);
+}
+
+#[test]
+fn metrics_match_a_sum_done_by_hand() {
+    let ln3 = 3_f32.ln();
+    // Feature 1 makes the odds 3 to 1 for `a`, and feature 2 makes them 3 to 1 for `b`.
+    let weight = |label: &str, key| {
+        if [("a", Some(1)), ("b", Some(2))].contains(&(label, key)) { ln3 } else { 0.0 }
+    };
+    let fixture =
+        Fixture::new("a 1:1\nb 2:1\n", Config { c: Some(4.0), ..Config::default() }, weight);
+    fs::write(fixture.path("test.svm"), "a 1:1\na 1:1 9:5\na 2:1\nb 2:1\nstranger 1:1\n").unwrap();
+    let found = evaluate(&fixture.model(), &[fixture.path("test.svm")], Format::Auto).unwrap();
+
+    assert_eq!((found.rows, found.unknown_label_rows, found.top1, found.top5), (5, 1, 0.6, 0.8));
+    assert_eq!(found.macro_recall, (2.0 / 3.0 + 1.0 + 0.0) / 3.0);
+    let log_loss = -(3.0 * 0.75_f64.ln() + 0.25_f64.ln()) / 4.0;
+    let penalty = 2.0 * f64::from(ln3).powi(2) / (2.0 * 4.0 * 2.0);
+    assert!((found.log_loss - log_loss).abs() < 1e-5);
+    assert!((found.objective - log_loss - penalty).abs() < 1e-5);
+}
+
+#[test]
+fn weights_that_do_not_fit_give_the_same_answers() {
+    let fixture = Fixture::random(1024, 6000, 32, 0);
+    let resident = fixture.model();
+    let open = |mib: u64| LocalModel::open(&fixture.path("model"), Some(ByteSize(mib << 20)));
+    assert_eq!(open(30).err().unwrap().kind, ErrorKind::NoRoom);
+
+    let (streamed, mut groups) = (open(35).unwrap(), 0);
+    streamed.each_group(|_| groups += 1).unwrap();
+    assert!(groups > 2, "{groups}");
+    let metrics = |model| evaluate(model, &[fixture.path("rows.svm")], Format::Auto).unwrap();
+    assert_eq!(metrics(&streamed), metrics(&resident));
+}
