@@ -18,5 +18,6 @@ pub use folder::{
 pub use local::LocalModel;
 pub use scorer::{Answer, Answers, Batch, Batches, Scorer, row_bytes};
 pub use scoring::{
-    Partial, Query, Scored, SelectedRows, Weights, fill_scores, score, squared_norm,
+    Partial, Query, ReadAt, Scored, Selection, Weights, fill_scores, packed_squared_norm, score,
+    squared_norm,
 };

@@ -124,6 +124,16 @@ impl PackedHeader {
         self.0.regions().end(self.0.features)
     }
 
+    /// How many `f32`s a stored row has. The last class block may use fewer.
+    pub fn width(&self) -> usize {
+        self.0.width as usize
+    }
+
+    /// Where all the stored rows are.
+    pub fn rows_range(&self) -> Range<usize> {
+        self.0.regions().rows..self.packed_bytes()
+    }
+
     /// Where the intercepts are: an `f32` for each class.
     pub fn intercepts_range(&self) -> Range<usize> {
         HEADER_BYTES..HEADER_BYTES + self.0.classes as usize * size_of::<f32>()

@@ -4,6 +4,7 @@
 //! order to the same bits, so a cluster's answer is one machine's answer.
 
 mod exp_sum;
+mod packed;
 mod partial;
 mod weights;
 
@@ -11,8 +12,9 @@ use rotamax_math::{MAX_WIDTH, fast_exp};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    packed::{ReadAt, Selection, packed_squared_norm},
     partial::{Partial, Scored},
-    weights::{SelectedRows, Weights, squared_norm},
+    weights::{Weights, squared_norm},
 };
 
 /// Scores are held to this, so that no row, however large, gives a NaN or an infinity.

@@ -3,7 +3,10 @@ use std::fs;
 use proptest::prelude::*;
 use rotamax_base::{ByteSize, ErrorKind};
 use rotamax_data::Format;
-use rotamax_model::{LocalModel, Partial, Query, Scorer, SelectedRows, evaluate, score};
+use rotamax_model::{
+    LocalModel, Partial, Query, ReadAt, Scorer, Selection, evaluate, packed_squared_norm, score,
+    squared_norm,
+};
 use rotamax_schedule::Config;
 
 use crate::fixture::Fixture;
@@ -27,6 +30,13 @@ fn plain_scores(fixture: &Fixture, query: &Query) -> Vec<f64> {
     score.collect()
 }
 
+fn reader(packed: &[u8]) -> impl ReadAt {
+    |offset, bytes: &mut [u8]| {
+        bytes.copy_from_slice(&packed[offset as usize..][..bytes.len()]);
+        Ok(())
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
@@ -35,7 +45,7 @@ proptest! {
     fn every_way_of_scoring_gives_the_same_bits(
         (classes, features, width) in (2..140_u64, 1..70_u64, 0..7_u32),
         queries in queries(prop_oneof![20 => -30.0..30_f32, 1 => prop::num::f32::ANY]),
-        (top, order) in (0..9_u32, any::<u64>()),
+        (top, order, memory_bytes) in (0..9_u32, any::<u64>(), prop_oneof![Just(0), Just(1 << 20)]),
     ) {
         let fixture = Fixture::random(classes, features, 1 << width, 0);
         let from_folder = fixture.model().score(&queries, top).unwrap();
@@ -47,7 +57,12 @@ proptest! {
         for block in blocks {
             score(&block, &queries, &mut dense);
             let mut partials = empty.clone();
-            score(&SelectedRows::from_packed(&queries, &block.pack()).unwrap(), &queries, &mut partials);
+            let (norm, packed) = ((block.index(), squared_norm(&block)), block.pack());
+            prop_assert_eq!(packed_squared_norm(reader(&packed)).unwrap(), norm);
+            let mut rest = &mut partials[..];
+            for selection in Selection::cut(queries.clone(), 1 << width, memory_bytes) {
+                selection.score(reader(&packed), rest.split_off_mut(..selection.queries()).unwrap()).unwrap();
+            }
             let sent: Vec<Partial> = postcard::from_bytes(&postcard::to_stdvec(&partials).unwrap()).unwrap();
             merged.iter_mut().zip(&sent).for_each(|(total, partial)| total.merge(partial));
         }
