@@ -22,6 +22,7 @@ mod piece;
 mod read;
 mod record;
 mod row;
+mod s3;
 mod shelf;
 mod shuffle;
 mod store;

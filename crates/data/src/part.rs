@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{Format, read::sniff, store};
+use crate::{Format, read::sniff, s3, store};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
@@ -14,8 +14,8 @@ pub struct Part {
     pub name: String,
     /// As stored. Zero for a pipe.
     pub bytes: u64,
-    /// The format that its start suggests, if it is plain lines and so can be cut.
-    pub lines: Option<Format>,
+    /// The format that its start suggests, if it can be cut: plain lines, or Parquet.
+    pub cuttable: Option<Format>,
 }
 
 /// The files at or under `paths`, in the order of [`compare_names`], which numbers the rows.
@@ -31,24 +31,26 @@ pub fn list_parts(paths: &[impl AsRef<Path>]) -> Result<Vec<Part>> {
         return Err(Error::bad_input("the file is given twice").at(&twins[1].1));
     }
     let describe = |(_, name, bytes): (_, String, Option<u64>)| {
-        let lines = if bytes > Some(0) { sniff::plain_lines(&name)? } else { None };
-        Ok(Part { name, bytes: bytes.unwrap_or(0), lines })
+        let cuttable = if bytes > Some(0) { sniff::cuttable(&name)? } else { None };
+        Ok(Part { name, bytes: bytes.unwrap_or(0), cuttable })
     };
     let parts: Vec<_> = entries.into_par_iter().map(describe).collect();
     parts.into_iter().collect()
 }
 
-pub(crate) fn list_one(path: &Path) -> Result<Vec<store::Entry>> {
-    let mut entries = store::list(&store::name_of(path)?)?;
+fn list_one(path: &Path) -> Result<Vec<store::Entry>> {
+    let entries = store::list(&store::name_of(path)?)?;
     if entries.is_empty() {
         return Err(Error::bad_input("the folder has no data files").at(path.display()));
     }
-    entries.sort_by(|a, b| compare_names(&a.0, &b.0));
     Ok(entries)
 }
 
 /// So that the order does not depend on how a path was spelled.
 fn absolute(name: &str) -> String {
+    if s3::is_address(name) {
+        return name.to_owned();
+    }
     let path = std::path::absolute(name).unwrap_or_else(|_| name.into());
     let mut plain = std::path::PathBuf::new();
     for component in path.components() {

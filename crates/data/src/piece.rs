@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Format, Part,
+    read::parquet,
     store::{self, Stream},
 };
 
@@ -14,7 +15,7 @@ use crate::{
 pub struct Piece {
     /// The part's name.
     pub name: String,
-    /// The piece is the lines that start from the first byte up to the second. `None` is all of it.
+    /// The piece is the lines or row groups that start in this range of bytes. `None` is the whole part.
     pub range: Option<(u64, u64)>,
     /// About how many stored bytes it covers.
     pub bytes: u64,
@@ -22,13 +23,14 @@ pub struct Piece {
     pub format: Format,
 }
 
-/// Cuts plain text into pieces of at most about `target_bytes`, in row order. It reads nothing.
+/// Cuts plain text and Parquet into pieces of about `target_bytes`, in row order. It reads nothing.
 pub fn cut_pieces(parts: &[Part], target_bytes: u64) -> Vec<Piece> {
     let mut pieces = Vec::new();
     for part in parts {
         let count = part.bytes.div_ceil(target_bytes.max(1));
-        let Some(format) = part.lines.filter(|_| count > 1) else {
-            pieces.push(Piece::whole(&part.name, part.bytes));
+        let Some(format) = part.cuttable.filter(|_| count > 1) else {
+            let format = part.cuttable.unwrap_or_default();
+            pieces.push(Piece { format, ..Piece::whole(&part.name, part.bytes) });
             continue;
         };
         let cut = |i: u64| (u128::from(part.bytes) * u128::from(i) / u128::from(count)) as u64;
@@ -47,9 +49,13 @@ impl Piece {
         Self { name: name.to_owned(), range: None, bytes, format: Format::Auto }
     }
 
-    /// Exactly the piece's stored bytes: whole lines, or the whole part, still compressed.
+    /// The bytes that [`crate::Parser::from_reader`] needs: whole lines, row groups with their
+    /// footer, or the whole part as it is stored.
     pub fn open(&self) -> Result<Box<dyn Read + Send>> {
         let Some((start, end)) = self.range else { return store::open(&self.name, 0) };
+        if self.format == Format::Parquet {
+            return parquet::extract(&self.name, start..end);
+        }
         // A line starts at `start` only if the byte before it ends one.
         let mut position = start.saturating_sub(1);
         let mut stream = BufReader::new(store::open(&self.name, position)?);

@@ -1,4 +1,4 @@
-//! Where parts are kept.
+//! Where parts are kept: in files, pipes or S3.
 
 use std::{
     fs::{self, File},
@@ -7,6 +7,8 @@ use std::{
 };
 
 use rotamax_base::{Error, Result};
+
+use crate::s3;
 
 pub type Stream<'a> = Box<dyn Read + Send + 'a>;
 
@@ -21,6 +23,9 @@ pub type Entry = (String, Option<u64>);
 pub fn list(name: &str) -> Result<Vec<Entry>> {
     if name == STDIN {
         return Ok(vec![(name.to_owned(), None)]);
+    }
+    if s3::is_address(name) {
+        return s3::list(name);
     }
     let mut entries = Vec::new();
     walk(Path::new(name), 0, &mut entries)?;
@@ -61,11 +66,18 @@ pub fn open(name: &str, start: u64) -> Result<Stream<'static>> {
     if name == STDIN {
         return Ok(Box::new(io::stdin()));
     }
-    let mut file = File::open(name).map_err(|error| unreadable(name, error))?;
+    if s3::is_address(name) {
+        return Ok(Box::new(s3::Object::open(name)?.stream_from(start)));
+    }
+    let mut file = open_file(name)?;
     if start > 0 {
         file.seek(SeekFrom::Start(start)).map_err(|error| unreadable(name, error))?;
     }
     Ok(Box::new(file))
+}
+
+pub fn open_file(name: &str) -> Result<File> {
+    File::open(name).map_err(|error| unreadable(name, error))
 }
 
 fn unreadable(name: impl std::fmt::Display, error: io::Error) -> Error {

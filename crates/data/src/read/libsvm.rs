@@ -2,7 +2,7 @@
 
 use rotamax_base::{Error, Result};
 
-use super::{Decoder, excerpt, lines::Lines, number};
+use super::{Decoder, Position, excerpt, lines::Lines, number};
 use crate::{RawRow, ReadOptions};
 
 pub struct Libsvm<'a> {
@@ -34,8 +34,8 @@ impl Decoder for Libsvm<'_> {
         }
     }
 
-    fn position(&self) -> u64 {
-        self.lines.number()
+    fn position(&self) -> Position {
+        Position::LineOfPiece(self.lines.number())
     }
 }
 

@@ -3,6 +3,7 @@
 mod libsvm;
 mod lines;
 mod number;
+pub(crate) mod parquet;
 pub(crate) mod rows_file;
 pub(crate) mod sniff;
 pub(crate) mod text;
@@ -12,7 +13,8 @@ use std::{io, path::Path};
 use rotamax_base::{Error, Result};
 
 use crate::{
-    Catalogue, EncodedRow, Format, Piece, RawRow, ReadOptions, locate_error, part, store::Stream,
+    Catalogue, EncodedRow, Format, Piece, RawRow, ReadOptions, cut_pieces, list_parts,
+    locate_error, store::Stream,
 };
 
 const LONGEST_LINE_BYTES: usize = 256 << 20;
@@ -38,8 +40,14 @@ pub(crate) trait RowSource: Send {
 /// One format's reader, which leaves it to [`PieceReader`] to check rows and to place errors.
 trait Decoder: Send {
     fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool>;
-    /// The line or row that was read last, from 1.
-    fn position(&self) -> u64;
+    /// Where the last row was.
+    fn position(&self) -> Position;
+}
+
+/// Both count from 1.
+enum Position {
+    LineOfPiece(u64),
+    RowOfPart(u64),
 }
 
 pub(crate) struct PieceReader<'a> {
@@ -52,7 +60,13 @@ pub(crate) struct PieceReader<'a> {
 
 impl<'a> PieceReader<'a> {
     pub fn open(piece: &Piece, options: &ReadOptions, purpose: Purpose) -> Result<Self> {
-        Ok(Self { reachable: true, ..Self::from_stream(piece, piece.open()?, options, purpose)? })
+        let decoder = if piece.format == Format::Parquet {
+            let source = parquet::Source::open(&piece.name)?;
+            parquet::decoder(source, piece, options, purpose)
+        } else {
+            decoder(piece, piece.open()?, options, purpose)
+        };
+        Ok(Self { reachable: true, ..Self::new(piece, options, decoder)? })
     }
 
     pub fn from_stream(
@@ -61,8 +75,16 @@ impl<'a> PieceReader<'a> {
         options: &ReadOptions,
         purpose: Purpose,
     ) -> Result<Self> {
+        Self::new(piece, options, decoder(piece, stream, options, purpose))
+    }
+
+    fn new(
+        piece: &Piece,
+        options: &ReadOptions,
+        decoder: Result<Box<dyn Decoder + 'a>>,
+    ) -> Result<Self> {
         options.validate()?;
-        let decoder = decoder(piece, stream, options, purpose).map_err(|e| e.at(&piece.name))?;
+        let decoder = decoder.map_err(|error| error.at(&piece.name))?;
         Ok(Self {
             piece: piece.clone(),
             reachable: false,
@@ -97,7 +119,10 @@ fn decoder<'a>(
             Box::new(text::Text::new(lines(stream), format, options, purpose))
         }
         Format::Rows => Box::new(rows_file::RowsFile::new(stream)?),
-        Format::Parquet => return Err(Error::bad_input("Parquet cannot be read yet")),
+        Format::Parquet => {
+            let source = parquet::Source::spool(stream, piece.range.is_some())?;
+            parquet::decoder(source, piece, options, purpose)?
+        }
     })
 }
 
@@ -112,7 +137,10 @@ impl RowSource for PieceReader<'_> {
     }
 
     fn blame(&self, error: Error) -> Error {
-        let error = error.at(self.piece.place(self.decoder.position()));
+        let error = error.at(match self.decoder.position() {
+            Position::LineOfPiece(line) => self.piece.place(line),
+            Position::RowOfPart(row) => format!("{}, row {row}", self.piece.name),
+        });
         if self.reachable { locate_error(std::slice::from_ref(&self.piece), error) } else { error }
     }
 
@@ -122,10 +150,11 @@ impl RowSource for PieceReader<'_> {
 }
 
 /// Decompressors mark what they cannot decode as invalid data, which is the input's fault.
-fn read_error(error: io::Error) -> Error {
+pub(crate) fn read_error(error: io::Error) -> Error {
     match error.kind() {
         io::ErrorKind::InvalidData => Error::bad_input(error),
-        _ => error.into(),
+        // The network's errors keep their kind, so that a cluster knows to try again.
+        _ => error.downcast().unwrap_or_else(Error::from),
     }
 }
 
@@ -148,9 +177,7 @@ impl<'a> RowReader<'a> {
     pub fn open(paths: &[impl AsRef<Path>], catalogue: &'a Catalogue) -> Result<Self> {
         let mut pieces = Vec::new();
         for path in paths {
-            let entries = part::list_one(path.as_ref())?;
-            pieces
-                .extend(entries.iter().map(|(name, bytes)| Piece::whole(name, bytes.unwrap_or(0))));
+            pieces.extend(cut_pieces(&list_parts(&[path])?, u64::MAX));
         }
         let options = catalogue.options().clone();
         Ok(Self {

@@ -4,7 +4,7 @@ use std::io::{self, BufReader, Read};
 
 use rotamax_base::{Error, Result};
 
-use super::{Decoder, read_error};
+use super::{Decoder, Position, read_error};
 use crate::{
     RawRow,
     record::{self, Record},
@@ -63,8 +63,8 @@ impl Decoder for RowsFile<'_> {
         Ok(true)
     }
 
-    fn position(&self) -> u64 {
-        self.position
+    fn position(&self) -> Position {
+        Position::RowOfPart(self.position)
     }
 }
 

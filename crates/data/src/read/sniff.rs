@@ -19,11 +19,11 @@ enum Compression {
     Zstd,
 }
 
-/// The format of a stored part, if it is uncompressed lines.
-pub fn plain_lines(name: &str) -> Result<Option<Format>> {
+/// The format of a stored part, if one can start reading it in the middle.
+pub fn cuttable(name: &str) -> Result<Option<Format>> {
     let head = read_head(&mut store::open(name, 0)?).map_err(|e| read_error(e).at(name))?;
-    let lines = |format: &Format| !matches!(format, Format::Parquet | Format::Rows);
-    Ok(Some(format(name, &head)).filter(lines).filter(|_| compression(&head).is_none()))
+    Ok(Some(format(name, &head))
+        .filter(|&seen| seen != Format::Rows && compression(&head).is_none()))
 }
 
 /// The part's bytes, decompressed, and their format.

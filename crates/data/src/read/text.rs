@@ -5,7 +5,7 @@ use std::ops::Range;
 use rotamax_base::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Decoder, Purpose, excerpt, lines::Lines};
+use super::{Decoder, Position, Purpose, excerpt, lines::Lines};
 use crate::{Format, RawRow, ReadOptions};
 
 pub const LABEL_PREFIX: &[u8] = b"__label__";
@@ -49,8 +49,8 @@ impl Decoder for Text<'_> {
         }
     }
 
-    fn position(&self) -> u64 {
-        self.lines.number()
+    fn position(&self) -> Position {
+        Position::LineOfPiece(self.lines.number())
     }
 }
 

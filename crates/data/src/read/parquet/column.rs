@@ -1,0 +1,182 @@
+//! One column of a row group, a row at a time.
+
+use std::ops::Range;
+
+use parquet::{
+    basic::{ConvertedType, Type},
+    column::reader::{ColumnReader, ColumnReaderImpl},
+    data_type::{BoolType, ByteArrayType, DataType, DoubleType, FloatType, Int32Type, Int64Type},
+    errors::Result as ParquetResult,
+    file::reader::RowGroupReader,
+    schema::types::{ColumnDescPtr, ColumnDescriptor},
+};
+use rotamax_base::{Error, Result};
+
+use super::failure;
+
+const BATCH_ROWS: usize = 256;
+
+/// What a column's values are, whatever their width.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Integer,
+    Float,
+    Boolean,
+    Text,
+}
+
+impl Kind {
+    pub fn of(column: &ColumnDescriptor) -> Option<Self> {
+        match column.physical_type() {
+            _ if column.converted_type() == ConvertedType::DECIMAL => None,
+            Type::INT32 | Type::INT64 => Some(Self::Integer),
+            Type::FLOAT | Type::DOUBLE => Some(Self::Float),
+            Type::BOOLEAN => Some(Self::Boolean),
+            Type::BYTE_ARRAY => Some(Self::Text),
+            Type::INT96 | Type::FIXED_LEN_BYTE_ARRAY => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Value<'a> {
+    Integer(i128),
+    Float(f64),
+    Boolean(bool),
+    Text(&'a [u8]),
+}
+
+impl Value<'_> {
+    pub fn number(self) -> f32 {
+        match self {
+            Self::Integer(number) => number as f64 as f32,
+            Self::Float(number) => number as f32,
+            Self::Boolean(truth) => truth.into(),
+            Self::Text(_) => unreachable!("a column's kind is checked when it is chosen"),
+        }
+    }
+}
+
+struct Batch<T: DataType> {
+    reader: ColumnReaderImpl<T>,
+    values: Vec<T::T>,
+}
+
+impl<T: DataType> Batch<T> {
+    fn new(reader: ColumnReaderImpl<T>) -> Self {
+        Self { reader, values: Vec::new() }
+    }
+
+    /// Returns the number of levels: one for each value, null or empty list.
+    fn refill(&mut self, defined: &mut Vec<i16>, repeated: &mut Vec<i16>) -> ParquetResult<usize> {
+        self.values.clear();
+        Ok(self.reader.read_records(BATCH_ROWS, Some(defined), Some(repeated), &mut self.values)?.2)
+    }
+}
+
+enum AnyBatch {
+    Boolean(Batch<BoolType>),
+    Int32(Batch<Int32Type>),
+    Int64(Batch<Int64Type>),
+    Float(Batch<FloatType>),
+    Double(Batch<DoubleType>),
+    Text(Batch<ByteArrayType>),
+}
+
+pub struct Column {
+    about: ColumnDescPtr,
+    batch: AnyBatch,
+    /// Parquet's definition and repetition levels. Each is empty if it could only be zero.
+    defined: Vec<i16>,
+    repeated: Vec<i16>,
+    levels: Range<usize>,
+    next_value: usize,
+}
+
+impl Column {
+    pub fn open(group: &dyn RowGroupReader, index: usize) -> Result<Self> {
+        let batch = match group.get_column_reader(index).map_err(failure)? {
+            ColumnReader::BoolColumnReader(reader) => AnyBatch::Boolean(Batch::new(reader)),
+            ColumnReader::Int32ColumnReader(reader) => AnyBatch::Int32(Batch::new(reader)),
+            ColumnReader::Int64ColumnReader(reader) => AnyBatch::Int64(Batch::new(reader)),
+            ColumnReader::FloatColumnReader(reader) => AnyBatch::Float(Batch::new(reader)),
+            ColumnReader::DoubleColumnReader(reader) => AnyBatch::Double(Batch::new(reader)),
+            ColumnReader::ByteArrayColumnReader(reader) => AnyBatch::Text(Batch::new(reader)),
+            _ => unreachable!("a column's kind is checked when it is chosen"),
+        };
+        let about = group.metadata().column(index).column_descr_ptr();
+        Ok(Self { about, batch, defined: vec![], repeated: vec![], levels: 0..0, next_value: 0 })
+    }
+
+    /// The next row's values: none for a null or an empty list. `None` for a null list.
+    pub fn next_row(&mut self) -> Result<Option<impl ExactSizeIterator<Item = Value<'_>>>> {
+        if self.levels.is_empty() {
+            self.refill()?;
+        }
+        let start = self.levels.start;
+        let rest = self.repeated.get(start + 1..).unwrap_or_default();
+        self.levels.start += 1 + rest.iter().take_while(|&&level| level > 0).count();
+        let present = self.about.max_def_level();
+        let values = match self.defined.get(start..self.levels.start) {
+            Some(levels) if levels.iter().any(|&level| level < present) => {
+                let element = self.about.repeated_ancestor_def_level();
+                match levels {
+                    &[level] if level + 1 == element => 0,
+                    &[level] if level < element || element == 0 => return Ok(None),
+                    _ => {
+                        return Err(
+                            Error::bad_input("a list has a null in it").at(self.about.path())
+                        );
+                    }
+                }
+            }
+            _ => self.levels.start - start,
+        };
+        self.next_value += values;
+        let column = &*self;
+        Ok(Some((self.next_value - values..self.next_value).map(|at| column.value(at))))
+    }
+
+    /// The next row's value, unless it is null.
+    pub fn next_scalar(&mut self) -> Result<Option<Value<'_>>> {
+        Ok(self.next_row()?.and_then(|mut values| values.next()))
+    }
+
+    fn refill(&mut self) -> Result<()> {
+        let (defined, repeated) = (&mut self.defined, &mut self.repeated);
+        defined.clear();
+        repeated.clear();
+        let levels = match &mut self.batch {
+            AnyBatch::Boolean(batch) => batch.refill(defined, repeated),
+            AnyBatch::Int32(batch) => batch.refill(defined, repeated),
+            AnyBatch::Int64(batch) => batch.refill(defined, repeated),
+            AnyBatch::Float(batch) => batch.refill(defined, repeated),
+            AnyBatch::Double(batch) => batch.refill(defined, repeated),
+            AnyBatch::Text(batch) => batch.refill(defined, repeated),
+        };
+        (self.levels, self.next_value) = (0..levels.map_err(failure)?, 0);
+        if self.levels.is_empty() {
+            return Err(Error::bad_input("the column ends too soon").at(self.about.path()));
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn value(&self, at: usize) -> Value<'_> {
+        let is = |converted| self.about.converted_type() == converted;
+        match &self.batch {
+            AnyBatch::Boolean(batch) => Value::Boolean(batch.values[at]),
+            AnyBatch::Int32(batch) => Value::Integer(match batch.values[at] {
+                number @ ..0 if is(ConvertedType::UINT_32) => number.cast_unsigned().into(),
+                number => number.into(),
+            }),
+            AnyBatch::Int64(batch) => Value::Integer(match batch.values[at] {
+                number @ ..0 if is(ConvertedType::UINT_64) => number.cast_unsigned().into(),
+                number => number.into(),
+            }),
+            AnyBatch::Float(batch) => Value::Float(batch.values[at].into()),
+            AnyBatch::Double(batch) => Value::Float(batch.values[at]),
+            AnyBatch::Text(batch) => Value::Text(batch.values[at].data()),
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! Parquet: a label, sparse lists or a text column, and perhaps a weight.
+
+mod choice;
+mod column;
+mod source;
+
+use std::{fmt::Write, io, ops::Range, panic};
+
+use parquet::{
+    errors::ParquetError,
+    file::{
+        metadata::RowGroupMetaData,
+        reader::{FileReader, Length, SerializedFileReader},
+    },
+};
+use rotamax_base::{Error, Result};
+
+use self::{
+    choice::Columns,
+    column::{Column, Value},
+};
+use super::{Decoder, Position, Purpose, read_error, text};
+use crate::{Piece, RawRow, ReadOptions, store::Stream};
+pub use source::Source;
+
+/// The footer's length, and then `PAR1`.
+const TAIL_BYTES: u64 = 8;
+
+struct Parquet {
+    file: SerializedFileReader<Source>,
+    chosen: Columns<usize>,
+    tokenizer: text::Tokenizer,
+    groups: Range<usize>,
+    columns: Option<Columns<Column>>,
+    /// The last row's number in the whole part, and that of its group's last.
+    row: u64,
+    group_end: u64,
+}
+
+pub(super) fn decoder(
+    source: Source,
+    piece: &Piece,
+    options: &ReadOptions,
+    purpose: Purpose,
+) -> Result<Box<dyn Decoder>> {
+    guarded(|| {
+        let file = SerializedFileReader::new(source).map_err(failure)?;
+        let metadata = file.metadata();
+        let chosen = Columns::choose(metadata.file_metadata().schema_descr(), options, purpose)?;
+        let (start, end) = piece.range.unwrap_or((0, u64::MAX));
+        let groups = groups_in(metadata.row_groups(), start..end);
+        let row = metadata.row_groups()[..groups.start].iter().map(rows).sum();
+        let tokenizer = text::Tokenizer::new(options.ngrams);
+        Ok(
+            Box::new(Parquet {
+                file,
+                chosen,
+                tokenizer,
+                groups,
+                columns: None,
+                row,
+                group_end: row,
+            }) as _,
+        )
+    })
+}
+
+/// The row groups that start in `range`, and the footer, for a parser on another machine.
+pub fn extract(name: &str, range: Range<u64>) -> Result<Stream<'static>> {
+    let source = Source::open(name)?;
+    let excerpts = guarded(|| {
+        let file = SerializedFileReader::new(source.clone()).map_err(failure)?;
+        let groups = file.metadata().row_groups();
+        let spans = groups[groups_in(groups, range)].iter().filter_map(span);
+        let rows = spans.reduce(hull).unwrap_or(0..0);
+        let tail = source.read(source.len() - TAIL_BYTES..source.len())?;
+        let footer = u32::from_le_bytes(*tail.first_chunk().expect("eight bytes"));
+        Ok(source.excerpts([rows, source.len() - TAIL_BYTES - u64::from(footer)..source.len()]))
+    });
+    excerpts.map_err(|error| error.at(name))
+}
+
+/// Each group goes to exactly one of a part's ranges, in order, even if its offsets are odd.
+fn groups_in(groups: &[RowGroupMetaData], range: Range<u64>) -> Range<usize> {
+    let starts_before = |group, at| span(group).map_or(0, |span| span.start) < at;
+    let first_from = |at| groups.iter().take_while(|group| starts_before(group, at)).count();
+    first_from(range.start)..first_from(range.end)
+}
+
+fn span(group: &RowGroupMetaData) -> Option<Range<u64>> {
+    let columns = group.columns().iter().map(|column| column.byte_range());
+    columns.map(|(start, length)| start..start + length).reduce(hull).filter(|_| rows(group) > 0)
+}
+
+fn hull(a: Range<u64>, b: Range<u64>) -> Range<u64> {
+    a.start.min(b.start)..a.end.max(b.end)
+}
+
+fn rows(group: &RowGroupMetaData) -> u64 {
+    group.num_rows().max(0).cast_unsigned()
+}
+
+impl Decoder for Parquet {
+    fn next_row(&mut self, row: &mut RawRow, _: usize) -> Result<bool> {
+        guarded(|| {
+            while self.row == self.group_end {
+                let Some(index) = self.groups.next() else { return Ok(false) };
+                let group = self.file.get_row_group(index).map_err(failure)?;
+                self.group_end += rows(group.metadata());
+                self.columns = Some(self.chosen.open(|column| Column::open(&*group, column))?);
+            }
+            self.row += 1;
+            let columns = self.columns.as_mut().expect("a group is open");
+            read_label_and_weight(columns, row)?;
+            match &mut columns.text {
+                Some(column) => match column.next_scalar()? {
+                    Some(Value::Text(text)) => self.tokenizer.fill(text, row),
+                    _ => self.tokenizer.fill(b"", row),
+                },
+                None => read_lists(columns, row)?,
+            }
+            Ok(true)
+        })
+    }
+
+    fn position(&self) -> Position {
+        Position::RowOfPart(self.row)
+    }
+}
+
+fn read_label_and_weight(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<()> {
+    if let Some(column) = &mut columns.label {
+        match column.next_scalar()? {
+            Some(Value::Text(name)) => row.label.write_str(text::label(name)?),
+            Some(Value::Integer(number)) => write!(row.label, "{number}"),
+            Some(Value::Float(number)) if number.is_finite() => {
+                write!(row.label, "{}", number + 0.0)
+            }
+            Some(Value::Boolean(truth)) => write!(row.label, "{truth}"),
+            Some(Value::Float(_)) | None => Ok(()),
+        }
+        .expect("a string can be written to");
+    }
+    if let Some(column) = &mut columns.weight {
+        let weight = column.next_scalar()?.ok_or_else(|| Error::bad_input("the weight is null"));
+        row.weight = weight?.number();
+    }
+    Ok(())
+}
+
+/// Values without indices are a dense row. Indices without a values column all have the value 1.
+fn read_lists(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<()> {
+    row.text = None;
+    if let Some(column) = &mut columns.values {
+        row.values.extend(column.next_row()?.into_iter().flatten().map(Value::number));
+    }
+    let Some(indices) = columns.indices.as_mut().map(Column::next_row).transpose()?.flatten()
+    else {
+        row.keys.extend(0..row.values.len() as u64);
+        return Ok(());
+    };
+    for index in indices {
+        match index {
+            Value::Integer(index @ 0..) => row.keys.push(index as u64),
+            _ => return Err(Error::bad_input("an index is negative")),
+        }
+    }
+    if columns.values.is_none() {
+        row.values.resize(row.keys.len(), 1.0);
+    }
+    if row.keys.len() != row.values.len() {
+        let (indices, values) = (row.keys.len(), row.values.len());
+        return Err(Error::bad_input(format!("there are {indices} indices but {values} values")));
+    }
+    Ok(())
+}
+
+/// The `parquet` crate panics on some damaged files, which must not take a node down.
+fn guarded<T>(read: impl FnOnce() -> Result<T>) -> Result<T> {
+    panic::catch_unwind(panic::AssertUnwindSafe(read))
+        .unwrap_or_else(|_| Err(Error::bad_input("the Parquet data is damaged")))
+}
+
+fn failure(error: ParquetError) -> Error {
+    let unreadable = |why: &dyn std::fmt::Display| {
+        Error::bad_input(format!("the Parquet data cannot be read ({why})"))
+    };
+    let ParquetError::External(cause) = error else { return unreadable(&error) };
+    let cause = match cause.downcast::<Error>() {
+        Ok(ours) => return *ours,
+        Err(cause) => cause,
+    };
+    match cause.downcast::<io::Error>() {
+        Ok(io) if io.get_ref().is_some_and(|inner| inner.is::<Error>()) => read_error(*io),
+        Ok(io) => unreadable(&io),
+        Err(cause) => unreadable(&cause),
+    }
+}

@@ -1,0 +1,190 @@
+//! Parts in S3, or in any store that speaks its protocol. The `AWS_*` variables configure it.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, Read},
+    ops::Range,
+    sync::{Arc, LazyLock, Mutex, mpsc},
+    time::Duration,
+};
+
+use bytes::{Buf, Bytes};
+use futures::TryStreamExt;
+use object_store::{
+    GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
+    path::Path,
+};
+use rotamax_base::{Error, Result};
+use tokio::runtime::Runtime;
+
+use crate::store::{Entry, is_bookkeeping};
+
+const SCHEME: &str = "s3://";
+/// Requests start small, for a look at a part's head, and grow to where their latency is hidden.
+const FIRST_REQUEST_BYTES: u64 = 32 << 10;
+pub const FULL_REQUEST_BYTES: u64 = 4 << 20;
+
+/// Requests run on a thread of their own, so a caller may be inside another runtime or none.
+static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
+    // An error means that the program has chosen a provider already.
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
+    builder.worker_threads(threads).thread_name("s3").enable_all().build()
+});
+static BUCKETS: Mutex<BTreeMap<String, Arc<AmazonS3>>> = Mutex::new(BTreeMap::new());
+
+pub fn is_address(name: &str) -> bool {
+    name.starts_with(SCHEME)
+}
+
+/// The object at `address`, or else the objects under it as if it were a folder.
+pub fn list(address: &str) -> Result<Vec<Entry>> {
+    let (bucket_name, bucket, key) = resolve(address)?;
+    let depth = key.parts().count();
+    let objects = Request::start(async move {
+        match if depth == 0 { None } else { Some(bucket.head(&key).await) } {
+            Some(Ok(object)) => Ok(vec![object]),
+            None | Some(Err(object_store::Error::NotFound { .. })) => {
+                bucket.list(Some(&key)).try_collect().await
+            }
+            Some(Err(error)) => Err(error),
+        }
+    });
+    let mut objects: Vec<ObjectMeta> = objects.wait().map_err(|error| error.at(address))?;
+    objects.retain(|object| {
+        let mut names = object.location.parts().skip(depth);
+        // Consoles and Hadoop stand an empty object in for each folder.
+        object.size > 0 && !names.any(|name| is_bookkeeping(name.as_ref()))
+    });
+    let name = |object: &ObjectMeta| format!("{SCHEME}{bucket_name}/{}", object.location);
+    Ok(objects.iter().map(|object| (name(object), Some(object.size))).collect())
+}
+
+fn resolve(address: &str) -> Result<(&str, Arc<AmazonS3>, Path)> {
+    let bad = |error: &dyn std::fmt::Display| Error::bad_input(error).at(address);
+    let rest = &address[SCHEME.len()..];
+    let (name, key) = rest.split_once('/').unwrap_or((rest, ""));
+    let key = Path::parse(key).map_err(|error| bad(&error))?;
+    LazyLock::force(&RUNTIME);
+    let mut buckets = BUCKETS.lock().expect("no thread panicked");
+    if !buckets.contains_key(name) {
+        buckets.insert(name.to_owned(), Arc::new(connect(name).map_err(|error| bad(&error))?));
+    }
+    Ok((name, buckets[name].clone(), key))
+}
+
+fn connect(bucket: &str) -> object_store::Result<AmazonS3> {
+    let retry = RetryConfig { retry_timeout: Duration::from_secs(60), ..RetryConfig::default() };
+    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+    // Whoever writes an `http://` endpoint means it.
+    let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
+    let mut endpoints = endpoints.iter().filter_map(|key| builder.get_config_value(key));
+    let plain = endpoints.any(|endpoint| endpoint.starts_with("http://"));
+    builder.with_allow_http(plain).build()
+}
+
+struct Request<T>(Result<mpsc::Receiver<object_store::Result<T>>>);
+
+impl<T: Send + 'static> Request<T> {
+    fn start(work: impl Future<Output = object_store::Result<T>> + Send + 'static) -> Self {
+        let (answer, receiver) = mpsc::sync_channel(1);
+        Self(RUNTIME.as_ref().map_err(Error::unavailable).map(|runtime| {
+            runtime.spawn(async move { answer.send(work.await).is_ok() });
+            receiver
+        }))
+    }
+
+    fn wait(self) -> Result<T> {
+        use object_store::Error::{NotFound, PermissionDenied, Precondition, Unauthenticated};
+        let answer = self.0?.recv().map_err(|_| Error::unavailable("the S3 client failed"))?;
+        answer.map_err(|error| match error {
+            NotFound { .. } => Error::bad_input("no such object"),
+            Precondition { .. } => Error::bad_input("the object changed while it was being read"),
+            PermissionDenied { .. } | Unauthenticated { .. } => {
+                Error::bad_input("access denied; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+            }
+            other if other.to_string().contains("NoSuchBucket") => {
+                Error::bad_input("no such bucket")
+            }
+            other => Error::unavailable(other),
+        })
+    }
+}
+
+/// One version of an object: reading fails if it has been replaced.
+pub struct Object {
+    bucket: Arc<AmazonS3>,
+    about: ObjectMeta,
+}
+
+impl Object {
+    pub fn open(address: &str) -> Result<Self> {
+        let (_, bucket, key) = resolve(address)?;
+        let request =
+            Request::start(async move { Ok(Self { about: bucket.head(&key).await?, bucket }) });
+        request.wait().map_err(|error| error.at(address))
+    }
+
+    pub fn len(&self) -> u64 {
+        self.about.size
+    }
+
+    pub fn read(&self, range: Range<u64>) -> Result<Bytes> {
+        self.request(range).wait()
+    }
+
+    pub fn stream_from(self, start: u64) -> impl Read + Send {
+        let request_bytes = FIRST_REQUEST_BYTES;
+        Download {
+            object: self,
+            requested_to: start,
+            request_bytes,
+            ready: Bytes::new(),
+            ahead: None,
+        }
+    }
+
+    fn request(&self, range: Range<u64>) -> Request<Bytes> {
+        let (bucket, key) = (self.bucket.clone(), self.about.location.clone());
+        let options =
+            GetOptions::new().with_range(Some(range)).with_if_match(self.about.e_tag.clone());
+        Request::start(async move { bucket.get_opts(&key, options).await?.bytes().await })
+    }
+}
+
+/// Fetches the next range while the last is being parsed.
+struct Download {
+    object: Object,
+    requested_to: u64,
+    request_bytes: u64,
+    ready: Bytes,
+    ahead: Option<Request<Bytes>>,
+}
+
+impl Download {
+    fn next_request(&mut self) -> Option<Request<Bytes>> {
+        let range =
+            self.requested_to..self.object.len().min(self.requested_to + self.request_bytes);
+        self.requested_to += self.request_bytes;
+        self.request_bytes = FULL_REQUEST_BYTES.min(self.request_bytes * 8);
+        (!range.is_empty()).then(|| self.object.request(range))
+    }
+}
+
+impl Read for Download {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        if self.ready.is_empty() {
+            let only_a_look = self.request_bytes == FIRST_REQUEST_BYTES;
+            let Some(request) = self.ahead.take().or_else(|| self.next_request()) else {
+                return Ok(0);
+            };
+            self.ready = request.wait().map_err(io::Error::other)?;
+            self.ahead = if only_a_look { None } else { self.next_request() };
+        }
+        let count = out.len().min(self.ready.len());
+        self.ready.copy_to_slice(&mut out[..count]);
+        Ok(count)
+    }
+}
