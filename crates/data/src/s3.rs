@@ -28,6 +28,7 @@ pub const FULL_REQUEST_BYTES: u64 = 4 << 20;
 /// Requests run on a thread of their own, so a caller may be inside another runtime or none.
 static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
     // An error means that the program has chosen a provider already.
+    #[allow(deprecated, reason = "ring builds without CMake, and the cluster uses it already")]
     let _ = rustls::crypto::ring::default_provider().install_default();
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
@@ -100,13 +101,11 @@ impl<T: Send + 'static> Request<T> {
         use object_store::Error::{NotFound, PermissionDenied, Precondition, Unauthenticated};
         let answer = self.0?.recv().map_err(|_| Error::unavailable("the S3 client failed"))?;
         answer.map_err(|error| match error {
+            _ if error.to_string().contains("NoSuchBucket") => Error::bad_input("no such bucket"),
             NotFound { .. } => Error::bad_input("no such object"),
             Precondition { .. } => Error::bad_input("the object changed while it was being read"),
             PermissionDenied { .. } | Unauthenticated { .. } => {
                 Error::bad_input("access denied; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
-            }
-            other if other.to_string().contains("NoSuchBucket") => {
-                Error::bad_input("no such bucket")
             }
             other => Error::unavailable(other),
         })

@@ -105,10 +105,7 @@ fn decoder<'a>(
         None => sniff::unwrap(&piece.name, stream).map_err(read_error)?,
     };
     let format = match (options.format, seen, purpose) {
-        (Format::Auto, Format::Libsvm, Purpose::Query { text: true }) => Format::Tsv,
-        (Format::Auto, Format::Tsv | Format::Fasttext, Purpose::Query { text: false }) => {
-            Format::Libsvm
-        }
+        (Format::Auto, Format::Auto, Purpose::Query { text: true }) => Format::Tsv,
         (Format::Auto, seen, _) => seen,
         (chosen, ..) => chosen,
     };
@@ -120,7 +117,7 @@ fn decoder<'a>(
         }
         Format::Rows => Box::new(rows_file::RowsFile::new(stream)?),
         Format::Parquet => {
-            let source = parquet::Source::spool(stream, piece.range.is_some())?;
+            let source = parquet::Source::spool(stream, piece.range.is_some() && seen == format)?;
             parquet::decoder(source, piece, options, purpose)?
         }
     })

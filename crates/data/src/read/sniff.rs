@@ -1,6 +1,9 @@
 //! Tells a part's compression and format from its name and first bytes.
 
-use std::io::{self, BufReader, Cursor, Read};
+use std::{
+    cmp::Ordering,
+    io::{self, BufReader, Cursor, Read},
+};
 
 use rotamax_base::Result;
 
@@ -69,19 +72,34 @@ fn format(name: &str, head: &[u8]) -> Format {
         "svm" | "libsvm" | "svmlight" => return Format::Libsvm,
         _ => {}
     }
-    let head = head.strip_prefix(BYTE_ORDER_MARK).unwrap_or(head);
-    let lines = || head.split(|&byte| byte == b'\n').filter(|line| !line.starts_with(b"#"));
-    let words = |line| <[u8]>::split(line, u8::is_ascii_whitespace).filter(|w| !w.is_empty());
-    let count = |kind: fn(&[u8]) -> bool| {
-        lines().flat_map(|line| words(line).skip(1)).filter(|word| kind(word)).count()
-    };
-    if lines().flat_map(words).any(|word| word.starts_with(LABEL_PREFIX)) {
-        return Format::Fasttext;
+    match line_format(head.strip_prefix(BYTE_ORDER_MARK).unwrap_or(head)) {
+        Format::Auto if extension == "tsv" => Format::Tsv,
+        seen => seen,
+    }
+}
+
+/// `Auto` for lines that could be bare text or broken LIBSVM.
+fn line_format(head: &[u8]) -> Format {
+    let (mut pairs, mut others, mut has_tabs) = (0, 0, false);
+    for line in head.split(|&byte| byte == b'\n') {
+        let line = &line[..memchr::memchr(b'#', line).unwrap_or(line.len())];
+        has_tabs |= line.contains(&b'\t');
+        let words = line.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+        for (i, word) in words.enumerate() {
+            if word.starts_with(LABEL_PREFIX) {
+                return Format::Fasttext;
+            }
+            let is_pair = libsvm::looks_like_pair(word);
+            pairs += usize::from(is_pair);
+            others += usize::from(!is_pair && i > 0);
+        }
     }
     // A vote, so that neither a broken pair nor a title with a time of day in it decides.
-    let is_text = 2 * count(libsvm::looks_like_pair) < count(|_| true);
-    let has_tabs = lines().any(|line| line.contains(&b'\t'));
-    if is_text && has_tabs { Format::Tsv } else { Format::Libsvm }
+    match (pairs.cmp(&others), has_tabs) {
+        (Ordering::Greater, _) => Format::Libsvm,
+        (Ordering::Less, true) => Format::Tsv,
+        _ => Format::Auto,
+    }
 }
 
 fn decompress(compression: Compression, stream: Stream) -> io::Result<Stream> {

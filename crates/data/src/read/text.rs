@@ -29,7 +29,11 @@ impl<'a> Text<'a> {
 impl Decoder for Text<'_> {
     fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool> {
         loop {
+            let is_first = self.lines.next_is_first_of_file();
             let Some(line) = self.lines.next(longest_line)? else { return Ok(false) };
+            if is_first && line.eq_ignore_ascii_case(b"label\ttext") {
+                continue;
+            }
             // A model answers every line, so that its answers can be pasted beside them.
             if self.purpose == Purpose::Training && line.trim_ascii().is_empty() {
                 continue;

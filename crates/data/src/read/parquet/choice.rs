@@ -39,39 +39,21 @@ impl Columns<usize> {
     ) -> Result<Self> {
         let [label, weight, text, indices, values] = &ROLES;
         let training = purpose == Purpose::Training;
-        let optional =
-            |role: &Role, chosen: &Option<String>| role.find(schema, chosen.as_deref(), false);
-        let required =
-            |role: &Role, chosen: &Option<String>| role.find(schema, chosen.as_deref(), true);
-        let lists = || -> Result<_> {
-            let indices = indices.find(
-                schema,
-                options.indices_column.as_deref(),
-                options.indices_column.is_some(),
-            )?;
-            Ok((
-                indices,
-                values.find(
-                    schema,
-                    options.values_column.as_deref(),
-                    options.values_column.is_some(),
-                )?,
-            ))
-        };
+        // A list that was asked for by name must be there.
+        let list =
+            |role: &Role, chosen: &Option<String>| role.find(schema, chosen, chosen.is_some());
         let (indices, values) = match purpose {
             Purpose::Query { text: true } => (None, None),
-            _ if training && options.text_column.is_some() => (None, None),
-            _ => lists()?,
+            Purpose::Training if options.text_column.is_some() => (None, None),
+            _ => (list(indices, &options.indices_column)?, list(values, &options.values_column)?),
         };
         let text = match (indices, values) {
-            (None, None) => required(text, &options.text_column)?,
+            (None, None) => text.find(schema, &options.text_column, true)?,
             _ => None,
         };
-        let weight = match options.weight_column {
-            Some(_) if training => required(weight, &options.weight_column)?,
-            _ => optional(weight, &options.weight_column)?,
-        };
-        let label = label.find(schema, options.label_column.as_deref(), training)?;
+        let weighted = training && options.weight_column.is_some();
+        let weight = weight.find(schema, &options.weight_column, weighted)?;
+        let label = label.find(schema, &options.label_column, training)?;
         Ok(Self { label, weight, text, indices, values })
     }
 
@@ -91,12 +73,12 @@ impl Role {
     fn find(
         &self,
         schema: &SchemaDescriptor,
-        chosen: Option<&str>,
+        chosen: &Option<String>,
         required: bool,
     ) -> Result<Option<usize>> {
         let position =
             |name: &str| schema.columns().iter().position(|column| is_named(column, name));
-        let name = chosen.unwrap_or(self.name);
+        let name = chosen.as_deref().unwrap_or(self.name);
         // Spark's vectors are a struct of the two lists, usually called `features`.
         let in_spark_vector = || position(&format!("features.{name}")).filter(|_| self.is_list);
         let Some(index) = position(name).or_else(in_spark_vector) else {
@@ -129,6 +111,5 @@ impl Role {
 fn is_named(column: &ColumnDescriptor, name: &str) -> bool {
     let path = column.path().string();
     let below = path.strip_prefix(name).filter(|rest| rest.is_empty() || rest.starts_with('.'));
-    let levels = if column.max_rep_level() > 0 { 2 } else { 0 };
-    below.is_some_and(|rest| rest.matches('.').count() <= levels * column.max_rep_level() as usize)
+    below.is_some_and(|rest| rest.matches('.').count() <= 2 * column.max_rep_level() as usize)
 }

@@ -120,9 +120,9 @@ impl Column {
         let values = match self.defined.get(start..self.levels.start) {
             Some(levels) if levels.iter().any(|&level| level < present) => {
                 let element = self.about.repeated_ancestor_def_level();
-                match levels {
-                    &[level] if level + 1 == element => 0,
-                    &[level] if level < element || element == 0 => return Ok(None),
+                match *levels {
+                    [level] if level + 1 == element => 0,
+                    [level] if level < element || element == 0 => return Ok(None),
                     _ => {
                         return Err(
                             Error::bad_input("a list has a null in it").at(self.about.path())

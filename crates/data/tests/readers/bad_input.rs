@@ -1,0 +1,160 @@
+use rotamax_base::ErrorKind;
+use rotamax_data::{
+    CsrRows, IngestOptions, Parser, Piece, ReadOptions, Spill, assemble, ingest, ingest_rows,
+    scatter,
+};
+
+use crate::{Folder, gzip, load, load_bytes, synthetic, upload, zstd};
+
+#[test]
+fn a_bad_line_is_named_with_its_fix() {
+    let folder = Folder::new();
+    for (line, complaint) in [
+        (
+            &b"b 1:1 2"[..],
+            "expected index:value, like 12:0.5, but found `2`; for raw text, use --format tsv",
+        ),
+        (b"b 1:", "expected index:value, like 12:0.5, but found `1:`"),
+        (b"b 1:1:1", "expected index:value, like 12:0.5, but found `1:1:1`"),
+        (b"b -1:1", "expected index:value, like 12:0.5, but found `-1:1`"),
+        (b"b 1:0,5", "expected index:value, like 12:0.5, but found `1:0,5`"),
+        (
+            b"b 18446744073709551616:1",
+            "expected index:value, like 12:0.5, but found `18446744073709551616:1`",
+        ),
+        (b"b 4:NaN", "index 4 has the value NaN; values must be finite as 32-bit floats"),
+        (b"b 4:-1e39", "index 4 has the value -inf; values must be finite as 32-bit floats"),
+        (b"b 4:1 2:1 4:0", "index 4 occurs twice; add the two values, or drop one"),
+        (b"b cost:-1 1:1", "the weight -1 is not between 0 and 1e12"),
+        (b"1:1 2:1", "the row has no label"),
+        (b"nan 1:1", "the label is nan"),
+        (b"1,2 1:1", "the row has several labels; keep one, or use --first-label"),
+        (b"\xff 1:1", "the label `\u{fffd}` is not UTF-8 text"),
+        (b"b\x001:1", "this is binary data or UTF-16, not text; convert it to UTF-8 or Parquet"),
+    ] {
+        let path = folder.write("a.svm", [b"# comment\na 1:1\n", line, b"\nc 1:1\n"].concat());
+        assert_eq!(folder.refusal(load(path)), format!("a.svm:3: {complaint}"));
+    }
+}
+
+#[test]
+fn the_line_number_is_right_however_the_file_is_cut() {
+    let folder = Folder::new();
+    let path = folder.write("a.svm", "a 1:1\n\nb 2:1\r\nb 2:1 3:1 4:1\nc 1:x\nd 1:y\n");
+    for piece_bytes in 1..45 {
+        let message = folder.refusal(upload(&path, piece_bytes, 1, &ReadOptions::default()));
+        assert!(message.starts_with("a.svm:5: expected"), "{piece_bytes}: {message}");
+    }
+}
+
+#[test]
+fn threads_report_the_first_of_many_errors() {
+    let (folder, good) = (Folder::new(), synthetic(6000));
+    let path =
+        folder.write("a.svm", [&good[..], b"x y\n", &good, b"x z\n", &good, b"x z\n"].concat());
+    assert!(folder.refusal(load(path)).starts_with("a.svm:6001: expected"));
+}
+
+#[test]
+fn damaged_compression_is_refused_wherever_it_ends() {
+    let (folder, text) = (Folder::new(), synthetic(500));
+    for (name, bytes) in [("gzip", gzip(&text)), ("zstd", zstd(&text))] {
+        for length in [5, 100, bytes.len() / 2, bytes.len() - 1] {
+            let message = folder.refusal(load(folder.write(name, &bytes[..length])));
+            assert!(message.starts_with(name), "{message}");
+            assert!(
+                message.contains(&format!(": the {name} data is cut short or damaged")),
+                "{message}"
+            );
+        }
+    }
+}
+
+#[test]
+fn data_that_cannot_be_trained_on_is_refused() {
+    let folder = Folder::new();
+    assert_eq!(folder.refusal(load(folder.write("a", "# nothing\n"))), "a: the data has no rows");
+    assert_eq!(
+        folder.refusal(load(folder.write("b", "x 1:1\nx 2:1\n"))),
+        "b: every row has the label `x`, and a classifier needs at least two classes"
+    );
+    assert_eq!(folder.refusal(load(folder.path().join("c"))), "c: no such file or folder");
+    let empty = folder.write("d/_SUCCESS", "").parent().unwrap().to_owned();
+    assert_eq!(folder.refusal(load(empty)), "d: the folder has no data files");
+    let twice = [folder.path().join("b"), folder.path().join("d/../b")];
+    assert_eq!(
+        folder.refusal(ingest(&twice, &IngestOptions::default())),
+        "d/../b: the file is given twice"
+    );
+    folder.write("e/1", "x 1:1\n");
+    folder.write("e/2", "y\tsome words\n");
+    assert!(
+        folder.refusal(load(folder.path().join("e"))).starts_with("e: some files hold raw text")
+    );
+}
+
+#[test]
+fn an_endless_line_is_refused_before_it_fills_memory() {
+    let parser =
+        Parser::from_reader(&Piece::whole("a", 0), std::io::repeat(b'1'), &ReadOptions::default());
+    let error = parser.unwrap().with_longest_line(1 << 20).next_chunk(1).unwrap_err();
+    assert_eq!(error.message, "a:1: the line is longer than 1.0 MiB");
+}
+
+#[test]
+fn a_scratch_folder_that_cannot_be_written_is_named() {
+    let folder = Folder::new();
+    let spill = Spill { folder: folder.path().join("gone"), memory_bytes: 0, resident_bytes: 0 };
+    let options = IngestOptions { spill: Some(spill), ..IngestOptions::default() };
+    let error = ingest(&[folder.write("a", synthetic(50))], &options).err().unwrap();
+    assert!(
+        error.message.starts_with("scratch file in") && error.message.contains("gone"),
+        "{error}"
+    );
+}
+
+#[test]
+fn bad_rows_in_memory_are_named_and_a_cut_file_of_them_is_refused() {
+    let labels = ["a".to_owned(), "b".to_owned()];
+    let good = CsrRows {
+        row_starts: &[0, 1, 2],
+        indices: &[0, 1],
+        values: &[1.0, 2.0],
+        labels: &labels,
+        row_labels: &[0, 1],
+        weights: None,
+    };
+    let folder = Folder::new();
+    for (rows, complaint) in [
+        (CsrRows { values: &[1.0, f32::NAN], ..good }, "row 1: index 1 has the value NaN"),
+        (CsrRows { row_starts: &[0, 1, 3], ..good }, "row 1: the arrays do not fit together"),
+        (CsrRows { row_labels: &[], ..good }, "row 0: the row has no label"),
+        (CsrRows { weights: Some(&[f32::NAN, 1.0]), ..good }, "row 0: the weight NaN"),
+    ] {
+        assert!(
+            folder.refusal(ingest_rows(rows, &IngestOptions::default())).starts_with(complaint)
+        );
+    }
+    let mut bytes = Vec::new();
+    good.write_to(&mut bytes).unwrap();
+    for length in 16..bytes.len() {
+        assert!(
+            folder.refusal(load(folder.write("a", &bytes[..length]))).ends_with("is cut short")
+        );
+    }
+}
+
+#[test]
+fn sections_that_are_repeated_or_mixed_up_are_refused() {
+    let text = synthetic(100);
+    let data = load_bytes("a", &text);
+    let mut parser =
+        Parser::from_reader(&Piece::whole("a", 0), &text[..], &ReadOptions::default()).unwrap();
+    let chunk = parser.next_chunk(usize::MAX).unwrap().unwrap();
+    assert_eq!(scatter(&chunk.bytes, 1, data.catalogue()).unwrap_err().kind, ErrorKind::Damaged);
+    let run = scatter(&chunk.bytes, 0, data.catalogue()).unwrap();
+    assert!(assemble(data.catalogue(), [run.section(0)]).is_ok());
+    for sections in [[run.section(0), run.section(0)], [run.section(0), run.section(1)]] {
+        assert_eq!(assemble(data.catalogue(), sections).unwrap_err().kind, ErrorKind::Damaged);
+    }
+}

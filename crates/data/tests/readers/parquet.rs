@@ -1,0 +1,104 @@
+//! The files come from pyarrow, which `make test` installs.
+
+use std::{fs, process::Command};
+
+use proptest::prelude::*;
+use rotamax_data::{Parser, Piece, ReadOptions, RowReader, cut_pieces, list_parts};
+
+use crate::{Folder, fuzz, gzip, load, load_with, upload};
+
+fn files() -> Folder {
+    let folder = Folder::new();
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/write_parquet.py");
+    let status = Command::new("python3").arg(script).arg(folder.path()).status().unwrap();
+    assert!(status.success(), "python3 needs pyarrow; `make test` installs it");
+    folder
+}
+
+#[test]
+fn every_shape_gives_the_same_data_as_text_does() {
+    let folder = files();
+    let path = |name: &str| folder.path().join(name);
+    let shapes = [
+        "snappy", "zstd", "gzip", "lz4", "none", "v2", "legacy", "nulls", "dense", "required",
+        "spark",
+    ];
+    let sparse = shapes.map(|shape| (format!("sparse-{shape}"), "sparse.svm"));
+    let others = [("weighted", "weighted.svm"), ("binary", "binary.svm"), ("text", "text.tsv")];
+    for (name, twin) in sparse.into_iter().chain(others.map(|(name, twin)| (name.into(), twin))) {
+        let (file, expected) = (path(&format!("{name}.parquet")), load(path(twin)).unwrap().hash());
+        assert_eq!(load(&file).unwrap().hash(), expected, "{name}");
+        for piece_bytes in [fs::metadata(&file).unwrap().len() / 7, u64::MAX] {
+            assert_eq!(
+                upload(&file, piece_bytes, 999, &ReadOptions::default()),
+                Ok(expected),
+                "{name}"
+            );
+        }
+    }
+    let disguised = folder.write("no-extension", gzip(fs::read(path("text.parquet")).unwrap()));
+    assert_eq!(load(disguised).unwrap().hash(), load(path("text.tsv")).unwrap().hash());
+}
+
+#[test]
+fn row_groups_are_shared_among_pieces() {
+    let folder = files();
+    let pieces =
+        cut_pieces(&list_parts(&[folder.path().join("sparse-none.parquet")]).unwrap(), 5000);
+    let rows = |piece| Parser::open(piece, &ReadOptions::default()).unwrap().next_chunk(usize::MAX);
+    let rows: Vec<_> = pieces.iter().filter_map(|piece| Some(rows(piece).unwrap()?.rows)).collect();
+    assert_eq!(rows, [700, 700, 700, 700, 200]);
+}
+
+#[test]
+fn columns_can_be_chosen_and_the_model_remembers_them() {
+    let folder = files();
+    let (label_column, text_column) = (Some("category".into()), Some("title".into()));
+    let options = ReadOptions { label_column, text_column, ..ReadOptions::default() };
+    let path = folder.path().join("renamed.parquet");
+    let data = load_with(&path, &options).unwrap();
+    assert_eq!(data.hash(), load(folder.path().join("text.tsv")).unwrap().hash());
+    let mut reader = RowReader::open(&[&path], data.catalogue()).unwrap();
+    let rows = std::iter::from_fn(|| reader.next_row().unwrap());
+    assert_eq!(rows.filter(|row| row.class.is_some()).count(), 3000);
+    assert_eq!(
+        folder.refusal(load(&path)),
+        "renamed.parquet: there is no column `label`; choose among category, title, indices with --label-column"
+    );
+}
+
+#[test]
+fn a_bad_row_is_named() {
+    let folder = files();
+    for (name, complaint) in [
+        ("label", ", row 2500: the row has no label"),
+        ("nan", ", row 2500: index 1 has the value NaN; values must be finite as 32-bit floats"),
+        ("null", ", row 2500: \"values.list.element\": a list has a null in it"),
+        ("short", ", row 2500: there are 2 indices but 1 values"),
+        ("negative", ", row 2500: an index is negative"),
+        ("type", ": the column `indices` must be a list of integers"),
+    ] {
+        let name = format!("bad-{name}.parquet");
+        let result = upload(&folder.path().join(&name), 900, 999, &ReadOptions::default());
+        assert_eq!(folder.refusal(result), name + complaint);
+    }
+}
+
+#[test]
+fn a_damaged_file_is_refused_without_a_crash() {
+    let folder = files();
+    let mut checked = fs::read(folder.path().join("checked.parquet")).unwrap();
+    let middle = checked.len() / 2;
+    assert!(folder.refusal(load(folder.write("cut", &checked[..middle]))).contains("Parquet data"));
+    checked[middle] ^= 1;
+    assert!(folder.refusal(load(folder.write("flipped", checked))).contains("checksum"));
+
+    let tiny = fs::read(folder.path().join("tiny.parquet")).unwrap();
+    proptest!(ProptestConfig::with_cases(3000), |(edits in fuzz::any_edits())| {
+        let bytes = fuzz::edited(&tiny, &edits);
+        let parser = Parser::from_reader(&Piece::whole("a.parquet", 0), &bytes[..], &ReadOptions::default());
+        if let Err(error) = parser.and_then(|mut parser| parser.next_chunk(usize::MAX)) {
+            prop_assert!(error.message.starts_with("a.parquet"), "{}", error);
+        }
+    });
+}

@@ -1,0 +1,87 @@
+use rotamax_data::{RawRow, ReadOptions, RowReader};
+
+use crate::{Folder, load, load_bytes, load_with, upload};
+
+const TITLES: &str =
+    "Home > Cups\tRed cup, red lid\nHome > Cups\tblue CUP\ntoys\tred ball 12:30\ntoys\t\n";
+
+fn names(text: &str, ngrams: u32) -> Vec<String> {
+    let options = ReadOptions { ngrams, min_count: Some(1), ..ReadOptions::default() };
+    let data =
+        load_with(Folder::new().write("a.tsv", format!("a\t{text}\nb\t\n")), &options).unwrap();
+    let catalogue = data.catalogue();
+    let mut names: Vec<_> =
+        (0..catalogue.shape().features).map(|f| catalogue.feature_name(f)).collect();
+    names.sort();
+    names
+}
+
+#[test]
+fn text_is_cut_into_lower_case_words_and_ngrams() {
+    assert_eq!(names("USB-C Ladegerät, 20W—ÉTÉ", 1), ["20w", "c", "ladegerät", "usb", "été"]);
+    assert_eq!(names("a  b, c", 2), ["a", "a b", "b", "b c", "c"]);
+    assert_eq!(names("手机x", 2), ["x", "手", "手 机", "机", "机 x"]);
+}
+
+#[test]
+fn values_are_tf_idf_at_unit_length_without_the_rarest_words() {
+    let data = load_bytes("a", format!("{TITLES}toys\tred\n"));
+    let catalogue = data.catalogue();
+    assert_eq!(catalogue.labels(), ["Home > Cups", "toys"]);
+    assert_eq!([0, 1].map(|f| catalogue.feature_name(f)), ["red", "cup"]);
+    assert_eq!((catalogue.shape().features, catalogue.shape().nonzeros), (2, 5));
+
+    let row = catalogue.encode(&catalogue.text_row("", "cup of RED red")).unwrap();
+    let expected = [2.0 * (1.0 + (6.0_f32 / 4.0).ln()), 1.0 + (6.0_f32 / 3.0).ln()];
+    assert_eq!(row.features.len(), 2);
+    for (feature, value) in row.features.iter().zip(row.values) {
+        assert!(
+            (value - expected[*feature as usize] / expected[0].hypot(expected[1])).abs() < 1e-6
+        );
+    }
+}
+
+#[test]
+fn both_text_formats_give_the_same_data_however_they_are_cut() {
+    let (folder, options) = (Folder::new(), ReadOptions { ngrams: 2, ..ReadOptions::default() });
+    let tsv = folder.write("a", "label\ttext\nx\tred cup\n\ny\tthe red cup\ny\tthe\tball\n");
+    let fasttext =
+        folder.write("b", "__label__x red cup\nthe red cup __label__y\n__label__y\tthe ball");
+    let expected = load_with(&tsv, &options).unwrap();
+    assert_eq!(expected.catalogue().shape().features, 4);
+    for piece_bytes in 1..60 {
+        assert_eq!(upload(&tsv, piece_bytes, 1, &options).unwrap(), expected.hash());
+        assert_eq!(upload(&fasttext, piece_bytes, 1, &options).unwrap(), expected.hash());
+    }
+}
+
+#[test]
+fn a_query_gets_the_values_that_training_did_and_every_line_is_a_query() {
+    let (data, folder) = (load_bytes("a", TITLES), Folder::new());
+    let path = folder.write("titles", "Red cup, red lid\n\nunheard of\n");
+    let mut reader = RowReader::open(&[path], data.catalogue()).unwrap();
+    let rows: Vec<_> = std::iter::from_fn(|| reader.next_row().unwrap()).collect();
+    assert_eq!(rows.iter().map(|row| row.features.len()).collect::<Vec<_>>(), [2, 0, 0]);
+    let asked: Vec<_> = rows[0].features.iter().copied().zip(rows[0].values.clone()).collect();
+    assert!(data.block(0).unwrap().iter().any(|row| row.nonzeros().eq(asked.clone())));
+}
+
+#[test]
+fn text_and_numbers_are_not_mistaken_for_each_other() {
+    let (data, folder) = (load_bytes("a", TITLES), Folder::new());
+    let mut reader = RowReader::open(&[folder.write("n", "toys 1:1\n")], data.catalogue()).unwrap();
+    assert_eq!(
+        folder.refusal(reader.next_row()),
+        "n:1: the model reads text, but was given numbers"
+    );
+    assert!(data.catalogue().encode(&RawRow::from_pairs("", [(1, 1.0)]).unwrap()).is_err());
+}
+
+#[test]
+fn lines_without_exactly_one_label_are_refused() {
+    let folder = Folder::new();
+    let refusal = |text| folder.refusal(load(folder.write("a", text)));
+    assert_eq!(refusal("x\tred cup\nblue cup\n"), "a:2: expected a label, a tab, and then text");
+    assert_eq!(refusal("__label__x cup\nblue cup\n"), "a:2: the row has no label");
+    assert!(refusal("__label__x __label__y cup\n").starts_with("a:1: the row has several labels"));
+}

@@ -1,0 +1,71 @@
+"""Writes the same rows as text and, with pyarrow, in the shapes that Parquet files come in."""
+
+import random
+import sys
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+out = Path(sys.argv[1])
+draw = random.Random(0)
+ROWS = 3000
+
+labels = [draw.randrange(9) for _ in range(ROWS)]
+indices = [draw.sample(range(50), draw.randrange(6)) for _ in range(ROWS)]
+values = [[draw.gauss(0, 1) for _ in row] for row in indices]
+weights = [draw.choice([0.5, 1, 2]) for _ in range(ROWS)]
+texts = [" ".join(f"W{i}" for i in row) for row in indices]
+dense = [[dict(zip(*row)).get(i, 0.0) for i in range(50)] for row in zip(indices, values)]
+
+
+def write_lines(name, rests):
+    (out / name).write_text("".join(f"{label}{rest}\n" for label, rest in zip(labels, rests)))
+
+
+def write(name, columns, schema=None, **options):
+    pq.write_table(pa.table(columns, schema=schema), out / f"{name}.parquet", **options)
+
+
+pairs = ["".join(f" {i}:{v!r}" for i, v in zip(*row)) for row in zip(indices, values)]
+write_lines("sparse.svm", pairs)
+write_lines("weighted.svm", [f" cost:{weight}{row}" for weight, row in zip(weights, pairs)])
+write_lines("binary.svm", ["".join(f" {i}:1" for i in row) for row in indices])
+write_lines("text.tsv", [f"\t{text}" for text in texts])
+
+sparse = {"label": labels, "indices": indices, "values": values}
+for codec in ("snappy", "zstd", "gzip", "lz4", "none"):
+    write(f"sparse-{codec}", sparse, compression=codec, row_group_size=700, data_page_size=999)
+write("sparse-v2", sparse, data_page_version="2.0", use_dictionary=False, row_group_size=1)
+write("sparse-legacy", sparse, use_compliant_nested_type=False)
+write("sparse-nulls", {k: [row if row != [] else None for row in v] for k, v in sparse.items()})
+write("sparse-dense", {"label": [str(label) for label in labels], "values": dense})
+strict = [
+    pa.field("label", pa.uint8(), nullable=False),
+    pa.field("indices", pa.large_list(pa.field("item", pa.uint32(), False)), nullable=False),
+    pa.field("values", pa.list_(pa.field("item", pa.float32(), False)), nullable=False),
+]
+write("sparse-required", sparse, pa.schema(strict))
+vectors = [
+    {"type": 0, "size": 50, "indices": i, "values": v} if n % 2 else {"type": 1, "values": d}
+    for n, (i, v, d) in enumerate(zip(indices, values, dense))
+]
+write("sparse-spark", {"label": [float(label) for label in labels], "features": vectors})
+write("weighted", {**sparse, "weight": weights, "text": texts})
+write("binary", {"label": labels, "indices": indices})
+write("text", {"label": labels, "text": [text or None for text in texts]}, row_group_size=700)
+write("renamed", {"category": labels, "title": texts, "indices": indices})
+write("tiny", {k: v[:9] for k, v in sparse.items()}, compression="none", store_schema=False)
+write("checked", sparse, compression="none", write_page_checksum=True)
+
+for name, column, wrong in [
+    ("label", "label", None),
+    ("nan", "values", [float("nan")] * 2),
+    ("null", "values", [1.0, None]),
+    ("short", "values", [1.0]),
+    ("negative", "indices", [1, -2]),
+]:
+    columns = {"label": list(labels), "indices": [[1, 2]] * ROWS, "values": [[1.0, 2.0]] * ROWS}
+    columns[column][2499] = wrong
+    write(f"bad-{name}", columns, row_group_size=700)
+write("bad-type", {"label": labels, "indices": values})
