@@ -32,6 +32,12 @@ pub struct Rates {
     pub decay: f64,
 }
 
+impl Rates {
+    /// Scores the rows and changes nothing.
+    pub const STILL: Self =
+        Self { step: 0.0, intercept_step: 0.0, step_cap: 1.0, sample_below: 1.0, decay: 1.0 };
+}
+
 /// Everything that one tile reads and writes.
 pub struct Tile<'a, F> {
     pub rows: Rows<'a, F>,

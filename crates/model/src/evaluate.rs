@@ -5,14 +5,14 @@ use std::{collections::BTreeMap, path::Path};
 use rotamax_base::{Error, Result};
 use rotamax_data::Format;
 use rotamax_schedule::{Config, Schedule};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{Answer, Answers, Batches, Scorer};
 
 /// How many classes an answer must rank to be evaluated.
 pub const EVALUATED_TOP: u32 = 5;
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Metrics {
     pub rows: u64,
     /// Rows whose label the model does not have. They are wrong answers, and have no log-loss.

@@ -6,6 +6,7 @@
 pub mod compare;
 mod evaluate;
 mod folder;
+mod inherit;
 mod local;
 mod scorer;
 mod scoring;
@@ -15,6 +16,7 @@ pub use folder::{
     BlockEntry, Folder, Manifest, ModelWriter, NormalizerReader, NormalizerWriter, Provenance,
     Shard,
 };
+pub use inherit::Inheritance;
 pub use local::LocalModel;
 pub use scorer::{Answer, Answers, Batch, Batches, Scorer, row_bytes};
 pub use scoring::{

@@ -46,6 +46,8 @@ impl LossSum {
 pub struct Schedule {
     layout: Layout,
     epochs: u32,
+    /// One for a warm start: the parent's normalizers must be measured before anything is learnt.
+    measuring_epochs: u32,
     seed: u64,
     first_step: f64,
     typical_norm: f64,
@@ -73,9 +75,11 @@ impl Schedule {
         let typical_norm =
             if stats.typical_norm > 0.0 { stats.typical_norm.clamp(1e-20, 1e20) } else { 1.0 };
         let c = config.c.unwrap_or(DEFAULT_C / typical_norm).clamp(1e-100, 1e100);
+        let measuring_epochs = u32::from(config.parent.is_some());
         Ok(Self {
             layout: Layout::new(config, stats.shape),
-            epochs: config.epochs,
+            epochs: measuring_epochs + config.epochs,
+            measuring_epochs,
             seed: config.seed,
             first_step: (config.step / typical_norm).min(MAX_LAP_DECAY * c * mean_weight),
             typical_norm,
@@ -100,7 +104,7 @@ impl Schedule {
         self.layout
     }
 
-    /// The last epoch. Use this, and not the configuration's number, to run a job.
+    /// The last epoch. A warm start has one more than its configuration says: its first only scores.
     pub fn epochs(&self) -> u32 {
         self.epochs
     }
@@ -176,9 +180,13 @@ impl Schedule {
     /// The step falls linearly to zero over the job, a little with each tile.
     fn rates(&self, epoch: u32, lap_position: u32) -> Rates {
         assert!((1..=self.epochs).contains(&epoch), "there is no epoch {epoch}");
+        if epoch <= self.measuring_epochs {
+            return Rates::STILL;
+        }
         let lap_share =
             (f64::from(lap_position) + 0.5) / f64::from(self.layout.shape.example_blocks);
-        let left = 1.0 - (f64::from(epoch - 1) + lap_share) / f64::from(self.epochs);
+        let epochs_left = f64::from(self.epochs - epoch + 1) - lap_share;
+        let left = epochs_left / f64::from(self.epochs - self.measuring_epochs);
         let step = self.first_step * left;
         Rates {
             step: step as f32,

@@ -1,0 +1,235 @@
+//! `.MODEL.resume`: what an interrupted job needs in order to carry on.
+//!
+//! ```text
+//! state.json          the job, its finished epochs, and a checksum for each file that it needs
+//! normalizers-E       for every finished epoch, since the model keeps them all
+//! blocks-E/N          the packed class blocks of the last finished epoch
+//! ```
+//!
+//! Files are not synced, which would slow every epoch. They are all checked before a job resumes,
+//! so the worst that a power cut can do is to make the job start again.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, BufReader, BufWriter, Read, Write},
+    path::{Path, PathBuf},
+};
+
+use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use rotamax_base::{Buffer, Digest, Error, Result};
+use rotamax_data::Dataset;
+use rotamax_schedule::{Config, Normalizer};
+use serde::{Deserialize, Serialize};
+
+use crate::{EpochReport, at};
+
+const STATE: &str = "state.json";
+
+/// A checkpoint is of use only to the same job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub data_hash: Digest,
+    pub config: Config,
+    pub keep_epochs: Option<String>,
+    /// The reference saves no weights, and must not take the trainer's.
+    pub reference: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    identity: Identity,
+    epochs: Vec<EpochReport>,
+    normalizer_checksums: Vec<u32>,
+    block_checksums: Vec<u32>,
+}
+
+pub(crate) struct Checkpoint<'a> {
+    folder: PathBuf,
+    data: &'a Dataset,
+    identity: Identity,
+    /// The epoch that `state.json` names, or 0 if there is none.
+    saved_epoch: u32,
+    normalizer_checksums: Mutex<Vec<u32>>,
+    block_checksums: Mutex<Vec<u32>>,
+    _lock: File,
+}
+
+impl<'a> Checkpoint<'a> {
+    /// Returns the finished epochs too, if this job has been run before.
+    pub fn open(
+        model: &Path,
+        data: &'a Dataset,
+        identity: Identity,
+        class_blocks: u32,
+    ) -> Result<(Self, Vec<EpochReport>)> {
+        let name = model.file_name().unwrap_or_default().to_string_lossy();
+        let folder = model.with_file_name(format!(".{name}.resume"));
+        let mut checkpoint = Self {
+            _lock: lock(&folder).map_err(|error| error.at(model.display()))?,
+            folder,
+            data,
+            identity,
+            saved_epoch: 0,
+            normalizer_checksums: Mutex::default(),
+            block_checksums: Mutex::new(vec![0; class_blocks as usize]),
+        };
+        let mut epochs = Vec::new();
+        if let Some(saved) = checkpoint.load() {
+            checkpoint.saved_epoch = saved.epochs.len() as u32;
+            checkpoint.normalizer_checksums = saved.normalizer_checksums.into();
+            epochs = saved.epochs;
+        }
+        checkpoint.remove_unsaved().map_err(at(&checkpoint.folder))?;
+        Ok((checkpoint, epochs))
+    }
+
+    fn load(&self) -> Option<Saved> {
+        let saved: Saved = serde_json::from_slice(&fs::read(self.folder.join(STATE)).ok()?).ok()?;
+        if saved.identity != self.identity {
+            tracing::warn!("an interrupted job had other data or options, so it is not resumed");
+            return None;
+        }
+        let epoch = saved.epochs.len() as u32;
+        let normalizers = (1..=epoch).map(|epoch| self.normalizers_path(epoch));
+        let blocks = (0..self.block_checksums.lock().len() as u32).map(|b| self.block_path(epoch, b));
+        let paths: Vec<_> = normalizers.chain(blocks).collect();
+        let found: io::Result<Vec<_>> = paths.par_iter().map(|path| checksum(path)).collect();
+        if found.ok() != Some([&saved.normalizer_checksums[..], &saved.block_checksums].concat()) {
+            tracing::warn!("the interrupted job's files are damaged, so it starts again");
+            return None;
+        }
+        Some(saved)
+    }
+
+    pub fn write_block(&self, epoch: u32, class_block: u32, packed: &[u8]) -> Result<()> {
+        let path = self.block_path(epoch, class_block);
+        let written = fs::create_dir_all(self.blocks_path(epoch)).and_then(|()| fs::write(&path, packed));
+        written.map_err(at(&path))?;
+        let checksum = crc32fast::hash(packed);
+        self.block_checksums.lock()[class_block as usize] = checksum;
+        Ok(())
+    }
+
+    /// Reads a block of the saved epoch into a buffer with room for any block.
+    pub fn read_block(&self, class_block: u32, buffer: &mut Buffer) -> Result<()> {
+        let path = self.block_path(self.saved_epoch, class_block);
+        let mut file = File::open(&path).map_err(at(&path))?;
+        buffer.set_len(file.metadata().map_err(at(&path))?.len() as usize);
+        file.read_exact(buffer).map_err(at(&path))
+    }
+
+    /// Must be called for each epoch in turn.
+    pub fn write_normalizers(
+        &self,
+        epoch: u32,
+        of_block: &dyn Fn(u32) -> Result<Vec<Normalizer>>,
+    ) -> Result<()> {
+        let path = self.normalizers_path(epoch);
+        let mut file = BufWriter::new(File::create(&path).map_err(at(&path))?);
+        let mut hasher = crc32fast::Hasher::new();
+        for example_block in 0..self.data.catalogue().shape().example_blocks {
+            let normalizers = of_block(example_block)?;
+            hasher.update(cast_slice(&normalizers));
+            file.write_all(cast_slice(&normalizers)).map_err(at(&path))?;
+        }
+        self.normalizer_checksums.lock().push(hasher.finalize());
+        file.flush().map_err(at(&path))
+    }
+
+    /// Passes each example block's normalizers to `each`, in order.
+    pub fn read_normalizers(
+        &self,
+        epoch: u32,
+        mut each: impl FnMut(u32, &[Normalizer]) -> Result<()>,
+    ) -> Result<()> {
+        let path = self.normalizers_path(epoch);
+        let mut file = BufReader::new(File::open(&path).map_err(at(&path))?);
+        (0..self.data.catalogue().shape().example_blocks).try_for_each(|example_block| {
+            let mut normalizers = vec![Normalizer::zeroed(); self.data.block_rows(example_block)];
+            file.read_exact(cast_slice_mut(&mut normalizers)).map_err(at(&path))?;
+            each(example_block, &normalizers)
+        })
+    }
+
+    /// Makes the last of `epochs`, whose files have all been written, the one to resume from.
+    pub fn save(&mut self, epochs: &[EpochReport]) -> Result<()> {
+        let saved = Saved {
+            identity: self.identity.clone(),
+            epochs: epochs.to_vec(),
+            normalizer_checksums: self.normalizer_checksums.lock().clone(),
+            block_checksums: self.block_checksums.lock().clone(),
+        };
+        let (draft, path) = (self.folder.join("state.new"), self.folder.join(STATE));
+        let json = serde_json::to_vec(&saved).expect("its keys are strings");
+        fs::write(&draft, json).and_then(|()| fs::rename(&draft, &path)).map_err(at(&path))?;
+        let replaced = std::mem::replace(&mut self.saved_epoch, epochs.len() as u32);
+        if replaced > 0 {
+            // Freeing gigabytes of cached pages takes long enough to be worth all the threads.
+            let blocks = 0..saved.block_checksums.len() as u32;
+            let remove = |block| fs::remove_file(self.block_path(replaced, block));
+            blocks.into_par_iter().try_for_each(remove).map_err(at(&self.folder))?;
+        }
+        Ok(())
+    }
+
+    /// The job is done, and there is nothing to resume.
+    pub fn discard(mut self) {
+        self.saved_epoch = 0;
+    }
+
+    fn remove_unsaved(&self) -> io::Result<()> {
+        let mut needed: Vec<_> = (1..=self.saved_epoch).map(|e| self.normalizers_path(e)).collect();
+        if self.saved_epoch > 0 {
+            needed.extend([self.folder.join(STATE), self.blocks_path(self.saved_epoch)]);
+        }
+        needed.sort();
+        for entry in fs::read_dir(&self.folder)? {
+            match entry?.path() {
+                path if needed.binary_search(&path).is_ok() => {}
+                path if path.is_dir() => fs::remove_dir_all(path)?,
+                path => fs::remove_file(path)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn normalizers_path(&self, epoch: u32) -> PathBuf {
+        self.folder.join(format!("normalizers-{epoch}"))
+    }
+
+    fn blocks_path(&self, epoch: u32) -> PathBuf {
+        self.folder.join(format!("blocks-{epoch}"))
+    }
+
+    fn block_path(&self, epoch: u32, class_block: u32) -> PathBuf {
+        self.blocks_path(epoch).join(class_block.to_string())
+    }
+}
+
+impl Drop for Checkpoint<'_> {
+    /// Leaves a whole checkpoint or nothing. If that fails, the next run clears up.
+    fn drop(&mut self) {
+        let _ = self.remove_unsaved().and_then(|()| fs::remove_dir(&self.folder));
+    }
+}
+
+fn lock(folder: &Path) -> Result<File> {
+    fs::create_dir_all(folder)?;
+    let handle = File::open(folder)?;
+    match handle.try_lock() {
+        Err(TryLockError::WouldBlock) => Err(Error::unavailable("another process is training this model")),
+        // Where folders cannot be locked at all, it is better to train than to refuse.
+        _ => Ok(handle),
+    }
+}
+
+fn checksum(path: &Path) -> io::Result<u32> {
+    let (mut file, mut hasher) = (File::open(path)?, crc32fast::Hasher::new());
+    let mut chunk = vec![0; 64 << 10];
+    while let read @ 1.. = file.read(&mut chunk)? {
+        hasher.update(&chunk[..read]);
+    }
+    Ok(hasher.finalize())
+}

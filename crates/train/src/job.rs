@@ -1,0 +1,160 @@
+//! One job, from its files to its model.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Instant,
+};
+
+use rotamax_base::{Buffer, Result};
+use rotamax_data::{CsrRows, Dataset, IngestOptions, ReadOptions, ingest, ingest_rows};
+use rotamax_model::ModelWriter;
+use rotamax_schedule::{Config, Kernel, Schedule};
+
+use crate::{
+    Event, Options, Progress, Report, at,
+    budget::Budget,
+    engine::{Engine, LapEnd},
+    outputs::Outputs,
+    parent::{Parent, initial_block, open_parent},
+    reference,
+    validation::Validation,
+};
+
+/// The training rows.
+#[derive(Clone, Copy, Debug)]
+pub enum Source<'a> {
+    /// Files and folders.
+    Files(&'a [PathBuf]),
+    Rows(CsrRows<'a>),
+}
+
+impl Source<'_> {
+    pub(crate) fn ingest(
+        self,
+        read: &ReadOptions,
+        budget: &Budget,
+        scratch: &Path,
+        progress: Progress,
+    ) -> Result<Dataset> {
+        let options = IngestOptions {
+            read: read.clone(),
+            spill: Some(budget.spill(scratch)),
+            progress: Some(&|step, share| progress(Event::Ingest(step, share))),
+        };
+        match self {
+            Self::Files(paths) => ingest(paths, &options),
+            Self::Rows(rows) => ingest_rows(rows, &options),
+        }
+    }
+}
+
+/// Trains a model. If the same job was interrupted on its way to the same `out`, it carries on.
+pub fn train(source: Source, config: &Config, options: &Options, progress: Progress) -> Result<Report> {
+    config.validate()?;
+    options.out.as_deref().map_or(Ok(()), ModelWriter::check_destination)?;
+    let budget = Budget::new(options.machine.memory_bytes)?;
+    let parent = open_parent(options.warm_start.as_deref(), config.parent)?;
+    let parent_fingerprint = parent.as_ref().map(|folder| folder.manifest().provenance.fingerprint);
+    let config = Config { parent: parent_fingerprint, ..config.clone() };
+    let scratch = scratch_folder(options)?;
+
+    options.machine.thread_pool()?.install(|| {
+        let started = Instant::now();
+        let data = source.ingest(&options.read, &budget, &scratch, progress)?;
+        let ingest_seconds = started.elapsed().as_secs_f64();
+        let parent = parent.map(|folder| Parent::new(folder, data.catalogue())).transpose()?;
+        let schedule = Schedule::new(&config, data.catalogue().stats())?
+            .with_kernel(options.machine.kernel.unwrap_or_else(Kernel::fastest));
+        let layout = schedule.layout();
+
+        let mut outputs = Outputs::open(&schedule, &config, &data, options)?;
+        let resumed_epoch = outputs.epoch() - 1;
+        progress(Event::Started { layout, epochs: schedule.epochs(), resumed_epoch })?;
+        let job = Job { schedule: &schedule, data: &data, parent: parent.as_ref(), budget, progress };
+        match options.reference {
+            true => job.run_reference(&mut outputs)?,
+            false => job.run(&mut outputs, &scratch)?,
+        }
+        let epochs = outputs.finish();
+        Ok(Report {
+            committed_epoch: schedule.epochs(),
+            fingerprint: epochs.last().and_then(|last| last.fingerprint).expect("the last is hashed"),
+            data_hash: data.hash(),
+            rows: layout.shape.rows,
+            features: layout.shape.features,
+            classes: layout.shape.classes,
+            class_blocks: layout.class_blocks,
+            c: schedule.c(),
+            resumed_epoch,
+            ingest_seconds,
+            epochs,
+        })
+    })
+}
+
+/// Beside the model, where there must be room, and not in `/tmp`, which may be memory.
+fn scratch_folder(options: &Options) -> Result<PathBuf> {
+    let Some(model) = options.out.as_ref().or(options.keep_epochs.as_ref()) else {
+        return Ok(std::env::temp_dir());
+    };
+    let model = std::path::absolute(model).map_err(at(model))?;
+    let folder = model.parent().unwrap_or(&model);
+    fs::create_dir_all(folder).map_err(at(folder))?;
+    Ok(folder.to_owned())
+}
+
+struct Job<'a> {
+    schedule: &'a Schedule,
+    data: &'a Dataset,
+    parent: Option<&'a Parent>,
+    budget: Budget,
+    progress: Progress<'a>,
+}
+
+impl Job<'_> {
+    fn run(&self, outputs: &mut Outputs, scratch: &Path) -> Result<()> {
+        let layout = self.schedule.layout();
+        let held_bytes = outputs.validation.as_ref().map_or(0, Validation::memory_bytes);
+        let plan = self.budget.plan(self.data, &layout, self.parent, held_bytes)?;
+        tracing::debug!(?plan);
+        let engine = Engine::new(self.schedule, self.data, self.parent, plan, scratch)?;
+        if let Some(checkpoint) = outputs.checkpoint.as_ref().filter(|_| outputs.epoch() > 1) {
+            checkpoint.read_normalizers(outputs.epoch() - 1, |i, n| engine.normalizers.write(i, n))?;
+            engine.each(layout.class_blocks, |class_block| {
+                engine.with_buffer(|mut packed| {
+                    checkpoint.read_block(class_block, &mut packed)?;
+                    engine.store.put(class_block, &packed).map(|()| packed)
+                })
+            })?;
+        }
+
+        let class_blocks = Vec::from_iter(0..layout.class_blocks);
+        for epoch in outputs.epoch()..=self.schedule.epochs() {
+            outputs.begin_epoch()?;
+            engine.run_laps(epoch, &class_blocks, outputs, self.progress)?;
+            let loss = engine.finish_epoch(epoch)?;
+            let report = outputs.end_epoch(loss, &|index| engine.normalizers.read(index))?;
+            (self.progress)(Event::Epoch(report))?;
+        }
+        Ok(())
+    }
+
+    fn run_reference(&self, outputs: &mut Outputs) -> Result<()> {
+        let layout = self.schedule.layout();
+        self.budget.check_reference(self.data, &layout)?;
+        let examples = (0..layout.shape.example_blocks).map(|index| self.data.block(index));
+        let examples = examples.collect::<Result<Vec<_>>>()?;
+        let initial = |index| initial_block(self.schedule, self.parent, index, Buffer::zeroed(0));
+        let blocks = (0..layout.class_blocks).map(initial).collect::<Result<_>>()?;
+
+        outputs.begin_epoch()?;
+        reference(self.schedule, &examples, blocks, |state| {
+            state.blocks.iter().try_for_each(|block| outputs.unpacked(block))?;
+            let normalizers = |index: u32| Ok(state.normalizers[index as usize].clone());
+            (self.progress)(Event::Epoch(outputs.end_epoch(state.loss, &normalizers)?))?;
+            if state.epoch < self.schedule.epochs() { outputs.begin_epoch() } else { Ok(()) }
+        })?;
+        Ok(())
+    }
+}
