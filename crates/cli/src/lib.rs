@@ -1,9 +1,12 @@
 //! The `rotamax` command. It is a library so that the Python package can ship the same command.
 
 mod commands;
+mod job_args;
+mod machine_args;
 mod models;
 mod output;
 pub mod read_args;
+mod training_view;
 
 use std::{
     ffi::OsString,

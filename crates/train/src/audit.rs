@@ -27,7 +27,10 @@ pub enum Sample {
     /// And with them, the normalizers.
     All,
     /// The draw protects only if whoever made the model could not know the seed.
-    Random { blocks: u32, seed: u64 },
+    Random {
+        blocks: u32,
+        seed: u64,
+    },
     These(Vec<u32>),
 }
 
@@ -52,7 +55,12 @@ pub struct AuditReport {
     pub normalizers_checked: bool,
 }
 
-pub fn audit(model: &Path, data: Source, options: &AuditOptions, progress: Progress) -> Result<AuditReport> {
+pub fn audit(
+    model: &Path,
+    data: Source,
+    options: &AuditOptions,
+    progress: Progress,
+) -> Result<AuditReport> {
     let pool = options.machine.thread_pool()?;
     pool.install(|| check(model, data, options, progress)).map_err(|error| match error.kind {
         ErrorKind::Damaged => failed(error),
@@ -64,7 +72,12 @@ fn failed(reason: impl std::fmt::Display) -> Error {
     Error::new(ErrorKind::AuditFailed, format!("the audit failed: {reason}"))
 }
 
-fn check(model: &Path, source: Source, options: &AuditOptions, progress: Progress) -> Result<AuditReport> {
+fn check(
+    model: &Path,
+    source: Source,
+    options: &AuditOptions,
+    progress: Progress,
+) -> Result<AuditReport> {
     let folder = Folder::open(model)?;
     let (manifest, provenance) = (folder.manifest(), &folder.manifest().provenance);
     let checked_blocks = options.sample.choose(manifest.layout().class_blocks)?;
@@ -148,7 +161,11 @@ fn check_inputs(folder: &Folder, data: &Dataset, schedule: &Schedule) -> Result<
     let follows = manifest.layout() == schedule.layout()
         && (1..=schedule.epochs()).contains(&provenance.epoch)
         && manifest.losses.len() == provenance.epoch as usize;
-    if follows { Ok(()) } else { Err(failed("the manifest does not follow from its configuration")) }
+    if follows {
+        Ok(())
+    } else {
+        Err(failed("the manifest does not follow from its configuration"))
+    }
 }
 
 /// A checksum list can be rewritten to suit a changed file, so the weights are hashed afresh.
@@ -157,7 +174,9 @@ fn check_stored_blocks(folder: &Folder, engine: &Engine, class_blocks: &[u32]) -
         engine.with_buffer(|buffer| {
             let block = folder.class_block(index, buffer)?;
             if block.digest() != folder.manifest().class_blocks[index as usize].digest {
-                return Err(failed(format!("class block {index} is not the one that the manifest names")));
+                return Err(failed(format!(
+                    "class block {index} is not the one that the manifest names"
+                )));
             }
             Ok(block.into_buffer())
         })

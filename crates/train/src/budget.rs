@@ -44,11 +44,18 @@ impl Budget {
     }
 
     /// `held_bytes` is whatever else the caller keeps in memory meanwhile.
-    pub fn plan(&self, data: &Dataset, layout: &Layout, parent: Option<&Parent>, held_bytes: u64) -> Result<Plan> {
+    pub fn plan(
+        &self,
+        data: &Dataset,
+        layout: &Layout,
+        parent: Option<&Parent>,
+        held_bytes: u64,
+    ) -> Result<Plan> {
         let held_bytes = held_bytes + parent.map_or(0, Parent::held_bytes);
         let blocks = 0..layout.shape.example_blocks;
         let tile_rows = blocks.map(|block| data.block_rows(block)).max().unwrap_or(0) as u64;
-        let streamed_bytes = if data.resident_bytes() == 0 { data.largest_block_bytes() } else { 0 };
+        let streamed_bytes =
+            if data.resident_bytes() == 0 { data.largest_block_bytes() } else { 0 };
         // Saving a class block lists its features, at four bytes each and twice that while growing.
         let worker_bytes = layout.block_buffer_bytes
             + 8 * u64::from(layout.shape.features)

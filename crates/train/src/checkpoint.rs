@@ -93,7 +93,8 @@ impl<'a> Checkpoint<'a> {
         }
         let epoch = saved.epochs.len() as u32;
         let normalizers = (1..=epoch).map(|epoch| self.normalizers_path(epoch));
-        let blocks = (0..self.block_checksums.lock().len() as u32).map(|b| self.block_path(epoch, b));
+        let blocks =
+            (0..self.block_checksums.lock().len() as u32).map(|b| self.block_path(epoch, b));
         let paths: Vec<_> = normalizers.chain(blocks).collect();
         let found: io::Result<Vec<_>> = paths.par_iter().map(|path| checksum(path)).collect();
         if found.ok() != Some([&saved.normalizer_checksums[..], &saved.block_checksums].concat()) {
@@ -105,7 +106,8 @@ impl<'a> Checkpoint<'a> {
 
     pub fn write_block(&self, epoch: u32, class_block: u32, packed: &[u8]) -> Result<()> {
         let path = self.block_path(epoch, class_block);
-        let written = fs::create_dir_all(self.blocks_path(epoch)).and_then(|()| fs::write(&path, packed));
+        let written =
+            fs::create_dir_all(self.blocks_path(epoch)).and_then(|()| fs::write(&path, packed));
         written.map_err(at(&path))?;
         let checksum = crc32fast::hash(packed);
         self.block_checksums.lock()[class_block as usize] = checksum;
@@ -219,7 +221,9 @@ fn lock(folder: &Path) -> Result<File> {
     fs::create_dir_all(folder)?;
     let handle = File::open(folder)?;
     match handle.try_lock() {
-        Err(TryLockError::WouldBlock) => Err(Error::unavailable("another process is training this model")),
+        Err(TryLockError::WouldBlock) => {
+            Err(Error::unavailable("another process is training this model"))
+        }
         // Where folders cannot be locked at all, it is better to train than to refuse.
         _ => Ok(handle),
     }

@@ -89,7 +89,10 @@ impl<'a> Engine<'a> {
         let (tiles_done, failure) = (AtomicU64::new(0), Mutex::new(Ok(())));
         let after_tile = || {
             failure.lock().clone()?;
-            progress(Event::Tiles { epoch, share: (tiles_done.fetch_add(1, Relaxed) + 1) as f64 / tiles })
+            progress(Event::Tiles {
+                epoch,
+                share: (tiles_done.fetch_add(1, Relaxed) + 1) as f64 / tiles,
+            })
         };
         self.each_worker(|_| {
             self.work(epoch, &queue, lap_end, &after_tile).inspect_err(|error| {
@@ -123,7 +126,9 @@ impl<'a> Engine<'a> {
 
     /// Calls `work` with each number below `count`, on no more threads than the plan has room for.
     pub fn each(&self, count: u32, work: impl Fn(u32) -> Result<()> + Sync) -> Result<()> {
-        self.each_worker(|first| (first as u32..count).step_by(self.plan.workers).try_for_each(&work))
+        self.each_worker(|first| {
+            (first as u32..count).step_by(self.plan.workers).try_for_each(&work)
+        })
     }
 
     fn each_example_block(&self, work: impl Fn(u32) -> Result<()> + Sync) -> Result<()> {
@@ -154,7 +159,8 @@ impl<'a> Engine<'a> {
                 None => return Ok(()),
             };
             let rest = self.schedule.layout().lap(lap.block.index()).skip(lap.tiles_done as usize);
-            for example_block in rest.take(self.example_blocks().div_ceil(TURNS_IN_A_LAP) as usize) {
+            for example_block in rest.take(self.example_blocks().div_ceil(TURNS_IN_A_LAP) as usize)
+            {
                 self.run_tile(epoch, &mut lap.block, example_block)?;
                 lap.tiles_done += 1;
                 after_tile()?;

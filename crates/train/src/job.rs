@@ -50,7 +50,12 @@ impl Source<'_> {
 }
 
 /// Trains a model. If the same job was interrupted on its way to the same `out`, it carries on.
-pub fn train(source: Source, config: &Config, options: &Options, progress: Progress) -> Result<Report> {
+pub fn train(
+    source: Source,
+    config: &Config,
+    options: &Options,
+    progress: Progress,
+) -> Result<Report> {
     config.validate()?;
     options.out.as_deref().map_or(Ok(()), ModelWriter::check_destination)?;
     let budget = Budget::new(options.machine.memory_bytes)?;
@@ -71,7 +76,8 @@ pub fn train(source: Source, config: &Config, options: &Options, progress: Progr
         let mut outputs = Outputs::open(&schedule, &config, &data, options)?;
         let resumed_epoch = outputs.epoch() - 1;
         progress(Event::Started { layout, epochs: schedule.epochs(), resumed_epoch })?;
-        let job = Job { schedule: &schedule, data: &data, parent: parent.as_ref(), budget, progress };
+        let job =
+            Job { schedule: &schedule, data: &data, parent: parent.as_ref(), budget, progress };
         match options.reference {
             true => job.run_reference(&mut outputs)?,
             false => job.run(&mut outputs, &scratch)?,
@@ -79,7 +85,10 @@ pub fn train(source: Source, config: &Config, options: &Options, progress: Progr
         let epochs = outputs.finish();
         Ok(Report {
             committed_epoch: schedule.epochs(),
-            fingerprint: epochs.last().and_then(|last| last.fingerprint).expect("the last is hashed"),
+            fingerprint: epochs
+                .last()
+                .and_then(|last| last.fingerprint)
+                .expect("the last is hashed"),
             data_hash: data.hash(),
             rows: layout.shape.rows,
             features: layout.shape.features,
@@ -120,7 +129,8 @@ impl Job<'_> {
         tracing::debug!(?plan);
         let engine = Engine::new(self.schedule, self.data, self.parent, plan, scratch)?;
         if let Some(checkpoint) = outputs.checkpoint.as_ref().filter(|_| outputs.epoch() > 1) {
-            checkpoint.read_normalizers(outputs.epoch() - 1, |i, n| engine.normalizers.write(i, n))?;
+            checkpoint
+                .read_normalizers(outputs.epoch() - 1, |i, n| engine.normalizers.write(i, n))?;
             engine.each(layout.class_blocks, |class_block| {
                 engine.with_buffer(|mut packed| {
                     checkpoint.read_block(class_block, &mut packed)?;

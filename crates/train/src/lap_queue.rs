@@ -19,7 +19,11 @@ pub(crate) struct LapQueue<L> {
 
 impl<L> LapQueue<L> {
     pub fn new(class_blocks: &[u32], spare_laps: usize) -> Self {
-        Self { unopened: class_blocks.iter().copied().collect(), paused: VecDeque::new(), spare_laps }
+        Self {
+            unopened: class_blocks.iter().copied().collect(),
+            paused: VecDeque::new(),
+            spare_laps,
+        }
     }
 
     /// What a thread does next, given the lap that it has not finished, if any.

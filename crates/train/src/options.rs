@@ -49,9 +49,16 @@ pub enum Event<'a> {
     /// This share of a step of ingest is done.
     Ingest(Step, f64),
     /// The epochs after `resumed_epoch` are about to be run.
-    Started { layout: Layout, epochs: u32, resumed_epoch: u32 },
+    Started {
+        layout: Layout,
+        epochs: u32,
+        resumed_epoch: u32,
+    },
     /// This share of an epoch's tiles is done. It comes after every tile.
-    Tiles { epoch: u32, share: f64 },
+    Tiles {
+        epoch: u32,
+        share: f64,
+    },
     Epoch(&'a EpochReport),
 }
 

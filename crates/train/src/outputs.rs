@@ -54,7 +54,12 @@ impl<'a> Outputs<'a> {
         let read = || Validation::read(&options.validation, options.read.format, data.catalogue());
         let validation = (!options.validation.is_empty()).then(read).transpose()?;
         let keep_epochs = options.keep_epochs.as_ref().map(|path| path.display().to_string());
-        let identity = Identity { data_hash: data.hash(), config: config.clone(), keep_epochs, reference: options.reference };
+        let identity = Identity {
+            data_hash: data.hash(),
+            config: config.clone(),
+            keep_epochs,
+            reference: options.reference,
+        };
         let class_blocks = schedule.layout().class_blocks;
         let (checkpoint, epochs) = match options.out.as_ref().or(options.keep_epochs.as_ref()) {
             Some(model) => {
@@ -98,7 +103,8 @@ impl<'a> Outputs<'a> {
         if let Some(checkpoint) = &self.checkpoint {
             checkpoint.write_normalizers(epoch, normalizers)?;
         }
-        let penalty = self.current.squared_norms.lock().iter().sum::<f64>() * self.schedule.penalty() / 2.0;
+        let penalty =
+            self.current.squared_norms.lock().iter().sum::<f64>() * self.schedule.penalty() / 2.0;
         let validation = self.validation.as_ref().map(|rows| rows.finish(penalty)).transpose()?;
         let fingerprint = self.is_hashed().then(|| fingerprint(&self.current.digests.lock()));
         for writer in std::mem::take(&mut self.current.writers) {
@@ -113,7 +119,9 @@ impl<'a> Outputs<'a> {
     }
 
     pub fn finish(self) -> Vec<EpochReport> {
-        if let Some(checkpoint) = self.checkpoint { checkpoint.discard(); }
+        if let Some(checkpoint) = self.checkpoint {
+            checkpoint.discard();
+        }
         self.epochs
     }
 

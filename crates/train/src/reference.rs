@@ -36,12 +36,20 @@ pub fn reference(
     let mut state = State { epoch: 0, blocks, normalizers, loss: 0.0 };
 
     for epoch in 1..=schedule.epochs() {
-        let mut totals: Vec<_> = examples.iter().map(|e| vec![Tally::default(); e.rows()]).collect();
+        let mut totals: Vec<_> =
+            examples.iter().map(|e| vec![Tally::default(); e.rows()]).collect();
         for block in &mut state.blocks {
             for index in schedule.layout().lap(block.index()) {
                 let i = index as usize;
                 let mut found = vec![Tally::default(); examples[i].rows()];
-                schedule.run_tile(epoch, block, index, examples[i], &state.normalizers[i], &mut found);
+                schedule.run_tile(
+                    epoch,
+                    block,
+                    index,
+                    examples[i],
+                    &state.normalizers[i],
+                    &mut found,
+                );
                 Tally::add_all(&mut totals[i], &found);
             }
             schedule.finish_lap(epoch, block);
@@ -49,7 +57,8 @@ pub fn reference(
 
         let mut loss = LossSum::default();
         for (i, normalizers) in state.normalizers.iter_mut().enumerate() {
-            let (next, part) = schedule.next_normalizers(epoch, examples[i], normalizers, &totals[i]);
+            let (next, part) =
+                schedule.next_normalizers(epoch, examples[i], normalizers, &totals[i]);
             *normalizers = next;
             loss.add(part);
         }

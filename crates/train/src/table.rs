@@ -1,6 +1,10 @@
 //! One value for each training row, read and written an example block at a time.
 
-use std::{fs::File, os::unix::fs::FileExt, path::{Path, PathBuf}};
+use std::{
+    fs::File,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
 
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use parking_lot::Mutex;

@@ -1,0 +1,128 @@
+use std::{
+    fmt,
+    hash::{BuildHasher, RandomState},
+    path::PathBuf,
+};
+
+use rotamax_base::Result;
+use rotamax_data::Format;
+use rotamax_train::{AuditOptions, AuditReport, Sample, Source, audit};
+use serde::Serialize;
+
+use crate::{Global, machine_args::MachineArgs, training_view::TrainingView};
+
+/// Check a model against its data by training some of its class blocks again
+///
+/// Each block takes its share of the job's arithmetic, and little memory. Exits with status 4 if
+/// anything differs.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A model's folder
+    model: PathBuf,
+    /// The files or folders that it was trained on
+    #[arg(required = true)]
+    data: Vec<PathBuf>,
+    /// How many class blocks to draw at random. `all` checks the normalizers too
+    #[arg(long, value_name = "N|all", default_value = "4", value_parser = block_count)]
+    blocks: u32,
+    /// Repeat an earlier draw [default: one that nobody can foresee]
+    #[arg(long, value_name = "S")]
+    sample_seed: Option<u64>,
+    /// Check this class block instead of a random draw. It can be repeated
+    #[arg(long, value_name = "INDEX", conflicts_with_all = ["blocks", "sample_seed"])]
+    block: Vec<u32>,
+    /// The model's parent, if it was a warm start
+    #[arg(long, visible_alias = "parent", value_name = "MODEL")]
+    warm_start: Option<PathBuf>,
+    /// auto, libsvm, tsv (label TAB text), fasttext or parquet
+    #[arg(long, default_value = "auto")]
+    format: Format,
+    #[command(flatten)]
+    machine: MachineArgs,
+}
+
+#[derive(Serialize)]
+struct Passed {
+    passed: bool,
+    sample_seed: Option<u64>,
+    #[serde(flatten)]
+    report: AuditReport,
+    proves: Vec<String>,
+    does_not_prove: Vec<String>,
+}
+
+fn block_count(text: &str) -> Result<u32, &'static str> {
+    if text == "all" { Ok(u32::MAX) } else { text.parse().map_err(|_| "give a number, or all") }
+}
+
+pub fn run(args: Args, global: &Global) -> Result<()> {
+    // Under 2^53, so that any reader of JSON gets it exactly.
+    let seed = args.sample_seed.unwrap_or_else(|| RandomState::new().hash_one(()) >> 11);
+    let (sample, sample_seed) = match args.blocks {
+        _ if !args.block.is_empty() => (Sample::These(args.block), None),
+        u32::MAX => (Sample::All, None),
+        blocks => (Sample::Random { blocks, seed }, Some(seed)),
+    };
+    let (format, machine, warm_start) = (args.format, args.machine.into(), args.warm_start);
+    let options = AuditOptions { sample, format, machine, warm_start };
+    let view = TrainingView::new();
+    let report = audit(&args.model, Source::Files(&args.data), &options, &|e| view.show(e))?;
+    drop(view);
+    let (proves, does_not_prove) = meaning(&report, sample_seed.is_some());
+    let passed = Passed { passed: true, sample_seed, report, proves, does_not_prove };
+    global.report(&passed, Passed::to_string)
+}
+
+/// What the audit proves, and what it does not.
+fn meaning(report: &AuditReport, was_drawn: bool) -> (Vec<String>, Vec<String>) {
+    let mut proves = vec![
+        "The data is the data that the manifest names, row for row.".to_owned(),
+        "Every file of the model matches its checksum.".to_owned(),
+    ];
+    let mut does_not = vec![];
+    if report.normalizers_checked {
+        proves.push(
+            "Every weight, and every epoch's normalizers and loss, is exactly what this data and \
+             the manifest's configuration give."
+                .to_owned(),
+        );
+    } else {
+        proves.push(format!(
+            "Class blocks {:?} are exactly what this data, the manifest's configuration and the \
+             saved normalizers give.",
+            report.checked_blocks
+        ));
+        let others = report.class_blocks as usize - report.checked_blocks.len();
+        let mut unchecked = format!("That the other {others} class blocks were trained rightly.");
+        if was_drawn {
+            let missed = 100.0 * others as f64 / f64::from(report.class_blocks);
+            unchecked += &format!(" One bad block escapes such a draw {missed:.1}% of the time.");
+        }
+        does_not.push(unchecked);
+        does_not.push(
+            "That the saved normalizers are right. They depend on every class block, so only \
+             --blocks all can check them."
+                .to_owned(),
+        );
+    }
+    does_not.push("That the data and the configuration are the ones that you meant.".to_owned());
+    (proves, does_not)
+}
+
+impl fmt::Display for Passed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let AuditReport { fingerprint, epoch, class_blocks, .. } = self.report;
+        let (name, checked) = (fingerprint.short(), self.report.checked_blocks.len());
+        write!(
+            f,
+            "Model {name} at epoch {epoch} passed: {checked} of {class_blocks} class blocks"
+        )?;
+        if let Some(seed) = self.sample_seed {
+            write!(f, " (--sample-seed {seed})")?;
+        }
+        writeln!(f, "\n\nThis proves:")?;
+        self.proves.iter().try_for_each(|claim| writeln!(f, "  - {claim}"))?;
+        writeln!(f, "It does not prove:")?;
+        self.does_not_prove.iter().try_for_each(|claim| writeln!(f, "  - {claim}"))
+    }
+}

@@ -1,0 +1,80 @@
+use std::{fmt, path::PathBuf};
+
+use rotamax_base::Result;
+use rotamax_train::{Options, Report, Source, train};
+use serde::Serialize;
+
+use crate::{
+    Global, job_args::JobArgs, machine_args::MachineArgs, read_args::ReadArgs,
+    training_view::TrainingView,
+};
+
+/// Train a model on this machine
+///
+/// If it is interrupted, the same command carries on from its last epoch, to the same bits.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Files or folders
+    #[arg(required = true)]
+    data: Vec<PathBuf>,
+    /// The model's folder. A model that is there already is replaced only at the very end
+    #[arg(long, value_name = "MODEL", required_unless_present_any = ["no_save", "keep_epochs"])]
+    out: Option<PathBuf>,
+    /// Save no model, and only print its fingerprint
+    #[arg(long, conflicts_with_all = ["out", "keep_epochs"])]
+    no_save: bool,
+    /// Save every epoch's model too, as DIR/epoch-1, DIR/epoch-2 and so on
+    #[arg(long, value_name = "DIR")]
+    keep_epochs: Option<PathBuf>,
+    /// Report the loss and accuracy on these held-out rows after each epoch
+    #[arg(long, value_name = "FILE")]
+    validation: Vec<PathBuf>,
+    /// Start from this model's weights, matched by label and feature. It adds one epoch, in which
+    /// the rows are only scored
+    #[arg(long, visible_alias = "parent", value_name = "MODEL")]
+    warm_start: Option<PathBuf>,
+    /// Run the plain single-threaded loop that defines the bits
+    #[arg(long)]
+    reference: bool,
+    #[command(flatten)]
+    job: JobArgs,
+    #[command(flatten)]
+    machine: MachineArgs,
+    #[command(flatten)]
+    read: ReadArgs,
+}
+
+#[derive(Serialize)]
+struct Done {
+    state: &'static str,
+    model: Option<String>,
+    #[serde(flatten)]
+    report: Report,
+}
+
+pub fn run(args: Args, global: &Global) -> Result<()> {
+    let config = args.job.config()?;
+    let options = Options {
+        read: args.read.into(),
+        machine: args.machine.into(),
+        out: args.out,
+        keep_epochs: args.keep_epochs,
+        validation: args.validation,
+        warm_start: args.warm_start,
+        reference: args.reference,
+    };
+    let view = TrainingView::new();
+    let report = train(Source::Files(&args.data), &config, &options, &|event| view.show(event))?;
+    drop(view);
+    let model = options.out.map(|path| path.display().to_string());
+    global.report(&Done { state: "done", model, report }, Done::to_string)
+}
+
+impl fmt::Display for Done {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(model) = &self.model {
+            writeln!(f, "model        {model}")?;
+        }
+        writeln!(f, "fingerprint  {}", self.report.fingerprint)
+    }
+}

@@ -1,0 +1,78 @@
+//! The JOB OPTIONS: a configuration file, and a flag for each of its keys.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use rotamax_base::{Error, Result};
+use rotamax_schedule::{ClassWeight, Config};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Job options (these decide the bits)")]
+pub struct JobArgs {
+    /// A TOML file of these options, with _ for -. Flags override it
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Passes over the data [default: 10]
+    #[arg(long, value_name = "N")]
+    epochs: Option<u32>,
+    /// [default: 0]
+    #[arg(long, value_name = "S")]
+    seed: Option<u64>,
+    /// Inverse strength of the L2 penalty, as in scikit-learn [default: 30 / a typical row's
+    /// squared length]
+    #[arg(short = 'C', long = "C", alias = "c", allow_negative_numbers = true)]
+    c: Option<f64>,
+    /// The first step, for a row of typical length [default: 4]
+    #[arg(long, allow_negative_numbers = true)]
+    step: Option<f64>,
+    /// `balanced` gives every class the same total weight [default: uniform]
+    #[arg(long, value_name = "uniform|balanced", value_parser = class_weight)]
+    class_weight: Option<ClassWeight>,
+    /// Multiply one class's weight. In the file, these are the table `label_weights`
+    #[arg(long, value_name = "LABEL=WEIGHT", value_parser = label_weight)]
+    label_weight: Vec<(String, f64)>,
+    /// Classes in a class block: a power of two up to 64 [default: from the data]
+    #[arg(long, value_name = "N")]
+    block_width: Option<u32>,
+}
+
+impl JobArgs {
+    pub fn config(&self) -> Result<Config> {
+        let mut file = self.config.as_deref().map(read).transpose()?.unwrap_or_default();
+        file.label_weights.extend(self.label_weight.iter().cloned());
+        let config = Config {
+            epochs: self.epochs.unwrap_or(file.epochs),
+            seed: self.seed.unwrap_or(file.seed),
+            c: self.c.or(file.c),
+            step: self.step.unwrap_or(file.step),
+            class_weight: self.class_weight.unwrap_or(file.class_weight),
+            block_width: self.block_width.or(file.block_width),
+            ..file
+        };
+        config.validate().map(|()| config)
+    }
+}
+
+fn read(path: &Path) -> Result<Config> {
+    let text = fs::read_to_string(path).map_err(|e| Error::bad_input(e).at(path.display()))?;
+    toml::from_str(&text).map_err(|error| {
+        let start = error.span().map_or(0, |span| span.start);
+        let line = 1 + text.bytes().take(start).filter(|&byte| byte == b'\n').count();
+        Error::bad_input(error.message()).at(format_args!("{}:{line}", path.display()))
+    })
+}
+
+fn class_weight(name: &str) -> Result<ClassWeight, &'static str> {
+    match name {
+        "uniform" | "none" => Ok(ClassWeight::Uniform),
+        "balanced" => Ok(ClassWeight::Balanced),
+        _ => Err("choose uniform or balanced; to weight one class, use --label-weight"),
+    }
+}
+
+fn label_weight(pair: &str) -> Result<(String, f64), &'static str> {
+    let parsed = pair.rsplit_once('=').and_then(|(label, w)| Some((label.into(), w.parse().ok()?)));
+    parsed.ok_or("write it like shoes=2.5")
+}

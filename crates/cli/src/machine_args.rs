@@ -1,0 +1,35 @@
+//! The options of the commands that train on this machine.
+
+use std::num::NonZero;
+
+use rotamax_base::ByteSize;
+use rotamax_schedule::Kernel;
+use rotamax_train::Machine;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "This machine (these never change the bits)")]
+pub struct MachineArgs {
+    /// [default: one for each core]
+    #[arg(long, value_name = "T")]
+    threads: Option<NonZero<usize>>,
+    /// The most memory to use. Data and weights that do not fit stream from disk [default: most
+    /// of what is free]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// portable, avx2 or avx512 [default: the fastest that this processor has]
+    #[arg(long, env = "ROTAMAX_KERNEL", value_parser = kernel)]
+    kernel: Option<Kernel>,
+}
+
+impl From<MachineArgs> for Machine {
+    fn from(MachineArgs { threads, memory, kernel }: MachineArgs) -> Self {
+        Self { threads, memory_bytes: memory.map(|size| size.0), kernel }
+    }
+}
+
+fn kernel(name: &str) -> Result<Kernel, String> {
+    Kernel::available().find(|kernel| kernel.name() == name).ok_or_else(|| {
+        let names: Vec<_> = Kernel::available().map(Kernel::name).collect();
+        format!("this processor can run: {}", names.join(", "))
+    })
+}
