@@ -7,6 +7,7 @@ mod models;
 mod output;
 pub mod read_args;
 mod training_view;
+mod security_args;
 
 use std::{
     ffi::OsString,

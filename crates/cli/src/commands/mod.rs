@@ -5,6 +5,8 @@ mod compare;
 mod completions;
 mod evaluate;
 mod predict;
+mod credentials;
+mod etcd;
 mod synth;
 mod train;
 
@@ -22,6 +24,8 @@ pub enum Command {
     Evaluate(evaluate::Args),
     Compare(compare::Args),
     Audit(audit::Args),
+    Etcd(etcd::Args),
+    Credentials(credentials::Args),
     Completions(completions::Args),
 }
 
@@ -34,6 +38,8 @@ impl Command {
             Self::Evaluate(args) => evaluate::run(args, global),
             Self::Compare(args) => compare::run(args, global),
             Self::Audit(args) => audit::run(args, global),
+            Self::Etcd(args) => etcd::run(args, global),
+            Self::Credentials(args) => credentials::run(args, global),
             Self::Completions(args) => completions::run(args, global),
         }
     }

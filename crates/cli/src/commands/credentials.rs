@@ -1,0 +1,39 @@
+use std::path::PathBuf;
+
+use rotamax_base::Result;
+use rotamax_net::{ConnectionFile, Credentials, Holder};
+use rotamax_node::Address;
+use serde_json::json;
+
+use crate::Global;
+
+/// Make the certificates and the connection file for a cluster of real machines
+#[derive(clap::Args)]
+#[command(after_help = "Give the folder to the nodes and the etcd members, as --credentials. \
+                        Give users only the connection.toml in it.")]
+pub struct Args {
+    /// The folder to make
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// The etcd members, as for `rotamax etcd`
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    etcd: Vec<Address>,
+    /// A few nodes for clients to call. The credentials serve any number of others too
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    nodes: Vec<Address>,
+}
+
+pub fn run(args: Args, global: &Global) -> Result<()> {
+    let hosts: Vec<_> = args.etcd.iter().chain(&args.nodes).map(|at| at.host.clone()).collect();
+    let credentials = Credentials::create(&args.out, &hosts)?;
+    let path = args.out.join(ConnectionFile::NAME);
+    let nodes = args.nodes.iter().map(Address::to_string).collect();
+    ConnectionFile { nodes, tls: Some(credentials.identity(Holder::Client)?) }.save(&path)?;
+    global.report(&json!({ "credentials": args.out, "connection_file": path }), |_| {
+        format!(
+            "For nodes and etcd members:  --credentials {}\nFor users:                   --cluster {}",
+            args.out.display(),
+            path.display()
+        )
+    })
+}

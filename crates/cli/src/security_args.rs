@@ -1,0 +1,31 @@
+//! The options of the commands that listen on a port.
+
+use std::path::PathBuf;
+
+use rotamax_base::Result;
+use rotamax_net::Credentials;
+use rotamax_node::{Address, refuse_open_address};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Security")]
+pub struct SecurityArgs {
+    /// The folder made by `rotamax credentials`. All traffic then uses mutual TLS
+    #[arg(long, value_name = "DIR")]
+    credentials: Option<PathBuf>,
+    /// Allow addresses other than loopback without credentials: anyone who can connect has control
+    #[arg(long, conflicts_with = "credentials")]
+    insecure: bool,
+}
+
+impl SecurityArgs {
+    /// `addresses` are all those that the process will listen on or call.
+    pub fn credentials<'a>(
+        &self,
+        addresses: impl IntoIterator<Item = &'a Address>,
+    ) -> Result<Option<Credentials>> {
+        if self.credentials.is_none() && !self.insecure {
+            refuse_open_address(addresses)?;
+        }
+        Ok(self.credentials.clone().map(Credentials::at))
+    }
+}

@@ -1,0 +1,257 @@
+//! Three real etcd members under `rotamax etcd`, and the client that nodes use.
+
+use std::{
+    fs,
+    path::PathBuf,
+    process::{Child, Command},
+    time::{Duration, Instant},
+};
+
+use rotamax_host::{Compare, Etcd, Operation, Transaction};
+use rotamax_launch::local::LocalCluster;
+use rotamax_net::Holder;
+use rotamax_node::{EtcdCluster, EtcdTls, connect_to_member};
+use tempfile::TempDir;
+use tokio::time::sleep;
+
+struct Members {
+    cluster: LocalCluster,
+    tls: EtcdTls,
+    launchers: [Option<Child>; 3],
+    scratch: TempDir,
+}
+
+impl Members {
+    async fn found() -> Self {
+        let scratch = tempfile::tempdir().unwrap();
+        let (mut cluster, _) = LocalCluster::open_to_change(scratch.path()).unwrap();
+        cluster.grow(0).unwrap();
+        cluster.save().unwrap();
+        let tls = EtcdTls::of(&cluster.credentials(), Holder::Node).unwrap();
+        let mut members = Self { cluster, tls, launchers: [None, None, None], scratch };
+        (0..3).for_each(|member| members.start(member));
+        members.all_vote().await;
+        members
+    }
+
+    fn start(&mut self, member: usize) {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_rotamax"));
+        let log = fs::File::create(self.log_path(member)).unwrap();
+        command.args(&self.cluster.etcd_members()[member].arguments).stderr(log);
+        self.launchers[member] = Some(command.spawn().unwrap());
+    }
+
+    fn log_path(&self, member: usize) -> PathBuf {
+        self.scratch.path().join(format!("{member}.log"))
+    }
+
+    fn has_logged(&self, member: usize, words: &str) -> bool {
+        fs::read_to_string(self.log_path(member)).unwrap().contains(words)
+    }
+
+    fn signal(&self, member: usize, signal: i32) {
+        if let Some(pid) = self.cluster.etcd_members()[member].etcd_pid() {
+            // SAFETY: `kill` takes no pointer.
+            unsafe { libc::kill(pid as i32, signal) };
+        }
+    }
+
+    /// The launcher ends when etcd is killed.
+    fn kill(&mut self, member: usize) {
+        self.signal(member, libc::SIGKILL);
+        self.launchers[member].take().unwrap().wait().unwrap();
+    }
+
+    fn data(&self, member: usize) -> PathBuf {
+        self.cluster.etcd_members()[member].folder.join("data")
+    }
+
+    fn back_up(&self, member: usize) -> PathBuf {
+        let copy = self.scratch.path().join("backup");
+        self.signal(member, libc::SIGSTOP);
+        assert!(
+            Command::new("cp")
+                .arg("-a")
+                .args([&self.data(member), &copy])
+                .status()
+                .unwrap()
+                .success()
+        );
+        self.signal(member, libc::SIGCONT);
+        copy
+    }
+
+    fn restore(&self, member: usize, copy: PathBuf) {
+        fs::remove_dir_all(self.data(member)).unwrap();
+        fs::rename(copy, self.data(member)).unwrap();
+    }
+
+    async fn all_vote(&self) {
+        let began = Instant::now();
+        while self.cluster.voters(&self.tls).await != [true; 3] {
+            assert!(began.elapsed() < Duration::from_secs(60), "some member does not vote");
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    fn client(&self, first: usize) -> EtcdCluster {
+        EtcdCluster::new(self.cluster.etcd_addresses(), Some(self.tls.clone()), first as u64)
+    }
+
+    /// The member's id, and whether it is etcd's leader.
+    async fn identify(&self, member: usize) -> (u64, bool) {
+        let address = &self.cluster.etcd_addresses()[member];
+        let mut client = connect_to_member(address, Some(&self.tls)).await.unwrap();
+        let status = client.status().await.unwrap();
+        let id = status.header().unwrap().member_id();
+        (id, id == status.leader())
+    }
+}
+
+impl Drop for Members {
+    fn drop(&mut self) {
+        for (member, launcher) in self.launchers.iter_mut().enumerate() {
+            if let Some(launcher) = launcher {
+                let _ = (launcher.kill(), launcher.wait());
+            }
+            if std::thread::panicking() {
+                let log = self.scratch.path().join(format!("{member}.log"));
+                eprintln!("member {member}:\n{}", fs::read_to_string(log).unwrap_or_default());
+            }
+        }
+    }
+}
+
+fn put(key: &str, lease: Option<i64>) -> Operation {
+    Operation::Put { key: key.into(), value: b"5".to_vec(), lease }
+}
+
+/// Tries until the outcome is known, and returns the keys that there are afterwards.
+async fn write(etcd: &EtcdCluster, operation: Operation) -> Vec<String> {
+    let then = vec![operation, Operation::Read { prefix: "/".into() }];
+    for _ in 0..20 {
+        if let Ok(verdict) = etcd.transact(Transaction { when: vec![], then: then.clone() }).await {
+            return verdict.read.into_iter().map(|found| found.key).collect();
+        }
+    }
+    panic!("etcd takes no writes");
+}
+
+#[tokio::test]
+async fn transactions_compare_and_only_members_may_make_them() {
+    let members = Members::found().await;
+    let etcd = members.client(0);
+    let applied = async |compare| {
+        let transaction = Transaction { when: vec![compare], then: vec![put("/a", None)] };
+        etcd.transact(transaction).await.unwrap().applied
+    };
+    let below = |value: &[u8]| Compare::ValueBelow { key: "/a".into(), value: value.to_vec() };
+    assert!(!applied(below(b"6")).await);
+    assert!(applied(Compare::CreatedAt { key: "/a".into(), revision: 0 }).await);
+    assert!(!applied(Compare::CreatedAt { key: "/a".into(), revision: 0 }).await);
+    assert!(applied(below(b"6")).await);
+    assert!(!applied(below(b"5")).await);
+    let revision = etcd.peek("/a").await.unwrap()[0].created_at;
+    assert!(applied(Compare::CreatedAt { key: "/a".into(), revision }).await);
+
+    let lease = etcd.grant(60).await.unwrap();
+    assert_eq!(write(&etcd, put("/b", Some(lease))).await, ["/a", "/b"]);
+    etcd.revoke(lease).await.unwrap();
+    assert_eq!(etcd.renew(lease).await, Ok(false));
+    assert!(write(&etcd, Operation::Delete { key: "/a".into() }).await.is_empty());
+
+    let user = EtcdTls::of(&members.cluster.credentials(), Holder::Client).unwrap();
+    for tls in [Some(user), None] {
+        assert!(
+            EtcdCluster::new(members.cluster.etcd_addresses(), tls, 0).peek("/").await.is_err()
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_short_lease_outlives_a_frozen_etcd_leader() {
+    let members = Members::found().await;
+    let mut leader = 0;
+    while !members.identify(leader).await.1 {
+        leader = (leader + 1) % 3;
+    }
+    let etcd = members.client(leader);
+    let lease = etcd.grant(3).await.unwrap();
+    write(&etcd, put("/leader", Some(lease))).await;
+
+    members.signal(leader, libc::SIGSTOP);
+    let (frozen, mut renewed, mut longest_gap) = (Instant::now(), Instant::now(), Duration::ZERO);
+    while frozen.elapsed() < Duration::from_secs(6) {
+        if let Ok(alive) = etcd.renew(lease).await {
+            assert!(alive);
+            longest_gap = longest_gap.max(renewed.elapsed());
+            renewed = Instant::now();
+        }
+        sleep(Duration::from_millis(300)).await;
+    }
+    eprintln!("the longest gap between renewals was {longest_gap:?}");
+    assert_eq!(write(&etcd, put("/later", None)).await, ["/later", "/leader"]);
+}
+
+#[tokio::test]
+async fn an_empty_or_old_disk_comes_back_as_a_new_member() {
+    let mut members = Members::found().await;
+    let etcd = members.client(0);
+    let old = members.back_up(1);
+    write(&etcd, put("/kept", None)).await;
+    for (member, disk) in [(0, None), (1, Some(old))] {
+        let (former_id, _) = members.identify(member).await;
+        members.kill(member);
+        match disk {
+            Some(old) => members.restore(member, old),
+            None => fs::remove_dir_all(members.data(member)).unwrap(),
+        }
+        let began = Instant::now();
+        members.start(member);
+        members.all_vote().await;
+        eprintln!("rejoining took {:?}", began.elapsed());
+        assert!(members.has_logged(member, "rejoining as a learner"));
+        assert_ne!(members.identify(member).await.0, former_id);
+    }
+    // The two that came back now carry the cluster alone.
+    members.kill(2);
+    assert_eq!(write(&etcd, put("/later", None)).await, ["/kept", "/later"]);
+}
+
+/// Left to itself, etcd loses the write: the old disk and the lagging member are a majority.
+#[tokio::test]
+async fn a_write_survives_an_old_disk_beside_a_lagging_member() {
+    let mut members = Members::found().await;
+    let etcd = members.client(0);
+    let old = members.back_up(0);
+    members.kill(1);
+    write(&etcd, put("/kept", None)).await;
+    members.kill(0);
+    members.kill(2);
+    members.restore(0, old);
+
+    members.start(0);
+    members.start(1);
+    sleep(Duration::from_secs(8)).await;
+    assert_eq!(members.cluster.voters(&members.tls).await, [false; 3]);
+    assert!(members.has_logged(0, "restored from a copy"));
+
+    members.start(2);
+    members.all_vote().await;
+    assert_eq!(write(&etcd, put("/later", None)).await, ["/kept", "/later"]);
+}
+
+/// A roll-back under the file system leaves the seal whole, so only the logs can tell.
+#[tokio::test]
+async fn after_a_blackout_the_shortest_log_does_not_vote() {
+    let mut members = Members::found().await;
+    let etcd = members.client(0);
+    members.kill(0);
+    write(&etcd, put("/kept", None)).await;
+    members.kill(1);
+    members.kill(2);
+    (0..3).for_each(|member| members.start(member));
+    members.all_vote().await;
+    assert!(members.has_logged(0, "rejoining as a learner"));
+    assert_eq!(write(&etcd, put("/later", None)).await, ["/kept", "/later"]);
+}

@@ -1,0 +1,88 @@
+//! One detached process of a local cluster, with its folder, its log and its pid file.
+
+use std::{
+    ffi::OsString,
+    fs::{self, File},
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+};
+
+use rotamax_base::{Error, Result};
+
+pub struct Daemon {
+    pub name: String,
+    /// Its `--dir`.
+    pub folder: PathBuf,
+    pub(super) log: PathBuf,
+    pub(super) pid_file: PathBuf,
+    /// The command line, after the program's name.
+    pub arguments: Vec<OsString>,
+    pub(super) memory_bytes: Option<u64>,
+}
+
+impl Daemon {
+    /// `None` unless it is running, or paused.
+    pub fn pid(&self) -> Option<u32> {
+        live_pid(&self.pid_file, &self.folder)
+    }
+
+    /// For an etcd member, the pid of etcd itself rather than of its launcher.
+    pub fn etcd_pid(&self) -> Option<u32> {
+        live_pid(&self.folder.join("etcd.pid"), &self.folder.join("data"))
+    }
+
+    pub(super) fn spawn(&self) -> Result<Child> {
+        let log = File::options().append(true).create(true).open(&self.log)?;
+        let mut command = this_program()?;
+        command.args(&self.arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let memory_bytes = self.memory_bytes;
+        // SAFETY: `setsid` and `setrlimit` are async-signal-safe, and nothing here allocates.
+        unsafe {
+            command.pre_exec(move || {
+                libc::setsid();
+                memory_bytes.map_or(Ok(()), |bytes| rlimit::Resource::DATA.set(bytes, bytes))
+            });
+        }
+        let mut child = command.spawn().map_err(|error| Error::from(error).at(&self.name))?;
+        if let Err(error) = fs::write(&self.pid_file, format!("{}\n", child.id())) {
+            // Nothing could find it later.
+            let _ = child.kill();
+            return Err(Error::from(error).at(self.pid_file.display()));
+        }
+        Ok(child)
+    }
+
+    /// Nodes and etcd are built to be killed at any moment, so there is no gentler way.
+    pub(super) fn kill(&self) {
+        for pid in [self.pid(), self.etcd_pid()].into_iter().flatten() {
+            // SAFETY: `kill` takes no pointer.
+            unsafe { libc::kill(pid as i32, libc::SIGKILL) };
+        }
+    }
+
+    pub(super) fn last_words(&self) -> String {
+        let log = String::from_utf8_lossy(&fs::read(&self.log).unwrap_or_default()).into_owned();
+        format!("{} ends: {}", self.log.display(), log.lines().last().unwrap_or_default())
+    }
+}
+
+/// A pid may have been reused, so the process must also have `folder` on its command line.
+fn live_pid(pid_file: &Path, folder: &Path) -> Option<u32> {
+    let pid = fs::read_to_string(pid_file).ok()?.trim().parse().ok()?;
+    let command_line = fs::read(format!("/proc/{pid}/cmdline")).ok()?;
+    let mut words = command_line.split(|&byte| byte == 0);
+    words.any(|word| word == folder.as_os_str().as_encoded_bytes()).then_some(pid)
+}
+
+/// The Python package runs the same commands inside an interpreter.
+fn this_program() -> Result<Command> {
+    let program = std::env::current_exe()?;
+    if !program.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"python")) {
+        return Ok(Command::new(program));
+    }
+    // By the name that it was called, because resolving links would leave its virtual environment.
+    let mut command = Command::new(std::env::args_os().next().unwrap_or(program.into()));
+    command.args(["-m", "rotamax"]);
+    Ok(command)
+}
