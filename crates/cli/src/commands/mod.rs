@@ -3,10 +3,10 @@
 mod audit;
 mod compare;
 mod completions;
-mod evaluate;
-mod predict;
 mod credentials;
 mod etcd;
+mod evaluate;
+mod predict;
 mod synth;
 mod train;
 
