@@ -6,8 +6,8 @@ mod machine_args;
 mod models;
 mod output;
 pub mod read_args;
-mod training_view;
 mod security_args;
+mod training_view;
 
 use std::{
     ffi::OsString,
