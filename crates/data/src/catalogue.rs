@@ -24,7 +24,7 @@ pub struct Catalogue {
     contents: Contents,
     class_by_label: HashMap<LabelKey, u32>,
     /// One more than each key's feature number.
-    feature_by_key: KeyMap<u32>,
+    feature_by_key: KeyMap,
 }
 
 /// All that is decided by the rows, whatever files they came in.
@@ -54,7 +54,7 @@ impl Catalogue {
         // Frequent features come first, so that the weights which most rows touch share pages.
         let mut kept: Vec<_> = (0..summary.features.len() as u32).collect();
         kept.retain(|&seen| count(seen) >= min_count);
-        kept.sort_unstable_by_key(|&seen| (Reverse(count(seen)), seen));
+        kept.sort_by_cached_key(|&seen| Reverse(u32::try_from(count(seen)).unwrap_or(u32::MAX)));
         let mut labels: Vec<_> = summary.labels.iter().collect();
         labels.sort_by_cached_key(|(label, _)| label_order(label));
 

@@ -45,7 +45,7 @@ pub struct IngestOptions<'a> {
 pub struct Spill {
     /// For scratch files, which have no names and vanish with the [`Dataset`].
     pub folder: PathBuf,
-    /// The most that ingest may use while it runs, beside the catalogue.
+    /// The most that ingest may use while it runs, beside the catalogue and its summary.
     pub memory_bytes: u64,
     /// The example blocks stay in memory afterwards only if they take no more than this.
     pub resident_bytes: u64,
@@ -111,7 +111,7 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
     let parts = list_parts(paths)?;
     let job = Ingest::new(options);
     let total_bytes: u64 = parts.iter().map(|part| part.bytes).sum();
-    let piece_bytes = (total_bytes / (4 * job.threads as u64)).clamp(1 << 20, 256 << 20);
+    let piece_bytes = (total_bytes / (8 * job.threads as u64)).clamp(1 << 20, 256 << 20);
     let pieces = cut_pieces(&parts, piece_bytes);
     let (chunks, summary) = job.parse(pieces.len(), |i| Parser::open(&pieces[i], &options.read))?;
     let names: Vec<_> = paths.iter().take(3).map(|p| p.as_ref().display().to_string()).collect();
@@ -133,6 +133,8 @@ struct Ingest<'a> {
     options: &'a IngestOptions<'a>,
     threads: usize,
     chunk_bytes: usize,
+    /// What one thread may spend on counting features before it merges its counts with the rest.
+    census_bytes: usize,
 }
 
 /// Every chunk, in row order, with its number of rows.
@@ -147,7 +149,12 @@ impl<'a> Ingest<'a> {
         let working_bytes = options.spill.as_ref().map_or(u64::MAX, |spill| spill.memory_bytes / 2);
         let threads = (working_bytes / THREAD_BYTES).clamp(1, rayon::current_num_threads() as u64);
         let chunk_bytes = (working_bytes / threads / 4).clamp(64 << 10, CHUNK_BYTES);
-        Self { options, threads: threads as usize, chunk_bytes: chunk_bytes as usize }
+        Self {
+            options,
+            threads: threads as usize,
+            chunk_bytes: chunk_bytes as usize,
+            census_bytes: ((working_bytes / threads).max(THREAD_BYTES) / 3) as usize,
+        }
     }
 
     fn shelf(&self) -> Shelf {
@@ -162,16 +169,22 @@ impl<'a> Ingest<'a> {
         pieces: usize,
         open: impl Fn(usize) -> Result<Parser<'p>> + Sync,
     ) -> Result<(Chunks, Summary)> {
-        let (shelf, merged) = (self.shelf(), Mutex::new(None));
+        let (shelf, merged, idle) = (self.shelf(), Mutex::new(None), Mutex::new(Vec::new()));
         let by_piece = self.each(Step::Parse, 0..pieces, |piece| {
             let (mut parser, mut items) = (open(piece)?, Vec::new());
+            parser.census = idle.lock().expect("no thread panicked").pop().unwrap_or_default();
             while let Some(mut chunk) = parser.next_chunk(self.chunk_bytes)? {
                 chunk.bytes.shrink_to_fit();
                 items.push((chunk.rows, shelf.put(chunk.bytes)?));
+                if parser.summary_memory_bytes() > self.census_bytes {
+                    merge_into(&merged, std::mem::take(&mut parser.census).finish());
+                }
             }
-            merge_into(&merged, parser.finish());
+            idle.lock().expect("no thread panicked").push(parser.census);
             Ok(items)
         })?;
+        let idle = idle.into_inner().expect("no thread panicked");
+        idle.into_par_iter().for_each(|census| merge_into(&merged, census.finish()));
         let summary = merged.into_inner().expect("no thread panicked").unwrap_or_default();
         Ok((Chunks { shelf, items: by_piece.into_iter().flatten().collect() }, summary))
     }

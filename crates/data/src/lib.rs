@@ -11,6 +11,7 @@
 //! pieces, chunks or formats. [`ingest`] runs the steps on one machine, and a cluster runs the same.
 
 mod catalogue;
+mod census;
 mod csr;
 mod ingest;
 mod key_map;

@@ -6,9 +6,9 @@ use rotamax_base::{Error, Result};
 
 use crate::{
     Piece, RawRow, ReadOptions, Summary,
+    census::Census,
     read::{PieceReader, Purpose, RowSource},
     record,
-    summary::Census,
 };
 
 /// Consecutive rows, parsed but not yet numbered.
@@ -21,7 +21,7 @@ pub struct Chunk {
 pub struct Parser<'a> {
     source: Box<dyn RowSource + 'a>,
     row: RawRow,
-    census: Census,
+    pub(crate) census: Census,
 }
 
 impl<'a> Parser<'a> {
@@ -49,6 +49,13 @@ impl<'a> Parser<'a> {
     pub fn with_longest_line(mut self, bytes: usize) -> Self {
         self.source.set_longest_line(bytes);
         self
+    }
+
+    /// Adds this piece to an earlier parser's summary. Where there are millions of features, that
+    /// is much quicker than making a summary of each piece and merging them.
+    #[must_use]
+    pub fn continuing(self, earlier: Parser) -> Self {
+        Self { census: earlier.census, ..self }
     }
 
     /// The next rows: at least one, and no more once they reach `max_bytes`.

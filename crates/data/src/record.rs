@@ -15,7 +15,7 @@ const PREFETCHED_LINES: usize = 6;
 pub struct Record<'a> {
     pub tag: &'a [u8],
     pub weight: f32,
-    count: usize,
+    pub count: usize,
     key_bytes: usize,
     keys: &'a [u8],
     values: &'a [u8],

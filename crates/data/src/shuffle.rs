@@ -83,14 +83,15 @@ pub fn assemble<'a>(
     sections: impl IntoIterator<Item = &'a [u8]>,
 ) -> Result<ExampleBlock> {
     let shape = catalogue.shape();
-    let mut rows = Vec::new();
+    let (mut rows, mut nonzeros) = (Vec::new(), 0);
     for mut section in sections {
         section.chunks(256).take(AHEAD_BYTES / 256).for_each(record::prefetch);
         while !section.is_empty() {
             record::prefetch(section.get(AHEAD_BYTES..).unwrap_or_default());
             let start = section;
-            let (number, _) = read_tag(&Record::take(&mut section)?)?;
-            rows.push((shuffle_key(number), start));
+            let row = Record::take(&mut section)?;
+            rows.push((shuffle_key(read_tag(&row)?.0), start));
+            nonzeros += row.count;
         }
     }
     rows.sort_unstable_by_key(|&(key, _)| key);
@@ -103,6 +104,7 @@ pub fn assemble<'a>(
     }
 
     let mut block = ExampleBlockBuilder::new(shape.features);
+    block.reserve(rows.len(), nonzeros);
     let (mut features, mut values) = (Vec::new(), Vec::new());
     for (i, &(_, mut start)) in rows.iter().enumerate() {
         record::prefetch(rows.get(i + AHEAD_ROWS).map_or(&[], |&(_, start)| start));

@@ -2,11 +2,10 @@
 
 use std::{cmp::Ordering, collections::BTreeMap};
 
-use foldhash::HashMap;
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{RawRow, key_map::KeyMap, names::Names};
+use crate::names::Names;
 
 /// Sample weights are added in units of 2^-48.
 const WEIGHT_ONE: f64 = (1_u64 << 48) as f64;
@@ -28,11 +27,15 @@ pub(crate) struct LabelTotal {
 }
 
 impl LabelTotal {
+    pub fn of_row(weight: f32) -> Self {
+        Self { rows: 1, weight: (f64::from(weight) * WEIGHT_ONE) as u128 }
+    }
+
     pub fn weight(&self) -> f64 {
         self.weight as f64 / WEIGHT_ONE
     }
 
-    fn add(&mut self, other: Self) {
+    pub fn add(&mut self, other: Self) {
         self.rows = self.rows.saturating_add(other.rows);
         self.weight = self.weight.saturating_add(other.weight);
     }
@@ -48,7 +51,7 @@ pub struct Summary {
     pub(crate) features: Vec<(u64, u64)>,
     /// One for each of `features` if all the rows are text, and otherwise none.
     pub(crate) names: Names,
-    norms: BTreeMap<u32, u64>,
+    pub(crate) norms: BTreeMap<u32, u64>,
 }
 
 impl Summary {
@@ -58,6 +61,9 @@ impl Summary {
 
     /// Associative and commutative.
     pub fn merge(&mut self, other: Self) {
+        if *self == Self::default() {
+            return *self = other;
+        }
         let named = self.numeric_rows == 0 && other.numeric_rows == 0;
         (self.features, self.names) = merge_features(self, &other, named);
         self.numeric_rows = self.numeric_rows.saturating_add(other.numeric_rows);
@@ -123,76 +129,7 @@ fn merge_features(a: &Summary, b: &Summary, named: bool) -> (Vec<(u64, u64)>, Na
     }
 }
 
-/// A summary in the making, laid out for adding one row at a time.
-#[derive(Default)]
-pub(crate) struct Census {
-    numeric_rows: u64,
-    text_rows: u64,
-    labels: HashMap<LabelKey, LabelTotal>,
-    label_names: Names,
-    features: KeyMap<u64>,
-    /// The text features in the order that they were first seen.
-    named_keys: Vec<u64>,
-    names: Names,
-    norms: HashMap<u32, u64>,
-}
-
-impl Census {
-    pub fn add(&mut self, row: &RawRow) {
-        let total = LabelTotal { rows: 1, weight: (f64::from(row.weight) * WEIGHT_ONE) as u128 };
-        let so_far = self.labels.entry(label_key(row.label.as_bytes())).or_default();
-        if so_far.rows == 0 {
-            self.label_names.push(&row.label);
-        }
-        so_far.add(total);
-        if let Some(words) = &row.text {
-            self.text_rows += 1;
-            for (&key, span) in row.keys.iter().zip(&words.spans) {
-                let rows = self.features.entry(key);
-                if *rows == 0 {
-                    self.named_keys.push(key);
-                    self.names.push(&words.spaced[span.clone()]);
-                }
-                *rows += 1;
-            }
-        } else {
-            self.numeric_rows += 1;
-            row.keys.iter().for_each(|&key| *self.features.entry(key) += 1);
-            if !row.values.is_empty() {
-                *self.norms.entry(norm_bucket(&row.values)).or_default() += 1;
-            }
-        }
-    }
-
-    pub fn memory_bytes(&self) -> usize {
-        let names = self.named_keys.len() * 8 + self.names.memory_bytes();
-        self.labels.len() * 128
-            + self.label_names.memory_bytes()
-            + self.features.memory_bytes()
-            + names
-    }
-
-    pub fn finish(self) -> Summary {
-        let mut features: Vec<_> = self.features.iter().collect();
-        drop(self.features);
-        features.sort_unstable();
-        let mut by_key: Vec<_> = (0..self.named_keys.len()).collect();
-        by_key.sort_unstable_by_key(|&seen| self.named_keys[seen]);
-        let labels = (0..self.label_names.len()).map(|seen| self.label_names.get(seen));
-        Summary {
-            numeric_rows: self.numeric_rows,
-            text_rows: self.text_rows,
-            labels: labels
-                .map(|name| (name.into(), self.labels[&label_key(name.as_bytes())]))
-                .collect(),
-            features,
-            names: by_key.into_iter().map(|seen| self.names.get(seen)).collect(),
-            norms: self.norms.into_iter().collect(),
-        }
-    }
-}
-
-fn norm_bucket(values: &[f32]) -> u32 {
+pub(crate) fn norm_bucket(values: &[f32]) -> u32 {
     let squared: f64 = values.iter().map(|&value| f64::from(value) * f64::from(value)).sum();
     let bits = (squared.clamp(1e-37, 1e38) as f32).to_bits();
     (bits + (1 << (NORM_BITS_DROPPED - 1))) >> NORM_BITS_DROPPED

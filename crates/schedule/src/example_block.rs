@@ -164,6 +164,15 @@ impl ExampleBlockBuilder {
         Self { features, heads: vec![], values: vec![], narrow: vec![], wide: vec![] }
     }
 
+    pub fn reserve(&mut self, rows: usize, nonzeros: usize) {
+        self.heads.reserve_exact(rows);
+        self.values.reserve_exact(nonzeros);
+        match feature_bytes(self.features) {
+            2 => self.narrow.reserve_exact(nonzeros),
+            _ => self.wide.reserve_exact(nonzeros),
+        }
+    }
+
     /// Adds a row. Its numbers must be finite, and its weight not negative.
     pub fn push(&mut self, class: u32, weight: f32, features: &[u32], values: &[f32]) -> &mut Self {
         assert_eq!(features.len(), values.len());

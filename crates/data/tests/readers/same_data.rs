@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use rotamax_data::{
-    CsrRows, IngestOptions, ReadOptions, Spill, ingest, ingest_rows,
+    CsrRows, IngestOptions, Parser, Piece, ReadOptions, Spill, ingest, ingest_rows,
     synth::{Spec, Synth},
 };
 
@@ -104,6 +104,23 @@ fn nor_do_threads_or_a_memory_budget() {
         assert_eq!((data.hash(), data.resident_bytes() > 0), (expected.hash(), resident));
         assert_eq!(rows_of(&data), rows_of(&expected));
         assert_eq!(folder.path().read_dir().unwrap().count(), 1, "a scratch file has a name");
+    }
+}
+
+#[test]
+fn one_summary_of_two_pieces_is_their_summaries_merged() {
+    let open = |text: &'static str| {
+        Parser::from_reader(&Piece::whole("a", 0), text.as_bytes(), &ReadOptions::default())
+            .unwrap()
+    };
+    let drained = |mut parser: Parser<'static>| {
+        parser.next_chunk(usize::MAX).unwrap();
+        parser
+    };
+    for (first, second) in [("a 1:1\nb 9:2\n", "b 9:3 4:1\n"), ("a\tred cup\n", "b\tblue cup\n")] {
+        let mut merged = drained(open(second)).finish();
+        merged.merge(drained(open(first)).finish());
+        assert_eq!(drained(open(second).continuing(drained(open(first)))).finish(), merged);
     }
 }
 
