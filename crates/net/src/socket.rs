@@ -75,8 +75,10 @@ impl Socket {
 
     /// Leaves `ahead` empty only at the end of the stream.
     fn poll_fill(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        // Not an error: TLS may be reading on, past a finished handshake, into the first request.
+        // If the handshake is not finished, its time limit ends it.
         if self.allowance == Some(0) {
-            return Poll::Ready(Err(io::Error::other("the handshake is too long")));
+            return Poll::Pending;
         }
         ready!(self.reading.poll(cx));
         ready!(self.stream.poll_read_ready(cx))?;

@@ -119,3 +119,15 @@ async fn a_cap_is_shared_by_all_connections_and_starves_no_heartbeat() {
         assert!((8_000_000..8_100_000).contains(&sender.sent_bytes()));
     }
 }
+
+/// The limit on a stranger's bytes once counted these, and cut the connection.
+#[tokio::test]
+async fn a_big_request_may_follow_the_handshake_at_once() {
+    let (_folder, ours) = credentials();
+    let address = serve(&ours, Link::new(None));
+    let network = TcpNetwork::new(Some(&ours.identity(Holder::Node).unwrap()), Link::new(None));
+    let mut stream = network.unwrap().connect(&address).await.unwrap();
+    // What `send` takes for the acknowledgement is the greeting, and the real one follows.
+    send(&mut stream, 100_000).await;
+    assert_eq!(stream.read_u8().await.unwrap(), 1);
+}
