@@ -36,6 +36,10 @@ const LOSS_ONE: f64 = (1 << 24) as f64;
 pub struct LossSum(u64);
 
 impl LossSum {
+    pub fn mean(self, rows: u64) -> f64 {
+        self.0 as f64 / LOSS_ONE / rows as f64
+    }
+
     pub fn add(&mut self, other: Self) {
         self.0 = self.0.saturating_add(other.0);
     }
@@ -224,7 +228,7 @@ impl Schedule {
 
     /// An epoch's mean log-loss, each example being scored just before it was learnt from.
     pub fn mean_loss(&self, sum: LossSum) -> f64 {
-        sum.0 as f64 / LOSS_ONE / self.layout.shape.rows as f64
+        sum.mean(self.layout.shape.rows)
     }
 }
 

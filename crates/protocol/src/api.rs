@@ -1,0 +1,189 @@
+//! What a client asks the leader, and what it is told. Any node passes a question on.
+//!
+//! Every answer is held back until a transaction has confirmed that its leader still led after the
+//! answer was made, so no client ever sees a counter go back.
+
+use std::ops::Range;
+
+use rotamax_base::{Digest, Error};
+use rotamax_data::{Piece, ReadOptions};
+use rotamax_schedule::{Config, Shape};
+use serde::{Deserialize, Serialize};
+
+use crate::{Destination, JobId, Located, Meters, NodeName, NodeSpec, Object, Span, Term, Ticket};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// Where to upload `count` pieces of about `bytes` each. Asking keeps the upload's pin alive.
+    Place {
+        upload: u64,
+        count: u32,
+        bytes: u64,
+        replicas: u8,
+    },
+    /// Answered with the job. It is `loading` and not yet `admitted` until its data has been sized.
+    Submit(Box<Submission>),
+    Job(JobId),
+    Jobs,
+    Cancel(JobId),
+    Delete(JobId),
+    /// A committed model, by default the latest. Its weights are kept for `READ_LEASE` from now.
+    Model {
+        job: JobId,
+        epoch: Option<u32>,
+    },
+    Cluster,
+    /// This node is gone for good: stop waiting for it.
+    Forget(NodeName),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    Places(Vec<Destination>),
+    /// The submission was not taken: these uploads lack copies. Send them again.
+    UploadsMissing(Vec<Digest>),
+    Job(Box<JobView>),
+    Jobs(Vec<JobView>),
+    Model(Box<ModelView>),
+    Cluster(Box<ClusterView>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submission {
+    /// Chosen by the client. Submitting the same key again gives the same job.
+    pub key: u64,
+    pub user: String,
+    pub name: Option<String>,
+    pub config: Config,
+    pub source: Source,
+    pub options: ReadOptions,
+    /// Fixes the number of rings, which is otherwise chosen from memory.
+    pub rings: Option<u32>,
+    pub replicas: u8,
+    /// Keep every epoch's weights, not only the latest.
+    pub keep_epochs: bool,
+    /// The job whose final model this one starts from.
+    pub parent: Option<JobId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Source {
+    /// Pieces that the client has uploaded under `Pin::Upload(key)`, in order.
+    Uploaded(Vec<(Piece, Object)>),
+    /// Paths that every node can read.
+    Shared(Vec<String>),
+    /// Each node has some of the `parts` parts under these paths on its own disk.
+    Local { paths: Vec<String>, parts: u32 },
+    /// The data set that another job has stored.
+    SameAs(JobId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    Queued,
+    Loading,
+    Training,
+    Done,
+    Failed,
+    Cancelled,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobView {
+    pub job: JobId,
+    pub name: Option<String>,
+    pub user: String,
+    pub state: JobState,
+    /// The data has been sized, and the job fits.
+    pub admitted: bool,
+    pub waiting_for: Option<String>,
+    /// Why it failed. A refusal has the kind `NoRoom`.
+    pub error: Option<Error>,
+    pub shape: Option<Shape>,
+    pub planned_epochs: u32,
+    pub committed_epoch: u32,
+    pub fingerprint: Option<Digest>,
+    pub epochs: Vec<EpochView>,
+    /// Of the epoch in progress.
+    pub laps_done: u32,
+    pub class_blocks: u32,
+    /// From submission to the first tile, if one leader saw both.
+    pub loading_seconds: Option<f64>,
+    pub rings: Vec<RingView>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EpochView {
+    pub epoch: u32,
+    pub seconds: f64,
+    pub loss: f64,
+    pub fingerprint: Digest,
+    pub time: EpochTime,
+}
+
+/// Where an epoch's time went, for the average thread in its rings. The four times add up to it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct EpochTime {
+    pub arithmetic_seconds: f64,
+    /// Idle while laps were still queued: waiting for blocks, slices or normalizers.
+    pub waiting_seconds: f64,
+    /// Idle after the queue had emptied.
+    pub tail_seconds: f64,
+    /// From the last lap to the commit.
+    pub commit_seconds: f64,
+    /// Class blocks handed on over the busiest link.
+    pub bytes_per_link: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RingView {
+    pub generation: Ticket,
+    /// Each member and the example blocks that it holds.
+    pub members: Vec<(NodeName, Range<u32>)>,
+    pub laps_in_flight: u32,
+}
+
+/// One committed epoch of one job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ModelView {
+    pub job: JobId,
+    pub epoch: u32,
+    pub fingerprint: Digest,
+    pub config: Config,
+    pub shape: Shape,
+    pub data_hash: Digest,
+    pub catalogue: Located,
+    /// Packed class blocks, with their canonical digests. A block whose every copy is down or lost
+    /// has no holders.
+    pub blocks: Vec<(Located, Digest)>,
+    /// Of epochs 1 to `epoch`.
+    pub normalizers: Vec<Vec<Span<Located>>>,
+    pub epochs: Vec<EpochView>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterView {
+    pub leader: NodeName,
+    pub term: Term,
+    pub nodes: Vec<NodeView>,
+    /// Objects that have fewer copies than they should, and those of them that have none.
+    pub copies_to_repair: u64,
+    pub objects_unavailable: u64,
+    /// What this leader has refused from fenced-off senders. Each node's meters count its own.
+    pub rejections: u64,
+    /// This leader's load.
+    pub transactions: u64,
+    pub reports: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeView {
+    pub spec: NodeSpec,
+    pub up: bool,
+    pub job: Option<JobId>,
+    pub straggler: bool,
+    pub stored_bytes: u64,
+    pub meters: Meters,
+}

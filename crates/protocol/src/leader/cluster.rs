@@ -1,0 +1,184 @@
+//! The leader's picture of the nodes, their copies and their tasks: what jobs are run on.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rotamax_base::{Digest, ErrorKind};
+
+use super::{
+    Action, SessionId,
+    log::Log,
+    members::Member,
+    tickets::{Claim, Fault, Post, Tickets},
+};
+use crate::{NodeName, Order, Pin, StoredCopy, Task, Term, Timeouts, plan::task_budget_bytes};
+
+pub(super) struct Cluster {
+    pub now: Duration,
+    pub timeouts: Timeouts,
+    /// False just after an election, while nodes that are up may not have been heard from yet.
+    pub settled: bool,
+    pub members: BTreeMap<NodeName, Member>,
+    /// The members that are up, in an order unrelated to their names. A node's copies go to the
+    /// few that follow it, so that few pairs of nodes hold the only copies of anything.
+    pub circle: Vec<NodeName>,
+    /// The most memory that any of them can give one task.
+    pub largest_task_bytes: u64,
+    pub copies: BTreeMap<Digest, Vec<(NodeName, StoredCopy)>>,
+    /// Copies being made, by object and receiver.
+    pub copying: BTreeMap<Digest, BTreeMap<NodeName, Claim>>,
+    /// Since when each wanted object has had too few copies.
+    pub short_since: BTreeMap<Digest, Duration>,
+    /// When each upload was last heard of.
+    pub uploads: BTreeMap<u64, Duration>,
+    pub tickets: Tickets,
+    pub log: Log,
+    pub actions: Vec<Action>,
+    /// Advances with every choice among equals, so that a retry chooses differently.
+    pub turn: usize,
+}
+
+impl Cluster {
+    pub fn new(term: Term, timeouts: Timeouts, now: Duration) -> Self {
+        Self {
+            now,
+            timeouts,
+            settled: false,
+            members: BTreeMap::new(),
+            circle: Vec::new(),
+            largest_task_bytes: 0,
+            copies: BTreeMap::new(),
+            copying: BTreeMap::new(),
+            short_since: BTreeMap::new(),
+            uploads: BTreeMap::new(),
+            tickets: Tickets::new(term),
+            log: Log::default(),
+            actions: Vec::new(),
+            turn: 0,
+        }
+    }
+
+    pub fn up(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.members.values().filter(|member| member.up)
+    }
+
+    pub fn is_up(&self, node: &NodeName) -> bool {
+        self.members.get(node).is_some_and(|member| member.up)
+    }
+
+    pub fn is_benched(&self, member: &Member) -> bool {
+        member.benched_until > self.now
+    }
+
+    pub fn member_mut(&mut self, node: &NodeName) -> &mut Member {
+        self.members.get_mut(node).expect("only members are given work")
+    }
+
+    pub fn next_turn(&mut self) -> usize {
+        self.turn += 1;
+        self.turn
+    }
+
+    /// Gives a task to a node that is up.
+    pub fn start(&mut self, node: &NodeName, task: Task, memory_bytes: u64) -> Claim {
+        // Releases go first, so that the node has freed their memory when it reads this.
+        self.release_retired();
+        let is_ingest = matches!(task, Task::Ingest { .. });
+        let member = self.member_mut(node);
+        let session = member.session.expect("the node is up");
+        member.claimed_bytes += memory_bytes;
+        member.ingest_tasks += u32::from(is_ingest);
+        let claim =
+            self.tickets.issue(Some(Post { node: node.clone(), session, memory_bytes, is_ingest }));
+        self.actions.push(Action::Order(session, Order::Start(claim.ticket, Box::new(task))));
+        claim
+    }
+
+    pub fn release_retired(&mut self) {
+        while let Some((ticket, post)) = self.tickets.next_retired() {
+            let member = self.members.get_mut(&post.node);
+            if let Some(member) = member.filter(|member| member.session == Some(post.session)) {
+                member.claimed_bytes -= post.memory_bytes;
+                member.ingest_tasks -= u32::from(post.is_ingest);
+                self.actions.push(Action::Order(post.session, Order::Release(ticket)));
+            }
+        }
+    }
+
+    pub fn mark_up(&mut self, node: &NodeName) {
+        self.member_mut(node).up = true;
+        if let Err(place) = self.place_in_circle(node) {
+            self.circle.insert(place, node.clone());
+        }
+        self.measure_memory();
+    }
+
+    fn measure_memory(&mut self) {
+        let largest = self.up().map(|member| member.spec.memory_bytes).max();
+        self.largest_task_bytes = task_budget_bytes(largest.unwrap_or(0));
+    }
+
+    pub fn place_in_circle(&self, node: &NodeName) -> Result<usize, usize> {
+        let key = |name: &NodeName| Digest::of(name.as_bytes());
+        self.circle.binary_search_by_key(&key(node), key)
+    }
+
+    pub fn end_session(&mut self, node: &NodeName, session: SessionId) {
+        self.tickets.fail_session(session);
+        self.circle.retain(|other| other != node);
+        self.copies.retain(|_, copies| {
+            copies.retain(|(holder, _)| holder != node);
+            !copies.is_empty()
+        });
+        for member in self.members.values_mut() {
+            member.quarrels.remove(node);
+        }
+        let now = self.now;
+        let member = self.member_mut(node);
+        *member = Member { meters: member.meters, ..Member::new(member.spec.clone(), now) };
+        self.measure_memory();
+    }
+
+    pub fn add_copy(&mut self, node: &NodeName, copy: StoredCopy) {
+        if let Pin::Upload(upload) = copy.pin {
+            self.uploads.insert(upload, self.now);
+        }
+        self.member_mut(node).stored_bytes += copy.object.bytes;
+        self.copies.entry(copy.object.digest).or_default().push((node.clone(), copy));
+    }
+
+    pub fn drop_copy(&mut self, node: &NodeName, copy: &StoredCopy) {
+        let Some(copies) = self.copies.get_mut(&copy.object.digest) else { return };
+        let is_it =
+            |(holder, held): &(NodeName, StoredCopy)| holder == node && held.number == copy.number;
+        let Some(place) = copies.iter().position(is_it) else { return };
+        copies.remove(place);
+        if copies.is_empty() {
+            self.copies.remove(&copy.object.digest);
+        }
+        self.member_mut(node).stored_bytes -= copy.object.bytes;
+    }
+
+    /// Learns from a fault which node to work round. One broken conversation is usually a peer
+    /// dying a moment before the leader hears of it, so it takes two to suspect a link.
+    pub fn blame(&mut self, fault: &Fault) {
+        let Fault { node, failure } = fault;
+        if !self.is_up(node) {
+            return;
+        }
+        let suspect = match &failure.peer {
+            Some(peer) if peer != node && self.is_up(peer) => {
+                *self.member_mut(peer).quarrels.entry(node.clone()).or_default() += 1;
+                *self.member_mut(node).quarrels.entry(peer.clone()).or_default() += 1;
+                let quarrels = |name| self.members[name].quarrels.len();
+                let worse = if quarrels(node) > quarrels(peer) { node } else { peer };
+                (self.members[node].quarrels[peer] > 1).then_some(worse)
+            }
+            None if failure.error.kind == ErrorKind::Io => Some(node),
+            _ => None,
+        };
+        if let Some(suspect) = suspect {
+            tracing::warn!("working round {suspect} for a while: {node} says: {}", failure.error);
+            self.member_mut(suspect).benched_until = self.now + 10 * self.timeouts.silence;
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Finding an object's copies, and choosing where new ones go.
+
+use std::collections::BTreeSet;
+
+use super::{cluster::Cluster, members::Member};
+use crate::{Destination, Durability, Located, NodeName, Object, Span, Task};
+
+/// How many holders a reader is told of, and how many spare candidates a writer.
+const MAX_HOLDERS: usize = 4;
+const SPARE_CANDIDATES: usize = 2;
+/// How many nodes may be copying an object from each of its holders.
+const FAN_OUT: usize = 6;
+
+impl Cluster {
+    /// The nodes that are up and have it. One may be named twice.
+    pub fn holders(&self, object: &Object) -> impl Iterator<Item = &NodeName> {
+        let copies = self.copies.get(&object.digest).into_iter().flatten();
+        copies.map(|(holder, _)| holder).filter(|holder| self.is_up(holder))
+    }
+
+    pub fn has(&self, object: &Object) -> bool {
+        self.holders(object).next().is_some()
+    }
+
+    /// It has had no copy for longer than a node takes to restart.
+    pub fn is_lost(&self, object: &Object) -> bool {
+        let since = self.short_since.get(&object.digest);
+        since.is_some_and(|&since| self.now >= since + self.timeouts.grace()) && !self.has(object)
+    }
+
+    /// The machines that have it fsynced, as their present incarnations have said.
+    pub fn saved_on(&self, object: &Object) -> BTreeSet<&str> {
+        let copies = self.copies.get(&object.digest).into_iter().flatten();
+        copies
+            .filter(|(holder, copy)| copy.durability == Durability::Fsynced && self.is_up(holder))
+            .map(|(holder, _)| self.members[holder].spec.host.as_str())
+            .collect()
+    }
+
+    pub fn is_saved(&self, object: &Object, replicas: u8) -> bool {
+        self.saved_on(object).len() >= usize::from(replicas)
+    }
+
+    pub fn locate(&mut self, object: Object) -> Located {
+        let turn = self.next_turn();
+        let mut holders: Vec<&Member> =
+            self.holders(&object).map(|name| &self.members[name]).collect();
+        holders.dedup_by_key(|member| member.name());
+        let count = holders.len().max(1);
+        holders.rotate_left(turn % count);
+        holders.sort_by_key(|member| self.is_benched(member));
+        let holders = holders.iter().take(MAX_HOLDERS).map(|member| member.spec.peer.clone());
+        Located { object, holders: holders.collect() }
+    }
+
+    /// The spans that cover part of `blocks`.
+    pub fn locate_spans<'a>(
+        &mut self,
+        spans: impl IntoIterator<Item = &'a Span>,
+        blocks: &std::ops::Range<u32>,
+    ) -> Vec<Span<Located>> {
+        spans
+            .into_iter()
+            .filter(|span| span.blocks.start < blocks.end && blocks.start < span.blocks.end)
+            .map(|span| Span { blocks: span.blocks.clone(), object: self.locate(span.object) })
+            .collect()
+    }
+
+    /// Where to save `bytes`: on `near` if it has room, and on the nodes that follow it.
+    pub fn destination(
+        &mut self,
+        near: &NodeName,
+        bytes: u64,
+        copies: u8,
+        durability: Durability,
+    ) -> Destination {
+        let count = usize::from(copies) + SPARE_CANDIDATES;
+        let candidates = self.candidates(near, bytes, count, BTreeSet::new());
+        let candidates = candidates.iter().map(|name| self.members[name].spec.peer.clone());
+        Destination { candidates: candidates.collect(), copies, durability }
+    }
+
+    /// Up to `count` nodes from `near` on, each on a machine of its own that is not `taken`.
+    pub fn candidates(
+        &mut self,
+        near: &NodeName,
+        bytes: u64,
+        count: usize,
+        mut taken: BTreeSet<String>,
+    ) -> Vec<NodeName> {
+        let turn = self.next_turn();
+        let (Ok(first) | Err(first)) = self.place_in_circle(near);
+        let round = self.circle[first..].iter().chain(&self.circle[..first]);
+        let round = round.map(|name| &self.members[name]);
+        let home_zone = self.members.get(near).and_then(|member| member.spec.zone.as_ref());
+        let abroad = |member: &Member| {
+            member.name() == near || home_zone.is_none() || member.spec.zone.as_ref() != home_zone
+        };
+        // Room for many, because other saves are on their way that have not been counted yet.
+        let sound =
+            |member: &Member| member.free_disk_bytes() > 8 * bytes && !self.is_benched(member);
+        let mut chosen: Vec<NodeName> = round
+            .clone()
+            .filter(|member| sound(member) && abroad(member))
+            .chain(round.clone().filter(|member| sound(member)))
+            .chain(round.filter(|member| member.free_disk_bytes() > bytes))
+            .filter(|member| taken.insert(member.spec.host.clone()))
+            .take(count)
+            .map(|member| member.name().clone())
+            .collect();
+        // The first two followers take turns, so that neither's link carries it all.
+        let followers = usize::from(chosen.first() == Some(near));
+        let takes_turn =
+            |name: &NodeName| sound(&self.members[name]) && abroad(&self.members[name]);
+        if rotamax_math::mix(turn as u64) % 2 == 1
+            && chosen.get(followers + 1).is_some_and(takes_turn)
+        {
+            chosen.swap(followers, followers + 1);
+        }
+        chosen
+    }
+
+    pub fn start_copy(&mut self, object: Object, to: &NodeName, durability: Durability) {
+        let task = Task::Copy { from: self.locate(object), durability };
+        let claim = self.start(to, task, 0);
+        self.copying.entry(object.digest).or_default().insert(to.clone(), claim);
+    }
+
+    /// Whether `node` has an object that many nodes need. If not, it is sent one in its turn: each
+    /// new holder serves the next few, so that a thousand nodes do not all ask the same two.
+    pub fn spread(&mut self, object: Object, node: &NodeName) -> bool {
+        if self.holders(&object).any(|holder| holder == node) {
+            return true;
+        }
+        let copying = self.copying.get(&object.digest);
+        if !copying.is_some_and(|copying| copying.contains_key(node))
+            && copying.map_or(0, |copying| copying.len()) < FAN_OUT * self.holders(&object).count()
+        {
+            self.start_copy(object, node, Durability::Scratch);
+        }
+        false
+    }
+}

@@ -1,0 +1,88 @@
+//! A job's committed epochs, and how to get back what has been lost of them.
+//!
+//! A lap is a pure function of the block before it and the normalizers before it. So a lost class
+//! block is rebuilt by running its laps again from the last epoch of which it has a copy, and lost
+//! normalizers by running their whole epoch again.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use super::{
+    cluster::Cluster,
+    pass::{Goal, Inputs},
+    upkeep::{Want, Wanted},
+};
+use crate::{EpochView, SavedBlock, Span};
+
+pub(super) struct Committed {
+    pub view: EpochView,
+    pub blocks: Vec<SavedBlock>,
+    pub normalizers: Vec<Span>,
+}
+
+pub(super) struct History {
+    /// From epoch 1.
+    pub epochs: Vec<Committed>,
+    /// Until when each old epoch is being read.
+    pub read_leases: BTreeMap<u32, Duration>,
+    pub replicas: u8,
+    pub keep_epochs: bool,
+}
+
+impl History {
+    pub fn last_epoch(&self) -> u32 {
+        self.epochs.len() as u32
+    }
+
+    pub fn epoch(&self, epoch: u32) -> Option<&Committed> {
+        self.epochs.get(epoch.checked_sub(1)? as usize)
+    }
+
+    /// Whether its weights are maintained, rather than collected.
+    pub fn keeps(&self, epoch: u32) -> bool {
+        self.keep_epochs || epoch == self.last_epoch()
+    }
+
+    pub fn inputs_of(&self, epoch: u32) -> Inputs<'_> {
+        let before = self.epoch(epoch - 1);
+        Inputs {
+            blocks: before.map_or(&[], |before| &before.blocks),
+            normalizers: before.map_or(&[], |before| &before.normalizers),
+            replicas: self.replicas,
+        }
+    }
+
+    /// Says what to keep, and returns the earliest laps to run again, if anything is lost.
+    pub fn review(&mut self, cluster: &Cluster, wanted: &mut Wanted) -> Option<Goal> {
+        self.read_leases.retain(|_, &mut until| cluster.now < until);
+        let (mut goal, mut needed) = (None, BTreeSet::new());
+        for committed in self.epochs.iter().rev() {
+            let epoch = committed.view.epoch;
+            let block = |class_block: &u32| &committed.blocks[*class_block as usize].object;
+            let all = 0..committed.blocks.len() as u32;
+            let blocks = committed.blocks.iter().map(|block| &block.object);
+            let normalizers = committed.normalizers.iter().map(|span| &span.object);
+            wanted.add(normalizers.clone(), Want::saved(self.replicas));
+            wanted.add(needed.iter().map(block), Want::KEPT);
+            if self.keeps(epoch) {
+                wanted.add(blocks, Want::saved(self.replicas));
+            } else if self.read_leases.contains_key(&epoch) {
+                wanted.add(blocks, Want::KEPT);
+            }
+
+            needed.retain(|class_block| !cluster.has(block(class_block)));
+            let merge = normalizers.clone().any(|object| cluster.is_lost(object));
+            if merge {
+                needed.extend(all);
+            } else if self.keeps(epoch) {
+                needed.extend(all.filter(|class_block| cluster.is_lost(block(class_block))));
+            }
+            if !needed.is_empty() {
+                goal = Some(Goal { epoch, class_blocks: needed.clone(), merge });
+            }
+        }
+        goal
+    }
+}

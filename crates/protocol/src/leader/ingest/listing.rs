@@ -1,0 +1,144 @@
+//! From a job's source to its pieces, in the order that numbers the rows.
+
+use std::collections::BTreeMap;
+
+use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_data::{Part, compare_names, cut_pieces};
+
+use super::{Cluster, Ingest, Origin, PieceState, Slot};
+use crate::{IngestStep, NodeName, Outcome, Source};
+
+#[derive(Default)]
+pub(super) struct Listing {
+    shared: Slot<()>,
+    /// A node that cannot list the paths contributes nothing, and its reason is kept.
+    local: BTreeMap<NodeName, Slot<Result<Vec<Part>>>>,
+}
+
+impl Ingest {
+    /// True once the pieces are known.
+    pub(super) fn list(&mut self, cluster: &mut Cluster, source: &Source) -> Result<bool> {
+        let state = |piece, origin| PieceState {
+            piece,
+            origin,
+            parsed: Slot::default(),
+            runs: Slot::default(),
+        };
+        let parts = match source {
+            Source::Uploaded(pieces) => {
+                self.pieces.extend(
+                    pieces
+                        .iter()
+                        .map(|(piece, object)| state(piece.clone(), Origin::Upload(*object))),
+                );
+                Some(Vec::new())
+            }
+            Source::Shared(paths) => self.list_shared(cluster, paths)?,
+            Source::Local { paths, parts } => self.list_local(cluster, paths, *parts as usize)?,
+            Source::SameAs(_) => unreachable!("such a job has its data from the start"),
+        };
+        let Some(parts) = parts else { return Ok(false) };
+        // Several pieces for each node, so that a slow one takes fewer.
+        let total_bytes: u64 = parts.iter().map(|(part, _)| part.bytes).sum();
+        let even_bytes = total_bytes / (4 * cluster.circle.len().max(1) as u64);
+        let piece_bytes = even_bytes.clamp(2 << 20, 4 * self.foreman.chunk_bytes);
+        for (part, node) in parts {
+            let origin = || node.clone().map_or(Origin::Anywhere, Origin::Node);
+            self.pieces.extend(
+                cut_pieces(&[part], piece_bytes).into_iter().map(|piece| state(piece, origin())),
+            );
+        }
+        if self.pieces.is_empty() {
+            return Err(Error::bad_input("the data has no rows"));
+        }
+        Ok(true)
+    }
+
+    fn list_shared(
+        &mut self,
+        cluster: &mut Cluster,
+        paths: &[String],
+    ) -> Result<Option<Vec<(Part, Option<NodeName>)>>> {
+        let claim = &mut self.listing.shared.claim;
+        if let Some(Outcome::Listed(parts)) = self.foreman.collect(cluster, claim)? {
+            return Ok(Some(parts.into_iter().map(|part| (part, None)).collect()));
+        }
+        if let (None, Some(node)) = (&claim, self.foreman.pick(cluster, &cluster.circle, 0)) {
+            *claim = Some(self.foreman.start(
+                cluster,
+                &node,
+                IngestStep::List { paths: paths.to_vec() },
+                0,
+            ));
+        }
+        Ok(None)
+    }
+
+    fn list_local(
+        &mut self,
+        cluster: &mut Cluster,
+        paths: &[String],
+        expected: usize,
+    ) -> Result<Option<Vec<(Part, Option<NodeName>)>>> {
+        let mut all_answered = true;
+        for node in cluster.circle.clone() {
+            let slot = self.listing.local.entry(node.clone()).or_default();
+            match self.foreman.collect(cluster, &mut slot.claim) {
+                Ok(Some(Outcome::Listed(parts))) => slot.output = Some(Ok(parts)),
+                Err(error) if error.kind == ErrorKind::BadInput => slot.output = Some(Err(error)),
+                other => drop(other?),
+            }
+            if slot.output.is_none()
+                && slot.claim.is_none()
+                && self.foreman.pick(cluster, [&node], 0).is_some()
+            {
+                slot.claim = Some(self.foreman.start(
+                    cluster,
+                    &node,
+                    IngestStep::List { paths: paths.to_vec() },
+                    0,
+                ));
+            }
+            all_answered &= slot.output.is_some();
+        }
+        if !all_answered {
+            return Ok(None);
+        }
+        let answers = || {
+            self.listing.local.iter().filter_map(|(node, slot)| Some((node, slot.output.as_ref()?)))
+        };
+        let mut parts: Vec<(&Part, &NodeName)> = answers()
+            .flat_map(|(node, parts)| parts.iter().flatten().map(move |part| (part, node)))
+            .collect();
+        parts.sort_by(|a, b| compare_names(&a.0.name, &b.0.name));
+        if let Some([(part, first), (_, second)]) =
+            parts.windows(2).find(|pair| pair[0].0.name == pair[1].0.name)
+        {
+            return Err(Error::bad_input(format!(
+                "the part is repeated, on {first} and on {second}"
+            ))
+            .at(&part.name));
+        }
+        if parts.len() == expected {
+            return Ok(Some(
+                parts.into_iter().map(|(part, node)| (part.clone(), Some(node.clone()))).collect(),
+            ));
+        }
+        let unheard =
+            cluster.members.keys().find(|node| !answers().any(|(heard, _)| heard == *node));
+        if let Some(node) = unheard.filter(|_| parts.len() < expected) {
+            self.waiting_for =
+                Some(format!("{node}, which is down and may have the missing parts"));
+            return Ok(None);
+        }
+        let problem =
+            if parts.len() < expected { "a part is missing" } else { "there are too many parts" };
+        let reason = answers()
+            .find_map(|(node, parts)| Some(format!(" ({node} says: {})", parts.as_ref().err()?)));
+        Err(Error::bad_input(format!(
+            "{problem}: {expected} were expected, and the nodes have {}{}",
+            parts.len(),
+            reason.unwrap_or_default()
+        )))
+    }
+}

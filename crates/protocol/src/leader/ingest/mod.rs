@@ -1,0 +1,332 @@
+//! Distributed ingest: list, parse, combine, catalogue, scatter, assemble.
+//!
+//! Only the catalogue and the example blocks are saved. Everything between lives on one node's disk
+//! and is made again if that node goes, so each step is driven like `make`: if its output is not
+//! there and its inputs are, run it.
+
+mod listing;
+mod shuffle;
+mod summaries;
+
+use std::time::Duration;
+
+use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_data::{Piece, data_hash};
+use rotamax_schedule::Shape;
+
+use self::{listing::Listing, shuffle::Assembling};
+use super::{
+    cluster::Cluster,
+    members::Member,
+    tickets::{Claim, Fault},
+    upkeep::{Want, Wanted},
+};
+use crate::{
+    Catalogued, IngestStep, NodeName, Object, Outcome, Parsed, Submission, Table, Task,
+    plan::{side_bytes, task_budget_bytes},
+    record::{DataRecord, Progress},
+};
+
+/// Faults with no peer to blame, in a row, after which a job that is not yet admitted fails.
+const MAX_OWN_FAULTS: u32 = 40;
+
+/// A step that may be running, and its output once it has run.
+struct Slot<T> {
+    claim: Option<Claim>,
+    output: Option<T>,
+}
+
+impl<T> Default for Slot<T> {
+    fn default() -> Self {
+        Self { claim: None, output: None }
+    }
+}
+
+/// Where a piece's bytes can be read.
+enum Origin {
+    Anywhere,
+    Node(NodeName),
+    Upload(Object),
+}
+
+struct PieceState {
+    piece: Piece,
+    origin: Origin,
+    parsed: Slot<Parsed>,
+    runs: Slot<Vec<Object>>,
+}
+
+/// Starts steps where there is room, and keeps count of their faults.
+struct Foreman {
+    chunk_bytes: u64,
+    /// No step gets less memory than this. It doubles when one runs out.
+    least_memory_bytes: u64,
+    own_faults: u32,
+    admitted: bool,
+    resting_until: Duration,
+    last_fault: Option<String>,
+}
+
+pub(super) struct Ingest {
+    foreman: Foreman,
+    listing: Listing,
+    pieces: Vec<PieceState>,
+    /// A tree over the pieces' summaries, lowest level first.
+    combined: Vec<Vec<Slot<Table>>>,
+    catalogue: Slot<Catalogued>,
+    assembling: Vec<Assembling>,
+    example_blocks: Vec<Option<Object>>,
+    pub waiting_for: Option<String>,
+}
+
+impl Ingest {
+    pub fn new(cluster: &Cluster) -> Self {
+        let side = cluster.up().map(|member| side_bytes(member.spec.memory_bytes)).min();
+        let chunk_bytes = (side.unwrap_or(0) / 4).clamp(1 << 20, 32 << 20);
+        Self {
+            foreman: Foreman {
+                chunk_bytes,
+                least_memory_bytes: 1 << 20,
+                own_faults: 0,
+                admitted: false,
+                resting_until: Duration::ZERO,
+                last_fault: None,
+            },
+            listing: Listing::default(),
+            pieces: Vec::new(),
+            combined: Vec::new(),
+            catalogue: Slot::default(),
+            assembling: Vec::new(),
+            example_blocks: Vec::new(),
+            waiting_for: None,
+        }
+    }
+
+    pub fn shape(&self) -> Option<Shape> {
+        self.catalogue.output.map(|catalogued| catalogued.shape)
+    }
+
+    /// Returns the data set once all of it is saved.
+    pub fn advance(
+        &mut self,
+        cluster: &mut Cluster,
+        submission: &Submission,
+        progress: &Progress,
+    ) -> Result<Option<DataRecord>> {
+        self.foreman.admitted = progress.shape.is_some();
+        self.waiting_for = self.foreman.last_fault.clone();
+        if self.pieces.is_empty() && !self.list(cluster, &submission.source)? {
+            return Ok(None);
+        }
+        self.collect_pieces(cluster)?;
+        let Some(catalogued) = self.make_catalogue(cluster, submission)? else { return Ok(None) };
+        if progress.shape.is_some_and(|admitted| admitted != catalogued.shape) {
+            return Err(Error::bad_input("the files have changed since the job was admitted"));
+        }
+        if !progress.started {
+            return Ok(None);
+        }
+        let Some(example_blocks) = self.shuffle(cluster, submission, catalogued)? else {
+            return Ok(None);
+        };
+        let Catalogued { catalogue, digest, stats, shape } = catalogued;
+        let digests: Vec<_> = example_blocks.iter().map(|block| block.digest).collect();
+        let hash = data_hash(digest, &digests);
+        let data = DataRecord { hash, shape, catalogue: catalogue.object, stats, example_blocks };
+        if data.objects().all(|object| cluster.is_saved(object, submission.replicas)) {
+            return Ok(Some(data));
+        }
+        self.waiting_for = Some(format!("room for its data on {} machines", submission.replicas));
+        Ok(None)
+    }
+
+    pub fn want(&self, wanted: &mut Wanted, replicas: u8) {
+        for piece in &self.pieces {
+            wanted.add(piece.runs.output.iter().flatten(), Want::KEPT);
+            if let Some(parsed) = &piece.parsed.output {
+                wanted.add([&parsed.summary.object], Want::KEPT);
+                wanted
+                    .add(parsed.chunks.iter().filter(|_| piece.runs.output.is_none()), Want::KEPT);
+            }
+        }
+        let summaries = self.combined.iter().flatten().flat_map(|slot| &slot.output);
+        wanted.add(summaries.map(|summary| &summary.object), Want::KEPT);
+        if let Some(Catalogued { catalogue, stats, .. }) = &self.catalogue.output {
+            wanted.add([&catalogue.object], Want::KEPT);
+            wanted.add([&catalogue.object, stats], Want::urgently(replicas));
+        }
+        wanted.add(self.example_blocks.iter().flatten(), Want::urgently(replicas));
+    }
+
+    fn collect_pieces(&mut self, cluster: &mut Cluster) -> Result<()> {
+        for state in &mut self.pieces {
+            if let Some(Outcome::Parsed(parsed)) =
+                self.foreman.collect(cluster, &mut state.parsed.claim)?
+            {
+                if state.parsed.output.as_ref().is_some_and(|before| before.chunks != parsed.chunks)
+                {
+                    return Err(Error::bad_input("it changed while it was being read")
+                        .at(&state.piece.name));
+                }
+                state.parsed.output = Some(parsed);
+            }
+            if let Some(Outcome::Saved(runs)) =
+                self.foreman.collect(cluster, &mut state.runs.claim)?
+            {
+                state.runs.output = Some(runs);
+            }
+        }
+        Ok(())
+    }
+
+    fn parse(
+        &mut self,
+        cluster: &mut Cluster,
+        index: usize,
+        submission: &Submission,
+    ) -> Result<()> {
+        let PieceState { piece, origin, parsed, .. } = &mut self.pieces[index];
+        if parsed.claim.is_some() {
+            return Ok(());
+        }
+        let chunk_bytes = self.foreman.chunk_bytes;
+        let memory_bytes = 2 * chunk_bytes.min(piece.bytes.saturating_mul(20)) + (2 << 20);
+        let (node, upload) = match origin {
+            Origin::Anywhere => {
+                (self.foreman.pick(cluster, cluster.circle.iter(), memory_bytes), None)
+            }
+            Origin::Node(node) if cluster.is_up(node) => {
+                (self.foreman.pick(cluster, [&*node], memory_bytes), None)
+            }
+            Origin::Upload(object) if cluster.has(object) => {
+                (self.foreman.pick(cluster, cluster.holders(object), memory_bytes), Some(*object))
+            }
+            Origin::Node(node) if cluster.members.contains_key(node) => {
+                self.waiting_for = Some(format!("{node}, which has {} and is down", piece.name));
+                return Ok(());
+            }
+            Origin::Upload(object)
+                if !cluster.is_lost(object)
+                    || cluster.members.values().any(|member| !member.up) =>
+            {
+                self.waiting_for = Some(format!("a node that has the upload of {}", piece.name));
+                return Ok(());
+            }
+            _ => {
+                return Err(Error::not_found("every copy of it is gone. Submit the data again")
+                    .at(&piece.name));
+            }
+        };
+        parsed.claim = node.map(|node| {
+            let step = IngestStep::Parse {
+                piece: piece.clone(),
+                upload,
+                options: submission.options.clone(),
+                chunk_bytes,
+            };
+            self.foreman.start(cluster, &node, step, memory_bytes)
+        });
+        Ok(())
+    }
+}
+
+impl Foreman {
+    /// Asking for more than any node has would wait for ever. Running out of it gets an answer.
+    fn grant_bytes(&self, cluster: &Cluster, memory_bytes: u64) -> u64 {
+        memory_bytes.max(self.least_memory_bytes).min(cluster.largest_task_bytes)
+    }
+
+    /// The least busy of these nodes that has a core and the memory free. One task more than it has
+    /// threads keeps its cores busy while another waits for the disk or the network.
+    fn pick<'a>(
+        &self,
+        cluster: &Cluster,
+        nodes: impl IntoIterator<Item = &'a NodeName>,
+        memory_bytes: u64,
+    ) -> Option<NodeName> {
+        if cluster.now < self.resting_until {
+            return None;
+        }
+        let bytes = self.grant_bytes(cluster, memory_bytes);
+        let mut nodes: Vec<&Member> =
+            nodes.into_iter().map(|node| &cluster.members[node]).collect();
+        nodes.retain(|member| task_budget_bytes(member.spec.memory_bytes) >= bytes);
+        let any_sound = nodes.iter().any(|member| !cluster.is_benched(member));
+        let free = nodes.into_iter().filter(|member| {
+            member.ingest_tasks <= member.spec.threads
+                && member.free_memory_bytes() >= bytes
+                && !(any_sound && cluster.is_benched(member))
+        });
+        // The faults so far vary the choice, so that a retry goes elsewhere.
+        let load = |member: &&Member| {
+            let tie = rotamax_math::mix(member.session.unwrap_or(0) ^ (cluster.turn as u64) << 20);
+            (member.ingest_tasks * 64 / member.spec.threads, tie)
+        };
+        free.min_by_key(load).map(|member| member.name().clone())
+    }
+
+    /// The node could not run such a step even if it were idle.
+    fn outgrows(&self, cluster: &Cluster, node: &NodeName, memory_bytes: u64) -> bool {
+        task_budget_bytes(cluster.members[node].spec.memory_bytes)
+            < self.grant_bytes(cluster, memory_bytes)
+    }
+
+    fn start(
+        &self,
+        cluster: &mut Cluster,
+        node: &NodeName,
+        step: IngestStep,
+        memory_bytes: u64,
+    ) -> Claim {
+        let memory_bytes = self.grant_bytes(cluster, memory_bytes);
+        cluster.next_turn();
+        cluster.start(node, Task::Ingest { step, memory_bytes }, memory_bytes)
+    }
+
+    /// Empties the slot if its step has ended. An error means that no retry can help.
+    fn collect(
+        &mut self,
+        cluster: &mut Cluster,
+        claim: &mut Option<Claim>,
+    ) -> Result<Option<Outcome>> {
+        let Some(running) = claim else { return Ok(None) };
+        let result = cluster.tickets.poll(running).map(|outcome| outcome.cloned());
+        if !matches!(result, Ok(None)) {
+            *claim = None;
+            cluster.release_retired();
+        }
+        match result {
+            Ok(None) => Ok(None),
+            Ok(outcome) => {
+                (self.own_faults, self.last_fault) = (0, None);
+                Ok(outcome)
+            }
+            Err(fault) => self.weigh(cluster, &fault).map(|()| None),
+        }
+    }
+
+    fn weigh(&mut self, cluster: &mut Cluster, fault: &Fault) -> Result<()> {
+        let error = &fault.failure.error;
+        tracing::warn!("an ingest step failed on {}: {error}", fault.node);
+        cluster.blame(fault);
+        if error.kind == ErrorKind::BadInput {
+            return Err(error.clone());
+        }
+        if let Some(wanted_bytes) = fault.failure.memory_bytes {
+            if wanted_bytes > cluster.largest_task_bytes && !self.admitted {
+                return Err(error.clone().at("the job cannot fit"));
+            }
+            self.least_memory_bytes = self.least_memory_bytes.max(wanted_bytes + wanted_bytes / 2);
+        } else if error.kind != ErrorKind::Unavailable {
+            self.own_faults += 1;
+        }
+        self.last_fault = Some(format!("another try, after a fault on {}: {error}", fault.node));
+        if cluster.is_up(&fault.node) {
+            self.resting_until = cluster.now + cluster.timeouts.beat() / 2;
+        }
+        if self.own_faults > MAX_OWN_FAULTS && !self.admitted {
+            return Err(error.clone().at(&fault.node));
+        }
+        Ok(())
+    }
+}

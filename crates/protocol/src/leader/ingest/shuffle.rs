@@ -1,0 +1,172 @@
+//! Each node scatters the chunks that it parsed into runs, and example blocks are assembled from
+//! their sections of all the runs.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use rotamax_base::Result;
+
+use super::{Claim, Cluster, Ingest};
+use crate::{Catalogued, Durability, IngestStep, NodeName, Object, Outcome, RunsAt, Submission};
+
+/// An assembler reads from every node that parsed, so only this many do it. That keeps the
+/// shuffle's connections from growing with the square of the cluster.
+const MAX_ASSEMBLERS: usize = 128;
+
+pub(super) struct Assembling {
+    blocks: Range<usize>,
+    claim: Option<Claim>,
+}
+
+impl Ingest {
+    /// The example blocks, once they have all been made.
+    pub(super) fn shuffle(
+        &mut self,
+        cluster: &mut Cluster,
+        submission: &Submission,
+        catalogued: Catalogued,
+    ) -> Result<Option<Vec<Object>>> {
+        self.example_blocks.resize(catalogued.shape.example_blocks as usize, None);
+        for Assembling { blocks, claim } in &mut self.assembling {
+            if let Some(Outcome::Saved(made)) = self.foreman.collect(cluster, claim)? {
+                self.example_blocks[blocks.clone()]
+                    .iter_mut()
+                    .zip(made)
+                    .for_each(|(slot, made)| *slot = Some(made));
+            }
+        }
+        self.assembling.retain(|assembling| assembling.claim.is_some());
+        for block in &mut self.example_blocks {
+            block.take_if(|object| !cluster.has(object));
+        }
+        let all: Option<Vec<Object>> = self.example_blocks.iter().copied().collect();
+        if all.is_none() && self.scatter(cluster, submission, catalogued)? {
+            self.assemble(cluster, submission, catalogued);
+        }
+        Ok(all)
+    }
+
+    /// True if every run is there.
+    fn scatter(
+        &mut self,
+        cluster: &mut Cluster,
+        submission: &Submission,
+        catalogued: Catalogued,
+    ) -> Result<bool> {
+        let (mut complete, mut rows_before) = (true, 0);
+        for index in 0..self.pieces.len() {
+            let state = &mut self.pieces[index];
+            let parsed =
+                state.parsed.output.as_ref().expect("the catalogue was made from every piece");
+            let first_row = rows_before;
+            rows_before += parsed.rows;
+            state.runs.output.take_if(|runs| !runs.iter().all(|run| cluster.has(run)));
+            if state.runs.output.is_some() || parsed.chunks.is_empty() {
+                continue;
+            }
+            complete = false;
+            if state.runs.claim.is_some() {
+                continue;
+            }
+            let has_all = |node: &&NodeName| {
+                parsed
+                    .chunks
+                    .iter()
+                    .all(|chunk| cluster.holders(chunk).any(|holder| holder == *node))
+            };
+            let Some(node) = cluster
+                .holders(&parsed.chunks[0])
+                .filter(has_all)
+                .max_by_key(|node| cluster.members[*node].spec.memory_bytes)
+                .cloned()
+            else {
+                self.parse(cluster, index, submission)?;
+                continue;
+            };
+            let Catalogued { catalogue, .. } = catalogued;
+            let chunk_bytes = parsed.chunks.iter().map(|chunk| chunk.bytes).max().unwrap_or(0);
+            let memory_bytes = catalogue.memory_bytes + catalogue.object.bytes + 3 * chunk_bytes;
+            if !cluster.spread(catalogue.object, &node) {
+                continue;
+            }
+            match self.foreman.pick(cluster, [&node], memory_bytes) {
+                Some(node) => {
+                    let step = IngestStep::Scatter {
+                        chunks: parsed.chunks.clone(),
+                        first_row,
+                        catalogue: cluster.locate(catalogue.object),
+                    };
+                    state.runs.claim = Some(self.foreman.start(cluster, &node, step, memory_bytes));
+                }
+                // The chunks are on a node too small for the catalogue: parse them on a larger one.
+                None if self.foreman.outgrows(cluster, &node, memory_bytes) => {
+                    self.foreman.least_memory_bytes =
+                        self.foreman.least_memory_bytes.max(memory_bytes);
+                    self.parse(cluster, index, submission)?;
+                }
+                None => {}
+            }
+        }
+        Ok(complete)
+    }
+
+    fn assemble(&mut self, cluster: &mut Cluster, submission: &Submission, catalogued: Catalogued) {
+        let Catalogued { catalogue, shape, .. } = catalogued;
+        let mut wanted: Vec<bool> = self.example_blocks.iter().map(Option::is_none).collect();
+        self.assembling.iter().for_each(|assembling| wanted[assembling.blocks.clone()].fill(false));
+        let runs = || self.pieces.iter().flat_map(|piece| piece.runs.output.iter().flatten());
+        let section_bytes =
+            runs().map(|run| run.bytes).sum::<u64>() / u64::from(shape.example_blocks) * 9 / 8;
+        let fixed_bytes = catalogue.memory_bytes + catalogue.object.bytes + 3 * section_bytes;
+
+        let mut crew: Vec<NodeName> = cluster.circle.clone();
+        crew.sort_by_key(|node| std::cmp::Reverse(cluster.members[node].spec.memory_bytes));
+        crew.truncate(MAX_ASSEMBLERS);
+        let even = wanted.len().div_ceil(4 * crew.len().max(1));
+        let (mut runs_at, mut start) = (None, 0);
+        while let Some(first) = (start..wanted.len()).find(|&block| wanted[block]) {
+            let Some(node) = self.foreman.pick(cluster, &crew, fixed_bytes + section_bytes) else {
+                return;
+            };
+            if !cluster.spread(catalogue.object, &node) {
+                crew.retain(|other| *other != node);
+                continue;
+            }
+            let room = cluster.members[&node].free_memory_bytes().saturating_sub(fixed_bytes) / 2;
+            let most = ((room / section_bytes.max(1)) as usize).clamp(1, even);
+            start = first + wanted[first..].iter().take(most).take_while(|&&wanted| wanted).count();
+            let bytes = section_bytes * (start - first) as u64;
+            // In a cluster with more nodes than assemblers, the copies are spread over all of them.
+            let elsewhere = &cluster.circle[first * cluster.circle.len() / wanted.len()];
+            let near = if cluster.circle.len() > MAX_ASSEMBLERS {
+                elsewhere.clone()
+            } else {
+                node.clone()
+            };
+            let step = IngestStep::Assemble {
+                blocks: first as u32..start as u32,
+                runs: runs_at.get_or_insert_with(|| group_by_holder(cluster, runs())).clone(),
+                catalogue: cluster.locate(catalogue.object),
+                to: cluster.destination(
+                    &near,
+                    section_bytes,
+                    submission.replicas,
+                    Durability::Fsynced,
+                ),
+            };
+            let claim = Some(self.foreman.start(cluster, &node, step, fixed_bytes + bytes));
+            self.assembling.push(Assembling { blocks: first..start, claim });
+        }
+    }
+}
+
+fn group_by_holder<'a>(cluster: &Cluster, runs: impl Iterator<Item = &'a Object>) -> Arc<[RunsAt]> {
+    let mut grouped: BTreeMap<&NodeName, Vec<_>> = BTreeMap::new();
+    for run in runs {
+        grouped
+            .entry(cluster.holders(run).next().expect("every run is there"))
+            .or_default()
+            .push(run.digest);
+    }
+    let peer = |node: &NodeName| cluster.members[node].spec.peer.clone();
+    grouped.into_iter().map(|(node, runs)| RunsAt { holder: peer(node), runs }).collect()
+}

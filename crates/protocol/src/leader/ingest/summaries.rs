@@ -1,0 +1,96 @@
+//! Pieces are parsed, their summaries combined up a tree, and the root becomes the catalogue.
+
+use rotamax_base::Result;
+
+use super::{Cluster, Ingest, Slot};
+use crate::{Catalogued, Durability, IngestStep, Outcome, Submission, Table};
+
+const FAN_IN: usize = 12;
+
+impl Ingest {
+    pub(super) fn make_catalogue(
+        &mut self,
+        cluster: &mut Cluster,
+        submission: &Submission,
+    ) -> Result<Option<Catalogued>> {
+        if let Some(Outcome::Catalogued(catalogued)) =
+            self.foreman.collect(cluster, &mut self.catalogue.claim)?
+        {
+            self.catalogue.output = Some(catalogued);
+        }
+        let present =
+            |made: &Catalogued| cluster.has(&made.catalogue.object) && cluster.has(&made.stats);
+        let made = self.catalogue.output.filter(present);
+        if made.is_some() || self.catalogue.claim.is_some() {
+            return Ok(made);
+        }
+        let mut width = self.combined.last().map_or(self.pieces.len(), Vec::len);
+        while width > 1 {
+            width = width.div_ceil(FAN_IN);
+            self.combined.push((0..width).map(|_| Slot::default()).collect());
+        }
+        let Some(root) = self.summary(cluster, self.combined.len(), 0, submission)? else {
+            return Ok(None);
+        };
+        let memory_bytes = 4 * root.memory_bytes + root.object.bytes;
+        let holder = self.foreman.pick(cluster, cluster.holders(&root.object), memory_bytes);
+        if let Some(node) =
+            holder.or_else(|| self.foreman.pick(cluster, &cluster.circle, memory_bytes))
+        {
+            let step = IngestStep::Catalogue {
+                summary: cluster.locate(root.object),
+                options: submission.options.clone(),
+                to: cluster.destination(
+                    &node,
+                    root.memory_bytes,
+                    submission.replicas,
+                    Durability::Fsynced,
+                ),
+            };
+            self.catalogue.claim = Some(self.foreman.start(cluster, &node, step, memory_bytes));
+        }
+        Ok(None)
+    }
+
+    /// One summary of the tree if it is there. Otherwise whatever can be done towards it is started.
+    fn summary(
+        &mut self,
+        cluster: &mut Cluster,
+        level: usize,
+        index: usize,
+        submission: &Submission,
+    ) -> Result<Option<Table>> {
+        if level == 0 {
+            let summary = self.pieces[index].parsed.output.as_ref().map(|parsed| parsed.summary);
+            let summary = summary.filter(|summary| cluster.has(&summary.object));
+            if summary.is_none() {
+                self.parse(cluster, index, submission)?;
+            }
+            return Ok(summary);
+        }
+        let slot = &mut self.combined[level - 1][index];
+        if let Some(Outcome::Combined(summary)) = self.foreman.collect(cluster, &mut slot.claim)? {
+            slot.output = Some(summary);
+        }
+        let summary = slot.output.filter(|summary| cluster.has(&summary.object));
+        if summary.is_some() || slot.claim.is_some() {
+            return Ok(summary);
+        }
+        let below = if level == 1 { self.pieces.len() } else { self.combined[level - 2].len() };
+        let children = index * FAN_IN..below.min((index + 1) * FAN_IN);
+        let children: Vec<Option<Table>> = children
+            .map(|child| self.summary(cluster, level - 1, child, submission))
+            .collect::<Result<_>>()?;
+        let Some(children): Option<Vec<Table>> = children.into_iter().collect() else {
+            return Ok(None);
+        };
+        let memory_bytes = 6 * children.iter().map(|child| child.memory_bytes).max().unwrap_or(0);
+        if let Some(node) = self.foreman.pick(cluster, &cluster.circle, memory_bytes) {
+            let summaries = children.iter().map(|child| cluster.locate(child.object)).collect();
+            let claim =
+                self.foreman.start(cluster, &node, IngestStep::Combine { summaries }, memory_bytes);
+            self.combined[level - 1][index].claim = Some(claim);
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,252 @@
+//! A job, from its submission on: its data, its committed epochs, and the training of the next.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rotamax_base::Error;
+use rotamax_schedule::{Layout, Shape};
+
+use super::{
+    cluster::Cluster,
+    history::History,
+    ingest::Ingest,
+    training::Training,
+    upkeep::{Want, Wanted},
+};
+use crate::{
+    JobId, JobState, Source, Submission,
+    plan::{Footprint, Needs},
+    record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, Progress},
+};
+
+pub(super) struct Job {
+    pub id: JobId,
+    pub submission: Submission,
+    pub progress: Progress,
+    pub data: Option<DataRecord>,
+    pub history: History,
+    /// Until the data is stored, and again if some of it is lost.
+    pub ingest: Option<Ingest>,
+    /// While there are laps to run: the next epoch's, or those that rebuild something lost.
+    pub training: Option<Training>,
+    pub waiting_for: Option<String>,
+    pub submitted_at: Option<Duration>,
+    pub loading_seconds: Option<f64>,
+}
+
+impl Job {
+    pub fn new(id: JobId, submission: Submission, progress: Progress) -> Self {
+        let Submission { replicas, keep_epochs, .. } = submission;
+        Self {
+            id,
+            submission,
+            progress,
+            data: None,
+            history: History {
+                epochs: Vec::new(),
+                read_leases: BTreeMap::new(),
+                replicas,
+                keep_epochs,
+            },
+            ingest: None,
+            training: None,
+            waiting_for: None,
+            submitted_at: None,
+            loading_seconds: None,
+        }
+    }
+
+    pub fn key(&self, key: JobKey) -> Key {
+        Key::Job(self.id, key)
+    }
+
+    pub fn planned_epochs(&self) -> u32 {
+        self.submission.config.epochs
+    }
+
+    /// It has epochs still to train.
+    pub fn is_active(&self) -> bool {
+        !self.progress.cancelled
+            && self.progress.failure.is_none()
+            && self.progress.committed_epoch < self.planned_epochs()
+    }
+
+    pub fn state(&self) -> JobState {
+        let training = self.training.as_ref();
+        let has_rings = training.is_some_and(|training| !training.rings.is_empty());
+        let has_begun =
+            self.progress.committed_epoch > 0 || training.is_some_and(Training::has_begun);
+        match &self.progress {
+            Progress { failure: Some(_), .. } => JobState::Failed,
+            Progress { cancelled: true, .. } => JobState::Cancelled,
+            _ if !self.is_active() => JobState::Done,
+            _ if has_begun => JobState::Training,
+            Progress { shape: None, .. } => JobState::Loading,
+            Progress { started: true, .. } if self.data.is_none() || has_rings => JobState::Loading,
+            _ => JobState::Queued,
+        }
+    }
+
+    pub fn needs(&self, shape: Shape) -> Needs {
+        let Submission { replicas, keep_epochs, rings, ref config, .. } = self.submission;
+        let layout = Layout::new(config, shape);
+        let footprint = match &self.data {
+            Some(data) => {
+                Footprint::measured(layout, data.example_blocks.iter().map(|block| block.bytes))
+            }
+            None => Footprint::estimated(layout),
+        };
+        Needs { footprint, epochs: self.planned_epochs(), replicas, keep_epochs, rings }
+    }
+
+    /// The shape of its data, once that is known.
+    pub fn shape(&self) -> Option<Shape> {
+        let stored = self.data.as_ref().map(|data| data.shape);
+        stored.or(self.progress.shape).or_else(|| self.ingest.as_ref()?.shape())
+    }
+
+    pub fn save_progress(&self, cluster: &mut Cluster) {
+        cluster.log.put(self.key(JobKey::Progress), &self.progress);
+    }
+
+    pub fn fail(&mut self, cluster: &mut Cluster, error: Error) {
+        cluster.log.announce(format!("job {} failed: {error}", self.id));
+        self.progress.failure = Some(error);
+        self.stop(cluster);
+        self.save_progress(cluster);
+    }
+
+    pub fn stop(&mut self, cluster: &mut Cluster) {
+        (self.ingest, self.waiting_for) = (None, None);
+        if let Some(training) = self.training.take() {
+            training.end(cluster);
+        }
+    }
+
+    /// The submission goes first: from then on a new leader would only tidy up the rest.
+    pub fn delete(mut self, cluster: &mut Cluster) {
+        self.stop(cluster);
+        let mut keys = vec![JobKey::Submission, JobKey::Progress, JobKey::Data];
+        for committed in &self.history.epochs {
+            let (epoch, pages) =
+                (committed.view.epoch, committed.blocks.len().div_ceil(BLOCKS_PER_PAGE));
+            keys.extend([JobKey::Epoch(epoch), JobKey::Normalizers(epoch)]);
+            keys.extend((0..pages as u32).map(|page| JobKey::Blocks(epoch, page)));
+        }
+        keys.into_iter().for_each(|key| cluster.log.delete(self.key(key)));
+    }
+
+    /// Takes in what workers have finished, and commits if that completes an epoch.
+    pub fn collect(&mut self, cluster: &mut Cluster) {
+        if let Err(error) =
+            self.advance_ingest(cluster).and_then(|()| self.collect_training(cluster))
+        {
+            self.fail(cluster, error);
+        }
+    }
+
+    fn advance_ingest(&mut self, cluster: &mut Cluster) -> Result<(), Error> {
+        if self.data.is_none() && self.is_active() && self.ingest.is_none() {
+            self.ingest = Some(Ingest::new(cluster));
+        }
+        let Some(ingest) = &mut self.ingest else { return Ok(()) };
+        let data = ingest.advance(cluster, &self.submission, &self.progress)?;
+        if self.progress.started || ingest.shape().is_none() {
+            self.waiting_for = ingest.waiting_for.clone();
+        }
+        let Some(data) = data else { return Ok(()) };
+        if self.data.as_ref().is_some_and(|stored| stored.example_blocks != data.example_blocks) {
+            return Err(Error::not_found(
+                "some example blocks are gone, and the files have changed",
+            ));
+        }
+        cluster.log.put(self.key(JobKey::Data), &data);
+        cluster.log.announce(format!("job {} has stored data set {}", self.id, data.hash.short()));
+        (self.data, self.ingest, self.waiting_for) = (Some(data), None, None);
+        Ok(())
+    }
+
+    pub fn begin_training(&mut self) -> &mut Training {
+        if self.training.is_none() {
+            let data = self.data.clone().expect("training needs data");
+            let footprint = self.needs(data.shape).footprint;
+            let mut training = Training::new(self.id, &self.submission, data, footprint);
+            training.aim_at(self.is_active().then_some(self.progress.committed_epoch + 1));
+            self.training = Some(training);
+        }
+        self.training.as_mut().expect("it was just set")
+    }
+
+    fn collect_training(&mut self, cluster: &mut Cluster) -> Result<(), Error> {
+        if self.is_active() && self.progress.started && self.data.is_some() {
+            self.begin_training();
+        }
+        let Some(training) = &mut self.training else { return Ok(()) };
+        training.collect(cluster, &mut self.history)?;
+        if let (Some(submitted), Some(began)) = (self.submitted_at, training.stopwatch.began) {
+            (self.submitted_at, self.loading_seconds) =
+                (None, Some((began - submitted).as_secs_f64()));
+        }
+        if training.commit(cluster, &mut self.history, &mut self.progress) {
+            let next = self.is_active().then_some(self.progress.committed_epoch + 1);
+            self.begin_training().aim_at(next);
+        }
+        if let Some(training) = self.training.take_if(|training| training.pass().is_none()) {
+            training.end(cluster);
+            self.waiting_for = None;
+        }
+        Ok(())
+    }
+
+    /// Says which objects it wants, and sets about getting back those that are lost.
+    pub fn review(&mut self, cluster: &mut Cluster, wanted: &mut Wanted) {
+        let saved = Want::saved(self.submission.replicas);
+        let rebuild = self.history.review(cluster, wanted);
+        if let (Source::Uploaded(pieces), None, true) =
+            (&self.submission.source, &self.data, self.is_active())
+        {
+            wanted.add(pieces.iter().map(|(_, object)| object), saved);
+        }
+        if let Some(data) = &self.data {
+            wanted.add(data.objects(), saved);
+        }
+        if self.progress.failure.is_some() {
+            return;
+        }
+        if rebuild.is_some() || self.training.is_some() {
+            self.begin_training().rebuild(rebuild);
+        }
+        if let Some(training) = &self.training {
+            training.want(wanted, self.submission.replicas);
+        }
+        if let Err(error) = self.recover_data(cluster) {
+            self.fail(cluster, error);
+        }
+        if let Some(ingest) = &self.ingest {
+            ingest.want(wanted, self.submission.replicas);
+        }
+    }
+
+    /// Lost data is read again if the nodes can still read its files. Otherwise the job waits while
+    /// a node that is down might have it, and then fails.
+    fn recover_data(&mut self, cluster: &Cluster) -> Result<(), Error> {
+        let Some(data) = &self.data else { return Ok(()) };
+        let lost = data.objects().find(|object| cluster.is_lost(object));
+        let Some(lost) = lost.filter(|_| self.training.is_some()) else {
+            self.ingest = None;
+            return Ok(());
+        };
+        if matches!(self.submission.source, Source::Shared(_) | Source::Local { .. }) {
+            self.ingest.get_or_insert_with(|| Ingest::new(cluster));
+        } else if cluster.members.values().all(|member| member.up) {
+            let what = match data.example_blocks.iter().position(|block| block == lost) {
+                Some(index) => format!("example block {index}"),
+                None => "the catalogue".to_owned(),
+            };
+            let digest = lost.digest;
+            return Err(Error::not_found(format!(
+                "every copy of {what} ({digest}) is gone, and it cannot be made again. Submit the data again"
+            )));
+        }
+        Ok(())
+    }
+}

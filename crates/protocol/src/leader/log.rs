@@ -1,0 +1,100 @@
+//! The leader's writes to etcd, and the actions that must wait for them.
+//!
+//! The leader changes its memory at once and writes behind, one transaction at a time, each of which
+//! compares its term. Whatever could be seen or could destroy something (an answer, a welcome, a
+//! removal) is held until a transaction made after it has been accepted. A deposed leader therefore
+//! goes on deciding for a moment, but none of it has any effect.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::Serialize;
+
+use super::Action;
+use crate::record::Key;
+
+/// Below etcd's default limits of 128 operations and 1.5 MiB.
+const MAX_WRITES: usize = 100;
+const MAX_BYTES: usize = 1 << 20;
+
+/// A new value, or a deletion.
+pub type Write = (Key, Option<Vec<u8>>);
+
+pub(super) fn put(key: Key, value: &impl Serialize) -> Write {
+    (key, Some(serde_json::to_vec(value).expect("records are plain data")))
+}
+
+/// What the leader learns to be true once everything before it is in etcd.
+enum Entry {
+    /// These go in one transaction.
+    Writes(Vec<Write>),
+    Action(Action),
+    Notice(String),
+}
+
+#[derive(Default)]
+pub(super) struct Log {
+    queue: VecDeque<Entry>,
+    /// What waits for the transaction in flight, if there is one.
+    in_flight: Option<Vec<Entry>>,
+    pub transactions: u64,
+}
+
+impl Log {
+    pub fn atomically(&mut self, writes: Vec<Write>) {
+        self.queue.push_back(Entry::Writes(writes));
+    }
+
+    pub fn put(&mut self, key: Key, value: &impl Serialize) {
+        self.atomically(vec![put(key, value)]);
+    }
+
+    pub fn delete(&mut self, key: Key) {
+        self.atomically(vec![(key, None)]);
+    }
+
+    pub fn once_confirmed(&mut self, action: Action) {
+        self.queue.push_back(Entry::Action(action));
+    }
+
+    /// Logs a line once it is true.
+    pub fn announce(&mut self, notice: String) {
+        self.queue.push_back(Entry::Notice(notice));
+    }
+
+    /// The next transaction, unless one is in flight or nothing needs one.
+    pub fn next_transaction(&mut self) -> Option<Action> {
+        if self.in_flight.is_some() || self.queue.is_empty() {
+            return None;
+        }
+        let (mut writes, mut bytes, mut waiting) = (BTreeMap::new(), 0, Vec::new());
+        while let Some(entry) = self.queue.pop_front() {
+            let Entry::Writes(group) = entry else {
+                waiting.push(entry);
+                continue;
+            };
+            bytes += group.iter().flat_map(|(_, value)| value).map(Vec::len).sum::<usize>();
+            // A key is not written twice in one transaction, so etcd's history hides no step.
+            let full = writes.len() + group.len() > MAX_WRITES
+                || bytes > MAX_BYTES
+                || group.iter().any(|(key, _)| writes.contains_key(key));
+            if full && !writes.is_empty() {
+                self.queue.push_front(Entry::Writes(group));
+                break;
+            }
+            writes.extend(group);
+        }
+        self.in_flight = Some(waiting);
+        self.transactions += 1;
+        Some(Action::Transact { sequence: self.transactions, writes: writes.into_iter().collect() })
+    }
+
+    pub fn confirm(&mut self, actions: &mut Vec<Action>) {
+        for entry in self.in_flight.take().expect("a transaction was in flight") {
+            match entry {
+                Entry::Action(action) => actions.push(action),
+                Entry::Notice(notice) => tracing::info!("{notice}"),
+                Entry::Writes(_) => unreachable!("writes do not wait"),
+            }
+        }
+    }
+}

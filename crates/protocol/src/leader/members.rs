@@ -1,0 +1,67 @@
+//! The nodes that the cluster knows, up or down.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use rotamax_base::Digest;
+
+use super::{SessionId, pace::Gauge};
+use crate::{Meters, NodeName, NodeSpec, plan::task_budget_bytes};
+
+pub(super) struct Member {
+    pub spec: NodeSpec,
+    pub session: Option<SessionId>,
+    /// In a session, with its whole inventory reported.
+    pub up: bool,
+    pub down_since: Duration,
+    /// The latest totals, and when they came.
+    pub meters: Option<(Meters, Duration)>,
+    pub gauge: Gauge,
+    /// What its tasks hold.
+    pub claimed_bytes: u64,
+    pub ingest_tasks: u32,
+    pub stored_bytes: u64,
+    /// The slice that it last loaded, by its data set's stats object.
+    pub slice: Option<(Digest, Range<u32>)>,
+    /// Until then it gets work only if nobody else can do it.
+    pub benched_until: Duration,
+    /// How often it has failed to reach, or be reached by, each peer while both were up.
+    pub quarrels: BTreeMap<NodeName, u32>,
+}
+
+impl Member {
+    pub fn new(spec: NodeSpec, now: Duration) -> Self {
+        Self {
+            spec,
+            session: None,
+            up: false,
+            down_since: now,
+            meters: None,
+            gauge: Gauge::default(),
+            claimed_bytes: 0,
+            ingest_tasks: 0,
+            stored_bytes: 0,
+            slice: None,
+            benched_until: Duration::ZERO,
+            quarrels: BTreeMap::new(),
+        }
+    }
+
+    pub fn name(&self) -> &NodeName {
+        &self.spec.peer.name
+    }
+
+    pub fn free_memory_bytes(&self) -> u64 {
+        task_budget_bytes(self.spec.memory_bytes).saturating_sub(self.claimed_bytes)
+    }
+
+    pub fn free_disk_bytes(&self) -> u64 {
+        self.spec.disk_bytes.saturating_sub(self.stored_bytes)
+    }
+
+    pub fn beat(&mut self, meters: Meters, now: Duration) {
+        if let Some((before, then)) = self.meters {
+            self.gauge.observe(&before, &meters, (now - then).as_secs_f64());
+        }
+        self.meters = Some((meters, now));
+    }
+}

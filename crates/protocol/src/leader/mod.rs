@@ -1,0 +1,269 @@
+//! The leader, as a state machine: give it [`Event`]s, then call [`Leader::advance`] and carry out
+//! the [`Action`]s. It is on no block's path, and holds nothing that a successor cannot read back
+//! from etcd, learn from the nodes, or have computed again.
+
+mod cluster;
+mod copies;
+mod history;
+mod ingest;
+mod job;
+mod log;
+mod members;
+mod pace;
+mod pass;
+mod questions;
+mod queue;
+mod restore;
+mod ring;
+mod seating;
+mod stopwatch;
+mod tickets;
+mod training;
+mod upkeep;
+mod views;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rotamax_base::{Error, Result};
+
+pub use self::log::Write;
+use self::{cluster::Cluster, job::Job, members::Member, tickets::Fault, upkeep::Wanted};
+use crate::{
+    Answer, Hello, JobId, NodeName, Order, Question, Report, Term, Ticket, Timeouts, Welcome,
+    record::{ClusterRecord, Key},
+};
+
+/// Chosen by the caller, and never repeated.
+pub type SessionId = u64;
+pub type QuestionId = u64;
+
+#[derive(Debug)]
+pub enum Event {
+    Joined(SessionId, Box<Hello>),
+    Reported(SessionId, Report),
+    /// The connection broke or fell silent.
+    Left(SessionId),
+    Asked(QuestionId, Question),
+    /// The last `Transact` was accepted.
+    Confirmed,
+}
+
+#[derive(Debug)]
+pub enum Action {
+    Welcome(SessionId, Result<Welcome>),
+    Order(SessionId, Order),
+    Close(SessionId),
+    Answer(QuestionId, Result<Answer>),
+    /// Apply these together, on condition that this term still leads and that no later transaction
+    /// has been applied. Try until etcd says yes or no. After a no, drop the leader.
+    Transact {
+        sequence: u64,
+        writes: Vec<Write>,
+    },
+}
+
+pub struct Leader {
+    name: NodeName,
+    term: Term,
+    elected_at: Duration,
+    record: ClusterRecord,
+    cluster: Cluster,
+    sessions: BTreeMap<SessionId, NodeName>,
+    jobs: BTreeMap<JobId, Job>,
+    /// Something has happened since jobs were last advanced.
+    stirred: bool,
+    next_review: Duration,
+    rejections: u64,
+    reports: u64,
+}
+
+impl Leader {
+    /// `records` is the state that the election's own transaction read. `random` names the cluster
+    /// if it is new.
+    pub fn new(
+        name: NodeName,
+        term: Term,
+        records: BTreeMap<Key, Vec<u8>>,
+        timeouts: Timeouts,
+        now: Duration,
+        random: u64,
+    ) -> Result<Self> {
+        let mut leader = Self {
+            name,
+            term,
+            elected_at: now,
+            record: ClusterRecord { id: random, next_job: 1 },
+            cluster: Cluster::new(term, timeouts, now),
+            sessions: BTreeMap::new(),
+            jobs: BTreeMap::new(),
+            stirred: true,
+            next_review: now,
+            rejections: 0,
+            reports: 0,
+        };
+        leader.restore(records)?;
+        Ok(leader)
+    }
+
+    /// How many nodes are up, and how many the cluster knows.
+    pub fn attendance(&self) -> (usize, usize) {
+        (self.cluster.circle.len(), self.cluster.members.len())
+    }
+
+    pub fn handle(&mut self, now: Duration, event: Event) {
+        self.cluster.now = now;
+        self.stirred |= match &event {
+            Event::Reported(_, Report::Beat(_)) | Event::Confirmed => false,
+            Event::Asked(_, question) => {
+                matches!(question, Question::Submit(_) | Question::Cancel(_) | Question::Delete(_))
+            }
+            _ => true,
+        };
+        match event {
+            Event::Joined(session, hello) => {
+                let welcome = self.join(session, *hello);
+                self.cluster.log.once_confirmed(Action::Welcome(session, welcome));
+            }
+            Event::Reported(session, report) => self.take_report(session, report),
+            Event::Left(session) => self.leave(session),
+            Event::Asked(id, question) => {
+                let answer = self.answer(question);
+                self.cluster.log.once_confirmed(Action::Answer(id, answer));
+            }
+            Event::Confirmed => self.cluster.log.confirm(&mut self.cluster.actions),
+        }
+    }
+
+    /// Call it after each batch of events, and at least every half a beat.
+    pub fn advance(&mut self, now: Duration) -> Vec<Action> {
+        self.cluster.now = now;
+        self.settle();
+        let review_is_due = now >= self.next_review;
+        let rested = self
+            .trainings()
+            .any(|training| training.resting_until + self.cluster.timeouts.beat() > now);
+        if self.cluster.settled && (std::mem::take(&mut self.stirred) || review_is_due || rested) {
+            self.advance_jobs(review_is_due);
+        }
+        let cluster = &mut self.cluster;
+        cluster.release_retired();
+        cluster.actions.extend(cluster.log.next_transaction());
+        std::mem::take(&mut cluster.actions)
+    }
+
+    fn advance_jobs(&mut self, review_is_due: bool) {
+        self.cluster.collect_copies(false);
+        self.jobs.values_mut().for_each(|job| job.collect(&mut self.cluster));
+        self.admit_jobs();
+        if review_is_due {
+            self.review();
+        }
+        self.share_nodes();
+        for job in self.jobs.values_mut() {
+            if let Some(training) = &mut job.training {
+                training.dispatch(&mut self.cluster, &job.history);
+            }
+        }
+    }
+
+    /// Looks at every object, so it is done a few times a second, and less often if they are many.
+    fn review(&mut self) {
+        let mut wanted = Wanted::default();
+        self.jobs.values_mut().for_each(|job| job.review(&mut self.cluster, &mut wanted));
+        self.cluster.keep_up(&wanted);
+        let (now, timeouts) = (self.cluster.now, self.cluster.timeouts);
+        self.next_review =
+            now + (timeouts.beat() / 2).max(Duration::from_micros(20 * wanted.len() as u64));
+
+        let gone = |member: &&Member| {
+            member.session.is_none() && now >= member.down_since + timeouts.forget
+        };
+        let gone: Vec<NodeName> =
+            self.cluster.members.values().filter(gone).map(|m| m.name().clone()).collect();
+        gone.iter().for_each(|node| self.forget(node).expect("it is down"));
+    }
+
+    /// Nothing is planned, and nothing taken for lost, until the nodes have had time to find this
+    /// leader. One that stays away is most likely the leader before.
+    fn settle(&mut self) {
+        let (up, known) = self.attendance();
+        let timeouts = self.cluster.timeouts;
+        let patience = match known - up {
+            0 => Duration::ZERO,
+            1 => timeouts.beat(),
+            _ => timeouts.grace(),
+        };
+        self.cluster.settled |= up > 0 && self.cluster.now >= self.elected_at + patience;
+    }
+
+    fn join(&mut self, session: SessionId, hello: Hello) -> Result<Welcome> {
+        let Hello { spec, cluster, term, held, slice } = hello;
+        let name = spec.peer.name.clone();
+        if cluster.is_some_and(|cluster| cluster != self.record.id) {
+            return Err(Error::bad_input(format!(
+                "the disk of {name} belongs to another cluster; point it at that cluster's etcd, or empty it"
+            )));
+        }
+        if term > self.term {
+            return Err(Error::fenced(format!(
+                "term {} has been followed by term {term}",
+                self.term
+            )));
+        }
+        if spec.threads == 0 {
+            return Err(Error::bad_input("a node needs a thread"));
+        }
+        if let Some(old) = self.cluster.members.get(&name).and_then(|member| member.session) {
+            self.leave(old);
+            self.cluster.actions.push(Action::Close(old));
+        }
+        held.into_iter().for_each(|ticket| self.reject(&name, ticket));
+        let cluster = &mut self.cluster;
+        if cluster.members.get(&name).is_none_or(|known| known.spec != spec) {
+            cluster.log.put(Key::Node(name.clone()), &spec);
+        }
+        let member = Member { session: Some(session), slice, ..Member::new(spec, cluster.now) };
+        cluster.members.insert(name.clone(), member);
+        self.sessions.insert(session, name);
+        Ok(Welcome { cluster: self.record.id, term: self.term })
+    }
+
+    fn leave(&mut self, session: SessionId) {
+        if let Some(node) = self.sessions.remove(&session) {
+            tracing::warn!("{node} is down");
+            self.cluster.end_session(&node, session);
+        }
+    }
+
+    fn take_report(&mut self, session: SessionId, report: Report) {
+        let Some(node) = self.sessions.get(&session).cloned() else { return };
+        self.reports += 1;
+        let cluster = &mut self.cluster;
+        let (ticket, result) = match report {
+            Report::Beat(meters) => {
+                let now = cluster.now;
+                return cluster.member_mut(&node).beat(meters, now);
+            }
+            Report::Stored(copies) => {
+                return copies.into_iter().for_each(|copy| cluster.add_copy(&node, copy));
+            }
+            Report::InventoryDone => return cluster.mark_up(&node),
+            Report::Lost(copy) => return cluster.drop_copy(&node, &copy),
+            Report::Finished(ticket, result) => (ticket, result),
+            Report::Broke(batch, failure) => (batch, Err(failure)),
+        };
+        let succeeded = result.is_ok();
+        let result = result.map_err(|failure| Fault { node: node.clone(), failure });
+        if !cluster.tickets.settle(ticket, session, result) && succeeded {
+            self.reject(&node, ticket);
+        }
+    }
+
+    /// Promise 3: work under a retired ticket is never merged.
+    fn reject(&mut self, node: &NodeName, ticket: Ticket) {
+        self.rejections += 1;
+        tracing::warn!(
+            "rejected the work of {node} under ticket {ticket}, which has been fenced off"
+        );
+    }
+}

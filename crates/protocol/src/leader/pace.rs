@@ -1,0 +1,76 @@
+//! How fast each node has been going, from the totals in its heartbeats.
+
+use crate::{Meters, Rate, plan::Pace};
+
+/// Below this share of the median, a node is a straggler.
+const STRAGGLER_BELOW: f64 = 0.6;
+/// Smaller differences from the median are taken for noise, which is not worth moving data for.
+const NOISE_RATIO: f64 = 1.15;
+const LEAST_EVIDENCE_SECONDS: f64 = 0.2;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Horizon {
+    /// For handing out laps.
+    Recent,
+    /// For cutting slices, which a passing slowness should not change.
+    Lasting,
+}
+
+impl Horizon {
+    fn half_life_seconds(self) -> f64 {
+        match self {
+            Self::Recent => 0.5,
+            Self::Lasting => 10.0,
+        }
+    }
+}
+
+/// Sums that fade with time. A node left out for being slow fades to unknown, and is tried again.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Gauge([[Rate; 3]; 2]);
+
+impl Gauge {
+    pub fn observe(&mut self, before: &Meters, after: &Meters, elapsed_seconds: f64) {
+        let rates = |meters: &Meters| [meters.arithmetic, meters.sending, meters.receiving];
+        for horizon in [Horizon::Recent, Horizon::Lasting] {
+            let kept = 1.0 / (1.0 + elapsed_seconds / horizon.half_life_seconds());
+            let changes = rates(before).into_iter().zip(rates(after));
+            for (sum, (before, after)) in self.0[horizon as usize].iter_mut().zip(changes) {
+                sum.amount = sum.amount * kept + (after.amount - before.amount);
+                sum.seconds = sum.seconds * kept + (after.seconds - before.seconds);
+            }
+        }
+    }
+
+    /// The arithmetic's and the link's. A slow neighbour slows one direction; a slow link, both.
+    fn speeds(&self, horizon: Horizon) -> [Option<f64>; 2] {
+        let [arithmetic, sending, receiving] = self.0[horizon as usize].map(|rate| {
+            (rate.seconds > LEAST_EVIDENCE_SECONDS && rate.amount > 0.0)
+                .then(|| rate.amount / rate.seconds)
+        });
+        [arithmetic, sending.zip(receiving).map(|(a, b)| a.max(b))]
+    }
+}
+
+/// The pace of each of a group of nodes, given with its threads, and whether it is a straggler.
+pub(super) fn paces(nodes: &[(&Gauge, u32)], horizon: Horizon) -> Vec<(Pace, bool)> {
+    let speeds: Vec<_> = nodes.iter().map(|(gauge, _)| gauge.speeds(horizon)).collect();
+    let medians = [0, 1].map(|kind| {
+        let mut known: Vec<f64> = speeds.iter().filter_map(|speeds| speeds[kind]).collect();
+        known.sort_by(f64::total_cmp);
+        known.get(known.len() / 2).copied()
+    });
+    let pace = |(speeds, &(_, threads)): (&[Option<f64>; 2], &(&Gauge, u32))| {
+        let assumed = Pace::assumed(threads);
+        let judge = |kind: usize, assumed: f64| {
+            let Some(median) = medians[kind] else { return (assumed, false) };
+            let ratio = speeds[kind].unwrap_or(median) / median;
+            let noise = (1.0 / NOISE_RATIO..NOISE_RATIO).contains(&ratio);
+            (if noise { median } else { median * ratio }, ratio < STRAGGLER_BELOW)
+        };
+        let (weights_per_second, slow_core) = judge(0, assumed.weights_per_second);
+        let (link_bytes_per_second, slow_link) = judge(1, assumed.link_bytes_per_second);
+        (Pace { weights_per_second, link_bytes_per_second }, slow_core || slow_link)
+    };
+    speeds.iter().zip(nodes).map(pace).collect()
+}

@@ -1,0 +1,159 @@
+//! Answering clients.
+
+use rotamax_base::{ByteSize, Error, Result};
+
+use super::{Leader, job::Job, log::put};
+use crate::{
+    Answer, Durability, JobId, NodeName, Question, Source, Submission,
+    record::{DataRecord, JobKey, Key, Progress},
+};
+
+/// It has to fit in one etcd request, with the data record of `Source::SameAs` beside it.
+const MAX_SUBMISSION_BYTES: usize = 1 << 20;
+const MAX_PLACES: u32 = 4096;
+
+fn no_such_job(id: JobId) -> Error {
+    Error::not_found(format!("there is no job {id}; `rotamax jobs` lists them"))
+}
+
+impl Leader {
+    pub(super) fn answer(&mut self, question: Question) -> Result<Answer> {
+        let cluster = &mut self.cluster;
+        let depends_on_copies = matches!(
+            question,
+            Question::Place { .. } | Question::Submit(_) | Question::Model { .. }
+        );
+        if depends_on_copies && !cluster.settled {
+            return Err(Error::unavailable("a new leader is still hearing from the nodes"));
+        }
+        let view = |job: &Job| Answer::Job(Box::new(job.view()));
+        match question {
+            Question::Place { upload, count, bytes, replicas } => {
+                self.place(upload, count, bytes, replicas)
+            }
+            Question::Submit(submission) => self.submit(*submission),
+            Question::Job(id) => self.jobs.get(&id).map(view).ok_or_else(|| no_such_job(id)),
+            Question::Jobs => Ok(Answer::Jobs(self.jobs.values().map(Job::view).collect())),
+            Question::Cancel(id) => {
+                let job = self.jobs.get_mut(&id).ok_or_else(|| no_such_job(id))?;
+                if job.is_active() {
+                    job.progress.cancelled = true;
+                    job.save_progress(cluster);
+                    job.stop(cluster);
+                }
+                Ok(view(job))
+            }
+            Question::Delete(id) => {
+                match self.jobs.remove(&id) {
+                    Some(job) => job.delete(cluster),
+                    // The answer to an earlier try may have been lost.
+                    None if (1..self.record.next_job).contains(&id) => {}
+                    None => return Err(no_such_job(id)),
+                }
+                Ok(Answer::Done)
+            }
+            Question::Model { job: id, epoch } => {
+                let job = self.jobs.get_mut(&id).ok_or_else(|| no_such_job(id))?;
+                Ok(Answer::Model(Box::new(job.read_model(cluster, epoch)?)))
+            }
+            Question::Cluster => Ok(Answer::Cluster(Box::new(self.cluster_view()))),
+            Question::Forget(node) => self.forget(&node).map(|()| Answer::Done),
+        }
+    }
+
+    pub(super) fn forget(&mut self, node: &NodeName) -> Result<()> {
+        if self.cluster.members.get(node).is_some_and(|member| member.session.is_some()) {
+            return Err(Error::bad_input(format!("{node} is up; stop it first")));
+        }
+        if self.cluster.members.remove(node).is_some() {
+            self.cluster.log.delete(Key::Node(node.clone()));
+            self.cluster.log.announce(format!("{node} is taken to be gone for good"));
+        }
+        Ok(())
+    }
+
+    fn place(&mut self, upload: u64, count: u32, bytes: u64, replicas: u8) -> Result<Answer> {
+        let cluster = &mut self.cluster;
+        cluster.uploads.insert(upload, cluster.now);
+        let mut places = Vec::new();
+        let first = rotamax_math::mix(cluster.next_turn() as u64) as u32 as usize;
+        for index in 0..count.min(MAX_PLACES) as usize {
+            let near = cluster.circle.get((first + index) % cluster.circle.len().max(1)).cloned();
+            let to =
+                near.map(|near| cluster.destination(&near, bytes, replicas, Durability::Fsynced));
+            match to.filter(|to| to.candidates.len() >= usize::from(replicas)) {
+                Some(to) => places.push(to),
+                None if cluster.members.values().any(|member| !member.up) => {
+                    return Err(Error::unavailable("too few nodes are up to store the data"));
+                }
+                None => {
+                    return Err(Error::no_room(format!(
+                        "the job cannot fit: its files need {replicas} machines that each have {} of disk free. \
+                         Add disk or nodes, or delete jobs",
+                        ByteSize(bytes)
+                    )));
+                }
+            }
+        }
+        Ok(Answer::Places(places))
+    }
+
+    fn submit(&mut self, submission: Submission) -> Result<Answer> {
+        if let Some(job) = self.jobs.values().find(|job| job.submission.key == submission.key) {
+            self.cluster.uploads.remove(&submission.key);
+            return Ok(Answer::Job(Box::new(job.view())));
+        }
+        let data = self.check(&submission)?;
+        if let Source::Uploaded(pieces) = &submission.source {
+            let unsaved = pieces
+                .iter()
+                .filter(|(_, object)| !self.cluster.is_saved(object, submission.replicas));
+            let missing: Vec<_> = unsaved.map(|(_, object)| object.digest).collect();
+            if !missing.is_empty() {
+                return Ok(Answer::UploadsMissing(missing));
+            }
+        }
+        let progress = Progress { turn: self.next_turn(&submission.user), ..Progress::default() };
+        let mut job = Job::new(self.record.next_job, submission, progress);
+        (job.data, job.submitted_at) = (data, Some(self.cluster.now));
+        self.record.next_job += 1;
+        let mut writes = vec![
+            put(Key::Cluster, &self.record),
+            put(job.key(JobKey::Submission), &job.submission),
+            put(job.key(JobKey::Progress), &job.progress),
+        ];
+        writes.extend(job.data.as_ref().map(|data| put(job.key(JobKey::Data), data)));
+        self.cluster.log.atomically(writes);
+        self.cluster
+            .log
+            .announce(format!("job {} was submitted by {}", job.id, job.submission.user));
+        self.cluster.uploads.remove(&job.submission.key);
+        let view = job.view();
+        self.jobs.insert(job.id, job);
+        Ok(Answer::Job(Box::new(view)))
+    }
+
+    /// Returns the stored data set, if the submission names one.
+    fn check(&self, submission: &Submission) -> Result<Option<DataRecord>> {
+        submission.config.validate()?;
+        let size = serde_json::to_vec(submission).map_err(Error::bad_input)?.len();
+        let problem = match submission {
+            Submission { replicas: 0 | 1, .. } => "--replicas must be at least 2",
+            Submission { rings: Some(0), .. } => "--rings must be at least 1",
+            _ if size > MAX_SUBMISSION_BYTES => {
+                "the submission names too many files; join them, or use --shared"
+            }
+            _ if submission.parent.is_some() || submission.config.parent.is_some() => {
+                "a warm start is not possible on a cluster"
+            }
+            Submission { source: Source::SameAs(id), .. } => {
+                let data = self.jobs.get(id).ok_or_else(|| no_such_job(*id))?.data.clone();
+                return data
+                    .map(Some)
+                    .ok_or_else(|| Error::bad_input(format!("job {id} has not stored its data")));
+            }
+            _ => return Ok(None),
+        };
+        Err(Error::bad_input(problem))
+    }
+}

@@ -1,0 +1,87 @@
+//! A new leader's first step: reading back what its predecessors wrote.
+
+use std::collections::BTreeMap;
+
+use rotamax_base::{Error, Result};
+use serde::de::DeserializeOwned;
+
+use super::{Leader, history::Committed, job::Job, members::Member};
+use crate::{
+    JobId, READ_LEASE, SavedBlock,
+    record::{BatchRecord, JobKey, Key},
+};
+
+/// Records are taken out as they are used. What is left over is stale, and is deleted.
+struct Records(BTreeMap<Key, Vec<u8>>);
+
+impl Records {
+    fn take<T: DeserializeOwned>(&mut self, key: Key) -> Result<Option<T>> {
+        let parse = |value: Vec<u8>| serde_json::from_slice(&value);
+        self.0.remove(&key).map(parse).transpose().map_err(|error| Error::damaged(error).at(&key))
+    }
+
+    fn require<T: DeserializeOwned>(&mut self, job: JobId, key: JobKey) -> Result<T> {
+        let key = Key::Job(job, key);
+        self.take(key.clone())?.ok_or_else(|| Error::damaged("the record is missing").at(key))
+    }
+}
+
+impl Leader {
+    pub(super) fn restore(&mut self, records: BTreeMap<Key, Vec<u8>>) -> Result<()> {
+        let keys: Vec<Key> = records.keys().cloned().collect();
+        let mut records = Records(records);
+        match records.take(Key::Cluster)? {
+            Some(record) => self.record = record,
+            None => self.cluster.log.put(Key::Cluster, &self.record),
+        }
+        // In key order, a job's submission comes before its batches.
+        for key in keys {
+            match &key {
+                Key::Node(name) => {
+                    let spec = records.take(key.clone())?.expect("it was listed");
+                    self.cluster.members.insert(name.clone(), Member::new(spec, self.cluster.now));
+                }
+                &Key::Job(id, JobKey::Submission) => {
+                    let job = self.restore_job(id, &mut records)?;
+                    self.jobs.insert(id, job);
+                }
+                &Key::Job(id, JobKey::Batch(ticket)) => {
+                    let batch: BatchRecord = records.require(id, JobKey::Batch(ticket))?;
+                    let job = self.jobs.get_mut(&id).filter(|job| job.is_active());
+                    let pass = job.and_then(|job| job.begin_training().forward.as_mut());
+                    match pass.filter(|pass| pass.goal.epoch == batch.epoch) {
+                        Some(pass) => drop(pass.accepted.insert(ticket, batch)),
+                        None => self.cluster.log.delete(key),
+                    }
+                }
+                _ => {}
+            }
+        }
+        // Among them are the rings of the last term, which the election has already fenced off.
+        records.0.into_keys().for_each(|key| self.cluster.log.delete(key));
+        Ok(())
+    }
+
+    fn restore_job(&self, id: JobId, records: &mut Records) -> Result<Job> {
+        let submission = records.require(id, JobKey::Submission)?;
+        let mut job = Job::new(id, submission, records.require(id, JobKey::Progress)?);
+        job.data = records.take(job.key(JobKey::Data))?;
+        for epoch in 1..=job.progress.committed_epoch {
+            let mut blocks: Vec<SavedBlock> = Vec::new();
+            for page in 0.. {
+                let Some(page) =
+                    records.take::<Vec<SavedBlock>>(job.key(JobKey::Blocks(epoch, page)))?
+                else {
+                    break;
+                };
+                blocks.extend(page);
+            }
+            let view = records.require(id, JobKey::Epoch(epoch))?;
+            let normalizers = records.require(id, JobKey::Normalizers(epoch))?;
+            job.history.epochs.push(Committed { view, blocks, normalizers });
+            // Leases are not recorded, so any epoch might be being read.
+            job.history.read_leases.insert(epoch, self.cluster.now + READ_LEASE);
+        }
+        Ok(job)
+    }
+}

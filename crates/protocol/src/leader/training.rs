@@ -1,0 +1,288 @@
+//! A job's rings at work: accepting their batches, and committing epochs.
+
+use std::time::Duration;
+
+use rotamax_base::{Error, Result};
+use rotamax_schedule::{Config, fingerprint};
+
+use super::{
+    cluster::Cluster,
+    history::{Committed, History},
+    log::put,
+    pass::{Goal, Pass},
+    ring::{News, Ring},
+    stopwatch::Stopwatch,
+    tickets::Fault,
+    upkeep::{Want, Wanted},
+};
+use crate::{
+    EpochView, JobId, Object, Submission,
+    plan::Footprint,
+    record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, Progress},
+};
+
+pub(super) struct Training {
+    pub job: JobId,
+    pub config: Config,
+    pub data: DataRecord,
+    pub footprint: Footprint,
+    pub ring_limit: Option<u32>,
+    pub rings: Vec<Ring>,
+    /// The next epoch's. Its accepted batches are in etcd.
+    pub forward: Option<Pass>,
+    /// A committed epoch's, to rebuild what is lost. It goes first.
+    replay: Option<Pass>,
+    pub stopwatch: Stopwatch,
+    /// An epoch has just been committed, so the rings are idle and cheap to change.
+    pub at_boundary: bool,
+    /// After a fault that a retry may meet again, nothing new starts until then.
+    pub resting_until: Duration,
+    pub last_fault: Option<String>,
+}
+
+impl Training {
+    pub fn new(
+        job: JobId,
+        submission: &Submission,
+        data: DataRecord,
+        footprint: Footprint,
+    ) -> Self {
+        Self {
+            job,
+            config: submission.config.clone(),
+            data,
+            footprint,
+            ring_limit: submission.rings,
+            rings: Vec::new(),
+            forward: None,
+            replay: None,
+            stopwatch: Stopwatch::default(),
+            at_boundary: false,
+            resting_until: Duration::ZERO,
+            last_fault: None,
+        }
+    }
+
+    fn key(&self, key: JobKey) -> Key {
+        Key::Job(self.job, key)
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.stopwatch.began.is_some()
+    }
+
+    /// The pass that the rings are working on.
+    pub fn pass(&self) -> Option<&Pass> {
+        self.replay.as_ref().or(self.forward.as_ref())
+    }
+
+    pub fn rebuilding(&self) -> Option<&Goal> {
+        self.replay.as_ref().map(|replay| &replay.goal)
+    }
+
+    pub fn aim_at(&mut self, epoch: Option<u32>) {
+        let layout = self.footprint.layout;
+        let goal =
+            |epoch| Goal { epoch, class_blocks: (0..layout.class_blocks).collect(), merge: true };
+        self.forward = epoch.map(|epoch| Pass::new(goal(epoch), layout));
+    }
+
+    pub fn rebuild(&mut self, goal: Option<Goal>) {
+        let stage = |goal: &Goal| (goal.epoch, goal.merge);
+        if goal.as_ref().map(stage) != self.rebuilding().map(stage) {
+            if let Some(Goal { epoch, class_blocks, .. }) = &goal {
+                tracing::warn!(
+                    "job {}: rebuilding {} class blocks of epoch {epoch}",
+                    self.job,
+                    class_blocks.len()
+                );
+            }
+            self.replay = goal.map(|goal| Pass::new(goal, self.footprint.layout));
+            self.rings.iter_mut().for_each(|ring| ring.batches.clear());
+            self.forward.iter_mut().for_each(|forward| forward.stale = true);
+        } else if let Some((replay, goal)) = self.replay.as_mut().zip(goal) {
+            replay.stale |= replay.goal != goal;
+            replay.goal = goal;
+        }
+    }
+
+    pub fn want(&self, wanted: &mut Wanted, replicas: u8) {
+        wanted.add([&self.data.stats], Want::KEPT);
+        self.forward.iter().chain(&self.replay).for_each(|pass| pass.want(wanted, replicas));
+        let batches = self.rings.iter().flat_map(|ring| &ring.batches);
+        let unaccepted = batches.flat_map(|batch| batch.finished.values());
+        wanted.add(unaccepted.map(|block| &block.object), Want::urgently(replicas));
+    }
+
+    /// Fences a ring off. Its open batches go back in the queue.
+    pub fn dissolve(&mut self, cluster: &mut Cluster, index: usize, why: &str) {
+        let generation = self.rings.remove(index).generation.ticket;
+        cluster.log.delete(self.key(JobKey::Ring(generation)));
+        cluster.log.announce(format!("job {}: fenced generation {generation}: {why}", self.job));
+        self.forward.iter_mut().chain(&mut self.replay).for_each(|pass| pass.stale = true);
+    }
+
+    pub fn end(mut self, cluster: &mut Cluster) {
+        while !self.rings.is_empty() {
+            self.dissolve(cluster, 0, "the job has no more laps to run");
+        }
+        for &batch in self.forward.iter().flat_map(|forward| forward.accepted.keys()) {
+            cluster.log.delete(self.key(JobKey::Batch(batch)));
+        }
+    }
+
+    fn note_fault(&mut self, cluster: &mut Cluster, fault: &Fault) -> String {
+        cluster.blame(fault);
+        if cluster.is_up(&fault.node) {
+            self.resting_until = cluster.now + cluster.timeouts.beat() / 4;
+        }
+        self.last_fault.insert(format!("{}: {}", fault.node, fault.failure.error)).clone()
+    }
+
+    pub fn collect(&mut self, cluster: &mut Cluster, history: &mut History) -> Result<()> {
+        for index in (0..self.rings.len()).rev() {
+            let mut news = News::default();
+            let health = self.rings[index].poll(cluster, &mut news);
+            self.take_news(cluster, news, history)?;
+            let ring = &self.rings[index];
+            let merging =
+                self.pass().is_some_and(|pass| pass.is_merging_on(ring.generation.ticket));
+            if let Err(fault) = health {
+                let why = self.note_fault(cluster, &fault);
+                self.dissolve(cluster, index, &why);
+            } else if ring.retiring && ring.batches.is_empty() && !merging {
+                self.dissolve(cluster, index, "its nodes are wanted elsewhere");
+            }
+        }
+        let passes = self.forward.iter_mut().chain(&mut self.replay);
+        let faults: Vec<Fault> =
+            passes.flat_map(|pass| pass.poll_merges(cluster, &self.rings)).collect();
+        for fault in faults {
+            self.note_fault(cluster, &fault);
+            // Mass behind a cut link is as good as lost.
+            self.revoke(cluster, |_, object| fault.failure.input == Some(object.digest));
+        }
+        self.revoke(cluster, |cluster, object| !cluster.has(object));
+        self.finish_replay(cluster, history);
+        Ok(())
+    }
+
+    fn take_news(&mut self, cluster: &mut Cluster, news: News, history: &History) -> Result<()> {
+        for fault in &news.not_started {
+            self.note_fault(cluster, fault);
+            self.forward.iter_mut().chain(&mut self.replay).for_each(|pass| pass.stale = true);
+        }
+        for (ticket, batch, spent) in news.sealed {
+            self.last_fault = None;
+            if let Some(replay) = &mut self.replay {
+                let committed =
+                    history.epoch(batch.epoch).expect("only a committed epoch is replayed");
+                if let Some((wrong, _)) =
+                    batch.laps.iter().find(|(j, block)| committed.blocks[*j as usize] != *block)
+                {
+                    return Err(Error::damaged(format!(
+                        "class block {wrong} of epoch {} was lost, and came out different when it was rebuilt",
+                        batch.epoch
+                    )));
+                }
+                replay.accepted.insert(ticket, batch);
+                continue;
+            }
+            spent.into_iter().for_each(|(node, spent)| self.stopwatch.add(node, spent));
+            cluster.log.put(self.key(JobKey::Batch(ticket)), &batch);
+            self.forward
+                .as_mut()
+                .expect("a batch belongs to a pass")
+                .accepted
+                .insert(ticket, batch);
+        }
+        Ok(())
+    }
+
+    fn revoke(&mut self, cluster: &mut Cluster, is_lost: impl Fn(&Cluster, &Object) -> bool) {
+        if let Some(replay) = &mut self.replay {
+            replay.revoke(|object| is_lost(cluster, object));
+        }
+        let Some(forward) = &mut self.forward else { return };
+        for batch in forward.revoke(|object| is_lost(cluster, object)) {
+            cluster.log.delete(self.key(JobKey::Batch(batch)));
+            cluster
+                .log
+                .announce(format!("job {}: revoked batch {batch}, which lost a copy", self.job));
+        }
+    }
+
+    /// Rebuilt normalizers are the same numbers, but may be cut into other objects.
+    fn finish_replay(&mut self, cluster: &mut Cluster, history: &mut History) {
+        let Some(replay) = &self.replay else { return };
+        let Some((_, normalizers, _)) = replay.result() else { return };
+        let committed = &mut history.epochs[replay.goal.epoch as usize - 1];
+        let saved = normalizers.iter().all(|span| cluster.is_saved(&span.object, history.replicas));
+        if saved && committed.normalizers != normalizers {
+            cluster.log.put(self.key(JobKey::Normalizers(replay.goal.epoch)), &normalizers);
+            committed.normalizers = normalizers;
+        }
+    }
+
+    /// Promise 1: the counter moves, in one transaction with the epoch's record, only when nodes on
+    /// enough machines have each said, in their present sessions, that they have every object fsynced.
+    pub fn commit(
+        &mut self,
+        cluster: &mut Cluster,
+        history: &mut History,
+        progress: &mut Progress,
+    ) -> bool {
+        let Some(forward) = self.forward.as_ref().filter(|_| self.replay.is_none()) else {
+            return false;
+        };
+        let Some((blocks, normalizers, loss)) = forward.result() else { return false };
+        let mut objects = blocks
+            .iter()
+            .map(|block| &block.object)
+            .chain(normalizers.iter().map(|span| &span.object));
+        if !objects.all(|object| cluster.is_saved(object, history.replicas)) {
+            return false;
+        }
+        let epoch = forward.goal.epoch;
+        assert_eq!(epoch, progress.committed_epoch + 1, "the counter moves by one");
+        let places = self.rings.iter().flat_map(|ring| &ring.places);
+        let threads = places.map(|place| cluster.members[place.node()].spec.threads).sum();
+        let (seconds, time) = self.stopwatch.lap(cluster.now, threads);
+        let fingerprint = fingerprint(&blocks.iter().map(|block| block.digest).collect::<Vec<_>>());
+        let view =
+            EpochView { epoch, seconds, loss: loss.mean(self.data.shape.rows), fingerprint, time };
+        progress.committed_epoch = epoch;
+
+        for (page, blocks) in blocks.chunks(BLOCKS_PER_PAGE).enumerate() {
+            cluster.log.put(self.key(JobKey::Blocks(epoch, page as u32)), &blocks);
+        }
+        cluster.log.atomically(vec![
+            put(self.key(JobKey::Normalizers(epoch)), &normalizers),
+            put(self.key(JobKey::Epoch(epoch)), &view),
+            put(self.key(JobKey::Progress), progress),
+        ]);
+        cluster.log.announce(format!(
+            "job {}: committed epoch {epoch}, {}",
+            self.job,
+            fingerprint.short()
+        ));
+        for &batch in forward.accepted.keys() {
+            cluster.log.delete(self.key(JobKey::Batch(batch)));
+        }
+        history.epochs.push(Committed { view, blocks, normalizers });
+        self.at_boundary = true;
+        true
+    }
+
+    pub fn dispatch(&mut self, cluster: &mut Cluster, history: &History) {
+        if cluster.now < self.resting_until {
+            return;
+        }
+        self.seat_members(cluster);
+        self.refresh_costs(cluster, history);
+        let Some(pass) = self.replay.as_mut().or(self.forward.as_mut()) else { return };
+        pass.dispatch(cluster, &mut self.rings, history.inputs_of(pass.goal.epoch));
+        let in_flight = self.rings.iter().any(|ring| ring.laps_in_flight() > 0);
+        self.stopwatch.observe(cluster.now, pass.has_queue(), in_flight);
+    }
+}

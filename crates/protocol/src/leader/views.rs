@@ -1,0 +1,153 @@
+//! The leader's state, as clients are shown it.
+
+use std::collections::BTreeMap;
+
+use rotamax_base::{Error, Result};
+use rotamax_schedule::Layout;
+
+use super::{
+    Leader, cluster::Cluster, history::History, job::Job, pace::Horizon, ring::Ring,
+    training::Training,
+};
+use crate::{ClusterView, JobView, ModelView, NodeName, NodeView, READ_LEASE, RingView};
+
+impl Training {
+    /// Why a job that has nodes is not getting on, if it is not.
+    pub fn waiting_for(&self, cluster: &Cluster, history: &History) -> Option<String> {
+        if let Some(goal) = self.rebuilding() {
+            let (count, epoch) = (goal.class_blocks.len(), goal.epoch);
+            return Some(format!(
+                "{count} class blocks of epoch {epoch} to be rebuilt, because copies were lost"
+            ));
+        }
+        if self.rings.iter().any(|ring| ring.laps_in_flight() > 0) {
+            return None;
+        }
+        let hosts: std::collections::BTreeSet<&str> =
+            cluster.up().map(|member| member.spec.host.as_str()).collect();
+        if hosts.len() < usize::from(history.replicas) {
+            return Some(format!(
+                "more nodes: a commit needs copies on {} machines",
+                history.replicas
+            ));
+        }
+        let retry =
+            self.last_fault.as_ref().map(|fault| format!("another try, after a fault on {fault}"));
+        retry.or_else(|| {
+            let uncommitted = self.pass()?.all_laps_accepted() && !cluster.short_since.is_empty();
+            uncommitted.then(|| "room for every copy of the epoch, to commit it".to_owned())
+        })
+    }
+}
+
+impl Job {
+    pub fn view(&self) -> JobView {
+        let rings = self.training.as_ref().map_or(&[][..], |training| &training.rings);
+        let ring_view = |ring: &Ring| RingView {
+            generation: ring.generation.ticket,
+            members: ring.members(),
+            laps_in_flight: ring.laps_in_flight() as u32,
+        };
+        let accepted =
+            self.training.as_ref().and_then(Training::pass).map_or(0, |pass| pass.laps().count());
+        let finished: usize =
+            rings.iter().flat_map(|ring| &ring.batches).map(|batch| batch.finished.len()).sum();
+        JobView {
+            job: self.id,
+            name: self.submission.name.clone(),
+            user: self.submission.user.clone(),
+            state: self.state(),
+            admitted: self.progress.shape.is_some(),
+            waiting_for: self.waiting_for.clone(),
+            error: self.progress.failure.clone(),
+            shape: self.shape(),
+            planned_epochs: self.planned_epochs(),
+            committed_epoch: self.progress.committed_epoch,
+            fingerprint: self.history.epochs.last().map(|last| last.view.fingerprint),
+            epochs: self.history.epochs.iter().map(|committed| committed.view.clone()).collect(),
+            laps_done: (accepted + finished) as u32,
+            class_blocks: self
+                .shape()
+                .map_or(0, |shape| Layout::new(&self.submission.config, shape).class_blocks),
+            loading_seconds: self.loading_seconds,
+            rings: rings.iter().map(ring_view).collect(),
+        }
+    }
+
+    /// Promise 4: only the history is ever shown, and only a commit adds to it.
+    pub fn read_model(&mut self, cluster: &mut Cluster, epoch: Option<u32>) -> Result<ModelView> {
+        let (id, history) = (self.id, &mut self.history);
+        let (epoch, last) = (epoch.unwrap_or(history.last_epoch()), history.last_epoch());
+        let (Some(committed), Some(data)) = (history.epoch(epoch), &self.data) else {
+            return Err(Error::not_found(match last {
+                0 => format!("job {id} has not committed an epoch yet"),
+                _ => format!("job {id} has committed epochs 1 to {last}, not epoch {epoch}"),
+            }));
+        };
+        let whole = || committed.blocks.iter().all(|block| cluster.has(&block.object));
+        if !history.keeps(epoch) && !whole() {
+            return Err(Error::not_found(format!(
+                "the weights of job {id} at epoch {epoch} have been collected; submit with --keep-epochs to keep them"
+            )));
+        }
+        let (all, past) = (0..data.shape.example_blocks, &history.epochs[..epoch as usize]);
+        let view = ModelView {
+            job: id,
+            epoch,
+            fingerprint: committed.view.fingerprint,
+            config: self.submission.config.clone(),
+            shape: data.shape,
+            data_hash: data.hash,
+            catalogue: cluster.locate(data.catalogue),
+            blocks: committed
+                .blocks
+                .iter()
+                .map(|block| (cluster.locate(block.object), block.digest))
+                .collect(),
+            normalizers: past
+                .iter()
+                .map(|past| cluster.locate_spans(&past.normalizers, &all))
+                .collect(),
+            epochs: past.iter().map(|past| past.view.clone()).collect(),
+        };
+        history.read_leases.insert(epoch, cluster.now + READ_LEASE);
+        Ok(view)
+    }
+}
+
+impl Leader {
+    pub(super) fn cluster_view(&self) -> ClusterView {
+        let cluster = &self.cluster;
+        let mut seated = BTreeMap::new();
+        for training in self.trainings() {
+            let nodes: Vec<NodeName> = training.nodes().cloned().collect();
+            let candidates = training.candidates(cluster, &nodes, Horizon::Lasting);
+            seated.extend(
+                nodes.into_iter().zip(candidates.iter().map(|c| (training.job, c.straggler))),
+            );
+        }
+        let nodes = cluster.members.values().map(|member| {
+            let seat = seated.get(member.name());
+            NodeView {
+                spec: member.spec.clone(),
+                up: member.up,
+                job: seat.map(|seat| seat.0),
+                straggler: seat.is_some_and(|seat| seat.1),
+                stored_bytes: member.stored_bytes,
+                meters: member.meters.map(|(meters, _)| meters).unwrap_or_default(),
+            }
+        });
+        let unavailable =
+            cluster.short_since.keys().filter(|digest| !cluster.copies.contains_key(digest));
+        ClusterView {
+            leader: self.name.clone(),
+            term: self.term,
+            nodes: nodes.collect(),
+            copies_to_repair: cluster.short_since.len() as u64,
+            objects_unavailable: unavailable.count() as u64,
+            rejections: self.rejections,
+            transactions: cluster.log.transactions,
+            reports: self.reports,
+        }
+    }
+}

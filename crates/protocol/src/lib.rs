@@ -1,0 +1,19 @@
+//! The cluster's messages and decisions. Events and the time go in, and actions come out: nothing
+//! here touches a socket, a disk, a clock or a thread.
+
+mod api;
+pub mod leader;
+mod names;
+pub mod plan;
+pub mod record;
+mod request;
+mod session;
+mod settings;
+mod task;
+
+pub use api::*;
+pub use names::*;
+pub use request::*;
+pub use session::*;
+pub use settings::*;
+pub use task::*;

@@ -1,0 +1,75 @@
+//! How long a ring takes over its laps.
+
+use super::{Problem, SeatPlan};
+
+/// What it costs a core to encrypt, check and copy a byte, in or out.
+const CORE_SECONDS_PER_BYTE: f64 = 0.7e-9;
+
+/// How fast a node is.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Pace {
+    /// On one thread.
+    pub weights_per_second: f64,
+    pub link_bytes_per_second: f64,
+}
+
+impl Pace {
+    /// Assumed until a node has been measured: 625 Mbit/s for each core.
+    pub fn assumed(threads: u32) -> Self {
+        Self { weights_per_second: 1.2e10, link_bytes_per_second: 78e6 * f64::from(threads) }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RingCost {
+    /// Between one lap's end and the next's, in a ring that is kept full: its slowest member's.
+    pub period_seconds: f64,
+    /// Of one lap that never has to queue.
+    pub latency_seconds: f64,
+    /// The most laps worth having in flight.
+    pub window: u32,
+}
+
+impl RingCost {
+    /// `seats` gives each member's threads and pace.
+    pub fn of<'a>(
+        problem: &Problem,
+        seats: impl ExactSizeIterator<Item = (&'a SeatPlan, u32, Pace)>,
+    ) -> Self {
+        let layout = problem.footprint.layout;
+        let lap_weights =
+            (layout.shape.nonzeros + layout.shape.rows) as f64 * f64::from(layout.block_width);
+        let hops = if seats.len() > 1 { 1.0 } else { 0.0 };
+        let saved_copies = f64::from(problem.replicas - 1);
+        let (mut cost, mut window) = (Self::default(), 0.0);
+        for (seat, threads, pace) in seats {
+            let share = seat.slice.len() as f64 / f64::from(layout.shape.example_blocks);
+            let link_bytes = problem.block_bytes as f64 * (hops + share * saved_copies);
+            let link = link_bytes / pace.link_bytes_per_second;
+            let arithmetic = share * lap_weights / pace.weights_per_second;
+            let cores =
+                (arithmetic + 2.0 * link_bytes * CORE_SECONDS_PER_BYTE) / f64::from(threads);
+            // A block takes up a buffer while it arrives, is worked on and leaves.
+            let buffers = (arithmetic + 2.0 * link) / f64::from(seat.buffers);
+            cost.period_seconds = cost.period_seconds.max(cores).max(link).max(1.2 * buffers);
+            cost.latency_seconds += arithmetic + link;
+            // Fewer laps than buffers: a ring in which every buffer is full cannot move.
+            window += (f64::from(seat.buffers) - 0.5).min(1.5 * f64::from(threads) + 1.0);
+        }
+        Self { window: window as u32, ..cost }
+    }
+
+    pub fn laps_per_second(&self) -> f64 {
+        1.0 / self.period_seconds
+    }
+
+    /// The window for `laps` laps, cut so that they go in even waves and none runs last alone.
+    pub fn window_for(&self, laps: f64) -> u32 {
+        let waves = (laps / f64::from(self.window)).ceil().max(1.0);
+        ((laps / waves).ceil() as u32).clamp(1, self.window)
+    }
+
+    pub fn seconds_for(&self, laps: f64) -> f64 {
+        (laps * self.period_seconds).max(self.latency_seconds)
+    }
+}

@@ -1,0 +1,103 @@
+//! What a job takes of a node's memory.
+
+use std::ops::Range;
+
+use rotamax_schedule::{Layout, Normalizer, Tally};
+
+/// The program, its threads' stacks, its connections and the pieces that they are moving.
+pub const PROCESS_BYTES: u64 = 24 << 20;
+
+/// A ring has two batches open at most: one finishing and one starting.
+pub(crate) const OPEN_BATCHES: usize = 2;
+
+/// One class block being worked on, and one arriving.
+pub(crate) const MIN_BUFFERS: u32 = 2;
+
+/// All that a node's tasks and queries may hold together.
+pub fn task_budget_bytes(memory_bytes: u64) -> u64 {
+    memory_bytes.saturating_sub(PROCESS_BYTES)
+}
+
+/// A seat leaves this much, so that queries, repairs and other jobs' ingest go on beside it.
+pub(crate) fn side_bytes(memory_bytes: u64) -> u64 {
+    (memory_bytes / 16).max(8 << 20)
+}
+
+pub fn seat_budget_bytes(memory_bytes: u64) -> u64 {
+    task_budget_bytes(memory_bytes).saturating_sub(side_bytes(memory_bytes))
+}
+
+#[derive(Clone, Debug)]
+pub struct Footprint {
+    pub layout: Layout,
+    /// The memory for example blocks `0..i`, with their normalizers and tallies.
+    before: Vec<u64>,
+}
+
+impl Footprint {
+    /// Before the example blocks have been made.
+    pub fn estimated(layout: Layout) -> Self {
+        let count = layout.shape.example_blocks;
+        let mean = layout.shape.data_bytes().div_ceil(count.into());
+        Self::measured(layout, (0..count).map(|_| mean))
+    }
+
+    pub fn measured(layout: Layout, example_block_bytes: impl Iterator<Item = u64>) -> Self {
+        let rows = layout.shape.rows.div_ceil(layout.shape.example_blocks.into());
+        let mut before = vec![0];
+        for bytes in example_block_bytes {
+            before.push(before[before.len() - 1] + bytes + Self::state_bytes(rows));
+        }
+        Self { layout, before }
+    }
+
+    /// The normalizers and tallies of this many rows.
+    pub fn state_bytes(rows: u64) -> u64 {
+        rows * (size_of::<Normalizer>() + OPEN_BATCHES * size_of::<Tally>()) as u64
+    }
+
+    pub fn example_blocks(&self) -> u32 {
+        self.layout.shape.example_blocks
+    }
+
+    pub fn slice_bytes(&self, slice: &Range<u32>) -> u64 {
+        self.before[slice.end as usize] - self.before[slice.start as usize]
+    }
+
+    pub fn all_slices_bytes(&self) -> u64 {
+        self.slice_bytes(&(0..self.example_blocks()))
+    }
+
+    /// A seat's buffers, and the schedule's tables of classes.
+    pub fn overhead_bytes(&self, buffers: u32) -> u64 {
+        u64::from(buffers) * self.layout.block_buffer_bytes
+            + u64::from(self.layout.shape.classes) * 64
+    }
+
+    /// The end of the longest slice from `start` that fits in `bytes`.
+    pub(crate) fn slice_end(&self, start: u32, bytes: u64) -> u32 {
+        let limit = self.before[start as usize].saturating_add(bytes);
+        self.before.partition_point(|&before| before <= limit) as u32 - 1
+    }
+
+    /// How many nodes with these memories, taken in order, make the shortest ring.
+    pub fn ring_length(&self, memories: impl Iterator<Item = u64>) -> Option<usize> {
+        let (mut end, mut members) = (0, 0);
+        for memory in memories {
+            let room = seat_budget_bytes(memory).saturating_sub(self.overhead_bytes(MIN_BUFFERS));
+            let next = self.slice_end(end, room);
+            members += usize::from(next > end);
+            end = next;
+            if end == self.example_blocks() {
+                return Some(members);
+            }
+        }
+        None
+    }
+
+    /// The least memory with which a node can hold any one example block.
+    pub fn least_seat_bytes(&self) -> u64 {
+        let largest = self.before.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0);
+        largest + self.overhead_bytes(MIN_BUFFERS)
+    }
+}

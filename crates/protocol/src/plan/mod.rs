@@ -1,0 +1,16 @@
+//! Arithmetic about room and time. The leader and `rotamax plan` get their answers from the same
+//! functions.
+
+mod admission;
+mod cost;
+mod footprint;
+mod placement;
+
+pub use admission::{Needs, Verdict, admit};
+pub use cost::{Pace, RingCost};
+pub use footprint::{Footprint, PROCESS_BYTES, seat_budget_bytes, task_budget_bytes};
+pub use placement::{Candidate, Placement, Problem, RingPlan, SeatPlan};
+pub(crate) use {
+    admission::BATCHES_PER_EPOCH,
+    footprint::{OPEN_BATCHES, side_bytes},
+};

@@ -1,0 +1,147 @@
+//! What the leader keeps in etcd, as JSON: all that its successor needs.
+//!
+//! Where copies are is not recorded. A new leader learns that from the nodes themselves.
+
+use std::{fmt, ops::Range, str::FromStr};
+
+use rotamax_base::{Digest, Error};
+use rotamax_schedule::Shape;
+use serde::{Deserialize, Serialize};
+
+use crate::{JobId, NodeName, Object, SavedBlock, Span, Ticket};
+
+/// Keeps a model's list of class blocks within etcd's limit on one request.
+pub const BLOCKS_PER_PAGE: usize = 1024;
+
+/// A record's key, below the prefix of the cluster's state.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Key {
+    /// A [`ClusterRecord`].
+    Cluster,
+    /// A [`NodeSpec`](crate::NodeSpec).
+    Node(NodeName),
+    Job(JobId, JobKey),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum JobKey {
+    /// A [`Submission`](crate::Submission). The job exists for as long as this does.
+    Submission,
+    Progress,
+    Data,
+    /// An [`EpochView`](crate::EpochView), written by the commit.
+    Epoch(u32),
+    /// An epoch and a page: a list of [`SavedBlock`].
+    Blocks(u32, u32),
+    /// An epoch's normalizers: a list of [`Span`].
+    Normalizers(u32),
+    /// Deleting it fences the generation off.
+    Ring(Ticket),
+    /// Writing it accepts the batch's laps. It is deleted once they are committed, or lost.
+    Batch(Ticket),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClusterRecord {
+    /// A node refuses any other cluster's leader, which would collect all its copies as garbage.
+    pub id: u64,
+    pub next_job: JobId,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    /// The counter of promise 1.
+    pub committed_epoch: u32,
+    /// Its place in the fair queue.
+    pub turn: u64,
+    /// Set when the job is admitted.
+    pub shape: Option<Shape>,
+    /// Its disk is reserved.
+    pub started: bool,
+    pub cancelled: bool,
+    pub failure: Option<Error>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DataRecord {
+    pub hash: Digest,
+    pub shape: Shape,
+    pub catalogue: Object,
+    pub stats: Object,
+    pub example_blocks: Vec<Object>,
+}
+
+impl DataRecord {
+    pub fn objects(&self) -> impl Iterator<Item = &Object> {
+        [&self.catalogue, &self.stats].into_iter().chain(&self.example_blocks)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RingRecord {
+    pub members: Vec<(NodeName, Range<u32>)>,
+}
+
+/// Laps that one ring has finished, with their mass.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchRecord {
+    pub epoch: u32,
+    pub generation: Ticket,
+    pub laps: Vec<(u32, SavedBlock)>,
+    pub mass: Vec<Span>,
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (job, key) = match self {
+            Self::Cluster => return write!(f, "cluster"),
+            Self::Node(name) => return write!(f, "nodes/{name}"),
+            Self::Job(job, key) => (job, key),
+        };
+        write!(f, "jobs/{job}/")?;
+        match key {
+            JobKey::Submission => write!(f, "submission"),
+            JobKey::Progress => write!(f, "progress"),
+            JobKey::Data => write!(f, "data"),
+            JobKey::Epoch(epoch) => write!(f, "epochs/{epoch}"),
+            JobKey::Blocks(epoch, page) => write!(f, "blocks/{epoch}/{page}"),
+            JobKey::Normalizers(epoch) => write!(f, "normalizers/{epoch}"),
+            JobKey::Ring(generation) => write!(f, "rings/{generation}"),
+            JobKey::Batch(batch) => write!(f, "batches/{batch}"),
+        }
+    }
+}
+
+impl FromStr for Key {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        parse_key(text).ok_or_else(|| Error::damaged(format!("etcd has an unknown key, `{text}`")))
+    }
+}
+
+fn parse_key(text: &str) -> Option<Key> {
+    if let Some(name) = text.strip_prefix("nodes/") {
+        return Some(Key::Node(name.into()));
+    }
+    let ticket = |text: &str| {
+        let (term, serial) = text.split_once('.')?;
+        Some(Ticket { term: term.parse().ok()?, serial: serial.parse().ok()? })
+    };
+    let parts: Vec<&str> = text.split('/').collect();
+    let key = match parts[..] {
+        ["cluster"] => return Some(Key::Cluster),
+        ["jobs", _, "submission"] => JobKey::Submission,
+        ["jobs", _, "progress"] => JobKey::Progress,
+        ["jobs", _, "data"] => JobKey::Data,
+        ["jobs", _, "epochs", epoch] => JobKey::Epoch(epoch.parse().ok()?),
+        ["jobs", _, "blocks", epoch, page] => {
+            JobKey::Blocks(epoch.parse().ok()?, page.parse().ok()?)
+        }
+        ["jobs", _, "normalizers", epoch] => JobKey::Normalizers(epoch.parse().ok()?),
+        ["jobs", _, "rings", generation] => JobKey::Ring(ticket(generation)?),
+        ["jobs", _, "batches", batch] => JobKey::Batch(ticket(batch)?),
+        _ => return None,
+    };
+    Some(Key::Job(parts[1].parse().ok()?, key))
+}

@@ -1,0 +1,36 @@
+//! The first message of every conversation with a node.
+
+use std::ops::Range;
+
+use rotamax_base::Digest;
+use serde::{Deserialize, Serialize};
+
+use crate::{Durability, Hello, JobId, Object, Pin, Question, Ticket};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Reply `Welcome`. The connection then carries a session.
+    Join(Box<Hello>),
+    /// Reply `Answer`. A node that does not lead passes it on, unless it was `passed_on` already.
+    Ask { question: Question, passed_on: bool },
+    /// Reply `()`, then for each range in turn its bytes, each piece after a reply `()` of its own.
+    Read(Vec<(Digest, Range<u64>)>),
+    /// Reply `()`, then the sender's bytes, then reply `()` once they are stored.
+    Write { object: Object, durability: Durability, pin: Pin },
+    /// Reply `()` when there is room, then the sender's bytes, then reply `()`.
+    HandOff { stamp: Stamp, bytes: u64 },
+    /// Reply `()` when there is room, then the sender's query, then reply with the scores.
+    Score { bytes: u64 },
+}
+
+/// Carried by every hand-off, for its receiver to check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub job: JobId,
+    pub generation: Ticket,
+    pub batch: Ticket,
+    pub epoch: u32,
+    pub class_block: u32,
+    /// How many of the lap's tiles are done.
+    pub step: u32,
+}

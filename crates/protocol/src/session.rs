@@ -1,0 +1,79 @@
+//! The one connection between a worker and its leader.
+//!
+//! It is ordered and reliable while it lasts. When it ends, the leader retires every ticket that it
+//! gave on it and forgets the node's copies; the next session starts from a fresh inventory. So a
+//! node that comes back with an empty disk, or an old one, is simply believed about what it has now.
+
+use std::ops::Range;
+
+use rotamax_base::Digest;
+use serde::{Deserialize, Serialize};
+
+use crate::{Failure, NodeSpec, Outcome, StoredCopy, Task, Term, Ticket};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    pub spec: NodeSpec,
+    /// The cluster that this node's disk belongs to, once it has joined one.
+    pub cluster: Option<u64>,
+    /// The newest term that this node has served.
+    pub term: Term,
+    /// Tickets from an earlier session that it was still working on. They are all rejected.
+    pub held: Vec<Ticket>,
+    /// The slice still in its memory, and the stats object of its data set.
+    pub slice: Option<(Digest, Range<u32>)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Welcome {
+    pub cluster: u64,
+    pub term: Term,
+}
+
+/// Leader to worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    Beat,
+    Start(Ticket, Box<Task>),
+    /// Stop the task if it is running, and free what it holds.
+    Release(Ticket),
+    /// Delete the copies with these numbers.
+    Remove(Vec<u64>),
+}
+
+/// Worker to leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Report {
+    Beat(Meters),
+    Stored(Vec<StoredCopy>),
+    /// Every copy that was on the disk when the session began has now been reported.
+    InventoryDone,
+    /// The copy was found damaged, and is gone.
+    Lost(StoredCopy),
+    Finished(Ticket, Result<Outcome, Failure>),
+    /// A class block of this batch could not be handed on.
+    Broke(Ticket, Failure),
+}
+
+/// Running totals since the process started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Meters {
+    /// Weights read by tiles, and the thread-seconds that took.
+    pub arithmetic: Rate,
+    /// Bytes of class blocks, and the seconds during which any were moving.
+    pub sending: Rate,
+    pub receiving: Rate,
+    /// All that went to sockets.
+    pub sent_bytes: u64,
+    pub memory_bytes: u64,
+    pub peak_memory_bytes: u64,
+    /// Hand-offs and writes refused because their sender had been fenced off.
+    pub rejections: u64,
+    pub damaged_copies: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Rate {
+    pub amount: f64,
+    pub seconds: f64,
+}

@@ -1,0 +1,201 @@
+//! The work that a leader gives to a worker, and what comes of it.
+//!
+//! Every task is a deterministic function of stored objects, so running one twice is harmless. A
+//! task's outputs stay pinned, and its memory held, until the leader releases its ticket.
+
+use std::{ops::Range, sync::Arc};
+
+use rotamax_base::{Digest, Error};
+use rotamax_data::{Part, Piece, ReadOptions};
+use rotamax_schedule::{Config, LossSum, Shape};
+use serde::{Deserialize, Serialize};
+
+use crate::{Destination, Durability, JobId, Located, NodeName, Object, Peer, Ticket};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Task {
+    /// One step of ingest. It fails with `NoRoom` if it needs more memory than this and finds none.
+    Ingest { step: IngestStep, memory_bytes: u64 },
+    /// Load a slice and hold it: take a place in a ring.
+    Seat(Seat),
+    /// Load an epoch's normalizers and start an empty tally of mass.
+    Open(Open),
+    /// Take one class block round the ring and save it.
+    Lap(Lap),
+    /// Save a batch's tally, once it holds exactly these class blocks' mass.
+    Seal { batch: Ticket, class_blocks: Vec<u32>, to: Destination },
+    /// Add up the batches' mass for part of a slice, and save the next normalizers.
+    Merge(Merge),
+    /// Make a copy here.
+    Copy { from: Located, durability: Durability },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum IngestStep {
+    /// Find the parts under these paths.
+    List {
+        paths: Vec<String>,
+    },
+    /// `upload` holds the piece's bytes if a client sent them. Otherwise the piece names a path.
+    Parse {
+        piece: Piece,
+        upload: Option<Object>,
+        options: ReadOptions,
+        chunk_bytes: u64,
+    },
+    Combine {
+        summaries: Vec<Located>,
+    },
+    Catalogue {
+        summary: Located,
+        options: ReadOptions,
+        to: Destination,
+    },
+    /// The chunks are on this node.
+    Scatter {
+        chunks: Vec<Object>,
+        first_row: u64,
+        catalogue: Located,
+    },
+    Assemble {
+        blocks: Range<u32>,
+        runs: Arc<[RunsAt]>,
+        catalogue: Located,
+        to: Destination,
+    },
+}
+
+/// The runs that one node has scattered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunsAt {
+    pub holder: Peer,
+    pub runs: Vec<Digest>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seat {
+    pub job: JobId,
+    pub generation: Ticket,
+    pub config: Config,
+    pub stats: Located,
+    pub slice: Range<u32>,
+    pub example_blocks: Vec<Located>,
+    /// How many class blocks may be here at once.
+    pub buffers: u32,
+    /// The member that holds the next slice.
+    pub next: Peer,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Open {
+    pub generation: Ticket,
+    pub batch: Ticket,
+    pub epoch: u32,
+    /// Last epoch's, covering the slice. Empty in the first epoch.
+    pub normalizers: Vec<Span<Located>>,
+}
+
+/// Given to the member that holds the example block at which the lap starts, and ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lap {
+    pub batch: Ticket,
+    pub class_block: u32,
+    /// Absent in the first epoch.
+    pub weights: Option<Located>,
+    pub to: Destination,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Merge {
+    pub generation: Ticket,
+    pub epoch: u32,
+    pub blocks: Range<u32>,
+    pub normalizers: Vec<Span<Located>>,
+    /// Each example block is covered once by every batch.
+    pub mass: Vec<Span<Located>>,
+    pub to: Destination,
+}
+
+/// An object with one section for each of a run of example blocks: mass, or normalizers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span<T = Object> {
+    pub blocks: Range<u32>,
+    pub object: T,
+}
+
+/// A class block at the end of a lap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedBlock {
+    /// Its packed bytes.
+    pub object: Object,
+    /// The hash of its canonical dense weights, which goes into the fingerprint.
+    pub digest: Digest,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    Listed(Vec<Part>),
+    Parsed(Parsed),
+    Combined(Table),
+    Catalogued(Catalogued),
+    /// Runs or example blocks.
+    Saved(Vec<Object>),
+    Lapped(SavedBlock),
+    Sealed {
+        mass: Object,
+        spent: Spent,
+    },
+    Merged {
+        normalizers: Object,
+        loss: LossSum,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parsed {
+    pub chunks: Vec<Object>,
+    pub rows: u64,
+    pub summary: Table,
+}
+
+/// A summary or a catalogue, which takes more memory than its bytes do.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    pub object: Object,
+    pub memory_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Catalogued {
+    pub catalogue: Table,
+    /// The catalogue's part of the data hash.
+    pub digest: Digest,
+    /// The small part of the catalogue that training needs.
+    pub stats: Object,
+    pub shape: Shape,
+}
+
+/// What one member spent on one batch.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Spent {
+    pub arithmetic_seconds: f64,
+    pub handed_on_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Failure {
+    pub error: Error,
+    /// The peer that did not answer, if that was the trouble.
+    pub peer: Option<NodeName>,
+    /// The input that could not be read, if that was the trouble.
+    pub input: Option<Digest>,
+    /// The memory that the task needed and could not get, if that was the trouble.
+    pub memory_bytes: Option<u64>,
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self { error, peer: None, input: None, memory_bytes: None }
+    }
+}
