@@ -1,0 +1,47 @@
+//! Rows as Python hands them over. Arrays are read where they lie.
+
+use std::path::PathBuf;
+
+use numpy::PyReadonlyArray1;
+use pyo3::prelude::*;
+use rotamax_data::CsrRows;
+use rotamax_train::Source;
+
+/// `rotamax._data.Matrix`.
+#[derive(FromPyObject)]
+pub struct Matrix<'py> {
+    row_starts: PyReadonlyArray1<'py, u64>,
+    indices: PyReadonlyArray1<'py, u32>,
+    values: PyReadonlyArray1<'py, f32>,
+    labels: Vec<String>,
+    row_labels: PyReadonlyArray1<'py, u32>,
+    weights: Option<PyReadonlyArray1<'py, f32>>,
+}
+
+impl Matrix<'_> {
+    pub fn rows(&self) -> PyResult<CsrRows<'_>> {
+        Ok(CsrRows {
+            row_starts: self.row_starts.as_slice()?,
+            indices: self.indices.as_slice()?,
+            values: self.values.as_slice()?,
+            labels: &self.labels,
+            row_labels: self.row_labels.as_slice()?,
+            weights: self.weights.as_ref().map(|weights| weights.as_slice()).transpose()?,
+        })
+    }
+}
+
+#[derive(FromPyObject)]
+pub enum TrainingData<'py> {
+    Matrix(Matrix<'py>),
+    Files(Vec<PathBuf>),
+}
+
+impl TrainingData<'_> {
+    pub fn source(&self) -> PyResult<Source<'_>> {
+        match self {
+            Self::Matrix(matrix) => matrix.rows().map(Source::Rows),
+            Self::Files(paths) => Ok(Source::Files(paths)),
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! `rotamax._native`. It only carries arguments across: `python/rotamax` shapes them, and the other
+//! crates do the work. Options and reports cross as JSON, so their keys are defined in one place.
+
+#![cfg(feature = "extension")]
+
+mod data;
+mod model;
+mod task;
+mod train;
+
+use std::ffi::OsString;
+
+use pyo3::prelude::*;
+use rotamax_base::{Error, Result};
+use serde::{Serialize, de::DeserializeOwned};
+
+#[pymodule(name = "_native")]
+fn native(module: &Bound<PyModule>) -> PyResult<()> {
+    module.add("__version__", env!("CARGO_PKG_VERSION"))?;
+    module.add_function(wrap_pyfunction!(command, module)?)?;
+    module.add_function(wrap_pyfunction!(train::train, module)?)?;
+    module.add_class::<model::Model>()
+}
+
+/// Runs the `rotamax` command, and returns its exit status.
+#[pyfunction]
+fn command(py: Python, arguments: Vec<OsString>) -> u8 {
+    py.detach(|| rotamax::run(arguments))
+}
+
+/// The exception of the error's kind, from `rotamax.errors`.
+fn exception(error: Error) -> PyErr {
+    Python::attach(|py| {
+        let kind = serde_json::to_value(error.kind).expect("a kind is a string");
+        let made = py
+            .import("rotamax.errors")
+            .and_then(|errors| errors.call_method1("_of_kind", (kind.as_str(), error.message)));
+        made.map_or_else(|failure| failure, PyErr::from_value)
+    })
+}
+
+fn to_json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("reports have string keys")
+}
+
+/// Goes by way of a `Value`, so that an error quotes no position in text that nobody wrote.
+fn from_json<T: DeserializeOwned>(json: &str) -> Result<T> {
+    serde_json::from_str(json).and_then(serde_json::from_value).map_err(Error::bad_input)
+}

@@ -1,0 +1,249 @@
+//! A trained model, in a folder or on a cluster.
+
+use std::path::PathBuf;
+
+use numpy::{IntoPyArray, PyArray1, PyReadwriteArray2};
+use pyo3::prelude::*;
+use rayon::prelude::*;
+use rotamax_base::{ByteSize, Error, Result};
+use rotamax_data::{Catalogue, CsrRows, Format, RawRow};
+use rotamax_model::{
+    LocalModel, Partial, Provenance, Query, Scorer, Weights, compare::compare, evaluate, row_bytes,
+};
+
+use crate::{
+    data::Matrix,
+    exception,
+    task::{Task, carry_on},
+    to_json,
+};
+
+/// A thread is worth starting for about this many scores.
+const SCORES_PER_THREAD: usize = 200_000;
+
+pub enum Home {
+    Folder(LocalModel),
+}
+
+#[pyclass(frozen, module = "rotamax._native")]
+pub struct Model(pub Home);
+
+#[derive(FromPyObject)]
+enum Rows<'py> {
+    Matrix(Matrix<'py>),
+    Texts(Vec<String>),
+}
+
+#[derive(Clone, Copy)]
+enum RowsRef<'a> {
+    Matrix(CsrRows<'a>),
+    Texts(&'a [String]),
+}
+
+type Array<'py, T> = Bound<'py, PyArray1<T>>;
+
+#[pymethods]
+impl Model {
+    #[new]
+    fn new(py: Python, folder: PathBuf, memory: Option<String>) -> PyResult<Self> {
+        let model = py.detach(|| LocalModel::open(&folder, parse_size(memory)?));
+        model.map(Home::Folder).map(Self).map_err(exception)
+    }
+
+    #[pyo3(name = "provenance")]
+    fn provenance_json(&self) -> String {
+        to_json(self.provenance())
+    }
+
+    fn labels(&self) -> &[String] {
+        self.catalogue().labels()
+    }
+
+    /// Each row's `top` best classes and their probabilities, row after row.
+    fn predict<'py>(
+        &self,
+        py: Python<'py>,
+        rows: Rows,
+        top: u32,
+        threads: usize,
+    ) -> PyResult<(Array<'py, u32>, Array<'py, f64>)> {
+        let rows = rows.view()?;
+        let (mut classes, mut probabilities) = (Vec::new(), Vec::new());
+        Task::run(py, self.threads_for(rows, threads), None, |_| {
+            self.each_batch(rows, top, |_, queries| {
+                for partial in self.score(queries, top)? {
+                    classes.extend(partial.best().iter().map(|best| best.class));
+                    probabilities.extend(partial.best().iter().map(|&best| partial.probability(best)));
+                }
+                Ok(())
+            })
+        })?;
+        Ok((classes.into_pyarray(py), probabilities.into_pyarray(py)))
+    }
+
+    /// Fills `table`, which has a row for each row and a column for each class.
+    fn scores(
+        &self,
+        py: Python,
+        rows: Rows,
+        mut table: PyReadwriteArray2<f32>,
+        threads: usize,
+    ) -> PyResult<()> {
+        let (rows, table, classes) = (rows.view()?, table.as_slice_mut()?, self.labels().len());
+        Task::run(py, self.threads_for(rows, threads), None, |_| {
+            self.each_batch(rows, 0, |first, queries| {
+                let table = &mut table[first * classes..][..queries.len() * classes];
+                self.local()?.fill_scores(queries, table)
+            })
+        })
+    }
+
+    fn intercepts(&self, py: Python) -> PyResult<Vec<f32>> {
+        let mut all = Vec::new();
+        Task::run(py, 0, None, |_| {
+            self.local()?.each_group(|shards| all.extend(shards.iter().flat_map(|s| s.intercepts())))
+        })?;
+        Ok(all)
+    }
+
+    /// Fills `table`, which has a row for each index in the data and a column for each class.
+    fn weights(&self, py: Python, mut table: PyReadwriteArray2<f32>) -> PyResult<()> {
+        let (table, classes) = (table.as_slice_mut()?, self.labels().len());
+        let keys = self.catalogue().feature_keys();
+        Task::run(py, 0, None, |_| {
+            self.local()?.each_group(|shards| {
+                for (shard, (feature, row)) in shards.iter().flat_map(|s| s.rows().map(move |r| (s, r))) {
+                    let start = keys[feature as usize] as usize * classes;
+                    table[start + shard.classes().start as usize..][..row.len()].copy_from_slice(row);
+                }
+            })
+        })
+    }
+
+    fn evaluate(&self, py: Python, data: Vec<PathBuf>) -> PyResult<String> {
+        Task::run(py, 0, None, |_| Ok(to_json(&evaluate(self, &data, Format::Auto)?)))
+    }
+
+    /// The comparison as JSON, as text and as a web page.
+    fn compare(
+        &self,
+        py: Python,
+        new: &Self,
+        names: (String, String),
+        data: Vec<PathBuf>,
+    ) -> PyResult<(String, String, String)> {
+        Task::run(py, 0, None, |_| {
+            let found = compare((&names.0, self), (&names.1, new), &data, Format::Auto)?;
+            Ok((to_json(&found), found.to_string(), found.to_html()))
+        })
+    }
+
+    fn save(&self, py: Python, folder: PathBuf) -> PyResult<()> {
+        Task::run(py, 0, None, |_| match &self.0 {
+            Home::Folder(model) => model.folder().copy_to(&folder),
+        })
+    }
+}
+
+impl Model {
+    fn scorer(&self) -> &dyn Scorer {
+        match &self.0 {
+            Home::Folder(model) => model,
+        }
+    }
+
+    fn local(&self) -> Result<&LocalModel> {
+        match &self.0 {
+            Home::Folder(model) => Ok(model),
+        }
+    }
+
+    fn threads_for(&self, rows: RowsRef, most: usize) -> usize {
+        let worthwhile = (rows.len() * self.labels().len()).div_ceil(SCORES_PER_THREAD).max(1);
+        match most {
+            0 if worthwhile == 1 => 1,
+            0 => worthwhile.min(std::thread::available_parallelism().map_or(1, usize::from)),
+            _ => worthwhile.min(most),
+        }
+    }
+
+    /// Gives `visit` the number of each batch's first row, and its queries.
+    fn each_batch(
+        &self,
+        rows: RowsRef,
+        top: u32,
+        mut visit: impl FnMut(usize, &[Query]) -> Result<()>,
+    ) -> Result<()> {
+        let batch_rows = (self.batch_bytes() / row_bytes(rows.mean_nonzeros(), top)).max(1);
+        let catalogue = self.catalogue();
+        (0..rows.len()).step_by(batch_rows).try_for_each(|first| {
+            carry_on()?;
+            let batch = (first..rows.len().min(first + batch_rows)).into_par_iter();
+            let queries = batch.map(|row| rows.query(row, catalogue));
+            visit(first, &queries.collect::<Result<Vec<_>>>()?)
+        })
+    }
+}
+
+/// The model itself, but for stopping between batches after Ctrl-C.
+impl Scorer for Model {
+    fn provenance(&self) -> &Provenance {
+        self.scorer().provenance()
+    }
+
+    fn catalogue(&self) -> &Catalogue {
+        self.scorer().catalogue()
+    }
+
+    fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
+        carry_on()?;
+        self.scorer().score(queries, top)
+    }
+
+    fn squared_norm(&self) -> Result<f64> {
+        self.scorer().squared_norm()
+    }
+
+    fn batch_bytes(&self) -> usize {
+        self.scorer().batch_bytes()
+    }
+}
+
+impl Rows<'_> {
+    fn view(&self) -> PyResult<RowsRef<'_>> {
+        match self {
+            Self::Matrix(matrix) => matrix.rows().map(RowsRef::Matrix),
+            Self::Texts(texts) => Ok(RowsRef::Texts(texts)),
+        }
+    }
+}
+
+impl RowsRef<'_> {
+    fn len(self) -> usize {
+        match self {
+            Self::Matrix(matrix) => matrix.rows(),
+            Self::Texts(texts) => texts.len(),
+        }
+    }
+
+    fn mean_nonzeros(self) -> usize {
+        let total = match self {
+            Self::Matrix(matrix) => matrix.indices.len(),
+            Self::Texts(texts) => texts.iter().map(|text| text.len() / 4).sum(),
+        };
+        total / self.len().max(1)
+    }
+
+    fn query(self, index: usize, catalogue: &Catalogue) -> Result<Query> {
+        let mut row = RawRow::default();
+        match self {
+            Self::Matrix(matrix) => matrix.read_row(index, &mut row)?,
+            Self::Texts(texts) => row = catalogue.text_row("", &texts[index]),
+        }
+        catalogue.encode(&row).map(Query::from)
+    }
+}
+
+pub fn parse_size(size: Option<String>) -> Result<Option<ByteSize>, Error> {
+    size.map(|size| size.parse()).transpose()
+}

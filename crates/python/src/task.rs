@@ -1,0 +1,94 @@
+//! Long work without the GIL. It runs on threads of its own, while the calling thread stays free
+//! to notice Ctrl-C and to draw progress: Python does both on its main thread only.
+
+use std::{
+    cell::OnceCell,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc::{self, RecvTimeoutError},
+    },
+    time::Duration,
+};
+
+use pyo3::prelude::*;
+use rotamax_base::{Error, Result};
+
+use crate::exception;
+
+const TICK: Duration = Duration::from_millis(50);
+
+thread_local! {
+    static CURRENT: OnceCell<Arc<Task>> = const { OnceCell::new() };
+}
+
+#[derive(Default)]
+pub struct Task {
+    stopped: AtomicBool,
+    /// What is going on, and the share of it that is done.
+    progress: Mutex<Option<(String, f64)>>,
+}
+
+impl Task {
+    /// Runs `work` in a pool of `threads`, or of one for each core if that is 0. A new pool for
+    /// each call costs microseconds, and unlike a shared one it survives a `fork`.
+    pub fn run<T: Send>(
+        py: Python,
+        threads: usize,
+        on_progress: Option<&Py<PyAny>>,
+        work: impl FnOnce(&Self) -> Result<T> + Send,
+    ) -> PyResult<T> {
+        let task = Arc::new(Self::default());
+        let shared = task.clone();
+        let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(threads)
+            .start_handler(move |_| CURRENT.with(|current| drop(current.set(shared.clone()))))
+            .build()
+            .map_err(|error| exception(Error::no_room(error).at("starting threads")))?;
+        let task = &*task;
+        py.detach(|| {
+            // The scope waits for the work to end, and passes on its panic if it has one.
+            pool.in_place_scope(|scope| {
+                let (sender, receiver) = mpsc::channel();
+                scope.spawn(move |_| drop(sender.send(work(task))));
+                let result = task.watch(&receiver, on_progress);
+                task.stopped.store(true, Relaxed);
+                result
+            })
+        })?
+        .map_err(exception)
+    }
+
+    fn watch<T>(
+        &self,
+        result: &mpsc::Receiver<Result<T>>,
+        on_progress: Option<&Py<PyAny>>,
+    ) -> PyResult<Result<T>> {
+        loop {
+            let received = result.recv_timeout(TICK);
+            let progress = self.progress.lock().expect("no thread panicked").take();
+            if let (Some(on_progress), Some(progress)) = (on_progress, progress) {
+                Python::attach(|py| on_progress.call1(py, progress).map(drop))?;
+            }
+            match received {
+                Ok(result) => return Ok(result),
+                Err(RecvTimeoutError::Timeout) => Python::attach(|py| py.check_signals())?,
+                Err(RecvTimeoutError::Disconnected) => return Ok(Err(Error::cancelled("it panicked"))),
+            }
+        }
+    }
+
+    pub fn report(&self, stage: impl Into<String>, share: f64) {
+        *self.progress.lock().expect("no thread panicked") = Some((stage.into(), share));
+    }
+
+    /// An error once the caller has stopped waiting.
+    pub fn carry_on(&self) -> Result<()> {
+        if self.stopped.load(Relaxed) { Err(Error::cancelled("interrupted")) } else { Ok(()) }
+    }
+}
+
+/// [`Task::carry_on`] for the task that this thread belongs to.
+pub fn carry_on() -> Result<()> {
+    CURRENT.with(|current| current.get().map_or(Ok(()), |task| task.carry_on()))
+}

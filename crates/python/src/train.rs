@@ -1,0 +1,64 @@
+//! Training on this machine, by the same path as `rotamax train`.
+
+use std::{num::NonZero, path::PathBuf, sync::OnceLock};
+
+use pyo3::prelude::*;
+use rotamax_base::Result;
+use rotamax_data::ReadOptions;
+use rotamax_schedule::Config;
+use rotamax_train::{Event, Machine, Options};
+use serde::Deserialize;
+use serde_json::{Map, Value};
+
+use crate::{data::TrainingData, from_json, task::Task, to_json};
+
+/// Python gives a job's keys and the read options in one set of keywords.
+pub fn parse_options(json: &str) -> Result<(Config, ReadOptions)> {
+    let read_keys: Map<_, _> = from_json(&to_json(&ReadOptions::default()))?;
+    let (read, config): (Map<_, _>, Map<_, _>) = from_json::<Map<String, Value>>(json)?
+        .into_iter()
+        .partition(|(key, _)| read_keys.contains_key(key));
+    Ok((from_json(&to_json(&config))?, from_json(&to_json(&read))?))
+}
+
+#[derive(Deserialize)]
+struct Place {
+    out: PathBuf,
+    warm_start: Option<PathBuf>,
+    threads: usize,
+    memory: Option<String>,
+}
+
+#[pyfunction]
+pub fn train(
+    py: Python,
+    data: TrainingData,
+    options: &str,
+    place: &str,
+    on_progress: Option<Py<PyAny>>,
+) -> PyResult<()> {
+    let source = data.source()?;
+    Task::run(py, 1, on_progress.as_ref(), |task| {
+        let (config, read) = parse_options(options)?;
+        let Place { out, warm_start, threads, memory } = from_json(place)?;
+        let memory_bytes = crate::model::parse_size(memory)?.map(|size| size.0);
+        let machine = Machine { threads: NonZero::new(threads), memory_bytes, kernel: None };
+        let options = Options { read, machine, out: Some(out), warm_start, ..Options::default() };
+        let epochs = OnceLock::new();
+        let progress = |event: Event| {
+            show(task, event, &epochs);
+            task.carry_on()
+        };
+        rotamax_train::train(source, &config, &options, &progress).map(drop)
+    })
+}
+
+fn show(task: &Task, event: Event, epochs: &OnceLock<u32>) {
+    let total = f64::from(epochs.get().copied().unwrap_or(1));
+    match event {
+        Event::Ingest(step, share) => task.report("reading", (step as u8 as f64 + share) / 3.0),
+        Event::Started { epochs: planned, .. } => drop(epochs.set(planned)),
+        Event::Tiles { epoch, share } => task.report("training", (f64::from(epoch - 1) + share) / total),
+        Event::Epoch(report) => task.report("training", f64::from(report.epoch) / total),
+    }
+}

@@ -1,0 +1,44 @@
+"""Exact softmax regression over very many classes, with the same bits on any number of machines."""
+
+from importlib import import_module
+from typing import TYPE_CHECKING, Any
+
+from . import errors
+from ._native import __version__
+
+if TYPE_CHECKING:
+    from ._client import Client, Job
+    from ._estimator import SoftmaxClassifier
+    from ._model import Comparison, Model, Predictions, train
+
+__all__ = [
+    "Client",
+    "Comparison",
+    "Job",
+    "Model",
+    "Predictions",
+    "SoftmaxClassifier",
+    "__version__",
+    "errors",
+    "train",
+]
+
+_HOMES = {
+    "Client": "_client",
+    "Job": "_client",
+    "SoftmaxClassifier": "_estimator",
+    "Comparison": "_model",
+    "Model": "_model",
+    "Predictions": "_model",
+    "train": "_model",
+}
+
+if not TYPE_CHECKING:
+    # Nodes run as `python -m rotamax node`, under a memory budget that has no room for numpy.
+    def __getattr__(name: str) -> Any:
+        if name not in _HOMES:
+            raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+        return getattr(import_module(f".{_HOMES[name]}", __name__), name)
+
+    def __dir__() -> list[str]:
+        return __all__

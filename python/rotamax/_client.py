@@ -1,0 +1,156 @@
+"""A connection to a cluster."""
+
+import getpass
+import json
+import os
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Literal
+
+from numpy.typing import ArrayLike
+
+from . import _data, _native, errors
+from ._data import StrPath
+from ._model import Model
+from ._progress import progress_bar
+
+
+@dataclass(frozen=True)
+class Job:
+    """A job as it was when it was looked at."""
+
+    id: int
+    name: str | None
+    user: str
+    state: Literal["queued", "loading", "training", "done", "failed", "cancelled"]
+    waiting_for: str | None
+    committed_epoch: int
+    fingerprint: str | None
+    """The hash of the committed epoch's weights."""
+    error: errors.RotamaxError | None
+    epochs: list[dict[str, Any]] = field(repr=False)
+    """Each committed epoch's `seconds`, `loss` and `fingerprint`."""
+
+    @classmethod
+    def _of(cls, view: dict[str, Any]) -> "Job":
+        same = "name", "user", "state", "waiting_for", "committed_epoch", "fingerprint", "epochs"
+        error = view["error"] and errors._of_kind(**view["error"])
+        return cls(id=view["job"], error=error, **{key: view[key] for key in same})
+
+
+class Client:
+    """A cluster: the folder of `cluster up` or a connection file, by default `$ROTAMAX_CLUSTER`.
+
+    Calls ride out the loss of nodes and of the leader. Ctrl-C ends a call, and never a job.
+    """
+
+    def __init__(self, cluster: StrPath | None = None) -> None:
+        cluster = cluster or os.environ.get("ROTAMAX_CLUSTER")
+        if not cluster:
+            raise errors.BadInputError("name a cluster, or set ROTAMAX_CLUSTER")
+        self.path = Path(cluster).absolute()
+        self._connection = os.getpid(), _native.Cluster(self.path)
+
+    @property
+    def _native(self) -> "_native.Cluster":
+        # A forked child has none of its parent's threads.
+        if self._connection[0] != os.getpid():
+            self._connection = os.getpid(), _native.Cluster(self.path)
+        return self._connection[1]
+
+    def submit(
+        self,
+        data: Any,
+        y: ArrayLike | None = None,
+        *,
+        sample_weight: ArrayLike | None = None,
+        name: str | None = None,
+        shared: bool = False,
+        warm_start: Job | int | None = None,
+        rings: int | None = None,
+        replicas: int = 2,
+        keep_epochs: bool = False,
+        progress: bool = False,
+        **options: Any,
+    ) -> Job:
+        """Returns once the job is known to fit, and raises `NoRoomError` if it cannot.
+
+        `data`, `y` and `options` are as for `rotamax.train`, and give the same model. Files are
+        streamed in, unless they are `shared`: at paths that every node can read.
+        """
+        submission = {
+            "user": _user(),
+            "name": name,
+            "shared": shared,
+            "parent": None if warm_start is None else _id(warm_start),
+            "rings": rings,
+            "replicas": replicas,
+            "keep_epochs": keep_epochs,
+        }
+        rows = _data.training_data(data, y, sample_weight)
+        with progress_bar(progress) as show:
+            view = self._native.submit(rows, _data.options_json(options), json.dumps(submission), show)
+        return Job._of(json.loads(view))
+
+    def wait(self, job: Job | int, *, progress: bool = True) -> Job:
+        """Returns the job once it is done. If it fails or is cancelled, raises the reason."""
+        with progress_bar(progress) as show:
+            return Job._of(json.loads(self._native.wait(_id(job), show)))
+
+    def status(self, job: Job | int) -> Job:
+        """The job as it is now."""
+        return Job._of(json.loads(self._native.job(_id(job))))
+
+    def jobs(self) -> list[Job]:
+        """Every user's jobs."""
+        return [Job._of(view) for view in json.loads(self._native.jobs())]
+
+    def nodes(self) -> list[dict[str, Any]]:
+        """Each node that the cluster knows, and whether it is `up`."""
+        nodes = json.loads(self._native.view())["nodes"]
+        return [{**node.pop("spec"), **node.pop("meters"), **node} for node in nodes]
+
+    def cancel(self, job: Job | int) -> Job:
+        """Stops a job. What it has committed stays."""
+        return Job._of(json.loads(self._native.cancel(_id(job))))
+
+    def delete(self, job: Job | int) -> None:
+        """Forgets a job, and frees whatever no other job uses."""
+        self._native.delete(_id(job))
+
+    def model(self, job: Job | int, epoch: int | None = None) -> Model:
+        """One committed epoch, by default the latest, to be queried where it lies."""
+        native = self._native.model(_id(job), epoch)
+        return Model(native, f"{_id(job)}@{json.loads(native.provenance())['epoch']}")
+
+    def export(self, job: Job | int, folder: StrPath, epoch: int | None = None) -> Model:
+        """Writes the very files that `train` would have, and opens them."""
+        self.model(job, epoch).save(folder)
+        return Model.load(folder)
+
+    def _train_and_delete(self, X: Any, y: ArrayLike, *, progress: bool, **options: Any) -> Model:
+        job = self.submit(X, y, progress=progress, **options)
+        try:
+            self.wait(job, progress=progress)
+            return Model._temporary(self.model(job).save)
+        finally:
+            with suppress(errors.RotamaxError):
+                self.delete(job)
+
+    def __repr__(self) -> str:
+        return f"Client({str(self.path)!r})"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Client, (self.path,)
+
+
+def _id(job: Job | int) -> int:
+    return job.id if isinstance(job, Job) else job
+
+
+def _user() -> str:
+    try:
+        return os.environ.get("ROTAMAX_USER") or getpass.getuser()
+    except (KeyError, OSError):
+        return f"uid-{os.getuid()}"

@@ -1,0 +1,208 @@
+"""The scikit-learn estimator."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from numbers import Integral
+from typing import Any, Literal
+
+import numpy as np
+from joblib import effective_n_jobs
+from numpy.typing import ArrayLike, NDArray
+from scipy.special import log_softmax, softmax
+from sklearn.base import BaseEstimator, ClassifierMixin
+from sklearn.utils import check_array, check_random_state
+from sklearn.utils.multiclass import check_classification_targets
+from sklearn.utils.validation import check_is_fitted, validate_data
+
+from . import _data
+from ._client import Client
+from ._model import Model, Predictions, train
+from .errors import BadInputError
+
+_FLOATS = (np.float32, np.float64)
+
+
+class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
+    """Multinomial logistic regression with an L2 penalty, for sparse rows and very many classes.
+
+    It minimises the objective of `LogisticRegression`, by stochastic gradient descent. The same
+    data and parameters give the same bits on any machine, at any `n_jobs`, and on any cluster.
+
+    Parameters
+    ----------
+    C : float, default=None
+        The inverse strength of the penalty. By default it is 30 over a typical row's squared
+        length, so that the units of the features do not matter.
+    epochs : int, default=10
+        Passes over the data. Small data sets need many more.
+    step : float, default=None
+        The first step, over a typical row's squared length. By default, that of `rotamax train`.
+    class_weight : "balanced" or dict, default=None
+        As in scikit-learn.
+    block_width : int, default=None
+        Classes in a class block. By default it follows from the data.
+    random_state : int or RandomState, default=0
+        The seed. `None` draws one.
+    warm_start : bool, default=False
+        Start each `fit` from the last one's model, matched by label and column.
+    cluster : path or Client, default=None
+        Train there. The model is brought back, and the job is then deleted.
+    n_jobs : int, default=-1
+        Threads on this machine. -1 is one for each core.
+    verbose : bool, default=False
+        Show a progress bar.
+
+    Attributes
+    ----------
+    classes_ : ndarray of shape (n_classes,)
+    coef_ : ndarray of shape (n_classes, n_features), or (1, n_features) for two classes
+        Dense, and built afresh each time that it is read.
+    intercept_ : ndarray of shape (n_classes,), or (1,) for two classes
+    fingerprint_ : str
+        The hash of the weights.
+    model_ : Model
+        `model_.save(folder)` writes a folder that the `rotamax` command reads.
+    n_features_in_, feature_names_in_
+        As in scikit-learn.
+    """
+
+    def __init__(
+        self,
+        *,
+        C: float | None = None,
+        epochs: int = 10,
+        step: float | None = None,
+        class_weight: Literal["balanced"] | Mapping[Any, float] | None = None,
+        block_width: int | None = None,
+        random_state: int | np.random.RandomState | None = 0,
+        warm_start: bool = False,
+        cluster: _data.StrPath | Client | None = None,
+        n_jobs: int | None = -1,
+        verbose: bool = False,
+    ) -> None:
+        self.C = C
+        self.epochs = epochs
+        self.step = step
+        self.class_weight = class_weight
+        self.block_width = block_width
+        self.random_state = random_state
+        self.warm_start = warm_start
+        self.cluster = cluster
+        self.n_jobs = n_jobs
+        self.verbose = verbose
+
+    def fit(self, X: Any, y: ArrayLike, sample_weight: ArrayLike | None = None) -> SoftmaxClassifier:
+        """Trains a model. Ctrl-C stops it."""
+        X, y = validate_data(self, X, y, accept_sparse="csr", dtype=_FLOATS)
+        check_classification_targets(y)
+        classes = np.unique(y)
+        if len(classes) < 2:
+            raise BadInputError("y has only one class; a classifier needs two or more")
+        model = self._train(X, y, _checked_weights(sample_weight, X.shape[0]), classes)
+
+        place = {_data.label_name(label): index for index, label in enumerate(classes)}
+        # The model orders strings that spell integers by value, and numpy orders them by letter.
+        self._places = np.array([place[label] for label in model.labels])
+        self.classes_, self.model_, self.fingerprint_ = classes, model, model.fingerprint
+        return self
+
+    def _train(self, X: Any, y: ArrayLike, weights: Any, classes: NDArray[Any]) -> Model:
+        options: dict[str, Any] = {
+            "C": self.C,
+            "epochs": self.epochs,
+            "step": self.step,
+            "class_weight": _weights_of_present(self.class_weight, classes),
+            "block_width": self.block_width,
+            "seed": _seed(self.random_state),
+            "sample_weight": weights,
+            "progress": self.verbose,
+        }
+        if self.cluster is None:
+            parent = getattr(self, "model_", None) if self.warm_start else None
+            return train(X, y, warm_start=parent, threads=self._threads(), **options)
+        if self.warm_start:
+            raise BadInputError("for a warm start on a cluster, use Client.submit(warm_start=job)")
+        client = self.cluster if isinstance(self.cluster, Client) else Client(self.cluster)
+        return client._train_and_delete(X, y, **options)
+
+    def predict(self, X: Any) -> NDArray[Any]:
+        """Each row's likeliest class."""
+        return self.predict_top_k(X, 1).labels[:, 0]
+
+    def predict_top_k(self, X: Any, k: int = 5) -> Predictions:
+        """Each row's `k` likeliest classes and their probabilities, without a table of them all."""
+        X = self._checked(X)
+        best, probabilities = self.model_._best_classes(X, k, self._threads())
+        return Predictions(self.classes_[self._places[best]], probabilities)
+
+    def predict_proba(self, X: Any) -> NDArray[np.float64]:
+        """Every class's probability, in the order of `classes_`."""
+        return np.asarray(softmax(self._scores(X), axis=1))
+
+    def predict_log_proba(self, X: Any) -> NDArray[np.float64]:
+        """The logarithm of `predict_proba`."""
+        return np.asarray(log_softmax(self._scores(X), axis=1))
+
+    def decision_function(self, X: Any) -> NDArray[np.float64]:
+        """Every class's score or, for two classes, the log-odds of the second."""
+        scores = self._scores(X)
+        return scores[:, 1] - scores[:, 0] if len(self.classes_) == 2 else scores
+
+    @property
+    def coef_(self) -> NDArray[np.float32]:
+        check_is_fitted(self)
+        table = np.zeros((self.n_features_in_, len(self.classes_)), np.float32)
+        self.model_._native.weights(table)
+        return self._as_scikit_learn_has_it(table.T)
+
+    @property
+    def intercept_(self) -> NDArray[np.float32]:
+        check_is_fitted(self)
+        return self._as_scikit_learn_has_it(np.array(self.model_._native.intercepts(), np.float32))
+
+    def _as_scikit_learn_has_it(self, by_class: NDArray[np.float32]) -> NDArray[np.float32]:
+        by_class = by_class[np.argsort(self._places)]
+        return np.diff(by_class, axis=0) if len(by_class) == 2 else by_class
+
+    def _scores(self, X: Any) -> NDArray[np.float64]:
+        X = self._checked(X)
+        table = np.empty((X.shape[0], len(self.classes_)), np.float32)
+        self.model_._native.scores(_data.matrix(X), table, self._threads())
+        return table[:, np.argsort(self._places)].astype(np.float64)
+
+    def _checked(self, X: Any) -> Any:
+        check_is_fitted(self)
+        return validate_data(self, X, accept_sparse="csr", dtype=_FLOATS, reset=False)
+
+    def _threads(self) -> int:
+        return 0 if self.n_jobs == -1 else int(effective_n_jobs(self.n_jobs))
+
+    def __sklearn_is_fitted__(self) -> bool:
+        return hasattr(self, "model_")
+
+    def __sklearn_tags__(self) -> Any:
+        tags = super().__sklearn_tags__()
+        tags.input_tags.sparse = True
+        return tags
+
+
+def _checked_weights(weights: Any, rows: int) -> NDArray[np.float64] | None:
+    if weights is None:
+        return None
+    if np.isscalar(weights):
+        weights = np.full(rows, weights)
+    return np.asarray(check_array(weights, ensure_2d=False, input_name="sample_weight"))
+
+
+def _weights_of_present(class_weight: Any, classes: NDArray[Any]) -> Any:
+    """A fold of a cross-validation may lack a rare class. A misspelt label is still an error."""
+    if isinstance(class_weight, Mapping) and all(label in class_weight for label in classes):
+        return {label: class_weight[label] for label in classes}
+    return class_weight
+
+
+def _seed(random_state: Any) -> int:
+    if isinstance(random_state, Integral):
+        return int(random_state)
+    return int(check_random_state(random_state).randint(2**31))

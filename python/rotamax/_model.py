@@ -1,0 +1,192 @@
+"""A trained model, and training one on this machine."""
+
+import json
+import os
+import shutil
+import tempfile
+import weakref
+from collections.abc import Callable
+from functools import cached_property
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+from scipy import sparse
+
+from . import _data, _native
+from ._data import Paths, StrPath
+from ._progress import progress_bar
+from .errors import BadInputError
+
+
+class Predictions(NamedTuple):
+    """A row for each row that was asked about, best first."""
+
+    labels: NDArray[Any]
+    probabilities: NDArray[np.float64]
+
+
+class Comparison(dict[str, Any]):
+    """What `rotamax compare --json` prints. As a string it is the report that the command prints."""
+
+    def __init__(self, found: str, text: str, html: str) -> None:
+        super().__init__(json.loads(found))
+        self._text = text
+        self.html = html
+        """The report as one web page."""
+
+    def __repr__(self) -> str:
+        return self._text
+
+
+class Model:
+    """One epoch of one model, in a folder or on a cluster. The answers are the same either way.
+
+    It comes from `Model.load`, `train` or `Client.model`. One in a folder can be pickled.
+    """
+
+    def __init__(self, native: _native.Model, name: str, folder: Path | None = None) -> None:
+        self._native = native
+        self._folder = folder
+        self.name = name
+        provenance = json.loads(native.provenance())
+        self.fingerprint: str = provenance["fingerprint"]
+        self.epoch: int = provenance["epoch"]
+        self.data_hash: str = provenance["data_hash"]
+        self.config: dict[str, Any] = provenance["config"]
+
+    @classmethod
+    def load(cls, folder: StrPath, *, memory: int | str | None = None) -> "Model":
+        """Opens a model's folder. Weights that do not fit in `memory` are streamed from it."""
+        path = Path(folder).absolute()
+        return cls(_native.Model(path, _size(memory)), os.fspath(folder), path)
+
+    @classmethod
+    def _temporary(cls, write: Callable[[Path], object]) -> "Model":
+        """A model in a folder of its own, which goes when the model does."""
+        scratch = Path(tempfile.mkdtemp(prefix="rotamax-"))
+        try:
+            write(scratch / "model")
+            model = cls.load(scratch / "model", memory=2**62)
+        except BaseException:
+            shutil.rmtree(scratch, ignore_errors=True)
+            raise
+        weakref.finalize(model, _remove, scratch, os.getpid())
+        model.name = model.fingerprint[:12]
+        return model
+
+    @cached_property
+    def labels(self) -> NDArray[np.object_]:
+        """The labels, as strings, in class order."""
+        return np.array(self._native.labels(), dtype=object)
+
+    def predict(self, X: Any, top: int = 5, *, threads: int | None = None) -> Predictions:
+        """The `top` likeliest labels of each row of a matrix or, for a text model, of each string."""
+        classes, probabilities = self._best_classes(X, top, threads)
+        return Predictions(self.labels[classes], probabilities)
+
+    def evaluate(self, data: Paths) -> dict[str, float]:
+        """What `rotamax evaluate` measures on these labelled files."""
+        return dict(json.loads(self._native.evaluate(_data.paths(data))))
+
+    def compare(self, new: "Model", data: Paths = ()) -> Comparison:
+        """Whether `new` is the same model, why not, and how the two do on labelled files."""
+        names = self.name, new.name
+        return Comparison(*self._native.compare(new._native, names, _data.paths(data)))
+
+    def save(self, folder: StrPath) -> None:
+        """Writes the model's folder, which appears whole or not at all."""
+        self._native.save(Path(folder))
+
+    def _best_classes(
+        self, X: Any, top: int, threads: int | None
+    ) -> tuple[NDArray[np.uint32], NDArray[np.float64]]:
+        if top < 1:
+            raise BadInputError(f"top is {top}; it must be at least 1")
+        top = min(top, len(self.labels))
+        classes, probabilities = self._native.predict(_rows(X), top, threads or 0)
+        return classes.reshape(-1, top), probabilities.reshape(-1, top)
+
+    def __repr__(self) -> str:
+        return f"<Model {self.fingerprint[:12]}: {len(self.labels)} classes, epoch {self.epoch}>"
+
+    def __deepcopy__(self, memo: object) -> "Model":
+        return self
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        if self._folder is None:
+            raise TypeError("a model on a cluster cannot be pickled; export it first")
+        files = (path for path in sorted(self._folder.rglob("*")) if path.is_file())
+        contents = {str(path.relative_to(self._folder)): path.read_bytes() for path in files}
+        # Checked afterwards: the folder may have been replaced at any time since it was opened.
+        if Model.load(self._folder).fingerprint != self.fingerprint:
+            raise BadInputError(f"{self._folder} holds another model now")
+        return _unpickle, (contents,)
+
+
+def train(
+    data: Any,
+    y: ArrayLike | None = None,
+    *,
+    sample_weight: ArrayLike | None = None,
+    out: StrPath | None = None,
+    warm_start: Model | None = None,
+    threads: int | None = None,
+    memory: int | str | None = None,
+    progress: bool = False,
+    **options: Any,
+) -> Model:
+    """Trains on this machine, as `rotamax train` does.
+
+    `data` is the paths of files and folders, or a matrix with its labels in `y`. `options` are the
+    keys of a job file, such as `C`, `epochs` and `seed`, and those for reading, such as `ngrams`.
+    Without `out`, the model lives in a temporary folder for as long as it is in use.
+    """
+    if warm_start is not None and warm_start._folder is None:
+        raise BadInputError("the model to start from is on a cluster; export it first")
+    rows = _data.training_data(data, y, sample_weight)
+
+    def write(folder: Path) -> None:
+        place = {
+            "out": folder,
+            "warm_start": warm_start and warm_start._folder,
+            "threads": threads or 0,
+            "memory": _size(memory),
+        }
+        with progress_bar(progress) as show:
+            _native.train(rows, _data.options_json(options), json.dumps(place, default=str), show)
+
+    if out is None:
+        return Model._temporary(write)
+    write(Path(out))
+    return Model.load(out)
+
+
+def _rows(X: Any) -> _data.Matrix | list[str]:
+    if isinstance(X, str):
+        raise BadInputError("give a list of strings, even if there is only one")
+    if not sparse.issparse(X) and getattr(X, "ndim", 1) == 1:
+        X = list(X)
+        if all(isinstance(row, str) for row in X):
+            return list(X)
+    return _data.matrix(X)
+
+
+def _size(size: int | str | None) -> str | None:
+    return None if size is None else str(size)
+
+
+def _remove(scratch: Path, owner: int) -> None:
+    # A forked child shares the folder, and must leave it to its parent.
+    if os.getpid() == owner:
+        shutil.rmtree(scratch, ignore_errors=True)
+
+
+def _unpickle(contents: dict[str, bytes]) -> Model:
+    def write(folder: Path) -> None:
+        for name, content in contents.items():
+            (folder / name).parent.mkdir(parents=True, exist_ok=True)
+            (folder / name).write_bytes(content)
+
+    return Model._temporary(write)

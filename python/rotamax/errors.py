@@ -1,0 +1,70 @@
+"""One exception for each kind of failure. A failure on a distant node keeps its kind."""
+
+from typing import ClassVar
+
+
+class RotamaxError(Exception):
+    """The base of them all."""
+
+    kind: ClassVar[str]
+
+
+class BadInputError(RotamaxError, ValueError):
+    """Bad options or bad data. Trying again cannot help."""
+
+    kind = "bad_input"
+
+
+class NoRoomError(RotamaxError):
+    """Not enough memory or disk. The message says how much would do."""
+
+    kind = "no_room"
+
+
+class AuditFailedError(RotamaxError):
+    """A model is not what its data and configuration give."""
+
+    kind = "audit_failed"
+
+
+class DamagedError(RotamaxError):
+    """Stored or received bytes do not match their checksum."""
+
+    kind = "damaged"
+
+
+class NotFoundError(RotamaxError, LookupError):
+    """There is no such job, epoch or file."""
+
+    kind = "not_found"
+
+
+class UnavailableError(RotamaxError, ConnectionError):
+    """The cluster is down, cut off or not ready. Trying again may help."""
+
+    kind = "unavailable"
+
+
+class FencedError(RotamaxError):
+    """The sender had been replaced, and what it sent was rejected."""
+
+    kind = "fenced"
+
+
+class CancelledError(RotamaxError):
+    """The job was cancelled."""
+
+    kind = "cancelled"
+
+
+class IoError(RotamaxError, OSError):
+    """Any other failure of the operating system."""
+
+    kind = "io"
+
+
+_KINDS = {exception.kind: exception for exception in RotamaxError.__subclasses__()}
+
+
+def _of_kind(kind: str, message: str) -> RotamaxError:
+    return _KINDS.get(kind, RotamaxError)(message)
