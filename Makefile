@@ -2,21 +2,32 @@
 
 export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: build test lint test-rust tools
+.PHONY: build demo test lint test-rust test-python tools
 .NOTPARALLEL:
 
 build: tools
 	cargo build --release
 
-test: lint test-rust
+demo: build
+	scripts/demo
 
-lint: tools
+test: lint test-rust test-python
+
+lint: tools .venv/ready
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets -- -D warnings
+	cargo clippy --workspace --all-targets --features rotamax-python/extension -- -D warnings
+	ruff format --check python
+	ruff check python
+	mypy
 
 # Some Rust tests check their answers against numpy and scikit-learn, found through PATH.
 test-rust: tools .venv/ready
 	cargo test --workspace
+
+# The package is tested as pip installs it, but with the assertions left on.
+test-python: tools .venv/ready
+	MATURIN_PEP517_ARGS="--profile dev" .venv/bin/pip install --quiet .
+	.venv/bin/pytest
 
 tools:
 	@scripts/install-tools

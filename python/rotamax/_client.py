@@ -90,7 +90,9 @@ class Client:
         }
         rows = _data.training_data(data, y, sample_weight)
         with progress_bar(progress) as show:
-            view = self._native.submit(rows, _data.options_json(options), json.dumps(submission), show)
+            view = self._native.submit(
+                rows, _data.options_json(options), json.dumps(submission), show
+            )
         return Job._of(json.loads(view))
 
     def wait(self, job: Job | int, *, progress: bool = True) -> Job:

@@ -28,7 +28,7 @@ class Predictions(NamedTuple):
 
 
 class Comparison(dict[str, Any]):
-    """What `rotamax compare --json` prints. As a string it is the report that the command prints."""
+    """What `rotamax compare --json` prints. As a string, it is the report in words."""
 
     def __init__(self, found: str, text: str, html: str) -> None:
         super().__init__(json.loads(found))
@@ -82,7 +82,7 @@ class Model:
         return np.array(self._native.labels(), dtype=object)
 
     def predict(self, X: Any, top: int = 5, *, threads: int | None = None) -> Predictions:
-        """The `top` likeliest labels of each row of a matrix or, for a text model, of each string."""
+        """The `top` likeliest labels of each row of a matrix, or of each string of a list."""
         classes, probabilities = self._best_classes(X, top, threads)
         return Predictions(self.labels[classes], probabilities)
 

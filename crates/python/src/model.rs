@@ -73,7 +73,8 @@ impl Model {
             self.each_batch(rows, top, |_, queries| {
                 for partial in self.score(queries, top)? {
                     classes.extend(partial.best().iter().map(|best| best.class));
-                    probabilities.extend(partial.best().iter().map(|&best| partial.probability(best)));
+                    probabilities
+                        .extend(partial.best().iter().map(|&best| partial.probability(best)));
                 }
                 Ok(())
             })
@@ -101,7 +102,8 @@ impl Model {
     fn intercepts(&self, py: Python) -> PyResult<Vec<f32>> {
         let mut all = Vec::new();
         Task::run(py, 0, None, |_| {
-            self.local()?.each_group(|shards| all.extend(shards.iter().flat_map(|s| s.intercepts())))
+            self.local()?
+                .each_group(|shards| all.extend(shards.iter().flat_map(|s| s.intercepts())))
         })?;
         Ok(all)
     }
@@ -112,9 +114,12 @@ impl Model {
         let keys = self.catalogue().feature_keys();
         Task::run(py, 0, None, |_| {
             self.local()?.each_group(|shards| {
-                for (shard, (feature, row)) in shards.iter().flat_map(|s| s.rows().map(move |r| (s, r))) {
+                for (shard, (feature, row)) in
+                    shards.iter().flat_map(|s| s.rows().map(move |r| (s, r)))
+                {
                     let start = keys[feature as usize] as usize * classes;
-                    table[start + shard.classes().start as usize..][..row.len()].copy_from_slice(row);
+                    table[start + shard.classes().start as usize..][..row.len()]
+                        .copy_from_slice(row);
                 }
             })
         })

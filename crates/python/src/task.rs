@@ -73,7 +73,9 @@ impl Task {
             match received {
                 Ok(result) => return Ok(result),
                 Err(RecvTimeoutError::Timeout) => Python::attach(|py| py.check_signals())?,
-                Err(RecvTimeoutError::Disconnected) => return Ok(Err(Error::cancelled("it panicked"))),
+                Err(RecvTimeoutError::Disconnected) => {
+                    return Ok(Err(Error::cancelled("it panicked")));
+                }
             }
         }
     }

@@ -58,7 +58,9 @@ fn show(task: &Task, event: Event, epochs: &OnceLock<u32>) {
     match event {
         Event::Ingest(step, share) => task.report("reading", (step as u8 as f64 + share) / 3.0),
         Event::Started { epochs: planned, .. } => drop(epochs.set(planned)),
-        Event::Tiles { epoch, share } => task.report("training", (f64::from(epoch - 1) + share) / total),
+        Event::Tiles { epoch, share } => {
+            task.report("training", (f64::from(epoch - 1) + share) / total)
+        }
         Event::Epoch(report) => task.report("training", f64::from(report.epoch) / total),
     }
 }

@@ -1,0 +1,49 @@
+import json
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from sklearn.datasets import load_svmlight_files
+
+DOCS = Path(__file__).parents[2] / "docs"
+COMMAND = Path(sys.executable).with_name("rotamax")
+
+
+def command(*arguments, **options):
+    """Runs the command that the package installed, and returns what it printed as JSON."""
+    words = [COMMAND, "--json", *map(str, arguments)]
+    return json.loads(subprocess.run(words, check=True, stdout=subprocess.PIPE, **options).stdout)
+
+
+def examples(document):
+    """A document's blocks of Python, by the heading that they stand under."""
+    sections = re.split(r"^## (.*)\n", (DOCS / document).read_text(), flags=re.MULTILINE)
+    code = ("".join(re.findall(r"```python\n(.*?)```", text, re.DOTALL)) for text in sections[2::2])
+    return {title: block for title, block in zip(sections[1::2], code, strict=True) if block}
+
+
+class Catalogue:
+    """A small made-up data set as files and as matrices, and the command's model of it."""
+
+    OPTIONS = {"epochs": 3, "C": 5.0}
+
+    def __init__(self, folder):
+        shape = "--rows", 6000, "--features", 900, "--classes", 70, "--nnz", 12
+        command("synth", *shape, "--out", folder)
+        self.train, self.test, self.model = folder / "train", folder / "test.svm", folder / "model"
+        [part] = self.train.iterdir()
+        files = load_svmlight_files([part, self.test], zero_based=True)
+        self.X, self.y, self.X_test, self.y_test = files
+        job = "--epochs", 3, "-C", 5, "--reference"
+        self.fingerprint = command("train", self.train, *job, "--out", self.model)["fingerprint"]
+
+
+@pytest.fixture(scope="session")
+def catalogue(tmp_path_factory):
+    return Catalogue(tmp_path_factory.mktemp("catalogue"))
+
+
+def files(folder):
+    return {p.relative_to(folder): p.read_bytes() for p in folder.rglob("*") if p.is_file()}

@@ -1,0 +1,74 @@
+import multiprocessing
+import shutil
+
+import numpy as np
+import pytest
+from conftest import command, examples, files
+
+import rotamax
+from rotamax import Model, errors
+
+
+def test_numpy_alone_reproduces_predict(catalogue):
+    recipe = {}
+    exec(examples("model-format.md")["Without rotamax"], recipe)
+    model = recipe["load"](catalogue.model)
+    printed = command("predict", catalogue.model, catalogue.test, "--top", 3)["predictions"]
+    assert len(printed) == catalogue.X_test.shape[0]
+    for row, top in zip(catalogue.X_test, printed, strict=True):
+        expected = recipe["predict"](model, dict(zip(row.indices, row.data, strict=True)))
+        ranked = sorted(expected.values(), reverse=True)[:3]
+        assert [best["probability"] for best in top] == pytest.approx(ranked, abs=1e-5)
+        assert [expected[best["label"]] for best in top] == pytest.approx(ranked, abs=1e-5)
+
+
+def test_it_says_what_the_command_says(catalogue, tmp_path):
+    model = rotamax.train(catalogue.train, out=tmp_path / "model", **catalogue.OPTIONS)
+    assert files(tmp_path / "model") == files(catalogue.model)
+    printed = command("evaluate", catalogue.model, catalogue.test)
+    assert model.evaluate(catalogue.test).items() <= printed.items()
+    printed = command("predict", catalogue.model, catalogue.test)["predictions"]
+    labels = [[best["label"] for best in row] for row in printed]
+    assert model.predict(catalogue.X_test).labels.tolist() == labels
+
+    other = rotamax.train(catalogue.train, out=tmp_path / "other", seed=1, **catalogue.OPTIONS)
+    comparison = model.compare(other, catalogue.test)
+    assert comparison == command("compare", tmp_path / "model", tmp_path / "other", catalogue.test)
+    assert str(comparison).startswith("The models differ, because of a change of seed.")
+
+
+def test_a_text_model_takes_strings(tmp_path):
+    (tmp_path / "titles.tsv").write_text("food\tHot dog\n" * 20 + "pets\tdog, hot\n" * 20)
+    model = rotamax.train(tmp_path / "titles.tsv", ngrams=2)
+    assert model.predict(["a HOT DOG", "my dog hot"], top=1).labels.tolist() == [["food"], ["pets"]]
+    assert model.predict([], top=9).labels.shape == (0, 2)
+    with pytest.raises(errors.BadInputError, match="reads text"):
+        model.predict(np.eye(2))
+
+
+def test_errors_keep_their_kinds(catalogue, tmp_path):
+    (tmp_path / "broken.svm").write_text("a 1:1\nb 2:oops\n")
+    with pytest.raises(errors.BadInputError, match=r"broken\.svm:2"):
+        rotamax.train(tmp_path / "broken.svm")
+    with pytest.raises(errors.BadInputError, match="unknown field `epoch`"):
+        rotamax.train(catalogue.train, epoch=3)
+    with pytest.raises(errors.NoRoomError):
+        Model.load(catalogue.model, memory="1MiB")
+
+    shutil.copytree(catalogue.model, tmp_path / "model")
+    (tmp_path / "model/weights/block-00002.safetensors").write_bytes(b"junk")
+    with pytest.raises(errors.DamagedError, match="block-00002"):
+        Model.load(tmp_path / "model").predict(catalogue.X_test)
+
+
+def test_a_model_works_after_a_fork(catalogue):
+    model = rotamax.train(catalogue.X, catalogue.y, epochs=1)
+    expected = model.predict(catalogue.X).labels
+
+    def check():
+        assert (model.predict(catalogue.X).labels == expected).all()
+
+    child = multiprocessing.get_context("fork").Process(target=check, daemon=True)
+    child.start()
+    child.join(120)
+    assert child.exitcode == 0
