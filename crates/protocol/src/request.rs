@@ -5,7 +5,7 @@ use std::ops::Range;
 use rotamax_base::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::{Durability, Hello, JobId, Object, Pin, Question, Ticket};
+use crate::{Durability, Hello, JobId, Object, Pin, Question, ScoreRequest, Ticket};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -19,8 +19,8 @@ pub enum Request {
     Write { object: Object, durability: Durability, pin: Pin },
     /// Reply `()` when there is room, then the sender's bytes, then reply `()`.
     HandOff { stamp: Stamp, bytes: u64 },
-    /// Reply `()` when there is room, then the sender's query, then reply with the scores.
-    Score { bytes: u64 },
+    /// Reply `()` when there is room, then the sender's queries, then reply `Scores`.
+    Score(ScoreRequest),
 }
 
 /// Carried by every hand-off, for its receiver to check.

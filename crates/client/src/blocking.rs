@@ -1,0 +1,111 @@
+//! The client on real sockets, for callers that have no asynchronous runtime of their own.
+
+use std::{ops::Deref, path::Path, sync::Arc, time::Duration};
+
+use rotamax_base::{Error, Result};
+use rotamax_data::Catalogue;
+use rotamax_model::{Partial, Provenance, Query, Scorer};
+use rotamax_net::{ConnectionFile, TokioRuntime};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::{Client, Model, ModelName};
+
+const INTERRUPT_CHECK: Duration = Duration::from_millis(100);
+
+/// A [`Client`] and the threads that it runs on: `cluster.run(cluster.jobs())`.
+#[derive(Clone)]
+pub struct Blocking {
+    client: Client,
+    threads: Arc<Threads>,
+    interrupt: Arc<dyn Fn() -> Result<()> + Send + Sync>,
+}
+
+impl Blocking {
+    /// `path` is the folder of `cluster up`, or a connection file.
+    pub fn connect(path: &Path) -> Result<Self> {
+        let file = ConnectionFile::load(path)?;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let tokio =
+            Builder::new_multi_thread().worker_threads(cores.min(4)).enable_all().build()?;
+        let runtime = TokioRuntime::on(tokio.handle().clone());
+        Ok(Self {
+            client: Client::new(&file.nodes, file.network()?, runtime),
+            threads: Arc::new(Threads(Some(tokio))),
+            interrupt: Arc::new(|| Ok(())),
+        })
+    }
+
+    /// `check` is called on the waiting thread ten times a second, and its error ends the wait.
+    /// It is how Ctrl-C reaches a call from Python.
+    #[must_use]
+    pub fn interrupted_by(self, check: impl Fn() -> Result<()> + Send + Sync + 'static) -> Self {
+        Self { interrupt: Arc::new(check), ..self }
+    }
+
+    pub fn run<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let tokio = self.threads.0.as_ref().expect("it is taken only when dropped");
+        tokio.block_on(async {
+            tokio::select! {
+                biased;
+                result = work => result,
+                error = self.interruption() => Err(error),
+            }
+        })
+    }
+
+    pub fn open_model(&self, name: ModelName) -> Result<ClusterModel> {
+        Ok(ClusterModel { model: self.run(self.model(name))?, cluster: self.clone() })
+    }
+
+    async fn interruption(&self) -> Error {
+        loop {
+            tokio::time::sleep(INTERRUPT_CHECK).await;
+            if let Err(error) = (self.interrupt)() {
+                return error;
+            }
+        }
+    }
+}
+
+impl Deref for Blocking {
+    type Target = Client;
+
+    fn deref(&self) -> &Client {
+        &self.client
+    }
+}
+
+/// A cluster's model, for `predict`, `evaluate` and `compare`.
+pub struct ClusterModel {
+    model: Model,
+    cluster: Blocking,
+}
+
+impl Scorer for ClusterModel {
+    fn provenance(&self) -> &Provenance {
+        self.model.provenance()
+    }
+
+    fn catalogue(&self) -> &Catalogue {
+        self.model.catalogue()
+    }
+
+    fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
+        self.cluster.run(self.model.score(queries, top))
+    }
+
+    fn squared_norm(&self) -> Result<f64> {
+        self.cluster.run(self.model.squared_norm())
+    }
+}
+
+struct Threads(Option<Runtime>);
+
+impl Drop for Threads {
+    /// Abandoned work, such as the hashing of a huge file, must not delay an exit.
+    fn drop(&mut self) {
+        if let Some(tokio) = self.0.take() {
+            tokio.shutdown_background();
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Finding a node that answers.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use rotamax_base::{Error, Result};
+use rotamax_host::{Dialer, Network, Runtime};
+use rotamax_protocol::{Answer, Question, Request};
+
+use crate::hedge::{Backoff, first_answer, is_passing};
+
+/// A busy node says "wait" twice a second, so one that is silent for this long is down.
+const SILENCE: Duration = Duration::from_secs(2);
+/// A question is put for this long: enough for several elections.
+const ASK_LIMIT: Duration = Duration::from_secs(20);
+const ASK_HEDGE: Duration = Duration::from_millis(400);
+const NODES_PER_ROUND: usize = 4;
+/// How long a node that let us down is tried last.
+const SUSPICION: Duration = Duration::from_secs(10);
+
+/// A handle on a cluster. Clones share their connections.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) runtime: Arc<dyn Runtime>,
+    pub(crate) dialer: Arc<Dialer>,
+    nodes: Arc<[String]>,
+    /// The node that answered last.
+    favourite: Arc<AtomicUsize>,
+    /// When each address last failed.
+    suspects: Arc<Mutex<BTreeMap<Arc<str>, Duration>>>,
+}
+
+impl Client {
+    /// `nodes` has the `host:port` of at least one node. Nothing is sent yet.
+    pub fn new(nodes: &[String], network: Arc<dyn Network>, runtime: Arc<dyn Runtime>) -> Self {
+        assert!(!nodes.is_empty(), "a client needs a node to ask");
+        Self {
+            dialer: Arc::new(Dialer::new(network, runtime.clone(), SILENCE)),
+            nodes: nodes.into(),
+            favourite: Arc::new((runtime.random() as usize % nodes.len()).into()),
+            suspects: Arc::default(),
+            runtime,
+        }
+    }
+
+    /// Puts a question to the leader, through whichever node answers. It may arrive several times.
+    pub async fn ask(&self, question: Question) -> Result<Answer> {
+        self.ask_within(ASK_LIMIT, question).await
+    }
+
+    pub(crate) async fn ask_within(&self, limit: Duration, question: Question) -> Result<Answer> {
+        let request = Request::Ask { question, passed_on: false };
+        let mut last_failure = None;
+        let rounds = async {
+            let mut backoff = Backoff::new();
+            let mut first = self.favourite.load(Ordering::Relaxed);
+            loop {
+                match self.ask_some_nodes(first, &request).await {
+                    Err(error) if is_passing(&error) => last_failure = Some(error),
+                    answer => return Ok(answer),
+                }
+                first += NODES_PER_ROUND;
+                backoff.pause(&*self.runtime).await;
+            }
+        };
+        let answer = self.runtime.within(limit, rounds).await;
+        answer.unwrap_or_else(|silence| {
+            let why = last_failure.unwrap_or(silence);
+            Err(Error::unavailable(format!("the cluster does not answer: {why}")))
+        })
+    }
+
+    async fn ask_some_nodes(&self, first: usize, request: &Request) -> Result<Answer> {
+        let count = self.nodes.len();
+        let attempts = (first..first + count.min(NODES_PER_ROUND)).map(|turn| async move {
+            let answer = self.dialer.call(&self.nodes[turn % count], request).await?;
+            self.favourite.store(turn % count, Ordering::Relaxed);
+            Ok(answer)
+        });
+        first_answer(&*self.runtime, ASK_HEDGE, attempts.collect()).await
+    }
+
+    pub(crate) fn suspect(&self, address: &Arc<str>) {
+        let now = self.runtime.now();
+        let mut suspects = self.suspects.lock().unwrap();
+        suspects.retain(|_, since| now.saturating_sub(*since) < SUSPICION);
+        suspects.insert(address.clone(), now);
+    }
+
+    pub(crate) fn is_suspect(&self, address: &str) -> bool {
+        let since = self.suspects.lock().unwrap().get(address).copied();
+        since.is_some_and(|since| self.runtime.now() < since + SUSPICION)
+    }
+}
+
+/// For an answer of the wrong kind, which only a different version of the program would give.
+pub(crate) fn unexpected<T>() -> Result<T> {
+    Err(Error::damaged("the cluster answered some other question; does it run this version?"))
+}

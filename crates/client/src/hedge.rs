@@ -1,0 +1,53 @@
+//! Asking a second node when the first is slow. From outside, a paused node looks just like a busy
+//! one until a time-out, and that is too long to wait when another could answer.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_host::Runtime;
+
+/// Whether another node, or the same one later, might do better.
+pub fn is_passing(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Fenced | ErrorKind::Damaged)
+}
+
+/// The first answer from any of the attempts. Each is started when the one before it has met a
+/// passing failure, or has been silent for `delay`.
+pub async fn first_answer<T, F: Future<Output = Result<T>>>(
+    runtime: &dyn Runtime,
+    delay: Duration,
+    attempts: Vec<F>,
+) -> Result<T> {
+    let mut waiting = attempts.into_iter();
+    let mut running = FuturesUnordered::new();
+    let mut failure = Error::unavailable("there is no node to ask");
+    loop {
+        running.extend(waiting.next());
+        tokio::select! {
+            biased;
+            finished = running.next() => match finished {
+                Some(Err(error)) if is_passing(&error) => failure = error,
+                Some(answer) => return answer,
+                None => return Err(failure),
+            },
+            () = async { runtime.sleep(delay).await }, if waiting.len() > 0 => {}
+        }
+    }
+}
+
+/// Pauses between tries: short at first, because most outages are.
+pub struct Backoff(Duration);
+
+impl Backoff {
+    const LONGEST: Duration = Duration::from_millis(250);
+
+    pub fn new() -> Self {
+        Self(Duration::from_millis(20))
+    }
+
+    pub async fn pause(&mut self, runtime: &dyn Runtime) {
+        runtime.sleep(self.0).await;
+        self.0 = (self.0 * 2).min(Self::LONGEST);
+    }
+}

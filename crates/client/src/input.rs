@@ -1,0 +1,124 @@
+//! The pieces that a client streams in, and how to read each as often as it takes.
+
+use std::{
+    fs::File,
+    io::{self, Cursor, Read},
+    path::Path,
+    sync::Arc,
+};
+
+use rotamax_base::{Error, Hasher, Result};
+use rotamax_data::{Piece, cut_pieces, list_parts};
+use rotamax_host::PIECE_BYTES;
+use rotamax_protocol::Object;
+use tempfile::NamedTempFile;
+
+/// A submission lists its pieces, and must fit in one request to etcd.
+const LIST_BYTES: usize = 900_000;
+const LIST_BYTES_PER_PIECE: usize = 200;
+
+/// Pieces are small enough to spread over the nodes, and large enough to be worth a task.
+const FEWEST_PIECES: u64 = 96;
+const PIECE_BYTES_RANGE: (u64, u64) = (1 << 20, 12 << 20);
+
+/// A piece up to this size is read once and held while it is sent.
+const HELD_BYTES: u64 = 16 << 20;
+
+#[derive(Clone)]
+enum Content {
+    Stored,
+    Memory(Arc<Vec<u8>>),
+    /// What came from a pipe, which cannot be read twice.
+    Spooled(Arc<NamedTempFile>),
+}
+
+#[derive(Clone)]
+pub struct Input {
+    pub piece: Piece,
+    content: Content,
+}
+
+impl Input {
+    pub fn from_bytes(name: &str, bytes: Vec<u8>) -> Self {
+        let piece = Piece::whole(name, bytes.len() as u64);
+        Self { piece, content: Content::Memory(Arc::new(bytes)) }
+    }
+
+    /// The pieces of the files at or under `paths`, in row order.
+    pub fn list(paths: &[impl AsRef<Path>]) -> Result<Vec<Self>> {
+        let parts = list_parts(paths)?;
+        let longest_name = parts.iter().map(|part| part.name.len()).max().unwrap_or(0);
+        let most_pieces = LIST_BYTES / (LIST_BYTES_PER_PIECE + longest_name);
+        if parts.len() >= most_pieces {
+            return Err(Error::bad_input(format!(
+                "{} files are too many to stream in; join them into fewer than {most_pieces}, or \
+                 let the nodes read them with --shared",
+                parts.len()
+            )));
+        }
+        let total_bytes: u64 = parts.iter().map(|part| part.bytes).sum();
+        let piece_bytes = (total_bytes / FEWEST_PIECES)
+            .clamp(PIECE_BYTES_RANGE.0, PIECE_BYTES_RANGE.1)
+            .max(total_bytes.div_ceil((most_pieces - parts.len()) as u64));
+        cut_pieces(&parts, piece_bytes).into_iter().map(Self::of_piece).collect()
+    }
+
+    fn of_piece(mut piece: Piece) -> Result<Self> {
+        if piece.bytes > 0 {
+            return Ok(Self { piece, content: Content::Stored });
+        }
+        let mut spool = NamedTempFile::new()?;
+        piece.bytes =
+            io::copy(&mut piece.open()?, &mut spool).map_err(|e| piece_error(&piece, e))?;
+        Ok(Self { piece, content: Content::Spooled(Arc::new(spool)) })
+    }
+
+    /// Reads it through to name it by its hash. It blocks.
+    pub(crate) fn measure(mut self) -> Result<(Self, Object)> {
+        let mut reader = self.open()?;
+        if self.piece.bytes <= HELD_BYTES {
+            let mut bytes = Vec::with_capacity(self.piece.bytes as usize + PIECE_BYTES);
+            reader.read_to_end(&mut bytes).map_err(|error| piece_error(&self.piece, error))?;
+            let object = Object::of(&bytes);
+            self.content = Content::Memory(Arc::new(bytes));
+            return Ok((self, object));
+        }
+        let (mut hasher, mut bytes) = (Hasher::default(), 0);
+        loop {
+            let chunk = next_chunk(&mut reader).map_err(|e| piece_error(&self.piece, e))?;
+            if chunk.is_empty() {
+                return Ok((self, Object { digest: hasher.finish(), bytes }));
+            }
+            hasher.update(&chunk);
+            bytes += chunk.len() as u64;
+        }
+    }
+
+    pub(crate) fn open(&self) -> Result<Box<dyn Read + Send>> {
+        Ok(match &self.content {
+            Content::Stored => self.piece.open()?,
+            Content::Memory(bytes) => Box::new(Cursor::new(Shared(bytes.clone()))),
+            Content::Spooled(spool) => Box::new(File::open(spool.path())?),
+        })
+    }
+}
+
+struct Shared(Arc<Vec<u8>>);
+
+impl AsRef<[u8]> for Shared {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+/// A whole number of the wire's pieces, except at the end.
+pub(crate) fn next_chunk(reader: &mut impl Read) -> io::Result<Vec<u8>> {
+    const CHUNK_BYTES: usize = 8 * PIECE_BYTES;
+    let mut chunk = Vec::new();
+    reader.take(CHUNK_BYTES as u64).read_to_end(&mut chunk)?;
+    Ok(chunk)
+}
+
+pub(crate) fn piece_error(piece: &Piece, error: io::Error) -> Error {
+    Error::bad_input(error).at(&piece.name)
+}

@@ -1,0 +1,104 @@
+//! Looking at jobs, waiting for them and ending them.
+
+use std::time::Duration;
+
+use rotamax_base::{Error, Result};
+use rotamax_protocol::{Answer, ClusterView, JobId, JobState, JobView, Question};
+
+use crate::{Client, client::unexpected, hedge::is_passing};
+
+/// A wait outlasts a restart of the whole cluster, but not its end.
+const LONGEST_OUTAGE: Duration = Duration::from_secs(15 * 60);
+/// After this long without an answer, the watcher is told so.
+const OUTAGE_NOTICE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Until {
+    /// The job is known to fit, or has ended.
+    Admitted,
+    /// It is done, has failed or was cancelled.
+    Ended,
+}
+
+impl Until {
+    fn holds(self, job: &JobView) -> bool {
+        matches!(job.state, JobState::Done | JobState::Failed | JobState::Cancelled)
+            || (self == Self::Admitted && job.admitted)
+    }
+}
+
+/// An error if the job has failed or was cancelled.
+pub fn outcome(job: &JobView) -> Result<()> {
+    let name = format!("job {}", job.job);
+    match (&job.error, job.state) {
+        (Some(error), JobState::Failed) => Err(error.clone().at(name)),
+        (_, JobState::Cancelled) => Err(Error::cancelled(format!("{name} was cancelled"))),
+        _ => Ok(()),
+    }
+}
+
+impl Client {
+    pub async fn job(&self, job: JobId) -> Result<JobView> {
+        job_in(self.ask(Question::Job(job)).await?)
+    }
+
+    pub async fn jobs(&self) -> Result<Vec<JobView>> {
+        let Answer::Jobs(jobs) = self.ask(Question::Jobs).await? else { return unexpected() };
+        Ok(jobs)
+    }
+
+    pub async fn cluster(&self) -> Result<ClusterView> {
+        let Answer::Cluster(view) = self.ask(Question::Cluster).await? else { return unexpected() };
+        Ok(*view)
+    }
+
+    /// Stops a job. What it has committed stays.
+    pub async fn cancel(&self, job: JobId) -> Result<JobView> {
+        job_in(self.ask(Question::Cancel(job)).await?)
+    }
+
+    /// Forgets a job, and frees whatever no other job uses. Doing it twice is no error.
+    pub async fn delete(&self, job: JobId) -> Result<()> {
+        self.ask(Question::Delete(job)).await.map(drop)
+    }
+
+    /// Follows a job through changes of leader and restarts, showing `watch` each view of it, or
+    /// why there is none. A job that failed is returned like any other: see [`outcome`].
+    pub async fn wait(
+        &self,
+        job: JobId,
+        until: Until,
+        mut watch: impl FnMut(Result<&JobView, &Error>),
+    ) -> Result<JobView> {
+        let started = self.runtime.now();
+        let mut answered = started;
+        loop {
+            match self.ask_within(OUTAGE_NOTICE, Question::Job(job)).await.and_then(job_in) {
+                Ok(view) => {
+                    watch(Ok(&view));
+                    if until.holds(&view) {
+                        return Ok(view);
+                    }
+                    answered = self.runtime.now();
+                }
+                Err(error) if is_passing(&error) => {
+                    if self.runtime.now() > answered + LONGEST_OUTAGE {
+                        return Err(error);
+                    }
+                    watch(Err(&error));
+                }
+                Err(error) => return Err(error),
+            }
+            // Each look costs the leader a transaction. This adds 1% at most to a long wait.
+            let pause = self.runtime.now().saturating_sub(started) / 100;
+            self.runtime
+                .sleep(pause.clamp(Duration::from_millis(50), Duration::from_secs(1)))
+                .await;
+        }
+    }
+}
+
+fn job_in(answer: Answer) -> Result<JobView> {
+    let Answer::Job(view) = answer else { return unexpected() };
+    Ok(*view)
+}

@@ -1,0 +1,166 @@
+//! Holding on to one committed epoch, and reading its objects from whichever nodes have them now.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use rotamax_base::{Buffer, Digest, Error, Result};
+use rotamax_host::{PIECE_BYTES, Spawned};
+use rotamax_protocol::{Answer, Located, ModelView, Object, Peer, Question, READ_LEASE, Request};
+
+use crate::{
+    Client, ModelName,
+    client::unexpected,
+    hedge::{Backoff, first_answer, is_passing},
+};
+
+/// An object with no reachable copy is waited for this long: a node may be restarting.
+const FETCH_LIMIT: Duration = Duration::from_secs(3);
+const REFRESH_LIMIT: Duration = Duration::from_secs(1);
+
+/// The leader keeps the epoch's weights for as long as this lives.
+pub struct Lease {
+    held: Arc<Held>,
+    _renewal: Spawned,
+}
+
+struct Held {
+    client: Client,
+    view: Mutex<Arc<ModelView>>,
+}
+
+impl Held {
+    /// Renews the lease, and learns where the copies are now.
+    async fn refresh(&self, limit: Duration) -> Result<()> {
+        let old = self.view.lock().unwrap().clone();
+        let question = Question::Model { job: old.job, epoch: Some(old.epoch) };
+        match self.client.ask_within(limit, question).await? {
+            Answer::Model(mut new) if new.fingerprint == old.fingerprint => {
+                // A new leader may not have heard from the holders yet, though they still serve.
+                for ((new, _), (old, _)) in new.blocks.iter_mut().zip(&old.blocks) {
+                    if new.holders.is_empty() {
+                        new.holders.clone_from(&old.holders);
+                    }
+                }
+                *self.view.lock().unwrap() = new.into();
+                Ok(())
+            }
+            _ => unexpected(),
+        }
+    }
+}
+
+impl Lease {
+    pub async fn take(client: &Client, name: ModelName) -> Result<Self> {
+        let question = Question::Model { job: name.job, epoch: name.epoch };
+        let Answer::Model(view) = client.ask(question).await? else { return unexpected() };
+        let held = Arc::new(Held { client: client.clone(), view: Mutex::new(view.into()) });
+        let renewed = held.clone();
+        let renewal = client.runtime.spawn(async move {
+            loop {
+                renewed.client.runtime.sleep(READ_LEASE / 5).await;
+                // A lease that is lost matters only to the next read, which will say so.
+                let _ = renewed.refresh(READ_LEASE).await;
+            }
+        });
+        Ok(Self { held, _renewal: renewal })
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.held.client
+    }
+
+    pub fn view(&self) -> Arc<ModelView> {
+        self.held.view.lock().unwrap().clone()
+    }
+
+    /// Tries `attempt` on fresh views until it succeeds, or has been failing for `limit`.
+    pub async fn persist<T, F: Future<Output = Result<T>>>(
+        &self,
+        limit: Duration,
+        attempt: impl Fn(Arc<ModelView>) -> F,
+    ) -> Result<T> {
+        let runtime = &*self.client().runtime;
+        let (mut backoff, started, mut retried) = (Backoff::new(), runtime.now(), false);
+        loop {
+            let error = match attempt(self.view()).await {
+                Err(error) if is_passing(&error) => error,
+                result => return result,
+            };
+            // Long work that fails near its end is still worth one more try.
+            let spent = runtime.now().saturating_sub(started);
+            if spent > limit && (retried || spent < 2 * limit) {
+                let view = self.view();
+                return Err(error.at(ModelName { job: view.job, epoch: Some(view.epoch) }));
+            }
+            retried = true;
+            backoff.pause(runtime).await;
+            match self.held.refresh(REFRESH_LIMIT).await {
+                // The job was deleted, or the epoch collected: that is the better explanation.
+                Err(gone) if !is_passing(&gone) => return Err(gone),
+                _ => {}
+            }
+        }
+    }
+
+    /// The verified bytes of the object that `find` picks, in a buffer of at least `capacity`.
+    pub async fn fetch(
+        &self,
+        what: &str,
+        capacity: u64,
+        find: impl Fn(&ModelView) -> &Located,
+    ) -> Result<Buffer> {
+        let client = self.client();
+        let attempt = |view: Arc<ModelView>| {
+            let Located { object, holders } = find(&view).clone();
+            async move {
+                let holders = client.best_first(&holders);
+                let reads = holders.into_iter().map(|peer| client.read(peer, object, capacity));
+                let hedge = Duration::from_millis(300 + object.bytes / 2_000);
+                let read = first_answer(&*client.runtime, hedge, reads.collect()).await;
+                read.map_err(|error| no_copy(what, &error))
+            }
+        };
+        self.persist(FETCH_LIMIT, attempt).await
+    }
+}
+
+pub fn no_copy(what: &str, why: &Error) -> Error {
+    Error::unavailable(format!("no copy of {what} can be reached ({why})"))
+}
+
+/// Whatever went wrong on one holder, another may do better.
+pub fn blame(peer: &Peer, error: &Error) -> Error {
+    Error::unavailable(error).at(&peer.name)
+}
+
+impl Client {
+    /// In the leader's order, except that nodes which have just failed come last.
+    pub(crate) fn best_first<'a>(&self, holders: &'a [Peer]) -> Vec<&'a Peer> {
+        let mut holders: Vec<&Peer> = holders.iter().collect();
+        holders.sort_by_cached_key(|peer| self.is_suspect(&peer.address));
+        holders
+    }
+
+    async fn read(&self, peer: &Peer, object: Object, capacity: u64) -> Result<Buffer> {
+        let read = async {
+            let request = Request::Read(vec![(object.digest, 0..object.bytes)]);
+            let (mut conversation, ()) = self.dialer.open(&peer.address, &request).await?;
+            let mut buffer = Buffer::zeroed(capacity.max(object.bytes) as usize);
+            buffer.set_len(object.bytes as usize);
+            for piece in buffer.chunks_mut(PIECE_BYTES) {
+                conversation.await_reply::<()>().await??;
+                conversation.receiver.receive_bytes(piece).await?;
+            }
+            conversation.end();
+            let verify = move || (Digest::of(&buffer) == object.digest).then_some(buffer);
+            let verified = self.runtime.blocking(verify).await;
+            verified.ok_or_else(|| Error::damaged("its copy does not match its hash"))
+        };
+        read.await.map_err(|error| {
+            self.suspect(&peer.address);
+            blame(peer, &error)
+        })
+    }
+}

@@ -1,0 +1,22 @@
+//! A user's side of a cluster: submit, watch, query and export.
+//!
+//! [`Client`] reaches the world only through the traits of `rotamax-host`, so the simulator runs
+//! it too. [`Blocking`] puts it on real sockets for the command line and Python.
+
+mod blocking;
+mod client;
+mod export;
+mod hedge;
+mod input;
+mod jobs;
+mod lease;
+mod model;
+mod query;
+mod submit;
+
+pub use blocking::{Blocking, ClusterModel};
+pub use client::Client;
+pub use input::Input;
+pub use jobs::{Until, outcome};
+pub use model::{Model, ModelName};
+pub use submit::{Data, NewJob};

@@ -1,0 +1,83 @@
+//! One committed epoch of one job.
+
+use std::{fmt, str::FromStr, sync::Arc};
+
+use rotamax_base::{Error, Result};
+use rotamax_data::Catalogue;
+use rotamax_model::Provenance;
+use rotamax_protocol::JobId;
+
+use crate::{Client, lease::Lease};
+
+/// `JOB` for the latest committed epoch, or `JOB@EPOCH`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ModelName {
+    pub job: JobId,
+    pub epoch: Option<u32>,
+}
+
+impl FromStr for ModelName {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let bad = |_| Error::bad_input(format!("`{text}` is not a job's number, or JOB@EPOCH"));
+        let (job, epoch) = text.split_once('@').map_or((text, None), |(a, b)| (a, Some(b)));
+        let epoch = epoch.map(str::parse).transpose().map_err(bad)?;
+        Ok(Self { job: job.parse().map_err(bad)?, epoch })
+    }
+}
+
+impl fmt::Display for ModelName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "job {}", self.job)?;
+        self.epoch.map_or(Ok(()), |epoch| write!(f, " at epoch {epoch}"))
+    }
+}
+
+/// It answers from the same epoch however far its job moves on. Open it again for a newer one.
+pub struct Model {
+    pub(crate) lease: Lease,
+    pub(crate) catalogue: Arc<Catalogue>,
+    pub(crate) provenance: Provenance,
+}
+
+impl Client {
+    pub async fn model(&self, name: ModelName) -> Result<Model> {
+        let lease = Lease::take(self, name).await?;
+        let bytes = lease.fetch("the catalogue", 0, |view| &view.catalogue).await?;
+        let catalogue = self.runtime.blocking(move || Catalogue::from_bytes(&bytes)).await?;
+        let view = lease.view();
+        let provenance = Provenance {
+            fingerprint: view.fingerprint,
+            epoch: view.epoch,
+            data_hash: view.data_hash,
+            config: view.config.clone(),
+        };
+        Ok(Model { lease, catalogue: catalogue.into(), provenance })
+    }
+}
+
+impl Model {
+    /// It says which epoch this is.
+    pub fn provenance(&self) -> &Provenance {
+        &self.provenance
+    }
+
+    pub fn catalogue(&self) -> &Catalogue {
+        &self.catalogue
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_is_a_job_and_perhaps_an_epoch() {
+        assert_eq!("7".parse(), Ok(ModelName { job: 7, epoch: None }));
+        assert_eq!("7@2".parse(), Ok(ModelName { job: 7, epoch: Some(2) }));
+        for bad in ["", "@2", "7@", "7@2@3", "last-week"] {
+            assert!(bad.parse::<ModelName>().is_err(), "{bad}");
+        }
+    }
+}

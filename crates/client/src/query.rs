@@ -1,0 +1,170 @@
+//! Scoring rows where the class blocks are.
+//!
+//! The blocks are dealt among their holders. A holder that fails or is slow has its whole share
+//! dealt again among the others, and whichever finishes that share first is the one that counts.
+//! So however many nodes are asked, each block is merged exactly once.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::{BoxFuture, Either, select, select_ok},
+    stream::{self, FuturesUnordered},
+};
+use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_model::{Partial, Query, row_bytes};
+use rotamax_protocol::{
+    BATCH_BYTES, ModelView, NodeName, Peer, Request, ScoreRequest, ScoreWork, Scores,
+};
+
+use crate::{
+    Client, Model,
+    lease::{blame, no_copy},
+};
+
+/// With the time-outs of a last try, a query that cannot be answered says so within 5 s.
+const QUERY_LIMIT: Duration = Duration::from_millis(1500);
+const HEDGE_AFTER: Duration = Duration::from_millis(200);
+/// Far slower than any healthy node, so that large batches are seldom scored twice.
+const HEDGE_AFTER_PER_ROW_AND_BLOCK: Duration = Duration::from_micros(100);
+/// The nodes can score one batch while they receive the next.
+const PARALLEL_BATCHES: usize = 2;
+
+impl Model {
+    /// A whole answer to each query, with its `top` best classes: the same bits as on one machine.
+    pub async fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
+        let top = top.min(self.catalogue.shape().classes);
+        let scoring: Vec<_> = batches(queries, top).map(|it| self.score_batch(it, top)).collect();
+        stream::iter(scoring).buffered(PARALLEL_BATCHES).try_concat().await
+    }
+
+    /// `‖W‖²`, which the nodes read every weight to find.
+    pub async fn squared_norm(&self) -> Result<f64> {
+        let mut norms = self.gather(ScoreWork::SquaredNorms, &[]).await?.squared_norms;
+        norms.sort_by_key(|&(block, _)| block);
+        if !norms.iter().map(|&(block, _)| block as usize).eq(0..self.lease.view().blocks.len()) {
+            return Err(not_exactly_once());
+        }
+        Ok(norms.iter().map(|&(_, norm)| norm).sum())
+    }
+
+    async fn score_batch(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
+        let body = postcard::to_stdvec(queries).map_err(Error::bad_input)?;
+        let work = ScoreWork::Queries { rows: queries.len() as u32, top, bytes: body.len() as u64 };
+        let partials = self.gather(work, &body).await?.partials;
+        let is_whole = |partial: &Partial| partial.classes_seen() == self.catalogue.shape().classes;
+        if partials.len() != queries.len() || !partials.iter().all(is_whole) {
+            return Err(not_exactly_once());
+        }
+        Ok(partials)
+    }
+
+    async fn gather(&self, work: ScoreWork, body: &[u8]) -> Result<Scores> {
+        let client = self.lease.client();
+        let attempt = |view: Arc<ModelView>| async move {
+            let everything = (0..view.blocks.len()).collect();
+            Round { client, view: &view, work, body }.deal(everything, Vec::new()).await
+        };
+        self.lease.persist(QUERY_LIMIT, attempt).await
+    }
+}
+
+fn not_exactly_once() -> Error {
+    Error::damaged("the nodes' answers do not cover each class exactly once")
+}
+
+/// Runs of queries that fit in the memory which any node keeps free for them.
+fn batches(mut queries: &[Query], top: u32) -> impl Iterator<Item = &[Query]> {
+    std::iter::from_fn(move || {
+        let mut bytes = 0;
+        let fitting = queries.iter().take_while(|query| {
+            bytes += row_bytes(query.nonzeros.len(), top);
+            bytes <= BATCH_BYTES
+        });
+        queries.split_off(..fitting.count().max(1))
+    })
+}
+
+struct Round<'a> {
+    client: &'a Client,
+    view: &'a ModelView,
+    work: ScoreWork,
+    body: &'a [u8],
+}
+
+impl Round<'_> {
+    /// Deals `blocks` among those of their holders that have not been `tried`.
+    fn deal(&self, blocks: Vec<usize>, tried: Vec<NodeName>) -> BoxFuture<'_, Result<Scores>> {
+        async move {
+            let mut shares: BTreeMap<&NodeName, (&Peer, Vec<usize>)> = BTreeMap::new();
+            for block in blocks {
+                let load = |peer: &&Peer| {
+                    let dealt = shares.get(&peer.name).map_or(0, |(_, share)| share.len());
+                    (self.client.is_suspect(&peer.address), dealt)
+                };
+                let holders = self.view.blocks[block].0.holders.iter();
+                let peer = holders.filter(|peer| !tried.contains(&peer.name)).min_by_key(load);
+                let peer = peer.ok_or_else(|| unreachable_block(block, &tried))?;
+                shares.entry(&peer.name).or_insert((peer, Vec::new())).1.push(block);
+            }
+            let mut answers = FuturesUnordered::new();
+            for (peer, share) in shares.into_values() {
+                answers.push(self.hedged(peer, share, &tried));
+            }
+            let mut total = Scores::default();
+            while let Some(scores) = answers.next().await {
+                total.merge(scores?);
+            }
+            Ok(total)
+        }
+        .boxed()
+    }
+
+    async fn hedged(&self, peer: &Peer, share: Vec<usize>, tried: &[NodeName]) -> Result<Scores> {
+        let others = || {
+            self.client.suspect(&peer.address);
+            self.deal(share.clone(), [tried, std::slice::from_ref(&peer.name)].concat())
+        };
+        let alarm = self.client.runtime.sleep(self.hedge_delay(&share));
+        match select(self.ask(peer, &share).boxed(), alarm).await {
+            Either::Left((Ok(scores), _)) => Ok(scores),
+            Either::Left((Err(error), _)) => {
+                tracing::debug!("{}", blame(peer, &error));
+                // A row that is too large is the better explanation than a lack of holders.
+                let too_large = error.kind == ErrorKind::NoRoom;
+                others().await.map_err(|later| if too_large { error } else { later })
+            }
+            Either::Right(((), slow)) => {
+                let slow = slow.map(|answer| answer.map_err(|error| blame(peer, &error)));
+                let last_failure = |error| no_copy("some class blocks", &error);
+                select_ok([slow.boxed(), others()]).await.map(|(it, _)| it).map_err(last_failure)
+            }
+        }
+    }
+
+    fn hedge_delay(&self, share: &[usize]) -> Duration {
+        let rows = match self.work {
+            ScoreWork::Queries { rows, .. } => rows,
+            ScoreWork::SquaredNorms => self.view.shape.features / 16,
+        };
+        HEDGE_AFTER + HEDGE_AFTER_PER_ROW_AND_BLOCK * rows * share.len() as u32
+    }
+
+    async fn ask(&self, peer: &Peer, share: &[usize]) -> Result<Scores> {
+        let blocks = share.iter().map(|&block| self.view.blocks[block].0.object).collect();
+        let request = Request::Score(ScoreRequest { blocks, work: self.work });
+        let (mut conversation, ()) = self.client.dialer.open(&peer.address, &request).await?;
+        conversation.sender.send_bytes(self.body).await?;
+        let scores = conversation.await_reply().await??;
+        conversation.end();
+        Ok(scores)
+    }
+}
+
+fn unreachable_block(block: usize, tried: &[NodeName]) -> Error {
+    let why = match tried {
+        [] => "every node that had one is down".to_owned(),
+        _ => format!("tried {}", tried.join(", ")),
+    };
+    no_copy(&format!("class block {block}"), &Error::unavailable(why))
+}

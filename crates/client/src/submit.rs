@@ -1,0 +1,253 @@
+//! Submitting a job, with its data if the nodes cannot read that themselves.
+
+use std::{sync::Mutex, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use rotamax_base::{Digest, Error, ErrorKind, Result};
+use rotamax_data::{ReadOptions, locate_error};
+use rotamax_protocol::{
+    Answer, Destination, JobId, JobView, Object, Peer, Pin, Question, Request, Source, Submission,
+};
+use rotamax_schedule::Config;
+
+use crate::{
+    Client, Input,
+    client::unexpected,
+    hedge::Backoff,
+    input::{next_chunk, piece_error},
+};
+
+const PARALLEL_PIECES: usize = 12;
+/// A piece is offered to fresh candidates for this long after its first failure.
+const PIECE_LIMIT: Duration = Duration::from_secs(20);
+/// Uploads that go missing are sent again, but not for ever.
+const MOST_ROUNDS: u32 = 10;
+const PIN_RENEWAL: Duration = Duration::from_secs(2);
+
+pub enum Data {
+    /// The client sends these.
+    Streamed(Vec<Input>),
+    /// The nodes have it already, or can read it.
+    InPlace(Source),
+}
+
+impl Data {
+    /// Turns a node's complaint about a line of a piece into one about a line of the file.
+    pub fn locate(&self, error: Error) -> Error {
+        let Self::Streamed(inputs) = self else { return error };
+        locate_error(&inputs.iter().map(|input| input.piece.clone()).collect::<Vec<_>>(), error)
+    }
+}
+
+/// A [`Submission`] but for its data.
+#[derive(Clone, Debug)]
+pub struct NewJob {
+    /// Submitting with the same key again gives the same job. By default it is random.
+    pub key: Option<u64>,
+    pub user: String,
+    pub name: Option<String>,
+    pub config: Config,
+    pub options: ReadOptions,
+    pub rings: Option<u32>,
+    pub replicas: u8,
+    pub keep_epochs: bool,
+    pub parent: Option<JobId>,
+}
+
+impl NewJob {
+    pub fn new(user: &str, config: Config) -> Self {
+        Self {
+            key: None,
+            user: user.to_owned(),
+            name: None,
+            config,
+            options: ReadOptions::default(),
+            rings: None,
+            replicas: 2,
+            keep_epochs: false,
+            parent: None,
+        }
+    }
+
+    /// The key that a user's own words stand for. Another user's same words give another key.
+    pub fn key_of(user: &str, words: &str) -> u64 {
+        bytemuck::pod_read_unaligned(&Digest::of(format!("{user}\0{words}").as_bytes()).0[..8])
+    }
+
+    fn question(&self, key: u64, source: Source) -> Question {
+        let Self { user, name, config, options, rings, replicas, keep_epochs, parent, key: _ } =
+            self.clone();
+        Question::Submit(Box::new(Submission {
+            key,
+            user,
+            name,
+            config,
+            source,
+            options,
+            rings,
+            replicas,
+            keep_epochs,
+            parent,
+        }))
+    }
+}
+
+impl Client {
+    /// Returns once the cluster has recorded the job, which is before it knows that the job fits.
+    /// `sent` is told each piece's size as it is stored.
+    pub async fn submit(
+        &self,
+        job: &NewJob,
+        data: &Data,
+        sent: &(dyn Fn(u64) + Sync),
+    ) -> Result<JobView> {
+        job.config.validate()?;
+        let key = job.key.unwrap_or_else(|| self.runtime.random());
+        match data {
+            Data::InPlace(source) => match self.ask(job.question(key, source.clone())).await? {
+                Answer::Job(view) => Ok(*view),
+                _ => unexpected(),
+            },
+            Data::Streamed(inputs) => {
+                let upload = Upload { client: self, job, key };
+                tokio::select! {
+                    biased;
+                    submitted = upload.submit(inputs, sent) => submitted,
+                    never = upload.keep_pinned() => match never {},
+                }
+            }
+        }
+    }
+}
+
+struct Upload<'a> {
+    client: &'a Client,
+    job: &'a NewJob,
+    key: u64,
+}
+
+impl Upload<'_> {
+    async fn submit(&self, inputs: &[Input], sent: &(dyn Fn(u64) + Sync)) -> Result<JobView> {
+        let objects = self.store_all(inputs.to_vec(), sent).await?;
+        let pieces = inputs.iter().map(|input| input.piece.clone()).zip(objects.iter().copied());
+        let question = self.job.question(self.key, Source::Uploaded(pieces.collect()));
+        for round in 0..MOST_ROUNDS {
+            let missing = match self.client.ask(question.clone()).await? {
+                Answer::Job(view) => return Ok(*view),
+                Answer::UploadsMissing(missing) => missing,
+                _ => return unexpected(),
+            };
+            // The question may have overtaken the nodes' reports of the last pieces.
+            if round % 2 == 0 {
+                self.client.runtime.sleep(Duration::from_millis(100)).await;
+                continue;
+            }
+            let again = inputs.iter().zip(&objects).filter(|(_, o)| missing.contains(&o.digest));
+            let again = again.map(|(input, _)| input.clone()).collect();
+            self.store_all(again, &|_| {}).await?;
+        }
+        Err(Error::unavailable("the cluster keeps losing the uploaded data; is a disk failing?"))
+    }
+
+    async fn keep_pinned(&self) -> std::convert::Infallible {
+        loop {
+            self.client.runtime.sleep(PIN_RENEWAL).await;
+            // If the pin lapses all the same, the submission is told which pieces to send again.
+            let _ = self.places(0, 0).await;
+        }
+    }
+
+    async fn places(&self, count: usize, bytes: u64) -> Result<Vec<Destination>> {
+        let (upload, replicas) = (self.key, self.job.replicas);
+        let question = Question::Place { upload, count: count as u32, bytes, replicas };
+        match self.client.ask(question).await? {
+            Answer::Places(places) if places.len() >= count => Ok(places),
+            _ => unexpected(),
+        }
+    }
+
+    async fn store_all(
+        &self,
+        inputs: Vec<Input>,
+        sent: &(dyn Fn(u64) + Sync),
+    ) -> Result<Vec<Object>> {
+        let total_bytes: u64 = inputs.iter().map(|input| input.piece.bytes).sum();
+        let places = self.places(inputs.len(), total_bytes / inputs.len().max(1) as u64).await?;
+        let mut stores = Vec::new();
+        for (index, (input, place)) in inputs.into_iter().zip(places).enumerate() {
+            stores.push(async move {
+                let (input, object) = self.client.runtime.blocking(|| input.measure()).await?;
+                self.store(&input, object, place).await?;
+                sent(input.piece.bytes);
+                Ok::<_, Error>((index, object))
+            });
+        }
+        let mut stored: Vec<_> =
+            stream::iter(stores).buffer_unordered(PARALLEL_PIECES).try_collect().await?;
+        stored.sort_unstable();
+        Ok(stored.into_iter().map(|(_, object)| object).collect())
+    }
+
+    async fn store(&self, input: &Input, object: Object, mut place: Destination) -> Result<()> {
+        let runtime = &*self.client.runtime;
+        let (mut backoff, mut deadline) = (Backoff::new(), None);
+        loop {
+            let Err(error) = self.store_at(input, object, &place).await else { return Ok(()) };
+            let too_late = runtime.now() > *deadline.get_or_insert(runtime.now() + PIECE_LIMIT);
+            if too_late || matches!(error.kind, ErrorKind::BadInput | ErrorKind::NoRoom) {
+                return Err(error.at(format!("sending {}", input.piece.name)));
+            }
+            backoff.pause(runtime).await;
+            place = self.places(1, object.bytes).await?.swap_remove(0);
+        }
+    }
+
+    /// Makes the copies side by side. Each takes the next candidate until one accepts it.
+    async fn store_at(&self, input: &Input, object: Object, place: &Destination) -> Result<()> {
+        let mut candidates = place.candidates.clone();
+        candidates.sort_by_key(|peer| self.client.is_suspect(&peer.address));
+        let candidates = Mutex::new(candidates.into_iter());
+        let next_candidate = || candidates.lock().unwrap().next();
+        let one_copy = || async {
+            let mut failure = Error::unavailable("too few nodes are up");
+            while let Some(peer) = next_candidate() {
+                match self.write(&peer, input, object, place).await {
+                    Err(error) if error.kind != ErrorKind::BadInput => failure = error,
+                    result => return result,
+                }
+                self.client.suspect(&peer.address);
+            }
+            Err(failure)
+        };
+        try_join_all((0..place.copies).map(|_| one_copy())).await.map(drop)
+    }
+
+    async fn write(
+        &self,
+        peer: &Peer,
+        input: &Input,
+        object: Object,
+        place: &Destination,
+    ) -> Result<()> {
+        let Client { runtime, dialer, .. } = self.client;
+        let source = input.clone();
+        let mut reader = runtime.blocking(move || source.open()).await?;
+        let request =
+            Request::Write { object, durability: place.durability, pin: Pin::Upload(self.key) };
+        let (mut conversation, ()) = dialer.open(&peer.address, &request).await?;
+        let mut left_bytes = object.bytes;
+        while left_bytes > 0 {
+            let chunk;
+            (chunk, reader) = runtime.blocking(move || (next_chunk(&mut reader), reader)).await;
+            let chunk = chunk.map_err(|error| piece_error(&input.piece, error))?;
+            if chunk.is_empty() || chunk.len() as u64 > left_bytes {
+                return Err(Error::bad_input("the file changed while it was being sent"));
+            }
+            left_bytes -= chunk.len() as u64;
+            conversation.sender.send_bytes(&chunk).await?;
+        }
+        conversation.await_reply::<()>().await??;
+        conversation.end();
+        Ok(())
+    }
+}
