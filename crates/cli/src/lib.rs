@@ -2,6 +2,7 @@
 
 mod commands;
 mod job_args;
+mod job_view;
 mod machine_args;
 mod models;
 mod output;

@@ -1,8 +1,12 @@
 //! Finds the model that a MODEL argument names.
 
-use std::path::Path;
+use std::{
+    io::{self, Write},
+    path::Path,
+};
 
 use rotamax_base::{ByteSize, Error, Result};
+use rotamax_client::ModelName;
 use rotamax_data::Format;
 use rotamax_model::{LocalModel, Scorer};
 
@@ -41,6 +45,22 @@ impl ScoreArgs {
     }
 }
 
-fn open(name: &str, memory: Option<ByteSize>, _: &Global) -> Result<Box<dyn Scorer>> {
-    Ok(Box::new(LocalModel::open(Path::new(name), memory)?))
+fn open(name: &str, memory: Option<ByteSize>, global: &Global) -> Result<Box<dyn Scorer>> {
+    let Some(job) = global.job_named(Path::new(name)) else {
+        return Ok(Box::new(LocalModel::open(Path::new(name), memory)?));
+    };
+    let model = global.connect()?.open_model(job)?;
+    if job.epoch.is_none() && !global.json {
+        let answering = ModelName { epoch: Some(model.provenance().epoch), ..job };
+        let _ = writeln!(io::stderr(), "answering from {answering}");
+    }
+    Ok(Box::new(model))
+}
+
+impl Global {
+    /// With a cluster, a name like `7` or `7@2` is a job, and a folder of that name is `./7`.
+    pub fn job_named(&self, model: &Path) -> Option<ModelName> {
+        let job = model.to_str()?.parse().ok()?;
+        (self.cluster.is_some() || !model.exists()).then_some(job)
+    }
 }

@@ -25,6 +25,12 @@ const QUANTUM: Duration = Duration::from_millis(2);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BitRate(u64);
 
+impl BitRate {
+    pub fn bytes_per_second(self) -> f64 {
+        self.0 as f64 / 8.0
+    }
+}
+
 impl FromStr for BitRate {
     type Err = Error;
 

@@ -9,6 +9,7 @@ use rotamax_data::Format;
 use rotamax_train::{AuditOptions, AuditReport, Sample, Source, audit};
 use serde::Serialize;
 
+use super::export::export;
 use crate::{Global, machine_args::MachineArgs, training_view::TrainingView};
 
 /// Check a model against its data by training some of its class blocks again
@@ -17,7 +18,7 @@ use crate::{Global, machine_args::MachineArgs, training_view::TrainingView};
 /// anything differs.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A model's folder
+    /// A model's folder or, with a cluster, JOB or JOB@EPOCH, which is first exported to $TMPDIR
     model: PathBuf,
     /// The files or folders that it was trained on
     #[arg(required = true)]
@@ -65,8 +66,15 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     };
     let (format, machine, warm_start) = (args.format, args.machine.into(), args.warm_start);
     let options = AuditOptions { sample, format, machine, warm_start };
+    let mut model = args.model;
+    let scratch;
+    if let Some(job) = global.job_named(&model) {
+        scratch = tempfile::tempdir()?;
+        model = scratch.path().join("model");
+        export(global, job, &model)?;
+    }
     let view = TrainingView::new();
-    let report = audit(&args.model, Source::Files(&args.data), &options, &|e| view.show(e))?;
+    let report = audit(&model, Source::Files(&args.data), &options, &|e| view.show(e))?;
     drop(view);
     let (proves, does_not_prove) = meaning(&report, sample_seed.is_some());
     let passed = Passed { passed: true, sample_seed, report, proves, does_not_prove };

@@ -1,14 +1,22 @@
 //! One file for each command, with its `Args` and its `run`.
 
 mod audit;
+mod cancel;
 mod compare;
 mod completions;
 mod credentials;
+mod delete;
 mod etcd;
 mod evaluate;
+mod export;
+mod jobs;
+mod plan;
 mod predict;
+mod status;
+mod submit;
 mod synth;
 mod train;
+mod wait;
 
 use rotamax_base::Result;
 
@@ -24,6 +32,14 @@ pub enum Command {
     Evaluate(evaluate::Args),
     Compare(compare::Args),
     Audit(audit::Args),
+    Plan(plan::Args),
+    Submit(submit::Args),
+    Jobs(jobs::Args),
+    Status(status::Args),
+    Wait(wait::Args),
+    Cancel(cancel::Args),
+    Delete(delete::Args),
+    Export(export::Args),
     Etcd(etcd::Args),
     Credentials(credentials::Args),
     Completions(completions::Args),
@@ -38,6 +54,14 @@ impl Command {
             Self::Evaluate(args) => evaluate::run(args, global),
             Self::Compare(args) => compare::run(args, global),
             Self::Audit(args) => audit::run(args, global),
+            Self::Plan(args) => plan::run(args, global),
+            Self::Submit(args) => submit::run(args, global),
+            Self::Jobs(args) => jobs::run(args, global),
+            Self::Status(args) => status::run(args, global),
+            Self::Wait(args) => wait::run(args, global),
+            Self::Cancel(args) => cancel::run(args, global),
+            Self::Delete(args) => delete::run(args, global),
+            Self::Export(args) => export::run(args, global),
             Self::Etcd(args) => etcd::run(args, global),
             Self::Credentials(args) => credentials::run(args, global),
             Self::Completions(args) => completions::run(args, global),

@@ -1,0 +1,213 @@
+use std::fmt;
+
+use rotamax_base::{ByteSize, Error, Result};
+use rotamax_net::BitRate;
+use rotamax_protocol::{
+    NodeSpec, Peer,
+    plan::{
+        Candidate, Footprint, Needs, PROCESS_BYTES, Pace, Placement, Problem, SeatPlan, Verdict,
+        admit,
+    },
+};
+use rotamax_schedule::{Layout, Shape};
+use serde::Serialize;
+
+use super::submit::RoomArgs;
+use crate::{Global, job_args::JobArgs};
+
+/// Say whether a job would fit on a cluster, how it would be placed, and how long it would take
+///
+/// It needs no cluster and no data. The verdict is the one that `submit` would give on an idle
+/// cluster: a refusal has the same words, and exit status 3. Times assume dense weights.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Training rows
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 40))]
+    rows: u64,
+    /// Features that occur
+    #[arg(long, value_name = "D", value_parser = clap::value_parser!(u32).range(1..))]
+    features: u32,
+    /// Labels that occur
+    #[arg(long, value_name = "K", value_parser = clap::value_parser!(u32).range(2..))]
+    classes: u32,
+    /// The mean number of non-zeros in a row
+    #[arg(long, default_value_t = 40.0)]
+    nnz: f64,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    #[command(flatten)]
+    room: RoomArgs,
+    #[command(flatten)]
+    job: JobArgs,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "The cluster")]
+struct ClusterArgs {
+    /// Nodes, each on a machine of its own
+    #[arg(long, value_name = "P", value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    nodes: u32,
+    /// Each node's memory
+    #[arg(long, value_name = "SIZE")]
+    memory: ByteSize,
+    /// Each node's disk [default: plenty]
+    #[arg(long, value_name = "SIZE")]
+    disk: Option<ByteSize>,
+    /// Each node's threads
+    #[arg(long, default_value_t = 1, value_name = "T", value_parser = clap::value_parser!(u32).range(1..=4096))]
+    threads: u32,
+    /// Each node's link, such as 10Gbit [default: 625Mbit for each thread]
+    #[arg(long, value_name = "RATE")]
+    link_rate: Option<BitRate>,
+    /// How many weights one thread reads in a second
+    #[arg(long, default_value_t = Pace::assumed(1).weights_per_second, value_name = "N")]
+    weights_per_second: f64,
+}
+
+#[derive(Serialize)]
+struct Report {
+    shape: Shape,
+    class_blocks: u32,
+    block_width: u32,
+    data_bytes: u64,
+    weights_bytes: u64,
+    peak_disk_bytes: u64,
+    final_disk_bytes: u64,
+    rings: usize,
+    nodes_used: usize,
+    longest_ring: usize,
+    /// On the node that needs most.
+    node_memory_bytes: u64,
+    slice_bytes: u64,
+    buffers: u32,
+    /// In each epoch.
+    bytes_per_link: u64,
+    load_seconds: f64,
+    epoch_seconds: f64,
+    planned_epochs: u32,
+    job_seconds: f64,
+}
+
+pub fn run(args: Args, global: &Global) -> Result<()> {
+    let config = args.job.config()?;
+    if !(args.nnz >= 0.0 && args.nnz <= args.features.into()) {
+        return Err(Error::bad_input("--nnz must be from 0 to the number of features"));
+    }
+    let nonzeros = (args.rows as f64 * args.nnz).round() as u64;
+    let layout = Layout::new(&config, Shape::new(args.rows, nonzeros, args.features, args.classes));
+    let RoomArgs { rings, replicas, keep_epochs } = args.room;
+    let footprint = Footprint::estimated(layout);
+    let needs = Needs { footprint, epochs: config.epochs, replicas, keep_epochs, rings };
+
+    let nodes = args.cluster.nodes();
+    if let Verdict::Never(refusal) = admit(&needs, &Vec::from_iter(&nodes), 0, 0) {
+        return Err(refusal);
+    }
+    let problem = Problem {
+        footprint: &needs.footprint,
+        block_bytes: layout.block_buffer_bytes,
+        replicas,
+        epochs_left: config.epochs,
+        rings,
+    };
+    let placement = problem.place(&vec![args.cluster.candidate()?; nodes.len()]);
+    let placement = placement.ok_or_else(|| Error::no_room("the job fits, but in no ring"))?;
+    global.report(&Report::new(&needs, &problem, &placement), Report::to_string)
+}
+
+impl ClusterArgs {
+    fn nodes(&self) -> Vec<NodeSpec> {
+        const PLENTY: ByteSize = ByteSize(1 << 46);
+        let node = |number: u32| NodeSpec {
+            peer: Peer { name: number.to_string().into(), address: "".into() },
+            host: number.to_string(),
+            zone: None,
+            incarnation: 0,
+            pid: 0,
+            threads: self.threads,
+            memory_bytes: self.memory.0,
+            disk_bytes: self.disk.unwrap_or(PLENTY).0,
+        };
+        (0..self.nodes).map(node).collect()
+    }
+
+    fn candidate(&self) -> Result<Candidate> {
+        let Self { memory, threads, weights_per_second, .. } = *self;
+        if !(weights_per_second > 0.0 && weights_per_second.is_finite()) {
+            return Err(Error::bad_input("--weights-per-second must be positive"));
+        }
+        let mut pace = Pace { weights_per_second, ..Pace::assumed(threads) };
+        if let Some(rate) = self.link_rate {
+            pace.link_bytes_per_second = rate.bytes_per_second();
+        }
+        Ok(Candidate { memory_bytes: memory.0, threads, pace, straggler: false, held: None })
+    }
+}
+
+impl Report {
+    fn new(needs: &Needs, problem: &Problem, placement: &Placement) -> Self {
+        let (footprint, rings) = (&needs.footprint, &placement.rings);
+        let layout = footprint.layout;
+        let memory = |seat: &&SeatPlan| {
+            PROCESS_BYTES
+                + footprint.slice_bytes(&seat.slice)
+                + footprint.overhead_bytes(seat.buffers)
+        };
+        let fullest = rings.iter().flatten().max_by_key(memory).expect("a ring has a member");
+        let longest_ring = rings.iter().map(Vec::len).max().unwrap_or(0);
+        let handed_on_bytes = if longest_ring > 1 { needs.weights_bytes() } else { 0 };
+        Self {
+            shape: layout.shape,
+            class_blocks: layout.class_blocks,
+            block_width: layout.block_width,
+            data_bytes: layout.shape.data_bytes(),
+            weights_bytes: needs.weights_bytes(),
+            peak_disk_bytes: needs.peak_disk_bytes(),
+            final_disk_bytes: needs.final_disk_bytes(),
+            rings: rings.len(),
+            nodes_used: rings.iter().map(Vec::len).sum(),
+            longest_ring,
+            node_memory_bytes: memory(&fullest),
+            slice_bytes: footprint.slice_bytes(&fullest.slice),
+            buffers: fullest.buffers,
+            bytes_per_link: handed_on_bytes / rings.len() as u64,
+            load_seconds: placement.load_seconds,
+            epoch_seconds: placement.epoch_seconds,
+            planned_epochs: needs.epochs,
+            job_seconds: problem.job_seconds(placement),
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { class_blocks, block_width, rings, nodes_used, longest_ring, buffers, .. } = self;
+        let Self { load_seconds, epoch_seconds, planned_epochs, job_seconds, .. } = self;
+        let [data, weights, peak_disk, final_disk, memory, slice, link] = [
+            self.data_bytes,
+            self.weights_bytes,
+            self.peak_disk_bytes,
+            self.final_disk_bytes,
+            self.node_memory_bytes,
+            self.slice_bytes,
+            self.bytes_per_link,
+        ]
+        .map(ByteSize);
+        writeln!(f, "verdict   it fits")?;
+        writeln!(f, "data      {data} in {} example blocks", self.shape.example_blocks)?;
+        writeln!(f, "weights   {weights} in {class_blocks} class blocks of {block_width}")?;
+        writeln!(f, "disk      {peak_disk} in all at the peak, {final_disk} when done")?;
+        writeln!(f, "rings     {rings} of up to {longest_ring} nodes, using {nodes_used} nodes")?;
+        writeln!(
+            f,
+            "memory    {memory} a node, with a slice of {slice} and {buffers} class blocks"
+        )?;
+        writeln!(f, "network   {link} on each link in each epoch")?;
+        writeln!(f, "epoch     {epoch_seconds:.1} s, predicted")?;
+        writeln!(
+            f,
+            "job       {job_seconds:.0} s after ingest: {load_seconds:.0} s to load the slices, \
+             then {planned_epochs} epochs"
+        )
+    }
+}

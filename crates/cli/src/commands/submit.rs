@@ -1,0 +1,118 @@
+use std::path::{Path, PathBuf};
+
+use indicatif::ProgressBar;
+use rotamax_base::{Error, Result};
+use rotamax_client::{Data, Input, NewJob, Until, outcome};
+use rotamax_protocol::{JobId, JobView, Source};
+
+use crate::{
+    Global,
+    job_args::JobArgs,
+    job_view::{follow, progress_bar},
+    read_args::ReadArgs,
+};
+
+/// Train a model on a cluster
+///
+/// The files are streamed in from here unless --shared, --local-parts or --data-of says otherwise.
+/// It returns once the data has been read and the job is known to fit.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Files or folders, or - for stdin
+    #[arg(required_unless_present = "data_of", conflicts_with = "data_of")]
+    data: Vec<PathBuf>,
+    /// Return only when the job has ended
+    #[arg(long)]
+    wait: bool,
+    /// Every node can read DATA itself, under its data roots
+    #[arg(long, group = "source")]
+    shared: bool,
+    /// Each node has some of DATA's N parts on its own disk
+    #[arg(long, group = "source", value_name = "N")]
+    local_parts: Option<u32>,
+    /// Train on the data set that this job has stored
+    #[arg(long, group = "source", value_name = "JOB")]
+    data_of: Option<JobId>,
+    /// Shown by `jobs`
+    #[arg(long)]
+    name: Option<String>,
+    /// Whose turns in the queue the job takes
+    #[arg(long, env = "USER", default_value = "anonymous")]
+    user: String,
+    /// Any text. Submitting with it again gives the same job, so a script can safely retry
+    #[arg(long)]
+    key: Option<String>,
+    #[command(flatten)]
+    room: RoomArgs,
+    #[command(flatten)]
+    job: JobArgs,
+    #[command(flatten)]
+    read: ReadArgs,
+}
+
+/// What a job takes of a cluster. None of it changes the model.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Placement")]
+pub struct RoomArgs {
+    /// How many rings, each with a copy of the data in memory [default: the fastest that fit]
+    #[arg(long, value_name = "R", value_parser = clap::value_parser!(u32).range(1..))]
+    pub rings: Option<u32>,
+    /// How many machines hold each saved thing
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(2..=5))]
+    pub replicas: u8,
+    /// Keep every epoch's weights, not only the latest
+    #[arg(long)]
+    pub keep_epochs: bool,
+}
+
+pub fn run(args: Args, global: &Global) -> Result<()> {
+    let config = args.job.config()?;
+    let cluster = global.connect()?;
+    let data = args.data()?;
+    let job = NewJob {
+        key: args.key.map(|key| NewJob::key_of(&args.user, &key)),
+        name: args.name,
+        options: args.read.into(),
+        rings: args.room.rings,
+        replicas: args.room.replicas,
+        keep_epochs: args.room.keep_epochs,
+        ..NewJob::new(&args.user, config)
+    };
+    let bar = upload_bar(&data);
+    let submitted = cluster.run(cluster.submit(&job, &data, &|bytes| bar.inc(bytes)));
+    bar.finish_and_clear();
+
+    let until = if args.wait { Until::Ended } else { Until::Admitted };
+    let view = follow(&cluster, submitted?.job, until)?;
+    let view = JobView { error: view.error.map(|error| data.locate(error)), ..view };
+    if global.json || outcome(&view).is_ok() {
+        global.report_job(&view)?;
+    }
+    outcome(&view)
+}
+
+impl Args {
+    fn data(&self) -> Result<Data> {
+        let paths = || self.data.iter().map(|path| for_nodes(path)).collect::<Result<Vec<_>>>();
+        Ok(Data::InPlace(match (self.data_of, self.local_parts) {
+            (Some(job), _) => Source::SameAs(job),
+            (_, Some(parts)) => Source::Local { paths: paths()?, parts },
+            _ if self.shared => Source::Shared(paths()?),
+            _ => return Input::list(&self.data).map(Data::Streamed),
+        }))
+    }
+}
+
+/// The nodes do not share this process's working folder.
+fn for_nodes(path: &Path) -> Result<String> {
+    let is_address = path.to_string_lossy().contains("://");
+    let path = if is_address { path.to_owned() } else { std::path::absolute(path)? };
+    let not_text = || Error::bad_input("the name is not UTF-8").at(path.display());
+    path.to_str().map(str::to_owned).ok_or_else(not_text)
+}
+
+fn upload_bar(data: &Data) -> ProgressBar {
+    let Data::Streamed(inputs) = data else { return ProgressBar::hidden() };
+    let template = "sending [{bar:30}] {bytes} of {total_bytes}, {bytes_per_sec} (left: {eta})";
+    progress_bar(inputs.iter().map(|input| input.piece.bytes).sum(), template)
+}

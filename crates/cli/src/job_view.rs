@@ -1,0 +1,144 @@
+//! A cluster's job as people and scripts see it.
+
+use std::{
+    fmt,
+    io::{self, IsTerminal, Write},
+};
+
+use indicatif::{ProgressBar, ProgressStyle};
+use rotamax_base::{ByteSize, Error, Result};
+use rotamax_client::{Blocking, Until};
+use rotamax_protocol::{EpochView, JobId, JobState, JobView, RingView};
+
+use crate::Global;
+
+/// A thousand nodes make too many rings to read.
+const RINGS_SHOWN: usize = 8;
+const MEMBERS_SHOWN: usize = 6;
+
+impl Global {
+    pub fn connect(&self) -> Result<Blocking> {
+        let unnamed = || Error::bad_input("name the cluster with --cluster or ROTAMAX_CLUSTER");
+        Blocking::connect(self.cluster.as_ref().ok_or_else(unnamed)?)
+    }
+
+    pub fn report_job(&self, job: &JobView) -> Result<()> {
+        self.report(job, |job| Status(job).to_string())
+    }
+}
+
+pub fn state_name(state: JobState) -> &'static str {
+    match state {
+        JobState::Queued => "queued",
+        JobState::Loading => "loading",
+        JobState::Training => "training",
+        JobState::Done => "done",
+        JobState::Failed => "failed",
+        JobState::Cancelled => "cancelled",
+    }
+}
+
+/// It is drawn only on a terminal, and cleared when it is dropped.
+pub fn progress_bar(length: u64, template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("it is valid").progress_chars("=> ");
+    ProgressBar::new(length).with_style(style)
+}
+
+/// Waits, with a bar on a terminal and otherwise a line for each change.
+pub fn follow(cluster: &Blocking, job: JobId, until: Until) -> Result<JobView> {
+    let template = "{prefix} [{bar:30}] {percent:>3}% {elapsed} (left: {eta}) {wide_msg}";
+    let bar = progress_bar(1, template).with_prefix(format!("job {job}"));
+    let mut said = String::new();
+    let watch = |seen: Result<&JobView, &Error>| {
+        let news = seen.map_or_else(Error::to_string, headline);
+        if let Ok(job) = seen {
+            let laps = |epochs: u32| u64::from(epochs) * u64::from(job.class_blocks);
+            bar.set_length(laps(job.planned_epochs).max(1));
+            bar.set_position(laps(job.committed_epoch) + u64::from(job.laps_done));
+        }
+        if news != said && !io::stderr().is_terminal() {
+            let _ = writeln!(io::stderr(), "job {job}: {news}");
+        }
+        bar.set_message(news.clone());
+        said = news;
+    };
+    cluster.run(cluster.wait(job, until, watch))
+}
+
+fn headline(job: &JobView) -> String {
+    let mut text = state_name(job.state).to_owned();
+    if let Some(last) = job.epochs.last() {
+        text += &format!(", epoch {} of {}, loss {:.4}", last.epoch, job.planned_epochs, last.loss);
+    }
+    if let Some(reason) = &job.waiting_for {
+        text += &format!(", waiting for {reason}");
+    }
+    text
+}
+
+struct Status<'a>(&'a JobView);
+
+impl fmt::Display for Status<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let job = self.0;
+        let name = job.name.as_ref().map_or(String::new(), |name| format!(" ({name})"));
+        writeln!(f, "job          {}{name}, submitted by {}", job.job, job.user)?;
+        writeln!(f, "state        {}", state_name(job.state))?;
+        if let Some(reason) = &job.waiting_for {
+            writeln!(f, "waiting for  {reason}")?;
+        }
+        if let Some(error) = &job.error {
+            writeln!(f, "error        {error}")?;
+        }
+        if let Some(shape) = job.shape {
+            let (rows, features, classes) = (shape.rows, shape.features, shape.classes);
+            writeln!(f, "data         {rows} rows, {features} features, {classes} classes")?;
+        }
+        if let Some(seconds) = job.loading_seconds {
+            writeln!(f, "loaded in    {seconds:.2} s")?;
+        }
+        write!(f, "committed    {} of {} epochs", job.committed_epoch, job.planned_epochs)?;
+        if job.state == JobState::Training {
+            write!(f, "; the next has {} of {} laps", job.laps_done, job.class_blocks)?;
+        }
+        writeln!(f)?;
+        if let Some(fingerprint) = job.fingerprint {
+            writeln!(f, "fingerprint  {fingerprint}")?;
+        }
+        write_rings(f, &job.rings)?;
+        write_epochs(f, &job.epochs)
+    }
+}
+
+fn write_rings(f: &mut fmt::Formatter<'_>, rings: &[RingView]) -> fmt::Result {
+    for RingView { generation, members, laps_in_flight } in rings.iter().take(RINGS_SHOWN) {
+        let names: Vec<&str> = members.iter().take(MEMBERS_SHOWN).map(|(it, _)| &**it).collect();
+        write!(f, "ring         {}", names.join(" > "))?;
+        if members.len() > MEMBERS_SHOWN {
+            write!(f, " > {} more", members.len() - MEMBERS_SHOWN)?;
+        }
+        writeln!(f, " (generation {generation}, {laps_in_flight} laps in flight)")?;
+    }
+    if rings.len() > RINGS_SHOWN {
+        writeln!(f, "             and {} more rings", rings.len() - RINGS_SHOWN)?;
+    }
+    Ok(())
+}
+
+fn write_epochs(f: &mut fmt::Formatter<'_>, epochs: &[EpochView]) -> fmt::Result {
+    if epochs.is_empty() {
+        return Ok(());
+    }
+    writeln!(f, "\nepoch     loss  seconds = arithmetic + waiting +   tail + commit    per link")?;
+    epochs.iter().try_for_each(|EpochView { epoch, seconds, loss, time, .. }| {
+        writeln!(
+            f,
+            "{epoch:>5} {loss:>8.4} {seconds:>8.2} {:>12.2} {:>9.2} {:>8.2} {:>8.2} {:>11}",
+            time.arithmetic_seconds,
+            time.waiting_seconds,
+            time.tail_seconds,
+            time.commit_seconds,
+            ByteSize(time.bytes_per_link)
+        )
+    })
+}
