@@ -19,6 +19,7 @@ const AHEAD_ROWS: usize = 6;
 /// One chunk's rows, numbered by the catalogue and grouped by example block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Run {
+    pub rows: u64,
     pub bytes: Vec<u8>,
     /// Where each example block's section starts in `bytes`, and lastly where they end.
     pub offsets: Vec<u32>,
@@ -53,6 +54,7 @@ pub fn scatter(chunk: &[u8], first_row: u64, catalogue: &Catalogue) -> Result<Ru
         Record::take(&mut rest)?;
     }
     rows.sort_unstable_by_key(|&(example_block, ..)| example_block);
+    let count = rows.len() as u64;
 
     let mut bytes = Vec::with_capacity(chunk.len() + rows.len() * TAG_BYTES);
     let mut offsets = Vec::with_capacity(shape.example_blocks as usize + 1);
@@ -71,7 +73,7 @@ pub fn scatter(chunk: &[u8], first_row: u64, catalogue: &Catalogue) -> Result<Ru
     }
     let end = u32::try_from(bytes.len()).map_err(|_| Error::bad_input("a chunk is over 4 GiB"))?;
     offsets.resize(shape.example_blocks as usize + 1, end);
-    Ok(Run { bytes, offsets })
+    Ok(Run { rows: count, bytes, offsets })
 }
 
 /// Makes an example block from its section of every run, in any order.

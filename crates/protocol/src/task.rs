@@ -139,8 +139,10 @@ pub enum Outcome {
     Parsed(Parsed),
     Combined(Table),
     Catalogued(Catalogued),
-    /// Runs or example blocks.
-    Saved(Vec<Object>),
+    /// A run for each chunk.
+    Scattered(Vec<Object>),
+    /// Each example block, with its number of rows.
+    Assembled(Vec<(Object, u64)>),
     Lapped(SavedBlock),
     Sealed {
         mass: Object,

@@ -51,10 +51,16 @@ pub(super) struct Batch {
     seals: Vec<Claim>,
 }
 
+pub(super) struct Sealed {
+    pub ticket: Ticket,
+    pub batch: BatchRecord,
+    pub spent: Vec<(NodeName, Spent)>,
+}
+
 /// What a ring has to tell its job.
 #[derive(Default)]
 pub(super) struct News {
-    pub sealed: Vec<(Ticket, BatchRecord, Vec<(NodeName, Spent)>)>,
+    pub sealed: Vec<Sealed>,
     /// Laps that could not read their weights. They touched no tally, so the batch is unharmed.
     pub not_started: Vec<Fault>,
 }
@@ -103,7 +109,7 @@ impl Ring {
                     .unzip();
                 let (epoch, laps) = (batch.epoch, batch.finished.into_iter().collect());
                 let record = BatchRecord { epoch, generation: self.generation.ticket, laps, mass };
-                news.sealed.push((batch.claim.ticket, record, spent));
+                news.sealed.push(Sealed { ticket: batch.claim.ticket, batch: record, spent });
             }
         }
         Ok(())

@@ -10,7 +10,7 @@ use super::{
     history::{Committed, History},
     log::put,
     pass::{Goal, Pass},
-    ring::{News, Ring},
+    ring::{News, Ring, Sealed},
     stopwatch::Stopwatch,
     tickets::Fault,
     upkeep::{Want, Wanted},
@@ -172,7 +172,7 @@ impl Training {
             self.note_fault(cluster, fault);
             self.forward.iter_mut().chain(&mut self.replay).for_each(|pass| pass.stale = true);
         }
-        for (ticket, batch, spent) in news.sealed {
+        for Sealed { ticket, batch, spent } in news.sealed {
             self.last_fault = None;
             if let Some(replay) = &mut self.replay {
                 let committed =

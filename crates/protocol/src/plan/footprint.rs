@@ -70,8 +70,11 @@ impl Footprint {
 
     /// A seat's buffers, and the schedule's tables of classes.
     pub fn overhead_bytes(&self, buffers: u32) -> u64 {
-        u64::from(buffers) * self.layout.block_buffer_bytes
-            + u64::from(self.layout.shape.classes) * 64
+        Self::overhead_bytes_of(&self.layout, buffers)
+    }
+
+    pub fn overhead_bytes_of(layout: &Layout, buffers: u32) -> u64 {
+        u64::from(buffers) * layout.block_buffer_bytes + u64::from(layout.shape.classes) * 64
     }
 
     /// The end of the longest slice from `start` that fits in `bytes`.

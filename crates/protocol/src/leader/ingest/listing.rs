@@ -8,6 +8,9 @@ use rotamax_data::{Part, compare_names, cut_pieces};
 use super::{Cluster, Ingest, Origin, PieceState, Slot};
 use crate::{IngestStep, NodeName, Outcome, Source};
 
+/// Each part, with the node that has it if only one does.
+type Parts = Vec<(Part, Option<NodeName>)>;
+
 #[derive(Default)]
 pub(super) struct Listing {
     shared: Slot<()>,
@@ -54,11 +57,7 @@ impl Ingest {
         Ok(true)
     }
 
-    fn list_shared(
-        &mut self,
-        cluster: &mut Cluster,
-        paths: &[String],
-    ) -> Result<Option<Vec<(Part, Option<NodeName>)>>> {
+    fn list_shared(&mut self, cluster: &mut Cluster, paths: &[String]) -> Result<Option<Parts>> {
         let claim = &mut self.listing.shared.claim;
         if let Some(Outcome::Listed(parts)) = self.foreman.collect(cluster, claim)? {
             return Ok(Some(parts.into_iter().map(|part| (part, None)).collect()));
@@ -79,7 +78,7 @@ impl Ingest {
         cluster: &mut Cluster,
         paths: &[String],
         expected: usize,
-    ) -> Result<Option<Vec<(Part, Option<NodeName>)>>> {
+    ) -> Result<Option<Parts>> {
         let mut all_answered = true;
         for node in cluster.circle.clone() {
             let slot = self.listing.local.entry(node.clone()).or_default();

@@ -75,7 +75,8 @@ pub(super) struct Ingest {
     combined: Vec<Vec<Slot<Table>>>,
     catalogue: Slot<Catalogued>,
     assembling: Vec<Assembling>,
-    example_blocks: Vec<Option<Object>>,
+    /// With their numbers of rows.
+    example_blocks: Vec<Option<(Object, u64)>>,
     pub waiting_for: Option<String>,
 }
 
@@ -155,7 +156,10 @@ impl Ingest {
             wanted.add([&catalogue.object], Want::KEPT);
             wanted.add([&catalogue.object, stats], Want::urgently(replicas));
         }
-        wanted.add(self.example_blocks.iter().flatten(), Want::urgently(replicas));
+        wanted.add(
+            self.example_blocks.iter().flatten().map(|(object, _)| object),
+            Want::urgently(replicas),
+        );
     }
 
     fn collect_pieces(&mut self, cluster: &mut Cluster) -> Result<()> {
@@ -170,7 +174,7 @@ impl Ingest {
                 }
                 state.parsed.output = Some(parsed);
             }
-            if let Some(Outcome::Saved(runs)) =
+            if let Some(Outcome::Scattered(runs)) =
                 self.foreman.collect(cluster, &mut state.runs.claim)?
             {
                 state.runs.output = Some(runs);

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use rotamax_base::Result;
+use rotamax_base::{Error, Result};
 
 use super::{Claim, Cluster, Ingest};
 use crate::{Catalogued, Durability, IngestStep, NodeName, Object, Outcome, RunsAt, Submission};
@@ -27,7 +27,7 @@ impl Ingest {
     ) -> Result<Option<Vec<Object>>> {
         self.example_blocks.resize(catalogued.shape.example_blocks as usize, None);
         for Assembling { blocks, claim } in &mut self.assembling {
-            if let Some(Outcome::Saved(made)) = self.foreman.collect(cluster, claim)? {
+            if let Some(Outcome::Assembled(made)) = self.foreman.collect(cluster, claim)? {
                 self.example_blocks[blocks.clone()]
                     .iter_mut()
                     .zip(made)
@@ -36,9 +36,14 @@ impl Ingest {
         }
         self.assembling.retain(|assembling| assembling.claim.is_some());
         for block in &mut self.example_blocks {
-            block.take_if(|object| !cluster.has(object));
+            block.take_if(|(object, _)| !cluster.has(object));
         }
-        let all: Option<Vec<Object>> = self.example_blocks.iter().copied().collect();
+        let all: Option<Vec<Object>> =
+            self.example_blocks.iter().map(|block| Some(block.as_ref()?.0)).collect();
+        let rows: u64 = self.example_blocks.iter().flatten().map(|(_, rows)| rows).sum();
+        if all.is_some() && rows != catalogued.shape.rows {
+            return Err(Error::damaged("the example blocks lack some of the rows that were read"));
+        }
         if all.is_none() && self.scatter(cluster, submission, catalogued)? {
             self.assemble(cluster, submission, catalogued);
         }

@@ -1,0 +1,162 @@
+//! The worker's side: find the leader, or become it, and keep a session with it.
+
+use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
+
+use rotamax_base::{Digest, Error, ErrorKind, Result};
+use rotamax_host::{Connection, Receiver, Sender};
+use rotamax_protocol::{Hello, Peer, Report, Request, Term, Welcome};
+use tokio::sync::mpsc;
+
+use crate::Node;
+
+/// What a node remembers from one session to the next.
+#[derive(Default)]
+pub(crate) struct Allegiance {
+    /// It never goes back to an earlier one.
+    pub term: Term,
+    /// While it is in a session.
+    pub leader_address: Option<Arc<str>>,
+    pub slice: Option<(Digest, Range<u32>)>,
+    /// It stands in no election before this.
+    pub abstain_until: Duration,
+}
+
+/// One session's way to the leader. It holds at most a report or two for each task and copy, and
+/// once the session has ended, what is sent goes nowhere.
+#[derive(Clone)]
+pub(crate) struct Reports(mpsc::UnboundedSender<Report>);
+
+impl Reports {
+    pub fn send(&self, report: Report) {
+        let _ = self.0.send(report);
+    }
+}
+
+impl Node {
+    pub(crate) async fn follow_leaders(self: Arc<Self>) {
+        let (mut known, mut last_session) = (None, self.runtime.now());
+        let mut complained_of = 0;
+        loop {
+            match self.look_for_leader().await {
+                Ok(found) => known = found,
+                // The last leader may still be there for a node that has only lost etcd.
+                Err(error) => tracing::warn!("cannot reach etcd: {error}"),
+            }
+            if let Some((leader, term)) = &known {
+                match self.join(leader).await {
+                    Ok(connection) => {
+                        let Err(error) = self.keep_session(connection, leader).await;
+                        tracing::warn!("the session with {} has ended: {error}", leader.name);
+                        last_session = self.runtime.now();
+                    }
+                    Err(error) if error.kind == ErrorKind::BadInput => {
+                        tracing::error!("{} refuses this node: {error}", leader.name);
+                        self.runtime.sleep(self.timeouts.silence).await;
+                    }
+                    Err(error) => {
+                        tracing::debug!("cannot join {}: {error}", leader.name);
+                        let is_new = *term > complained_of
+                            && self.runtime.now() > last_session + 2 * self.timeouts.silence;
+                        if is_new && self.complain(*term).await.is_ok() {
+                            complained_of = *term;
+                        }
+                    }
+                }
+            }
+            // At random, so that a thousand nodes do not all ask at once.
+            let share = (self.runtime.random() % 1000) as f64 / 1000.0;
+            self.runtime.sleep(self.timeouts.beat().mul_f64(0.1 + 0.6 * share)).await;
+        }
+    }
+
+    async fn look_for_leader(self: &Arc<Self>) -> Result<Option<(Peer, Term)>> {
+        let is_leading = self.office.lock().unwrap().is_some();
+        match self.find_leader().await? {
+            // It is this node before its restart, so there is no need to wait for the lease.
+            Some((leader, term)) if leader.name == self.spec.peer.name && !is_leading => {
+                self.end_term(term).await?
+            }
+            None if !is_leading => {}
+            found => return Ok(found),
+        }
+        if self.runtime.now() < self.allegiance.lock().unwrap().abstain_until {
+            return Ok(None);
+        }
+        let Some(mandate) = self.campaign().await? else { return self.find_leader().await };
+        let term = mandate.term;
+        self.take_office(mandate)?;
+        Ok(Some((self.spec.peer.clone(), term)))
+    }
+
+    async fn join(&self, leader: &Peer) -> Result<Connection> {
+        let hello = {
+            let allegiance = self.allegiance.lock().unwrap();
+            let (term, slice) = (allegiance.term, allegiance.slice.clone());
+            Hello {
+                spec: self.spec.clone(),
+                cluster: self.store.cluster(),
+                term,
+                held: self.tasks.tickets(),
+                slice,
+            }
+        };
+        let mut connection = self.dialer.connect(&leader.address).await?;
+        connection.sender.send(&Request::Join(Box::new(hello))).await?;
+        let welcome: Welcome = connection.await_reply().await??;
+        if self.store.cluster().is_none() {
+            let store = self.store.clone();
+            self.runtime.blocking(move || store.join_cluster(welcome.cluster)).await?;
+        }
+        self.allegiance.lock().unwrap().term = welcome.term;
+        tracing::info!("following {} in term {}", leader.name, welcome.term);
+        Ok(connection)
+    }
+
+    async fn keep_session(
+        self: &Arc<Self>,
+        connection: Connection,
+        leader: &Peer,
+    ) -> Result<Infallible> {
+        // The leader has retired the last session's tickets, if it is even the same leader.
+        self.tasks.release_all();
+        let (sender, unsent) = mpsc::unbounded_channel();
+        let reports = Reports(sender);
+        self.store.report_to(reports.clone());
+        self.allegiance.lock().unwrap().leader_address = Some(leader.address.clone());
+        let ended = tokio::select! {
+            biased;
+            ended = self.take_orders(connection.receiver, &reports) => ended,
+            ended = send_reports(connection.sender, unsent) => ended,
+            ended = self.beat(&reports) => ended,
+        };
+        self.allegiance.lock().unwrap().leader_address = None;
+        ended
+    }
+
+    async fn take_orders(
+        self: &Arc<Self>,
+        mut receiver: Receiver,
+        reports: &Reports,
+    ) -> Result<Infallible> {
+        loop {
+            self.obey(receiver.receive().await?, reports);
+        }
+    }
+
+    async fn beat(&self, reports: &Reports) -> Result<Infallible> {
+        loop {
+            reports.send(Report::Beat(self.meters()));
+            self.runtime.sleep(self.timeouts.beat()).await;
+        }
+    }
+}
+
+async fn send_reports(
+    mut sender: Sender,
+    mut unsent: mpsc::UnboundedReceiver<Report>,
+) -> Result<Infallible> {
+    while let Some(report) = unsent.recv().await {
+        sender.send(&report).await?;
+    }
+    Err(Error::cancelled("the node is stopping"))
+}

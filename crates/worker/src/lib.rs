@@ -1,0 +1,23 @@
+//! All that a node does: it follows a leader, runs its tasks, serves its peers, and leads when it
+//! wins an election. It knows no socket, file, clock or thread, only the traits of `rotamax-host`,
+//! so the simulator runs exactly this code.
+
+mod election;
+mod follow;
+mod ingest;
+mod lap;
+mod lead;
+mod memory;
+mod merge;
+mod meters;
+mod node;
+mod pages;
+mod seat;
+mod sections;
+mod store;
+mod tasks;
+mod transfer;
+
+pub use election::{LEADER_KEY, STATE_PREFIX};
+pub use node::{Caller, Host, Machine, Node};
+pub use pages::CopyFile;

@@ -1,0 +1,113 @@
+//! The node's memory budget. Whatever is large takes a lease before it is allocated.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
+
+use rotamax_base::{ByteSize, Digest, Error};
+use rotamax_protocol::Failure;
+use rotamax_schedule::ExampleBlock;
+use tokio::sync::Notify;
+
+/// An example block in memory. It outlives its seat until the memory is needed, so that a ring
+/// that is formed again, or next week's job on the same data, need not load it again.
+pub(crate) struct Resident {
+    pub examples: ExampleBlock,
+    _lease: Lease,
+}
+
+pub(crate) struct Memory {
+    budget_bytes: u64,
+    leased_bytes: Mutex<u64>,
+    freed: Notify,
+    residents: Mutex<BTreeMap<Digest, Arc<Resident>>>,
+}
+
+pub(crate) struct Lease {
+    memory: Arc<Memory>,
+    bytes: u64,
+}
+
+impl Memory {
+    pub fn new(budget_bytes: u64) -> Self {
+        Self {
+            budget_bytes,
+            leased_bytes: Mutex::new(0),
+            freed: Notify::new(),
+            residents: Mutex::default(),
+        }
+    }
+
+    /// Waits until there is room. A small lease may pass a large one, so that queries go on.
+    pub async fn lease(self: &Arc<Self>, bytes: u64) -> Result<Lease, Failure> {
+        if bytes > self.budget_bytes {
+            return Err(self.shortage(bytes));
+        }
+        loop {
+            let freed = self.freed.notified();
+            if self.take(bytes) {
+                return Ok(Lease { memory: self.clone(), bytes });
+            }
+            freed.await;
+        }
+    }
+
+    fn take(&self, bytes: u64) -> bool {
+        loop {
+            let mut leased = self.leased_bytes.lock().unwrap();
+            if *leased + bytes <= self.budget_bytes {
+                *leased += bytes;
+                return true;
+            }
+            drop(leased);
+            let mut residents = self.residents.lock().unwrap();
+            if residents
+                .extract_if(.., |_, resident| Arc::strong_count(resident) == 1)
+                .next()
+                .is_none()
+            {
+                return false;
+            }
+        }
+    }
+
+    fn shortage(&self, bytes: u64) -> Failure {
+        let (need, budget) = (ByteSize(bytes), ByteSize(self.budget_bytes));
+        let error = Error::no_room(format!(
+            "one step needs {need} of memory, and a node has {budget} for all its work. Raise --memory"
+        ));
+        Failure { memory_bytes: Some(bytes), ..error.into() }
+    }
+
+    pub fn resident(&self, digest: &Digest) -> Option<Arc<Resident>> {
+        self.residents.lock().unwrap().get(digest).cloned()
+    }
+
+    pub fn keep(&self, digest: Digest, examples: ExampleBlock, lease: Lease) -> Arc<Resident> {
+        let resident = Arc::new(Resident { examples, _lease: lease });
+        self.residents.lock().unwrap().insert(digest, resident.clone());
+        resident
+    }
+}
+
+impl Lease {
+    /// For work that learns its size as it goes. It does not wait, because two that did could
+    /// each be waiting for the other's memory.
+    pub fn grow_to(&mut self, bytes: u64) -> Result<(), Failure> {
+        if bytes > self.bytes {
+            if !self.memory.take(bytes - self.bytes) {
+                return Err(self.memory.shortage(bytes));
+            }
+            self.bytes = bytes;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        *self.memory.leased_bytes.lock().unwrap() -= self.bytes;
+        self.memory.freed.notify_waiters();
+    }
+}

@@ -1,0 +1,168 @@
+//! A node's parts, and its front door.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use rotamax_base::{Error, Result};
+use rotamax_host::{Connection, Dialer, Disk, Etcd, Network, Runtime, Stream};
+use rotamax_protocol::{
+    Answer, NodeSpec, Pin, Question, Request, Timeouts, plan::task_budget_bytes,
+};
+use tokio::sync::Semaphore;
+
+use crate::{
+    follow::Allegiance, lead::Office, memory::Memory, meters::Counters, store::Store, tasks::Tasks,
+};
+
+/// Longer than a dialer keeps an idle connection, so that it is the dialer that hangs up.
+const IDLE_LIMIT: Duration = Duration::from_secs(30);
+/// Each takes a piece or two of memory. Further peers wait their turn.
+const READS_AT_ONCE: usize = 12;
+const WRITES_AT_ONCE: usize = 8;
+
+pub struct Host {
+    pub runtime: Arc<dyn Runtime>,
+    pub network: Arc<dyn Network>,
+    pub disk: Arc<dyn Disk>,
+    pub etcd: Arc<dyn Etcd>,
+    pub machine: Arc<dyn Machine>,
+}
+
+pub trait Machine: Send + Sync + 'static {
+    /// Whether clients may have this node read the path.
+    fn readable(&self, path: &str) -> Result<()>;
+
+    fn sent_bytes(&self) -> u64;
+
+    /// Now, and at the peak.
+    fn memory_bytes(&self) -> (u64, u64);
+}
+
+/// What a connection's credentials show it to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Caller {
+    Node,
+    Client,
+}
+
+pub struct Node {
+    pub(crate) spec: NodeSpec,
+    pub(crate) timeouts: Timeouts,
+    pub(crate) runtime: Arc<dyn Runtime>,
+    pub(crate) etcd: Arc<dyn Etcd>,
+    pub(crate) machine: Arc<dyn Machine>,
+    pub(crate) dialer: Dialer,
+    pub(crate) store: Arc<Store>,
+    pub(crate) memory: Arc<Memory>,
+    /// One permit for each thread of arithmetic.
+    pub(crate) cores: Arc<Semaphore>,
+    pub(crate) reads: Semaphore,
+    pub(crate) writes: Semaphore,
+    pub(crate) counters: Counters,
+    pub(crate) tasks: Tasks,
+    pub(crate) allegiance: Mutex<Allegiance>,
+    /// Present while this node leads.
+    pub(crate) office: Mutex<Option<Office>>,
+}
+
+impl Node {
+    /// Reads the disk, and from then on works by itself for as long as the runtime does.
+    pub async fn start(spec: NodeSpec, timeouts: Timeouts, host: Host) -> Result<Arc<Self>> {
+        let Host { runtime, network, disk, etcd, machine } = host;
+        let (capacity_bytes, random) = (spec.disk_bytes, runtime.random());
+        let store = runtime.blocking(move || Store::open(disk, capacity_bytes, random)).await?;
+        let node = Arc::new(Self {
+            dialer: Dialer::new(network, runtime.clone(), timeouts.silence),
+            store: Arc::new(store),
+            memory: Arc::new(Memory::new(task_budget_bytes(spec.memory_bytes))),
+            cores: Arc::new(Semaphore::new(spec.threads as usize)),
+            reads: Semaphore::new(READS_AT_ONCE),
+            writes: Semaphore::new(WRITES_AT_ONCE),
+            counters: Counters::default(),
+            tasks: Tasks::default(),
+            allegiance: Mutex::default(),
+            office: Mutex::default(),
+            spec,
+            timeouts,
+            runtime,
+            etcd,
+            machine,
+        });
+        node.runtime.spawn_boxed(Box::pin(node.clone().follow_leaders()));
+        node.runtime.spawn_boxed(Box::pin(node.clone().scrub()));
+        Ok(node)
+    }
+
+    /// Serves one connection until it closes, falls idle or misbehaves.
+    pub async fn serve(self: &Arc<Self>, stream: Stream, caller: Caller) {
+        let mut connection = Connection::new(stream, self.runtime.clone(), self.timeouts.silence);
+        while let Ok(request) = connection.receiver.receive_within(IDLE_LIMIT).await {
+            if let Err(error) = self.converse(&mut connection, request, caller).await {
+                return tracing::debug!("a conversation ended early: {error}");
+            }
+        }
+    }
+
+    async fn converse(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        request: Request,
+        caller: Caller,
+    ) -> Result<()> {
+        let for_nodes_only = match &request {
+            Request::Join(_) | Request::HandOff { .. } => true,
+            Request::Write { pin, .. } => !matches!(pin, Pin::Upload(_)),
+            _ => false,
+        };
+        if for_nodes_only && caller != Caller::Node {
+            return connection.reply::<()>(Err(Error::bad_input("only a node may ask that"))).await;
+        }
+        // Boxed, so that an idle connection does not carry the state of the largest conversation.
+        match request {
+            Request::Join(hello) => Box::pin(self.serve_session(connection, hello)).await,
+            Request::Ask { question, passed_on } => {
+                let answer =
+                    Box::pin(connection.keep_waiting(self.answer(question, passed_on))).await?;
+                connection.reply(answer).await
+            }
+            Request::Read(ranges) => Box::pin(self.serve_read(connection, ranges)).await,
+            Request::Write { object, durability, pin } => {
+                Box::pin(self.serve_write(connection, object, durability, pin)).await
+            }
+            Request::HandOff { stamp, bytes } => {
+                Box::pin(self.serve_hand_off(connection, stamp, bytes)).await
+            }
+            Request::Score { .. } => {
+                connection.reply::<()>(Err(Error::unavailable("this node does not score"))).await
+            }
+        }
+    }
+
+    pub async fn ask(&self, question: Question) -> Result<Answer> {
+        self.answer(question, false).await
+    }
+
+    async fn answer(&self, question: Question, passed_on: bool) -> Result<Answer> {
+        let office = self.office.lock().unwrap().clone();
+        let leader = self.allegiance.lock().unwrap().leader_address.clone();
+        match (office, leader) {
+            (Some(office), _) => office.ask(question).await,
+            (None, Some(leader)) if !passed_on => {
+                self.dialer.call(&leader, &Request::Ask { question, passed_on: true }).await
+            }
+            _ => Err(Error::unavailable(format!(
+                "{} has no leader at the moment",
+                self.spec.peer.name
+            ))),
+        }
+    }
+
+    /// Counts and logs something refused because its sender had been fenced off.
+    pub(crate) fn reject(&self, what: impl std::fmt::Display) -> Error {
+        self.counters.update(|meters| meters.rejections += 1);
+        tracing::warn!("rejected {what}, which has been fenced off");
+        Error::fenced(format!("{} rejected {what}", self.spec.peer.name))
+    }
+}

@@ -1,0 +1,330 @@
+//! Reading and saving objects, here or on a peer, and the peer's side of both.
+
+use std::{
+    ops::{Deref, Range},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use rotamax_base::{Buffer, Digest, Error, Result};
+use rotamax_host::{Connection, PIECE_BYTES};
+use rotamax_protocol::{
+    Destination, Durability, Failure, Located, Object, Peer, Pin, Request, Ticket,
+};
+
+use crate::{Node, store::Writer};
+
+/// The scrubber reads no faster than this, and rests between its rounds.
+const SCRUB_BYTES_PER_SECOND: f64 = 4e6;
+const SCRUB_REST_IN_SILENCES: u32 = 10;
+
+pub(crate) type Ranges = Vec<(Digest, Range<u64>)>;
+
+pub(crate) fn blame(peer: &Peer, error: Error) -> Failure {
+    let unreachable = error.kind == rotamax_base::ErrorKind::Unavailable;
+    Failure { peer: unreachable.then(|| peer.name.clone()), ..error.at(&peer.name).into() }
+}
+
+impl Node {
+    /// Fills `into` with these ranges, end to end. The buffer comes back either way.
+    pub(crate) async fn read_ranges(
+        &self,
+        holder: &Peer,
+        ranges: Ranges,
+        mut into: Buffer,
+    ) -> (Buffer, Result<(), Failure>) {
+        let (into, result) = if holder.name == self.spec.peer.name {
+            let store = self.store.clone();
+            let read = move || {
+                let mut rest = &mut into[..];
+                let result = ranges.into_iter().try_for_each(|(digest, range)| {
+                    let part = rest
+                        .split_off_mut(..(range.end - range.start) as usize)
+                        .expect("it has room");
+                    store.reader(digest)?.read_at(range.start, part)
+                });
+                (into, result)
+            };
+            self.runtime.blocking(read).await
+        } else {
+            let result = self.read_from_peer(holder, ranges, &mut into[..]).await;
+            (into, result)
+        };
+        (into, result.map_err(|error| blame(holder, error)))
+    }
+
+    async fn read_from_peer(
+        &self,
+        holder: &Peer,
+        ranges: Ranges,
+        mut into: &mut [u8],
+    ) -> Result<()> {
+        let lengths: Vec<usize> =
+            ranges.iter().map(|(_, range)| (range.end - range.start) as usize).collect();
+        let (mut conversation, ()) =
+            self.dialer.open(&holder.address, &Request::Read(ranges)).await?;
+        for length in lengths {
+            for piece in into.split_off_mut(..length).expect("it has room").chunks_mut(PIECE_BYTES)
+            {
+                conversation.await_reply::<()>().await??;
+                conversation.receiver.receive_bytes(piece).await?;
+            }
+        }
+        conversation.end();
+        Ok(())
+    }
+
+    /// Reads part of an object from the first holder that has it sound, starting with this node.
+    pub(crate) async fn read_part(
+        &self,
+        from: &Located,
+        range: Range<u64>,
+        mut into: Buffer,
+    ) -> Result<Buffer, Failure> {
+        let digest = from.object.digest;
+        let here = self.store.find(digest).map(|_| &self.spec.peer);
+        let others = from.holders.iter().filter(|holder| holder.name != self.spec.peer.name);
+        let mut failure = Failure::from(Error::unavailable("no node that is up has it"));
+        for holder in here.into_iter().chain(others) {
+            match self.read_ranges(holder, vec![(digest, range.clone())], into).await {
+                (filled, Ok(())) => return Ok(filled),
+                (spoilt, Err(this)) => (into, failure) = (spoilt, this),
+            }
+        }
+        Err(Failure {
+            input: Some(digest),
+            error: failure.error.at(format!("reading {digest:?}")),
+            ..failure
+        })
+    }
+
+    /// Reads a whole object into `into`, and checks its hash.
+    pub(crate) async fn fetch_into(
+        &self,
+        from: &Located,
+        mut into: Buffer,
+    ) -> Result<Buffer, Failure> {
+        let Object { digest, bytes } = from.object;
+        into.set_len(bytes as usize);
+        let into = self.read_part(from, 0..bytes, into).await?;
+        let checked =
+            self.runtime.blocking(move || (Digest::of(&into) == digest).then_some(into)).await;
+        checked.ok_or_else(|| Failure {
+            input: Some(digest),
+            ..Error::damaged(format!("{digest:?} does not match its hash")).into()
+        })
+    }
+
+    pub(crate) async fn fetch(&self, from: &Located) -> Result<Buffer, Failure> {
+        self.fetch_into(from, Buffer::zeroed(from.object.bytes as usize)).await
+    }
+
+    /// Copies an object to this disk a piece at a time, so it needs no memory to speak of.
+    pub(crate) async fn copy_here(
+        &self,
+        from: &Located,
+        durability: Durability,
+        ticket: Ticket,
+    ) -> Result<(), Failure> {
+        let Object { digest, bytes } = from.object;
+        let _turn = self.writes.acquire().await;
+        let mut failure =
+            Failure::from(Error::unavailable(format!("no node that is up has {digest:?}")));
+        for holder in &from.holders {
+            let mut writer = self.begin_write(from.object, durability, Pin::Ticket(ticket)).await?;
+            let copy = async {
+                let request = Request::Read(vec![(digest, 0..bytes)]);
+                let (mut conversation, ()) = self.dialer.open(&holder.address, &request).await?;
+                let mut piece = Vec::new();
+                for offset in (0..bytes).step_by(PIECE_BYTES) {
+                    conversation.await_reply::<()>().await??;
+                    (writer, piece) = self
+                        .receive_piece(&mut conversation, bytes - offset, writer, piece)
+                        .await?;
+                }
+                conversation.end();
+                Ok(writer)
+            };
+            match copy.await {
+                Ok(writer) => return Ok(self.runtime.blocking(move || writer.finish()).await?),
+                Err(error) => failure = blame(holder, error),
+            }
+        }
+        Err(failure)
+    }
+
+    /// Saves to as many candidates as are asked for. One copy is success: the leader counts them
+    /// itself, and has more made before it commits.
+    pub(crate) async fn save<B>(
+        &self,
+        bytes: Arc<B>,
+        to: &Destination,
+        ticket: Ticket,
+    ) -> Result<Object, Failure>
+    where
+        B: Deref<Target = [u8]> + Send + Sync + 'static,
+    {
+        let hashed = bytes.clone();
+        let object = self.runtime.blocking(move || Object::of(&hashed)).await;
+        let write =
+            |peer| self.write_to(peer, bytes.clone(), object, to.durability, Pin::Ticket(ticket));
+        let mut candidates = to.candidates.iter();
+        let mut writes: FuturesUnordered<_> =
+            candidates.by_ref().take(to.copies.into()).map(write).collect();
+        let mut result = Err(Error::no_room("no node has room on its disk").into());
+        while let Some(written) = writes.next().await {
+            match written {
+                Ok(()) => result = Ok(object),
+                Err(failure) => {
+                    tracing::warn!(
+                        "a copy of {:?} was not saved: {}",
+                        object.digest,
+                        failure.error
+                    );
+                    writes.extend(candidates.next().map(write));
+                    result = result.or(Err(failure));
+                }
+            }
+        }
+        result
+    }
+
+    async fn write_to<B>(
+        &self,
+        peer: &Peer,
+        bytes: Arc<B>,
+        object: Object,
+        durability: Durability,
+        pin: Pin,
+    ) -> Result<(), Failure>
+    where
+        B: Deref<Target = [u8]> + Send + Sync + 'static,
+    {
+        if peer.name == self.spec.peer.name {
+            let store = self.store.clone();
+            return Ok(self
+                .runtime
+                .blocking(move || store.write(&bytes, object, durability, pin))
+                .await?);
+        }
+        let send = async {
+            let (mut conversation, ()) = self
+                .dialer
+                .open(&peer.address, &Request::Write { object, durability, pin })
+                .await?;
+            conversation.sender.send_bytes(&bytes).await?;
+            conversation.await_reply::<()>().await??;
+            conversation.end();
+            Ok(())
+        };
+        send.await.map_err(|error| blame(peer, error))
+    }
+
+    pub(crate) async fn serve_read(
+        &self,
+        connection: &mut Connection,
+        ranges: Ranges,
+    ) -> Result<()> {
+        let _turn = connection.keep_waiting(self.reads.acquire()).await?;
+        connection.reply(Ok(())).await?;
+        let mut piece = Vec::new();
+        for (digest, range) in ranges {
+            let mut reader = None;
+            for offset in range.clone().step_by(PIECE_BYTES) {
+                piece.resize((range.end - offset).min(PIECE_BYTES as u64) as usize, 0);
+                let store = self.store.clone();
+                let read = self.runtime.blocking(move || -> Result<_> {
+                    let reader = reader.map_or_else(|| store.reader(digest), Ok)?;
+                    reader.read_at(offset, &mut piece)?;
+                    Ok((Some(reader), piece))
+                });
+                (reader, piece) = match connection.keep_waiting(read).await? {
+                    Ok(read) => read,
+                    Err(error) => return connection.reply::<()>(Err(error)).await,
+                };
+                connection.reply(Ok(())).await?;
+                connection.sender.send_bytes(&piece).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn serve_write(
+        &self,
+        connection: &mut Connection,
+        object: Object,
+        durability: Durability,
+        pin: Pin,
+    ) -> Result<()> {
+        let term = self.allegiance.lock().unwrap().term;
+        if let Pin::Ticket(ticket) = pin
+            && ticket.term < term
+        {
+            return connection
+                .reply::<()>(Err(self.reject(format!("a write under ticket {ticket}"))))
+                .await;
+        }
+        let _turn = connection.keep_waiting(self.writes.acquire()).await?;
+        let mut writer =
+            match connection.keep_waiting(self.begin_write(object, durability, pin)).await? {
+                Ok(writer) => writer,
+                Err(error) => return connection.reply::<()>(Err(error)).await,
+            };
+        connection.reply(Ok(())).await?;
+        let mut piece = Vec::new();
+        for offset in (0..object.bytes).step_by(PIECE_BYTES) {
+            // The sender is not listening now, so the only way to tell it of an error is to hang up.
+            (writer, piece) =
+                self.receive_piece(connection, object.bytes - offset, writer, piece).await?;
+        }
+        let finished =
+            connection.keep_waiting(self.runtime.blocking(move || writer.finish())).await?;
+        connection.reply(finished).await
+    }
+
+    async fn begin_write(
+        &self,
+        object: Object,
+        durability: Durability,
+        pin: Pin,
+    ) -> Result<Writer> {
+        let store = self.store.clone();
+        self.runtime.blocking(move || store.writer(object, durability, pin)).await
+    }
+
+    async fn receive_piece(
+        &self,
+        connection: &mut Connection,
+        bytes_left: u64,
+        mut writer: Writer,
+        mut piece: Vec<u8>,
+    ) -> Result<(Writer, Vec<u8>)> {
+        piece.resize(bytes_left.min(PIECE_BYTES as u64) as usize, 0);
+        connection.receiver.receive_bytes(&mut piece).await?;
+        self.runtime.blocking(move || writer.append(&piece).map(|()| (writer, piece))).await
+    }
+
+    /// Reads every copy now and then, so that damage is found while the other copy is still good.
+    pub(crate) async fn scrub(self: Arc<Self>) {
+        loop {
+            self.runtime.sleep(self.timeouts.silence * SCRUB_REST_IN_SILENCES).await;
+            for copy in self
+                .store
+                .copies()
+                .into_iter()
+                .filter(|copy| copy.durability == Durability::Fsynced)
+            {
+                let store = self.store.clone();
+                // A copy that fails has been discarded and reported by then.
+                if self.runtime.blocking(move || store.reader_of(copy)?.verify()).await.is_ok() {
+                    self.runtime
+                        .sleep(Duration::from_secs_f64(
+                            copy.object.bytes as f64 / SCRUB_BYTES_PER_SECOND,
+                        ))
+                        .await;
+                }
+            }
+        }
+    }
+}
