@@ -4,7 +4,9 @@ use std::{ops::Range, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_base::{Buffer, Error, ErrorKind};
-use rotamax_data::{Catalogue, Parser, Piece, ReadOptions, Summary, assemble, list_parts, scatter};
+use rotamax_data::{
+    Catalogue, Parser, Piece, ReadOptions, Summary, assemble, list_parts, locate_error, scatter,
+};
 use rotamax_protocol::{
     Catalogued, Destination, Durability, Failure, IngestStep, Located, Object, Outcome, Parsed,
     Pin, RunsAt, Table, Ticket,
@@ -95,11 +97,11 @@ impl Step {
     ) -> Result<Outcome, Failure> {
         let Some(upload) = upload else {
             self.node.machine.readable(&piece.name).map_err(unreadable)?;
-            return self.drain(
-                Parser::open(piece, options).map_err(unreadable)?,
-                piece,
-                chunk_bytes,
-            );
+            let parser = Parser::open(piece, options).map_err(unreadable)?;
+            return self.drain(parser, piece, chunk_bytes).map_err(|failure| Failure {
+                error: locate_error(std::slice::from_ref(piece), failure.error),
+                ..failure
+            });
         };
         let reader = self.node.store.reader(upload.digest)?;
         let copy = reader.copy;

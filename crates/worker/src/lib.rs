@@ -12,6 +12,7 @@ mod merge;
 mod meters;
 mod node;
 mod pages;
+mod score;
 mod seat;
 mod sections;
 mod store;

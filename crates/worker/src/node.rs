@@ -58,6 +58,8 @@ pub struct Node {
     pub(crate) memory: Arc<Memory>,
     /// One permit for each thread of arithmetic.
     pub(crate) cores: Arc<Semaphore>,
+    /// One for each thread that answers queries.
+    pub(crate) scorers: Arc<Semaphore>,
     pub(crate) reads: Semaphore,
     pub(crate) writes: Semaphore,
     pub(crate) counters: Counters,
@@ -78,6 +80,7 @@ impl Node {
             store: Arc::new(store),
             memory: Arc::new(Memory::new(task_budget_bytes(spec.memory_bytes))),
             cores: Arc::new(Semaphore::new(spec.threads as usize)),
+            scorers: Arc::new(Semaphore::new(spec.threads.div_ceil(2) as usize)),
             reads: Semaphore::new(READS_AT_ONCE),
             writes: Semaphore::new(WRITES_AT_ONCE),
             counters: Counters::default(),
@@ -134,9 +137,7 @@ impl Node {
             Request::HandOff { stamp, bytes } => {
                 Box::pin(self.serve_hand_off(connection, stamp, bytes)).await
             }
-            Request::Score { .. } => {
-                connection.reply::<()>(Err(Error::unavailable("this node does not score"))).await
-            }
+            Request::Score(request) => Box::pin(self.serve_score(connection, request)).await,
         }
     }
 

@@ -19,7 +19,7 @@ pub fn task_budget_bytes(memory_bytes: u64) -> u64 {
 }
 
 /// A seat leaves this much, so that queries, repairs and other jobs' ingest go on beside it.
-pub(crate) fn side_bytes(memory_bytes: u64) -> u64 {
+pub fn side_bytes(memory_bytes: u64) -> u64 {
     (memory_bytes / 16).max(8 << 20)
 }
 
