@@ -1,0 +1,27 @@
+//! Any bytes at all, through the four steps of ingest. In `crates/data`:
+//!
+//!     cargo fuzz run --sanitizer none ingest
+
+#![no_main]
+
+use rotamax_base::Result;
+use rotamax_data::{Catalogue, Parser, Piece, ReadOptions, assemble, scatter};
+
+libfuzzer_sys::fuzz_target!(
+    // The default hook aborts even on the panics that the Parquet reader turns into errors.
+    init: std::panic::set_hook(Box::new(|_| {})),
+    |bytes: &[u8]| drop(ingest(bytes))
+);
+
+fn ingest(bytes: &[u8]) -> Result<()> {
+    let options = ReadOptions { ngrams: 2, ..ReadOptions::default() };
+    let parser = Parser::from_reader(&Piece::whole("a", 0), bytes, &options)?;
+    let mut parser = parser.with_longest_line(1 << 20);
+    let chunk = parser.next_chunk(1 << 16)?.unwrap_or_default();
+    let catalogue = Catalogue::from_summary(parser.finish(), &options)?;
+    let run = scatter(&chunk.bytes, 0, &catalogue).expect("parsed rows scatter");
+    let block = |index| assemble(&catalogue, [run.section(index)]).expect("and assemble");
+    let nonzeros: u64 = (0..catalogue.shape().example_blocks).map(|i| block(i).nonzeros()).sum();
+    assert_eq!(nonzeros, catalogue.shape().nonzeros);
+    Ok(())
+}
