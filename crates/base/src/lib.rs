@@ -1,10 +1,12 @@
 //! What every other crate shares. It knows nothing about training.
 
+mod allocator;
 mod buffer;
 mod digest;
 mod error;
 mod size;
 
+pub use allocator::tame_allocator;
 pub use buffer::Buffer;
 pub use digest::{Digest, Hasher};
 pub use error::{Error, ErrorKind, Result};

@@ -7,11 +7,7 @@
 use rotamax_base::Result;
 use rotamax_data::{Catalogue, Parser, Piece, ReadOptions, assemble, scatter};
 
-libfuzzer_sys::fuzz_target!(
-    // The default hook aborts even on the panics that the Parquet reader turns into errors.
-    init: std::panic::set_hook(Box::new(|_| {})),
-    |bytes: &[u8]| drop(ingest(bytes))
-);
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| drop(ingest(bytes)));
 
 fn ingest(bytes: &[u8]) -> Result<()> {
     let options = ReadOptions { ngrams: 2, ..ReadOptions::default() };

@@ -9,7 +9,7 @@ use std::{
 };
 
 use rayon::prelude::*;
-use rotamax_base::{Buffer, Digest, Error, Result};
+use rotamax_base::{Buffer, ByteSize, Digest, Error, Result};
 use rotamax_schedule::ExampleBlock;
 
 use crate::{
@@ -45,7 +45,7 @@ pub struct IngestOptions<'a> {
 pub struct Spill {
     /// For scratch files, which have no names and vanish with the [`Dataset`].
     pub folder: PathBuf,
-    /// The most that ingest may use while it runs, beside the catalogue and its summary.
+    /// The most that ingest may use while it runs. Too many features for it are an error.
     pub memory_bytes: u64,
     /// The example blocks stay in memory afterwards only if they take no more than this.
     pub resident_bytes: u64,
@@ -177,14 +177,14 @@ impl<'a> Ingest<'a> {
                 chunk.bytes.shrink_to_fit();
                 items.push((chunk.rows, shelf.put(chunk.bytes)?));
                 if parser.summary_memory_bytes() > self.census_bytes {
-                    merge_into(&merged, std::mem::take(&mut parser.census).finish());
+                    self.merge_into(&merged, std::mem::take(&mut parser.census).finish())?;
                 }
             }
             idle.lock().expect("no thread panicked").push(parser.census);
             Ok(items)
         })?;
         let idle = idle.into_inner().expect("no thread panicked");
-        idle.into_par_iter().for_each(|census| merge_into(&merged, census.finish()));
+        idle.into_par_iter().try_for_each(|census| self.merge_into(&merged, census.finish()))?;
         let summary = merged.into_inner().expect("no thread panicked").unwrap_or_default();
         Ok((Chunks { shelf, items: by_piece.into_iter().flatten().collect() }, summary))
     }
@@ -252,14 +252,39 @@ impl<'a> Ingest<'a> {
         results.sort_unstable_by_key(|&(index, _)| index);
         results.into_iter().map(|(_, result)| result).collect()
     }
-}
 
-/// Merges outside the lock, so that threads which finish together do not queue.
-fn merge_into(merged: &Mutex<Option<Summary>>, mut summary: Summary) {
-    loop {
-        let mut slot = merged.lock().expect("no thread panicked");
-        let Some(other) = slot.take() else { return *slot = Some(summary) };
-        drop(slot);
-        summary.merge(other);
+    /// Merges outside the lock, so that threads which finish together do not queue, unless the
+    /// summary is so large that several merges at once would not fit.
+    fn merge_into(&self, merged: &Mutex<Option<Summary>>, mut summary: Summary) -> Result<()> {
+        loop {
+            let mut slot = merged.lock().expect("no thread panicked");
+            match slot.take() {
+                Some(other) if other.memory_bytes() <= self.census_bytes => {
+                    drop(slot);
+                    summary.merge(other);
+                }
+                other => {
+                    summary.merge(other.unwrap_or_default());
+                    self.check_room(&summary)?;
+                    *slot = Some(summary);
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    /// A summary takes over twice its size while it is merged, beside a quarter for the shelf.
+    fn check_room(&self, summary: &Summary) -> Result<()> {
+        let needed_bytes = 3 * summary.memory_bytes() as u64;
+        match &self.options.spill {
+            Some(spill) if needed_bytes > spill.memory_bytes.max(THREAD_BYTES) => {
+                Err(Error::no_room(format!(
+                    "the data has over {} features, too many to count in {}; raise --memory",
+                    summary.features.len(),
+                    ByteSize(spill.memory_bytes)
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 }

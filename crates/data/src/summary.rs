@@ -61,6 +61,9 @@ impl Summary {
 
     /// Associative and commutative.
     pub fn merge(&mut self, other: Self) {
+        if other == Self::default() {
+            return;
+        }
         if *self == Self::default() {
             return *self = other;
         }

@@ -15,7 +15,7 @@ const THREADS_PER_NETWORK_THREAD: usize = 6;
 /// Call it before any thread is started.
 pub fn prepare(threads: usize) -> Result<Runtime> {
     end_on_panic();
-    tame_allocator();
+    rotamax_base::tame_allocator();
     allow_many_sockets();
     let mut builder = match threads.div_ceil(THREADS_PER_NETWORK_THREAD) {
         0 | 1 => Builder::new_current_thread(),
@@ -39,20 +39,6 @@ fn end_on_panic() {
         // SAFETY: `_exit` takes no pointer, and runs no code of ours.
         unsafe { libc::_exit(101) }
     }));
-}
-
-/// By default glibc reserves 64 MiB of addresses for each thread, and after freeing one big
-/// allocation it keeps the next ones in a heap that it seldom gives back.
-fn tame_allocator() {
-    #[cfg(target_env = "gnu")]
-    for (setting, value) in [
-        (libc::M_ARENA_MAX, 1),
-        (libc::M_MMAP_THRESHOLD, 256 << 10),
-        (libc::M_TRIM_THRESHOLD, 1 << 20),
-    ] {
-        // SAFETY: `mallopt` takes no pointer, and locks the heap itself.
-        unsafe { libc::mallopt(setting, value) };
-    }
 }
 
 /// A leader has a socket for each node, and the usual soft limit is 1,024.

@@ -34,6 +34,9 @@ pub(crate) struct Plan {
 
 impl Budget {
     pub fn new(memory_bytes: Option<u64>) -> Result<Self> {
+        if memory_bytes.is_some() {
+            rotamax_base::tame_allocator();
+        }
         let budget = Self { bytes: memory_bytes.unwrap_or_else(|| available_bytes() / 4 * 3) };
         budget.spare(PROCESS_BYTES + MIN_INGEST_BYTES).map(|_| budget)
     }

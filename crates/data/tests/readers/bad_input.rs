@@ -114,6 +114,19 @@ fn a_scratch_folder_that_cannot_be_written_is_named() {
 }
 
 #[test]
+fn more_features_than_the_memory_can_count_are_refused() {
+    let folder = Folder::new();
+    let rows: String = (0..500_000).map(|i| format!("{} {i}:1\n", i % 2)).collect();
+    let paths = [folder.write("a", rows)];
+    let within = |memory_bytes| {
+        let spill = Spill { folder: folder.path().into(), memory_bytes, resident_bytes: 0 };
+        ingest(&paths, &IngestOptions { spill: Some(spill), ..IngestOptions::default() })
+    };
+    assert_eq!(within(16 << 20).err().unwrap().kind, ErrorKind::NoRoom);
+    assert_eq!(within(64 << 20).unwrap().hash(), load(&paths[0]).unwrap().hash());
+}
+
+#[test]
 fn bad_rows_in_memory_are_named_and_a_cut_file_of_them_is_refused() {
     let labels = ["a".to_owned(), "b".to_owned()];
     let good = CsrRows {

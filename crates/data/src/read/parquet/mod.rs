@@ -4,7 +4,7 @@ mod choice;
 mod column;
 mod source;
 
-use std::{fmt::Write, io, ops::Range, panic};
+use std::{cell::Cell, fmt::Write, io, ops::Range, panic, sync::Once};
 
 use parquet::{
     errors::ParquetError,
@@ -175,10 +175,23 @@ fn read_lists(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<()> {
     Ok(())
 }
 
-/// The `parquet` crate panics on some damaged files, which must not take a node down.
+/// The `parquet` crate panics on some damaged files. That is bad input, so the program's panic
+/// hook, which would print a trace or end a node, must not hear of it.
 fn guarded<T>(read: impl FnOnce() -> Result<T>) -> Result<T> {
-    panic::catch_unwind(panic::AssertUnwindSafe(read))
-        .unwrap_or_else(|_| Err(Error::bad_input("the Parquet data is damaged")))
+    thread_local!(static GUARDED: Cell<bool> = const { Cell::new(false) });
+    static WRAP_HOOK: Once = Once::new();
+    WRAP_HOOK.call_once(|| {
+        let hook = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            if !GUARDED.get() {
+                hook(panic);
+            }
+        }));
+    });
+    GUARDED.set(true);
+    let result = panic::catch_unwind(panic::AssertUnwindSafe(read));
+    GUARDED.set(false);
+    result.unwrap_or_else(|_| Err(Error::bad_input("the Parquet data is damaged")))
 }
 
 fn failure(error: ParquetError) -> Error {
