@@ -1,7 +1,9 @@
 //! Incoming connections. Whatever strangers send, they hold a bounded amount of memory for a bounded
 //! time, and they cannot keep anyone else out.
 
-use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque, convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration,
+};
 
 use rotamax_base::{Error, Result};
 use rotamax_host::{PIECE_BYTES, Stream};
@@ -62,8 +64,8 @@ impl Listener {
         self.socket.local_addr().expect("it is bound")
     }
 
-    /// Runs `serve` as a task of its own for each caller that is admitted. It never returns.
-    pub async fn run<S, F>(self, serve: S)
+    /// Runs `serve` as a task of its own for each caller that is admitted.
+    pub async fn run<S, F>(self, serve: S) -> Infallible
     where
         S: Fn(Stream, Role) -> F + Clone + Send + 'static,
         F: Future<Output = ()> + Send + 'static,

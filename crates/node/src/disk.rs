@@ -43,6 +43,12 @@ impl Folder {
     }
 }
 
+/// Nine tenths of the free space under `path`: the rest is left for logs, etcd and neighbours.
+pub fn usable_bytes(path: &Path) -> Result<u64> {
+    let space = rustix::fs::statvfs(path).map_err(|error| at(path)(error.into()))?;
+    Ok(space.f_bavail * space.f_frsize / 10 * 9)
+}
+
 fn at(path: &Path) -> impl Fn(io::Error) -> Error {
     move |error| Error::from(error).at(path.display())
 }

@@ -5,9 +5,13 @@ mod address;
 mod disk;
 mod etcd;
 mod lock;
+mod machine;
 pub mod process;
+mod run;
+mod web;
 
 pub use address::{Address, refuse_open_address};
-pub use disk::Folder;
+pub use disk::{Folder, usable_bytes};
 pub use etcd::{EtcdCluster, EtcdTls, connect_to_member};
 pub use lock::FolderLock;
+pub use run::{Settings, run};

@@ -2,6 +2,7 @@
 
 mod audit;
 mod cancel;
+mod cluster;
 mod compare;
 mod completions;
 mod credentials;
@@ -10,6 +11,7 @@ mod etcd;
 mod evaluate;
 mod export;
 mod jobs;
+mod node;
 mod plan;
 mod predict;
 mod status;
@@ -40,6 +42,8 @@ pub enum Command {
     Cancel(cancel::Args),
     Delete(delete::Args),
     Export(export::Args),
+    Cluster(cluster::Args),
+    Node(node::Args),
     Etcd(etcd::Args),
     Credentials(credentials::Args),
     Completions(completions::Args),
@@ -62,6 +66,8 @@ impl Command {
             Self::Cancel(args) => cancel::run(args, global),
             Self::Delete(args) => delete::run(args, global),
             Self::Export(args) => export::run(args, global),
+            Self::Cluster(args) => cluster::run(args, global),
+            Self::Node(args) => node::run(args, global),
             Self::Etcd(args) => etcd::run(args, global),
             Self::Credentials(args) => credentials::run(args, global),
             Self::Completions(args) => completions::run(args, global),

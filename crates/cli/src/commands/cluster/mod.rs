@@ -1,0 +1,61 @@
+mod status;
+mod up;
+
+use std::path::{Path, PathBuf};
+
+use rotamax_base::{Error, Result};
+use rotamax_client::Blocking;
+use rotamax_launch::local::LocalCluster;
+use rotamax_protocol::Question;
+use serde_json::json;
+
+use crate::Global;
+
+/// Start or stop a cluster on this machine, or look at any cluster
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+    /// The folder of a cluster on this machine [default: --cluster]
+    #[arg(long, global = true)]
+    dir: Option<PathBuf>,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    Up(up::Args),
+    /// Show the nodes, the leader, and the copies still to repair
+    Status,
+    /// End every process of a cluster on this machine. Its jobs and models stay in the folder
+    Down,
+    /// Say that a node which is down will not come back, so that no job waits for it
+    Forget {
+        node: String,
+    },
+}
+
+pub fn run(args: Args, global: &Global) -> Result<()> {
+    let path = args.dir.as_ref().or(global.cluster.as_ref()).ok_or_else(|| {
+        Error::bad_input("which cluster? Give --dir or --cluster, or set ROTAMAX_CLUSTER")
+    })?;
+    match args.action {
+        Action::Up(args) => up::run(args, path, global),
+        Action::Status => status::run(path, global),
+        Action::Down => down(path, global),
+        Action::Forget { node } => {
+            let cluster = Blocking::connect(path)?;
+            cluster.run(cluster.ask(Question::Forget(node.as_str().into())))?;
+            global.report(&json!({ "forgotten": node }), |_| format!("{node} is forgotten"))
+        }
+    }
+}
+
+fn down(path: &Path, global: &Global) -> Result<()> {
+    let not_local = || Error::bad_input("not a folder made by `cluster up`").at(path.display());
+    let ended = block_on(LocalCluster::open(path)?.ok_or_else(not_local)?.down())?;
+    global.report(&json!({ "ended": ended }), |_| format!("{ended} processes ended"))
+}
+
+fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
+}

@@ -1,0 +1,210 @@
+//! The leader's view of the cluster. For a cluster on this machine, what the system says about each
+//! process is laid over it, which is fresher and needs no leader.
+
+use std::{fmt::Write, path::Path, time::Duration};
+
+use rotamax_base::{ByteSize, Error, Result};
+use rotamax_client::Client;
+use rotamax_data::compare_names;
+use rotamax_launch::local::LocalCluster;
+use rotamax_net::{ConnectionFile, Holder, TokioRuntime};
+use rotamax_node::{Address, EtcdTls, process};
+use rotamax_protocol::{ClusterView, JobId, NodeView};
+use serde::Serialize;
+use tokio::time::timeout;
+
+use super::block_on;
+use crate::Global;
+
+/// Long enough for one election.
+const ASK_TIME: Duration = Duration::from_secs(6);
+
+#[derive(Default, Serialize)]
+struct Status {
+    leader: Option<String>,
+    /// Why there is no word from a leader.
+    trouble: Option<String>,
+    term: Option<u64>,
+    copies_to_repair: Option<u64>,
+    objects_unavailable: Option<u64>,
+    /// By this leader. Each node counts its own.
+    rejections: Option<u64>,
+    transactions: Option<u64>,
+    reports: Option<u64>,
+    nodes: Vec<Node>,
+    etcd: Vec<Member>,
+}
+
+#[derive(Default, Serialize)]
+struct Node {
+    name: String,
+    /// `up`, `down`, or `unreachable` for a process that runs but is not heard by a leader.
+    state: &'static str,
+    pid: Option<u32>,
+    address: String,
+    host: String,
+    zone: Option<String>,
+    web: Option<String>,
+    job: Option<JobId>,
+    straggler: bool,
+    memory_bytes: u64,
+    peak_memory_bytes: u64,
+    memory_budget_bytes: u64,
+    stored_bytes: u64,
+    disk_budget_bytes: u64,
+    sent_bytes: u64,
+    rejections: u64,
+    damaged_copies: u64,
+}
+
+#[derive(Serialize)]
+struct Member {
+    name: String,
+    /// `up` while it votes in a quorum, `waiting` while it runs but does not, or `down`.
+    state: &'static str,
+    pid: Option<u32>,
+    address: String,
+}
+
+pub fn run(path: &Path, global: &Global) -> Result<()> {
+    let file = ConnectionFile::load(path)?;
+    let status = match LocalCluster::open(path)? {
+        Some(cluster) => block_on(of_local(&cluster, &file))?,
+        None => block_on(ask(&file))?.into(),
+    };
+    global.report(&status, text)
+}
+
+async fn ask(file: &ConnectionFile) -> Result<ClusterView> {
+    let client = Client::new(&file.nodes, file.network()?, TokioRuntime::current());
+    let silence = |_| Error::unavailable(format!("no leader answered within {ASK_TIME:?}"));
+    timeout(ASK_TIME, client.cluster()).await.map_err(silence)?
+}
+
+async fn of_local(cluster: &LocalCluster, file: &ConnectionFile) -> Result<Status> {
+    let view = async {
+        match cluster.nodes().iter().find_map(|node| node.pid()) {
+            Some(_) => ask(file).await,
+            None => Err(Error::unavailable("no node is running; `cluster up` starts them")),
+        }
+    };
+    let (view, etcd) = tokio::join!(view, members(cluster));
+    let unled = |error: Error| Status { trouble: Some(error.message), ..Status::default() };
+    let mut status = Status { etcd: etcd?, ..view.map_or_else(unled, Status::from) };
+    for (local, daemon) in cluster.settings.nodes.iter().zip(cluster.nodes()) {
+        let known = status.nodes.iter().position(|node| node.name == local.name);
+        let address = Address::loopback(local.port).to_string();
+        let unknown = || Node { name: local.name.clone(), address, ..Node::default() };
+        let mut node = known.map_or_else(unknown, |index| status.nodes.swap_remove(index));
+        node.web = local.web_port.map(|port| format!("http://127.0.0.1:{port}/"));
+        node.observe(daemon.pid());
+        status.nodes.push(node);
+    }
+    status.nodes.sort_by(|a, b| compare_names(&a.name, &b.name));
+    Ok(status)
+}
+
+async fn members(cluster: &LocalCluster) -> Result<Vec<Member>> {
+    let voters = cluster.voters(&EtcdTls::of(&cluster.credentials(), Holder::Etcd)?).await;
+    let members = cluster.etcd_members().into_iter().zip(cluster.etcd_addresses()).zip(voters);
+    let members = members.map(|((daemon, address), votes)| Member {
+        state: if votes { "up" } else { daemon.pid().map_or("down", |_| "waiting") },
+        pid: daemon.etcd_pid(),
+        name: daemon.name,
+        address: address.to_string(),
+    });
+    Ok(members.collect())
+}
+
+impl Node {
+    fn observe(&mut self, pid: Option<u32>) {
+        self.state = match pid {
+            None => "down",
+            Some(_) if pid == self.pid && self.state == "up" => "up",
+            Some(_) => "unreachable",
+        };
+        self.pid = pid;
+        match pid.and_then(|pid| process::resident_bytes(pid).ok()) {
+            Some(bytes) => (self.memory_bytes, self.peak_memory_bytes) = bytes,
+            None => self.memory_bytes = 0,
+        }
+    }
+}
+
+impl From<ClusterView> for Status {
+    fn from(view: ClusterView) -> Self {
+        let mut nodes: Vec<_> = view.nodes.into_iter().map(Node::from).collect();
+        nodes.sort_by(|a, b| compare_names(&a.name, &b.name));
+        Self {
+            leader: Some(view.leader.to_string()),
+            trouble: None,
+            term: Some(view.term),
+            copies_to_repair: Some(view.copies_to_repair),
+            objects_unavailable: Some(view.objects_unavailable),
+            rejections: Some(view.rejections),
+            transactions: Some(view.transactions),
+            reports: Some(view.reports),
+            nodes,
+            etcd: Vec::new(),
+        }
+    }
+}
+
+impl From<NodeView> for Node {
+    fn from(NodeView { spec, up, job, straggler, stored_bytes, meters, .. }: NodeView) -> Self {
+        Self {
+            name: spec.peer.name.to_string(),
+            state: if up { "up" } else { "down" },
+            pid: up.then_some(spec.pid),
+            address: spec.peer.address.to_string(),
+            host: spec.host,
+            zone: spec.zone,
+            web: None,
+            job,
+            straggler,
+            memory_bytes: meters.memory_bytes,
+            peak_memory_bytes: meters.peak_memory_bytes,
+            memory_budget_bytes: spec.memory_bytes,
+            stored_bytes,
+            disk_budget_bytes: spec.disk_bytes,
+            sent_bytes: meters.sent_bytes,
+            rejections: meters.rejections,
+            damaged_copies: meters.damaged_copies,
+        }
+    }
+}
+
+fn text(status: &Status) -> String {
+    let width = status.nodes.iter().map(|node| node.name.len()).fold(4, usize::max);
+    let line = |[name, state, pid, job, memory, peak, stored, sent]: [&str; 8]| {
+        format!(
+            "{name:width$}  {state:11}  {pid:>7}  {job:>4}  {memory:>10}  {peak:>10}  {stored:>10}  \
+             {sent:>10}\n"
+        )
+    };
+    let mut text = line(["NODE", "STATE", "PID", "JOB", "MEMORY", "PEAK", "STORED", "SENT"]);
+    for node in &status.nodes {
+        let state = if node.straggler && node.state == "up" { "straggler" } else { node.state };
+        let [pid, job] = [node.pid.map(u64::from), node.job]
+            .map(|number| number.map_or("-".into(), |number| number.to_string()));
+        let [memory, peak, stored, sent] =
+            [node.memory_bytes, node.peak_memory_bytes, node.stored_bytes, node.sent_bytes]
+                .map(|bytes| ByteSize(bytes).to_string());
+        text += &line([&node.name, state, &pid, &job, &memory, &peak, &stored, &sent]);
+    }
+    let leader = status.leader.as_ref().or(status.trouble.as_ref());
+    let _ = writeln!(text, "\nLeader:  {}", leader.map_or("", String::as_str));
+    if let (Some(short), Some(none)) = (status.copies_to_repair, status.objects_unavailable) {
+        let _ = writeln!(text, "Copies:  {short} to repair, {none} objects unavailable");
+    }
+    if !status.etcd.is_empty() {
+        let members: Vec<_> =
+            status.etcd.iter().map(|m| format!("{} {}", m.name, m.state)).collect();
+        let _ = writeln!(text, "etcd:    {}", members.join(", "));
+    }
+    if let Some(web) = status.nodes.iter().filter(|n| n.state == "up").find_map(|n| n.web.as_ref())
+    {
+        let _ = writeln!(text, "Web:     {web}");
+    }
+    text
+}

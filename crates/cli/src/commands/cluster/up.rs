@@ -1,0 +1,150 @@
+use std::{iter, path::Path, time::Duration};
+
+use clap::Parser;
+use rotamax_base::{ByteSize, Error, Result};
+use rotamax_client::Client;
+use rotamax_launch::local::{LocalCluster, Settings};
+use rotamax_net::{BitRate, TokioRuntime};
+use serde_json::json;
+use tokio::time::timeout;
+
+use super::block_on;
+use crate::{Cli, Global, commands::Command};
+
+/// Short, because `up` looks after the processes only between questions.
+const ASK_TIME: Duration = Duration::from_secs(3);
+
+/// Start three etcd members and some nodes on this machine, or restart those that are down
+#[derive(clap::Args)]
+#[command(
+    after_help = "The folder remembers the options. A change reaches a node at its next start."
+)]
+pub struct Args {
+    /// How many nodes. A larger number than before adds some
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=4096))]
+    nodes: Option<u16>,
+    /// Each node's memory, such as 256MiB. The system is told to enforce it
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// Each node's disk [default: an equal share of 90% of the free space]
+    #[arg(long, value_name = "SIZE")]
+    disk: Option<ByteSize>,
+    /// Each node's threads for arithmetic [default: 1]
+    #[arg(long)]
+    threads: Option<u32>,
+    /// Cap each node's traffic in each direction, such as 625Mbit
+    #[arg(long, value_name = "RATE")]
+    link_rate: Option<BitRate>,
+    /// A folder or s3:// prefix that nodes may read. May be repeated [default: all that you can]
+    #[arg(long, value_name = "PATH")]
+    data_root: Vec<String>,
+    /// Any option of `rotamax node`, for all nodes or one: silence=5s, node-3:link-rate=200Mbit.
+    /// An empty value takes it back. May be repeated
+    #[arg(long, value_name = "[NODE:]OPTION=VALUE")]
+    set: Vec<String>,
+}
+
+pub fn run(args: Args, folder: &Path, global: &Global) -> Result<()> {
+    let is_new = LocalCluster::open(folder)?.is_none();
+    if is_new && (args.nodes.is_none() || args.memory.is_none()) {
+        return Err(Error::bad_input("a new cluster needs --nodes and --memory"));
+    }
+    let (mut cluster, _lock) = LocalCluster::open_to_change(folder)?;
+    cluster.grow(args.nodes.unwrap_or(0).into())?;
+    args.apply(&mut cluster)?;
+    check_nodes(&cluster)?;
+    let file = cluster.save()?;
+    block_on(async {
+        let client = Client::new(&file.nodes, file.network()?, TokioRuntime::current());
+        let joined = async || match timeout(ASK_TIME, client.cluster()).await {
+            Ok(Ok(view)) => view.nodes.iter().filter(|n| n.up).map(|node| node.spec.pid).collect(),
+            _ => Vec::new(),
+        };
+        cluster.up(joined).await
+    })?;
+    report(&cluster, global)
+}
+
+impl Args {
+    fn apply(self, cluster: &mut LocalCluster) -> Result<()> {
+        let share =
+            rotamax_node::usable_bytes(&cluster.folder)? / cluster.settings.nodes.len() as u64;
+        let Settings { every_node, data_roots, .. } = &mut cluster.settings;
+        every_node.entry("threads".into()).or_insert("1".into());
+        every_node.entry("disk".into()).or_insert(share.to_string());
+        let given = [
+            ("memory", self.memory.map(|size| size.0.to_string())),
+            ("disk", self.disk.map(|size| size.0.to_string())),
+            ("threads", self.threads.map(|threads| threads.to_string())),
+            ("link-rate", self.link_rate.map(|rate| rate.to_string())),
+        ];
+        every_node
+            .extend(given.into_iter().filter_map(|(name, value)| Some((name.into(), value?))));
+        if !self.data_root.is_empty() {
+            *data_roots = self.data_root.into_iter().map(absolute).collect::<Result<_>>()?;
+        } else if data_roots.is_empty() {
+            // Only the folder's owner can read its keys, so a client gains nothing by this.
+            *data_roots = vec!["/".into(), "s3://".into()];
+        }
+        self.set.iter().try_for_each(|setting| set(&mut cluster.settings, setting))
+    }
+}
+
+fn absolute(root: String) -> Result<String> {
+    if root.starts_with("s3://") {
+        return Ok(root);
+    }
+    let folder = Path::new(&root).canonicalize().map_err(|e| Error::bad_input(e).at(&root))?;
+    Ok(folder.to_string_lossy().into_owned())
+}
+
+fn set(settings: &mut Settings, setting: &str) -> Result<()> {
+    let bad = |why: &str| Error::bad_input(why).at(format!("--set {setting}"));
+    let (key, value) = setting.split_once('=').ok_or_else(|| bad("write [NODE:]OPTION=VALUE"))?;
+    let (options, option) = match key.split_once(':') {
+        None => (&mut settings.every_node, key),
+        Some((name, option)) => {
+            let node = settings.nodes.iter_mut().find(|node| node.name == name);
+            (&mut node.ok_or_else(|| bad("there is no such node"))?.options, option)
+        }
+    };
+    match value {
+        "" => options.remove(option),
+        _ => options.insert(option.into(), value.into()),
+    };
+    Ok(())
+}
+
+/// A bad option is found before it is remembered, and before anything is started.
+fn check_nodes(cluster: &LocalCluster) -> Result<()> {
+    for node in cluster.nodes() {
+        match Cli::try_parse_from(iter::once("rotamax".into()).chain(node.arguments)) {
+            Ok(Cli { command: Command::Node(args), .. }) => args.check()?,
+            Ok(_) => unreachable!("it is a node's command line"),
+            Err(usage) => {
+                let usage = usage.to_string();
+                let why = usage.lines().next().unwrap_or_default().trim_start_matches("error: ");
+                return Err(Error::bad_input(why).at(node.name));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn report(cluster: &LocalCluster, global: &Global) -> Result<()> {
+    let Settings { nodes, data_roots, .. } = &cluster.settings;
+    let web = nodes[0].web_port.map(|port| format!("http://127.0.0.1:{port}/")).unwrap_or_default();
+    let result = json!({ "dir": cluster.folder, "nodes": nodes.len(), "web": web });
+    global.report(&result, |_| {
+        format!(
+            "{} nodes and 3 etcd members are ready.\n\
+             Each node has a simulated host: every copy is really on this one machine.\n\
+             Data roots:  {}\n\
+             Web page:    {web}\n\
+             To use it:   export ROTAMAX_CLUSTER={}",
+            nodes.len(),
+            data_roots.join(" "),
+            cluster.folder.display()
+        )
+    })
+}

@@ -1,0 +1,177 @@
+use std::{num::NonZeroU32, path::PathBuf, time::Duration};
+
+use rotamax_base::{ByteSize, Error, Result};
+use rotamax_net::{BitRate, Credentials, Holder, Identity};
+use rotamax_node::{Address, EtcdTls, Settings, process};
+use rotamax_protocol::Timeouts;
+
+use crate::{Global, security_args::SecurityArgs};
+
+/// The program itself and its connections take most of this.
+const LEAST_MEMORY: ByteSize = ByteSize(32 << 20);
+
+/// Run one node in the foreground
+#[derive(clap::Args)]
+pub struct Args {
+    /// This node's own folder, on a local disk
+    #[arg(long)]
+    dir: PathBuf,
+    /// The etcd members
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    etcd: Vec<Address>,
+    /// A hard budget for the whole process, such as 4GiB
+    #[arg(long, value_name = "SIZE")]
+    memory: ByteSize,
+    /// A hard budget for the folder [default: what it holds, and 90% of the free space]
+    #[arg(long, value_name = "SIZE")]
+    disk: Option<ByteSize>,
+    /// Threads for arithmetic [default: one for each core]
+    #[arg(long)]
+    threads: Option<NonZeroU32>,
+    /// Unique in the cluster, and the same at every start [default: HOST:PORT, from --host]
+    #[arg(long)]
+    name: Option<String>,
+    /// The machine. Two copies of a block are never on one [default: the host name]
+    #[arg(long)]
+    host: Option<String>,
+    /// A rack or an availability zone. Copies are spread over zones
+    #[arg(long)]
+    zone: Option<String>,
+    /// A folder or s3:// prefix that clients may ask this node to read. May be repeated
+    #[arg(long, value_name = "PATH")]
+    data_root: Vec<String>,
+    #[command(flatten)]
+    network: NetworkArgs,
+    #[command(flatten)]
+    timeouts: TimeoutArgs,
+    #[command(flatten)]
+    security: SecurityArgs,
+    #[command(flatten)]
+    own_etcd: OwnEtcdArgs,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Network")]
+struct NetworkArgs {
+    /// Where to listen for nodes and clients
+    #[arg(long, default_value = "127.0.0.1:7470", value_name = "HOST:PORT")]
+    listen: Address,
+    /// Where others can reach it [default: --listen, or the host name if that is 0.0.0.0]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<Address>,
+    /// Serve the web page and /metrics here. Except on loopback, they need the credentials
+    #[arg(long, value_name = "HOST:PORT")]
+    web: Option<Address>,
+    /// Cap this node's traffic in each direction, such as 625Mbit
+    #[arg(long, value_name = "RATE")]
+    link_rate: Option<BitRate>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Time-outs (give every node the same)")]
+struct TimeoutArgs {
+    /// A leader that has not reached etcd for this long is replaced [default: 3s]
+    #[arg(long, value_parser = positive_time, value_name = "TIME")]
+    lease: Option<Duration>,
+    /// A peer that says nothing for this long is down [default: 3s]
+    #[arg(long, value_parser = positive_time, value_name = "TIME")]
+    silence: Option<Duration>,
+    /// A node that has been down for this long is gone for good [default: 15m]
+    #[arg(long, value_parser = positive_time, value_name = "TIME")]
+    forget_after: Option<Duration>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "An etcd with certificates of its own")]
+struct OwnEtcdArgs {
+    /// The authority that signed for its members
+    #[arg(long, requires_all = ["etcd_cert", "etcd_key"], value_name = "PEM")]
+    etcd_ca: Option<PathBuf>,
+    /// The certificate to show it
+    #[arg(long, requires = "etcd_ca", value_name = "PEM")]
+    etcd_cert: Option<PathBuf>,
+    /// That certificate's key
+    #[arg(long, requires = "etcd_ca", value_name = "PEM")]
+    etcd_key: Option<PathBuf>,
+}
+
+fn positive_time(text: &str) -> Result<Duration> {
+    match humantime::parse_duration(text).map_err(Error::bad_input)? {
+        time if time < Duration::from_millis(100) => Err(Error::bad_input("the least is 100ms")),
+        time => Ok(time),
+    }
+}
+
+pub fn run(args: Args, _: &Global) -> Result<()> {
+    match rotamax_node::run(args.settings()?)? {}
+}
+
+impl Args {
+    pub fn check(&self) -> Result<()> {
+        if self.memory < LEAST_MEMORY {
+            return Err(Error::bad_input(format!(
+                "a node needs --memory of {LEAST_MEMORY} or more"
+            )));
+        }
+        Ok(())
+    }
+
+    fn settings(self) -> Result<Settings> {
+        self.check()?;
+        let NetworkArgs { listen, advertise, web, link_rate } = self.network;
+        let credentials =
+            self.security.credentials(self.etcd.iter().chain([&listen]).chain(&web))?;
+        let socket = listen.resolve()?;
+        let advertise = match advertise {
+            Some(advertise) => advertise,
+            None if socket.ip().is_unspecified() => {
+                Address { host: process::host_name()?, ..listen }
+            }
+            None => listen,
+        };
+        if socket.port() == 0 && self.name.is_none() {
+            return Err(Error::bad_input("a node that listens on any free port needs a --name"));
+        }
+        let host = self.host.map_or_else(process::host_name, Ok)?;
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        Ok(Settings {
+            name: self.name.unwrap_or_else(|| format!("{host}:{}", advertise.port)),
+            host,
+            zone: self.zone,
+            listen: socket,
+            advertise,
+            web: web.as_ref().map(Address::resolve).transpose()?,
+            etcd: self.etcd,
+            etcd_tls: self.own_etcd.tls(credentials.as_ref())?,
+            credentials,
+            data_roots: self.data_root,
+            threads: self.threads.map_or(cores, u32::from),
+            memory_bytes: self.memory.0,
+            disk_bytes: self.disk.map(|size| size.0),
+            folder: self.dir,
+            link_rate,
+            timeouts: self.timeouts.or_default(),
+        })
+    }
+}
+
+impl TimeoutArgs {
+    fn or_default(self) -> Timeouts {
+        let usual = Timeouts::default();
+        Timeouts {
+            lease: self.lease.unwrap_or(usual.lease),
+            silence: self.silence.unwrap_or(usual.silence),
+            forget: self.forget_after.unwrap_or(usual.forget),
+        }
+    }
+}
+
+impl OwnEtcdArgs {
+    fn tls(self, credentials: Option<&Credentials>) -> Result<Option<EtcdTls>> {
+        if let Self { etcd_ca: Some(ca), etcd_cert: Some(cert), etcd_key: Some(key) } = self {
+            let identity = Identity::read(&ca, &cert, &key)?;
+            return Ok(Some(EtcdTls { identity, server_name: None }));
+        }
+        credentials.map(|credentials| EtcdTls::of(credentials, Holder::Node)).transpose()
+    }
+}

@@ -1,0 +1,103 @@
+//! The whole cluster in Prometheus's text format. A name that ends in `_total` is a counter.
+
+use std::fmt::Write;
+
+use rotamax_protocol::{ClusterView, EpochTime, JobState, JobView, NodeView};
+
+use super::Overview;
+
+/// A name, its help text, and how to read it, if it has a value yet.
+type Metric<T> = (&'static str, &'static str, fn(&T) -> Option<f64>);
+
+#[rustfmt::skip]
+const CLUSTER: [Metric<ClusterView>; 6] = [
+    ("leader_term", "The etcd revision at which the leader was elected.", |c| Some(c.term as f64)),
+    ("copies_to_repair", "Objects with too few copies.", |c| Some(c.copies_to_repair as f64)),
+    ("objects_unavailable", "Objects with no copy.", |c| Some(c.objects_unavailable as f64)),
+    ("leader_rejections_total", "Fenced-off results refused.", |c| Some(c.rejections as f64)),
+    ("leader_transactions_total", "Transactions made in etcd.", |c| Some(c.transactions as f64)),
+    ("leader_reports_total", "Reports received from nodes.", |c| Some(c.reports as f64)),
+];
+
+#[rustfmt::skip]
+const NODE: [Metric<NodeView>; 11] = [
+    ("node_up", "1 while the leader hears the node.", |n| Some(n.up.into())),
+    ("node_straggler", "1 while it is much slower than the rest.", |n| Some(n.straggler.into())),
+    ("node_memory_bytes", "Resident memory.", |n| Some(n.meters.memory_bytes as f64)),
+    ("node_peak_memory_bytes", "Its peak.", |n| Some(n.meters.peak_memory_bytes as f64)),
+    ("node_memory_budget_bytes", "The node's --memory.", |n| Some(n.spec.memory_bytes as f64)),
+    ("node_stored_bytes", "Copies on the node's disk.", |n| Some(n.stored_bytes as f64)),
+    ("node_disk_budget_bytes", "The node's --disk.", |n| Some(n.spec.disk_bytes as f64)),
+    ("node_sent_bytes_total", "Sent to nodes and clients.", |n| Some(n.meters.sent_bytes as f64)),
+    ("node_arithmetic_seconds_total", "Thread time in tiles.", |n| Some(n.meters.arithmetic.seconds)),
+    ("node_rejections_total", "Fenced-off messages refused.", |n| Some(n.meters.rejections as f64)),
+    ("node_damaged_copies_total", "Bad checksums found.", |n| Some(n.meters.damaged_copies as f64)),
+];
+
+#[rustfmt::skip]
+const JOB: [Metric<JobView>; 10] = [
+    ("job_committed_epoch", "The last epoch that is saved.", |j| Some(j.committed_epoch.into())),
+    ("job_planned_epochs", "The epochs that it will run.", |j| Some(j.planned_epochs.into())),
+    ("job_waiting", "1 while it cannot go on.", |j| Some(j.waiting_for.is_some().into())),
+    ("job_rings", "The rings that it runs on.", |j| Some(j.rings.len() as f64)),
+    ("job_loss", "The last epoch's training loss.", |j| Some(j.epochs.last()?.loss)),
+    ("job_epoch_seconds", "The last epoch's wall time.", |j| Some(j.epochs.last()?.seconds)),
+    ("job_epoch_arithmetic_seconds", "Of that, in tiles.", |j| Some(time(j)?.arithmetic_seconds)),
+    ("job_epoch_waiting_seconds", "Of that, awaiting blocks.", |j| Some(time(j)?.waiting_seconds)),
+    ("job_epoch_tail_seconds", "Of that, after the last lap began.", |j| Some(time(j)?.tail_seconds)),
+    ("job_epoch_commit_seconds", "Of that, committing.", |j| Some(time(j)?.commit_seconds)),
+];
+
+const STATES: [(JobState, &str); 6] = [
+    (JobState::Queued, "queued"),
+    (JobState::Loading, "loading"),
+    (JobState::Training, "training"),
+    (JobState::Done, "done"),
+    (JobState::Failed, "failed"),
+    (JobState::Cancelled, "cancelled"),
+];
+
+fn time(job: &JobView) -> Option<EpochTime> {
+    Some(job.epochs.last()?.time)
+}
+
+/// Without an overview there is still one metric, to alert on.
+pub fn render(overview: Option<&Overview>) -> String {
+    let mut text = String::new();
+    let reachable = [(String::new(), f64::from(overview.is_some()))];
+    family(&mut text, "leader_reachable", "1 if a leader answered this node.", reachable);
+    let Some(Overview { cluster, jobs }) = overview else { return text };
+
+    let count = |state| jobs.iter().filter(|job| job.state == state).count() as f64;
+    let counts = STATES.map(|(state, name)| (label("state", name), count(state)));
+    family(&mut text, "jobs", "Jobs in each state.", counts);
+    families(&mut text, &CLUSTER, std::slice::from_ref(cluster), |_| String::new());
+    families(&mut text, &NODE, &cluster.nodes, |node| label("node", &node.spec.peer.name));
+    // Prometheus keeps the label `job` for itself.
+    families(&mut text, &JOB, jobs, |job| label("job_id", &job.job.to_string()));
+    text
+}
+
+fn families<T>(text: &mut String, metrics: &[Metric<T>], items: &[T], label: fn(&T) -> String) {
+    for (name, help, read) in metrics {
+        family(text, name, help, items.iter().filter_map(|item| Some((label(item), read(item)?))));
+    }
+}
+
+fn family(
+    text: &mut String,
+    name: &str,
+    help: &str,
+    samples: impl IntoIterator<Item = (String, f64)>,
+) {
+    let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+    let _ = writeln!(text, "# HELP rotamax_{name} {help}\n# TYPE rotamax_{name} {kind}");
+    for (label, value) in samples {
+        let _ = writeln!(text, "rotamax_{name}{label} {value}");
+    }
+}
+
+fn label(name: &str, value: &str) -> String {
+    let value = value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+    format!("{{{name}=\"{value}\"}}")
+}

@@ -1,0 +1,203 @@
+// Draws overview.json every two seconds. Names come from users, so they are only ever set as text.
+
+const REFRESH_MS = 2000;
+const ORDER = ["training", "loading", "queued"];
+
+function fill(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children.flat().filter((child) => child !== null));
+  return element;
+}
+
+const html = (tag, attributes, ...children) => fill(document.createElement(tag), attributes, children);
+const svg = (tag, attributes, ...children) =>
+  fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+const span = (kind, text) => html("span", { class: kind }, text);
+const row = (...children) => html("div", { class: "row" }, ...children);
+const panel = (title, ...children) => html("div", { class: "panel" }, html("h3", {}, title), ...children);
+const show = (id, children) => document.getElementById(id).replaceChildren(...children);
+
+function size(bytes) {
+  const power = Math.min(4, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
+  const value = bytes / 1024 ** power;
+  return `${value.toFixed(power && value < 10 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
+}
+
+/** Each part is a class and its share of the whole. */
+function bar(...parts) {
+  const pieces = parts.map(([kind, share]) => {
+    const piece = span(kind, "");
+    piece.style.width = `${100 * share}%`;
+    return piece;
+  });
+  return html("div", { class: "bar" }, pieces);
+}
+
+function summary({ cluster, jobs }) {
+  const count = (...states) => jobs.filter((job) => states.includes(job.state)).length;
+  const up = cluster.nodes.filter((node) => node.up);
+  const stragglers = up.filter((node) => node.straggler).length;
+  return [
+    ["Nodes up", `${up.length} of ${cluster.nodes.length}`, up.length < cluster.nodes.length && "warning"],
+    ["Stragglers", stragglers, stragglers && "warning"],
+    ["Jobs running", count("training", "loading")],
+    ["Jobs queued", count("queued")],
+    ["Copies to repair", cluster.copies_to_repair, cluster.copies_to_repair && "warning"],
+    ["Objects unavailable", cluster.objects_unavailable, cluster.objects_unavailable && "failed"],
+  ].map(([title, value, kind]) =>
+    html("div", { class: "panel" }, span("quiet", title), html("strong", { class: kind || "" }, value)),
+  );
+}
+
+function jobRow(job) {
+  const laps = job.state === "training" ? job.laps_done / Math.max(job.class_blocks, 1) : 0;
+  const cells = [
+    html("a", { href: `#${job.job}` }, `${job.job} ${job.name ?? ""}`),
+    job.user,
+    span(job.state, job.state),
+    `${job.committed_epoch} of ${job.planned_epochs}`,
+    bar([job.state, (job.committed_epoch + laps) / Math.max(job.planned_epochs, 1)]),
+    job.epochs.at(-1)?.loss.toFixed(4) ?? "",
+    html("code", { title: job.fingerprint ?? "" }, job.fingerprint?.slice(0, 12) ?? ""),
+    span(job.error ? "failed" : "quiet", job.error?.message ?? job.waiting_for ?? ""),
+  ];
+  return html("tr", {}, cells.map((cell) => html("td", {}, cell)));
+}
+
+function jobTable(jobs) {
+  if (!jobs.length) return span("quiet", "None yet. Start one with: rotamax submit DATA");
+  const titles = ["Job", "User", "State", "Epochs saved", "", "Loss", "Fingerprint", "Note"];
+  return html("table", {}, html("tr", {}, titles.map((title) => html("th", {}, title))), jobs.map(jobRow));
+}
+
+/** Running jobs, then the queue from its oldest, then the rest from the newest. */
+function inOrder(jobs) {
+  const active = ORDER.flatMap((state) => jobs.filter((job) => job.state === state));
+  return [...active, ...jobs.filter((job) => !ORDER.includes(job.state)).sort((a, b) => b.job - a.job)];
+}
+
+function lossCurve({ epochs, planned_epochs }) {
+  if (!epochs.length) return span("quiet", "No epoch is saved yet.");
+  const [left, right, top, bottom] = [44, 350, 10, 140];
+  const losses = epochs.map((epoch) => epoch.loss);
+  const [low, high] = [Math.min(...losses), Math.max(...losses)];
+  const x = (epoch) => left + ((right - left) * (epoch - 1)) / Math.max(planned_epochs - 1, 1);
+  const y = (loss) => bottom - ((bottom - top) * (loss - low)) / (high - low || 1);
+  const levels = [...new Set([low, (low + high) / 2, high])].flatMap((loss) => [
+    svg("line", { x1: left, x2: right, y1: y(loss), y2: y(loss) }),
+    svg("text", { x: left - 6, y: y(loss) + 4, "text-anchor": "end" }, loss.toPrecision(3)),
+  ]);
+  const dots = epochs.map(({ epoch, loss }) =>
+    svg("circle", { cx: x(epoch), cy: y(loss), r: 2.5 }, svg("title", {}, `epoch ${epoch}: ${loss}`)),
+  );
+  return svg(
+    "svg",
+    { viewBox: "0 0 360 160", role: "img", "aria-label": "Training loss by epoch" },
+    levels,
+    svg("polyline", { points: epochs.map(({ epoch, loss }) => `${x(epoch)},${y(loss)}`).join(" ") }),
+    dots,
+    svg("text", { x: left, y: 157 }, "epoch 1"),
+    svg("text", { x: right, y: 157, "text-anchor": "end" }, planned_epochs),
+  );
+}
+
+function epochTime({ epochs }) {
+  if (!epochs.length) return [span("quiet", "No epoch is saved yet.")];
+  const { time, seconds } = epochs.at(-1);
+  const parts = [
+    ["training", "Arithmetic", time.arithmetic_seconds],
+    ["warning", "Waiting for blocks", time.waiting_seconds],
+    ["quiet", "The epoch's tail", time.tail_seconds],
+    ["done", "Commit", time.commit_seconds],
+  ];
+  return [
+    bar(...parts.map(([kind, , part]) => [kind, part / seconds])),
+    ...parts.map(([kind, title, part]) => row(html("span", {}, span(kind, "■ "), title), `${part.toFixed(2)} s`)),
+    row(html("b", {}, "In all"), html("b", {}, `${seconds.toFixed(2)} s`)),
+    row(span("quiet", "Over the busiest link"), span("quiet", size(time.bytes_per_link))),
+  ];
+}
+
+const condition = (node) => (!node?.up ? "down" : node.straggler ? "straggler" : "");
+
+function rings(job, nodes) {
+  if (!job.rings.length) return [span("quiet", "It is on no ring now.")];
+  const named = new Map(nodes.map((node) => [node.spec.peer.name, node]));
+  const member = ([name, slice]) => {
+    const kind = condition(named.get(name));
+    const title = `example blocks ${slice.start} to ${slice.end - 1}`;
+    return html("span", { class: `member ${kind}`, title }, kind ? `${name} · ${kind}` : name);
+  };
+  return job.rings.map(({ generation: { term, serial }, members, laps_in_flight }) =>
+    html(
+      "div",
+      { class: "ring" },
+      row(span("quiet", `Generation ${term}.${serial}`), span("quiet", `${laps_in_flight} laps in flight`)),
+      members.map(member),
+    ),
+  );
+}
+
+function detail(job, nodes) {
+  if (!job) return [];
+  const { shape } = job;
+  const count = (what) => `${shape[what].toLocaleString("en")} ${what}`;
+  const sizes = shape ? ["rows", "features", "classes"].map(count).join(", ") : "";
+  return [
+    html("h2", {}, `Job ${job.job} ${job.name ?? ""} `, span("quiet", sizes)),
+    html(
+      "div",
+      { class: "columns" },
+      panel("Training loss", lossCurve(job)),
+      panel("The last epoch's time", ...epochTime(job)),
+      panel("Rings", ...rings(job, nodes)),
+    ),
+  ];
+}
+
+function nodeCard(node, leader) {
+  const { spec, meters, job } = node;
+  const kind = condition(node);
+  const [now, peak] = [meters.memory_bytes, meters.peak_memory_bytes];
+  const title = `${spec.peer.address} on ${spec.host}; peak memory ${size(peak)}`;
+  const role = spec.peer.name === leader ? span("quiet", " leader") : null;
+  return html(
+    "div",
+    { class: `panel node ${kind}`, title },
+    row(html("span", {}, html("b", {}, spec.peer.name), role), kind || (job ? `job ${job}` : "idle")),
+    bar(["used", now / spec.memory_bytes], ["peak", (peak - now) / spec.memory_bytes]),
+    row(span("quiet", "Memory"), span("quiet", `${size(now)} of ${size(spec.memory_bytes)}`)),
+    row(span("quiet", "Disk"), span("quiet", `${size(node.stored_bytes)} of ${size(spec.disk_bytes)}`)),
+  );
+}
+
+function draw(overview) {
+  const { leader, term, nodes } = overview.cluster;
+  const jobs = inOrder(overview.jobs);
+  nodes.sort((a, b) => a.spec.peer.name.localeCompare(b.spec.peer.name, "en", { numeric: true }));
+  show("leader", [`led by ${leader} in term ${term}`]);
+  show("summary", summary(overview));
+  show("jobs", [jobTable(jobs)]);
+  show("detail", detail(jobs.find((job) => `#${job.job}` === location.hash) ?? jobs[0], nodes));
+  show("nodes", nodes.map((node) => nodeCard(node, leader)));
+}
+
+async function refresh() {
+  const trouble = document.getElementById("trouble");
+  try {
+    const response = await fetch("overview.json");
+    if (!response.ok) throw new Error(await response.text());
+    draw(await response.json());
+    trouble.hidden = true;
+  } catch (error) {
+    trouble.textContent = `This page is out of date: ${error.message}`;
+    trouble.hidden = false;
+  }
+  document.querySelector("main").classList.toggle("stale", !trouble.hidden);
+}
+
+addEventListener("hashchange", refresh);
+for (;;) {
+  await refresh();
+  await new Promise((resume) => setTimeout(resume, REFRESH_MS));
+}
