@@ -21,3 +21,4 @@ pub use kernel::{Kernel, MAX_WIDTH};
 pub use mass::{Normalizer, Tally};
 pub use rows::{FeatureNumber, RowHead, Rows};
 pub use tile::{Rates, Tile};
+pub use weights::{LINE_FLOATS, prefetch};

@@ -8,7 +8,8 @@ use crate::{FeatureNumber, lanes::Lanes, vector::Vector};
 /// How many non-zeros ahead weights are prefetched. See journal/kernel.md.
 const LOOKAHEAD_NONZEROS: usize = 128;
 
-const LINE_FLOATS: usize = 16;
+/// How many weights share a cache line.
+pub const LINE_FLOATS: usize = 16;
 
 /// Follows the rows' features from a little way in front.
 pub(crate) struct Lookahead<'a, F>(&'a [F]);
@@ -107,8 +108,9 @@ pub(crate) fn scatter<V: Vector, const N: usize, F: FeatureNumber>(
     }
 }
 
+/// Asks for a cache line that will soon be read.
 #[inline(always)]
-fn prefetch(address: *const f32) {
+pub fn prefetch(address: *const f32) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch is a hint, which reads nothing and cannot fault.
     unsafe {

@@ -1,5 +1,4 @@
-//! One class block's file. It leaves out the features whose weights are all zero: in a real
-//! catalogue, nearly all of them.
+//! One class block's file. It leaves out the features whose weights are all zero.
 
 use std::ops::Range;
 

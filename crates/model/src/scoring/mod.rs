@@ -8,7 +8,8 @@ mod packed;
 mod partial;
 mod weights;
 
-use rotamax_math::{MAX_WIDTH, fast_exp};
+use pulp::{Simd, WithSimd};
+use rotamax_math::{LINE_FLOATS, MAX_WIDTH, fast_exp, prefetch};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
@@ -59,45 +60,76 @@ pub fn fill_scores(block: &impl Weights, queries: &[Query], classes: usize, tabl
 
 /// `s = c + Σ x_j·w_j`, a fused multiply-add for each non-zero in turn. Lanes are classes, so the
 /// instructions that are chosen change no bit.
-#[inline(always)]
-fn each_score(block: &impl Weights, queries: &[Query], mut found: impl FnMut(usize, &[f32])) {
-    pulp::Arch::new().dispatch(
-        #[inline(always)]
-        || match block.intercepts().len() {
+fn each_score(block: &impl Weights, queries: &[Query], found: impl FnMut(usize, &[f32])) {
+    pulp::Arch::new().dispatch(EachScore { block, queries, found });
+}
+
+/// Not a closure, which would be compiled apart from the instructions that were chosen.
+struct EachScore<'a, W, F> {
+    block: &'a W,
+    queries: &'a [Query],
+    found: F,
+}
+
+impl<W: Weights, F: FnMut(usize, &[f32])> WithSimd for EachScore<'_, W, F> {
+    type Output = ();
+
+    #[inline(always)]
+    fn with_simd<S: Simd>(self, simd: S) {
+        match self.block.intercepts().len() {
             // A width that is known when compiling keeps the scores in registers.
-            8 => each_score_at(8, block, queries, &mut found),
-            16 => each_score_at(16, block, queries, &mut found),
-            32 => each_score_at(32, block, queries, &mut found),
-            width => each_score_at(width, block, queries, &mut found),
-        },
-    );
+            8 => self.run(simd, 8),
+            16 => self.run(simd, 16),
+            32 => self.run(simd, 32),
+            width => self.run(simd, width),
+        }
+    }
+}
+
+impl<W: Weights, F: FnMut(usize, &[f32])> EachScore<'_, W, F> {
+    /// The time goes on waiting for weights, so the next row's are fetched while this one is added.
+    #[inline(always)]
+    fn run(mut self, simd: impl Simd, width: usize) {
+        let (intercepts, row_of) =
+            (&self.block.intercepts()[..width], self.block.rows_by_feature());
+        let (mut terms, mut next_terms) = (Vec::new(), Vec::new());
+        for next in 0..=self.queries.len() {
+            next_terms.clear();
+            for &(feature, value) in self.queries.get(next).map_or(&[][..], |q| &q.nonzeros) {
+                // Readers give finite values. Any other would tell a stored zero from a missing one.
+                if let Some(weights) = row_of(feature).filter(|_| value.is_finite()) {
+                    weights[..width].iter().step_by(LINE_FLOATS).for_each(|line| prefetch(line));
+                    next_terms.push((weights, value));
+                }
+            }
+            if let Some(row) = next.checked_sub(1) {
+                let mut scores = [0.0; MAX_WIDTH];
+                add_up(simd, intercepts, &terms, &mut scores[..width]);
+                (self.found)(row, &scores[..width]);
+            }
+            std::mem::swap(&mut terms, &mut next_terms);
+        }
+    }
 }
 
 #[inline(always)]
-fn each_score_at(
-    width: usize,
-    block: &impl Weights,
-    queries: &[Query],
-    found: &mut impl FnMut(usize, &[f32]),
-) {
-    let (intercepts, row_of) = (&block.intercepts()[..width], block.rows_by_feature());
-    for (row, query) in queries.iter().enumerate() {
-        let mut sums = [0.0; MAX_WIDTH];
-        sums[..width].copy_from_slice(intercepts);
-        for &(feature, value) in &query.nonzeros {
-            let Some(weights) = row_of(feature) else { continue };
-            // Readers give finite values. Any other would tell a stored zero from a missing one.
-            let value = if value.is_finite() { value } else { 0.0 };
-            for (sum, weight) in sums[..width].iter_mut().zip(&weights[..width]) {
-                *sum = weight.mul_add(value, *sum);
-            }
+fn add_up<S: Simd>(simd: S, intercepts: &[f32], terms: &[(&[f32], f32)], scores: &mut [f32]) {
+    let width = scores.len();
+    scores.copy_from_slice(intercepts);
+    let (vectors, rest) = S::as_mut_simd_f32s(scores);
+    for &(weights, value) in terms {
+        let (weight_vectors, other_weights) = S::as_simd_f32s(&weights[..width]);
+        for (sum, &weight) in vectors.iter_mut().zip(weight_vectors) {
+            *sum = simd.mul_add_f32s(weight, simd.splat_f32s(value), *sum);
         }
-        let mut scores = [0.0; MAX_WIDTH];
-        for (score, &sum) in scores[..width].iter_mut().zip(&sums[..width]) {
-            // Adding zero turns −0 into +0, so it does not matter whether rows of zeros are stored.
-            *score = if sum > -MAX_SCORE { sum.min(MAX_SCORE) + 0.0 } else { -MAX_SCORE };
+        for (sum, weight) in rest.iter_mut().zip(other_weights) {
+            *sum = weight.mul_add(value, *sum);
         }
-        found(row, &scores[..width]);
+    }
+    for score in scores {
+        let floored = if *score > -MAX_SCORE { *score } else { -MAX_SCORE };
+        // Adding zero turns −0 into +0, so it does not matter whether rows of zeros are stored.
+        *score = if floored < MAX_SCORE { floored } else { MAX_SCORE } + 0.0;
     }
 }
 
