@@ -1,0 +1,8 @@
+//! Retrains from submission to committed model, through the command, on real processes and etcd.
+
+mod harness;
+mod jobs;
+mod queries;
+mod room;
+mod sources;
+mod training;

@@ -1,0 +1,83 @@
+//! Promise 4: an answer comes from exactly one committed epoch, and is one machine's answer.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    time::{Duration, Instant},
+};
+
+use crate::harness::{Cluster, MEDIUM, TINY};
+
+fn write_one_row(cluster: &Cluster) {
+    let test = fs::read_to_string(cluster.path("data/test.svm")).unwrap();
+    fs::write(cluster.path("row.svm"), test.lines().next().unwrap()).unwrap();
+}
+
+#[test]
+fn answers_equal_one_machines_bit_for_bit() {
+    let cluster = Cluster::start(MEDIUM, 3, "--memory 64MiB");
+    write_one_row(&cluster);
+    cluster.reference("data/train --epochs 2", "reference");
+    cluster.text("submit data/train --epochs 2 --wait");
+    for query in ["predict @ row.svm --top 600", "predict @ data/test.svm", "evaluate @ data/train"]
+    {
+        let answer = |model| cluster.json(&query.replace('@', model));
+        assert!(answer("1") == answer("reference"), "{query}");
+    }
+    assert!(cluster.text("compare 1@2 reference data/test.svm").contains("identical"));
+    assert!(cluster.error(1, "predict 1@3 row.svm").contains("epoch"));
+    assert!(cluster.error(1, "predict 9 row.svm").contains("job 9"));
+}
+
+#[test]
+fn answers_during_training_come_from_the_epoch_that_they_name() {
+    let cluster = Cluster::start(MEDIUM, 3, "--memory 96MiB --link-rate 200Mbit");
+    // The second job keeps every epoch, to check against. The first collects them under the reader.
+    let job = cluster.submit("data/train --epochs 12");
+    cluster.committed(job, 1);
+    let mut answers = vec![cluster.json(&format!("predict {job} data/test.svm"))];
+    while answers.last().unwrap()["epoch"] != 12 {
+        answers.push(cluster.json(&format!("predict {job} data/test.svm")));
+    }
+    let epochs: Vec<u64> = answers.iter().map(|answer| answer["epoch"].as_u64().unwrap()).collect();
+    assert!(epochs.is_sorted() && epochs[0] < 12, "{epochs:?}");
+
+    let kept = cluster.json(&format!("submit --data-of {job} --epochs 12 --keep-epochs --wait"));
+    for epoch in BTreeSet::from_iter(epochs) {
+        cluster.text(&format!("export {}@{epoch} --out kept", kept["job"]));
+        let expected = cluster.json("predict kept data/test.svm");
+        assert!(answers.iter().filter(|it| it["epoch"] == epoch).all(|it| *it == expected));
+    }
+}
+
+#[test]
+fn a_paused_or_dead_holder_costs_a_query_under_five_seconds() {
+    let cluster = Cluster::start(TINY, 3, "--memory 96MiB");
+    write_one_row(&cluster);
+    cluster.text("submit data/train --epochs 1 --wait");
+    let expected = cluster.json("predict 1 row.svm");
+    let leader = cluster.json("cluster status")["leader"].clone();
+    let follower = (0..3).find(|node| leader != format!("node-{node}")).unwrap();
+    for signal in ["STOP", "KILL"] {
+        cluster.signal(signal, follower);
+        let started = Instant::now();
+        assert_eq!(cluster.json("predict 1 row.svm"), expected);
+        assert!(started.elapsed() < Duration::from_secs(5), "{signal}: {:?}", started.elapsed());
+    }
+}
+
+#[test]
+fn a_block_with_no_reachable_copy_is_an_error_and_not_a_guess() {
+    let cluster = Cluster::start(TINY, 4, "--memory 96MiB");
+    cluster.text("submit data/train --epochs 1 --block-width 1 --wait");
+    let expected = cluster.json("predict 1 data/test.svm");
+    let leader = cluster.json("cluster status")["leader"].clone();
+    for node in (0..4).filter(|node| leader != format!("node-{node}")) {
+        cluster.signal("KILL", node);
+    }
+    assert!(cluster.error(1, "predict 1 data/test.svm").contains("no copy"));
+    assert!(cluster.error(1, "export 1 --out exported").contains("no copy"));
+    assert!(!cluster.path("exported").exists());
+    cluster.up(4);
+    assert_eq!(cluster.json("predict 1 data/test.svm"), expected);
+}

@@ -1,0 +1,99 @@
+//! Promise 2: the reference's bits, whatever the cluster.
+
+use std::collections::BTreeSet;
+
+use serde_json::Value;
+
+use crate::harness::{Cluster, MEDIUM, TINY, assert_same_files};
+
+fn same_bits_in_rings(nodes: usize, ring_counts: &[usize]) {
+    let cluster = Cluster::start(TINY, nodes, "--memory 96MiB");
+    let job = "data/train --epochs 3 --seed 7 --block-width 4";
+    let reference = cluster.reference(job, "reference");
+    let forced = ring_counts.iter().map(|rings| format!("--rings {rings}"));
+    for rings in forced.chain([String::new()]) {
+        let done = cluster.json(&format!("submit {job} {rings} --wait"));
+        assert_eq!(done["state"], "done");
+        assert_eq!(done["committed_epoch"], 3);
+        assert_eq!(done["fingerprint"], reference, "{nodes} nodes {rings}");
+        cluster.text(&format!("export {} --out exported", done["job"]));
+        assert_same_files(&cluster.path("exported"), &cluster.path("reference"));
+    }
+}
+
+#[test]
+fn two_nodes() {
+    same_bits_in_rings(2, &[1, 2]);
+}
+
+#[test]
+fn three_nodes() {
+    same_bits_in_rings(3, &[1, 2, 3]);
+}
+
+#[test]
+fn seven_nodes() {
+    same_bits_in_rings(7, &[1, 3, 7]);
+}
+
+#[test]
+fn twenty_four_nodes() {
+    same_bits_in_rings(24, &[1, 5, 24]);
+}
+
+#[test]
+fn more_nodes_than_blocks_and_three_copies() {
+    let cluster = Cluster::start("--rows 20 --features 9 --classes 3", 5, "--memory 96MiB");
+    let job = "data/train --epochs 4 --class-weight balanced";
+    let done = cluster.json(&format!("submit {job} --replicas 3 --wait"));
+    assert_eq!(done["fingerprint"], cluster.reference(job, "reference"));
+}
+
+#[test]
+fn unequal_nodes() {
+    let options = "--memory 64MiB --set node-1:memory=256MiB --set node-2:threads=3";
+    let cluster = Cluster::start(MEDIUM, 4, options);
+    let job = "data/train --epochs 2";
+    let reference = cluster.reference(job, "reference");
+    for rings in ["--rings 1", ""] {
+        assert_eq!(cluster.json(&format!("submit {job} {rings} --wait"))["fingerprint"], reference);
+    }
+}
+
+fn members(status: &Value) -> BTreeSet<&str> {
+    let rings = status["rings"].as_array().unwrap().iter();
+    let seats = rings.flat_map(|ring| ring["members"].as_array().unwrap());
+    seats.map(|seat| seat[0].as_str().unwrap()).collect()
+}
+
+#[test]
+fn nodes_come_and_go_during_a_job() {
+    // Slow links make the job last, however fast the machine is.
+    let cluster = Cluster::start(MEDIUM, 3, "--memory 96MiB --link-rate 200Mbit");
+    let job = "data/train --epochs 30";
+    let number = cluster.submit(job);
+    cluster.committed(number, 1);
+    cluster.up(5);
+    cluster.status_when(number, |status| members(status).contains("node-4"));
+    cluster.signal("KILL", 0);
+    cluster.status_when(number, |status| {
+        !members(status).is_empty() && !members(status).contains("node-0")
+    });
+    let done = cluster.json(&format!("wait {number}"));
+    assert_eq!(done["fingerprint"], cluster.reference(job, "reference"));
+}
+
+#[test]
+fn a_job_waits_for_a_second_machine_and_says_so() {
+    let cluster = Cluster::start(MEDIUM, 2, "--memory 96MiB --link-rate 200Mbit");
+    let job = "data/train --epochs 8";
+    let number = cluster.submit(job);
+    cluster.committed(number, 1);
+    cluster.signal("KILL", 1);
+    let names_the_lack = |why: &str| why.contains("machine") || why.contains("node");
+    cluster
+        .status_when(number, |status| status["waiting_for"].as_str().is_some_and(names_the_lack));
+    cluster.up(2);
+    let done = cluster.json(&format!("wait {number}"));
+    assert_eq!(done["fingerprint"], cluster.reference(job, "reference"));
+}
