@@ -58,11 +58,13 @@ impl Layout {
     }
 }
 
-/// Wide blocks read the data fewer times. Narrow ones give more cores a lap to run.
+/// 32 is fastest. Narrower blocks give more cores a lap to run, and fit in smaller nodes.
 fn default_width(shape: Shape) -> u32 {
+    let blocks_are_small = shape.features <= 1 << 17;
     match shape.classes {
         0..=256 => 8,
-        257..=4096 => 16,
-        _ => 32,
+        4096.. => 32,
+        2048.. if blocks_are_small => 32,
+        _ => 16,
     }
 }

@@ -12,18 +12,23 @@ use crate::{
 /// The default `C` for rows of unit length.
 const DEFAULT_C: f64 = 30.0;
 
-/// One row's step is at most this over its own `‖x‖²`, so a few huge rows cannot wreck a model.
-const STEP_CAP: f32 = 16.0;
+/// No row moves its own scores more than this many times as far as a typical row does at first, so
+/// that a few huge or heavy rows cannot wreck a model.
+const STEP_CAP: f64 = 2.0;
 
 /// Intercepts learn like a feature that holds this share of a typical row's `‖x‖²`.
-const INTERCEPT_SHARE: f64 = 0.02;
+const INTERCEPT_SHARE: f64 = 0.05;
 
 /// `τ`: updates smaller than this are sampled.
-const SAMPLE_BELOW: f32 = 0.01;
+const SAMPLE_BELOW: f32 = 0.03;
 
 /// The penalty shrinks the weights by at most e to this power in a lap. A larger step would only
 /// forget more of the data, and the L2 factor would leave the range of an `f32`.
 const MAX_LAP_DECAY: f64 = 8.0;
+
+/// A warm start measures its first masses against this. A tally then spans `ln R` from −6 to 15,
+/// where nearly all of a trained model's rows lie.
+const UNMEASURED: Normalizer = Normalizer { log_rest: 6.0, rest_share: 0.0 };
 
 /// The prior of a class that has no weight.
 const MIN_PRIOR: f64 = 1e-12;
@@ -54,6 +59,7 @@ pub struct Schedule {
     measuring_epochs: u32,
     seed: u64,
     first_step: f64,
+    step_cap: f32,
     typical_norm: f64,
     c: f64,
     /// `λ`: the objective is the mean loss plus `λ·‖W‖²/2`.
@@ -86,6 +92,7 @@ impl Schedule {
             measuring_epochs,
             seed: config.seed,
             first_step: (config.step / typical_norm).min(MAX_LAP_DECAY * c * mean_weight),
+            step_cap: (STEP_CAP * config.step) as f32,
             typical_norm,
             c,
             penalty: 1.0 / (c * total),
@@ -135,6 +142,9 @@ impl Schedule {
     }
 
     pub fn initial_normalizers(&self, examples: &ExampleBlock) -> Vec<Normalizer> {
+        if self.measuring_epochs > 0 {
+            return vec![UNMEASURED; examples.rows()];
+        }
         let priors = examples.heads().iter().map(|head| self.priors[head.class as usize]);
         priors.map(Normalizer::from_probability).collect()
     }
@@ -195,7 +205,7 @@ impl Schedule {
         Rates {
             step: step as f32,
             intercept_step: (step * INTERCEPT_SHARE * self.typical_norm) as f32,
-            step_cap: STEP_CAP,
+            step_cap: self.step_cap,
             sample_below: SAMPLE_BELOW,
             decay: 1.0 / (1.0 + step * self.penalty),
         }
