@@ -6,15 +6,16 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_data::{ReadOptions, locate_error};
 use rotamax_protocol::{
-    Answer, Destination, JobId, JobView, Object, Peer, Pin, Question, Request, Source, Submission,
+    Answer, Destination, JobView, Object, Peer, Pin, Question, Request, Source, Submission,
 };
 use rotamax_schedule::Config;
 
 use crate::{
-    Client, Input,
+    Client, Input, ModelName,
     client::unexpected,
     hedge::Backoff,
     input::{next_chunk, piece_error},
+    lease::Lease,
 };
 
 const PARALLEL_PIECES: usize = 12;
@@ -51,7 +52,8 @@ pub struct NewJob {
     pub rings: Option<u32>,
     pub replicas: u8,
     pub keep_epochs: bool,
-    pub parent: Option<JobId>,
+    /// The model to start from. `config.parent`, if it is set, must be its fingerprint.
+    pub parent: Option<ModelName>,
 }
 
 impl NewJob {
@@ -87,7 +89,7 @@ impl NewJob {
             rings,
             replicas,
             keep_epochs,
-            parent,
+            parent: parent.map(|parent| parent.job),
         }))
     }
 }
@@ -102,6 +104,16 @@ impl Client {
         sent: &(dyn Fn(u64) + Sync),
     ) -> Result<JobView> {
         job.config.validate()?;
+        // The lease keeps the parent's weights until the submission does.
+        let (mut job, mut _lease) = (job.clone(), None);
+        if let Some(parent) = job.parent {
+            let found = _lease.insert(Lease::take(self, parent).await?).view().fingerprint;
+            if let Some(named) = job.config.parent.replace(found).filter(|&named| named != found) {
+                let (named, found) = (named.short(), found.short());
+                let problem = format!("the job starts from model {named}, but {parent} is {found}");
+                return Err(Error::bad_input(problem));
+            }
+        }
         let key = job.key.unwrap_or_else(|| self.runtime.random());
         match data {
             Data::InPlace(source) => match self.ask(job.question(key, source.clone())).await? {
@@ -109,7 +121,7 @@ impl Client {
                 _ => unexpected(),
             },
             Data::Streamed(inputs) => {
-                let upload = Upload { client: self, job, key };
+                let upload = Upload { client: self, job: &job, key };
                 tokio::select! {
                     biased;
                     submitted = upload.submit(inputs, sent) => submitted,

@@ -63,7 +63,7 @@ pub struct Submission {
     pub replicas: u8,
     /// Keep every epoch's weights, not only the latest.
     pub keep_epochs: bool,
-    /// The job whose final model this one starts from.
+    /// For a warm start, the job that has the model whose fingerprint is `config.parent`.
     pub parent: Option<JobId>,
 }
 

@@ -5,7 +5,7 @@
 use std::{fmt, ops::Range, str::FromStr};
 
 use rotamax_base::{Digest, Error};
-use rotamax_schedule::Shape;
+use rotamax_schedule::{Layout, Shape};
 use serde::{Deserialize, Serialize};
 
 use crate::{JobId, NodeName, Object, SavedBlock, Span, Ticket};
@@ -29,6 +29,8 @@ pub enum JobKey {
     Submission,
     Progress,
     Data,
+    /// A [`ParentRecord`], for a warm start.
+    Parent,
     /// An [`EpochView`](crate::EpochView), written by the commit.
     Epoch(u32),
     /// An epoch and a page: a list of [`SavedBlock`].
@@ -77,6 +79,20 @@ impl DataRecord {
     }
 }
 
+/// The model that a warm start begins from. It stays even if its own job is deleted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ParentRecord {
+    pub layout: Layout,
+    pub catalogue: Object,
+    pub blocks: Vec<Object>,
+}
+
+impl ParentRecord {
+    pub fn objects(&self) -> impl Iterator<Item = &Object> {
+        [&self.catalogue].into_iter().chain(&self.blocks)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RingRecord {
     pub members: Vec<(NodeName, Range<u32>)>,
@@ -103,6 +119,7 @@ impl fmt::Display for Key {
             JobKey::Submission => write!(f, "submission"),
             JobKey::Progress => write!(f, "progress"),
             JobKey::Data => write!(f, "data"),
+            JobKey::Parent => write!(f, "parent"),
             JobKey::Epoch(epoch) => write!(f, "epochs/{epoch}"),
             JobKey::Blocks(epoch, page) => write!(f, "blocks/{epoch}/{page}"),
             JobKey::Normalizers(epoch) => write!(f, "normalizers/{epoch}"),
@@ -134,6 +151,7 @@ fn parse_key(text: &str) -> Option<Key> {
         ["jobs", _, "submission"] => JobKey::Submission,
         ["jobs", _, "progress"] => JobKey::Progress,
         ["jobs", _, "data"] => JobKey::Data,
+        ["jobs", _, "parent"] => JobKey::Parent,
         ["jobs", _, "epochs", epoch] => JobKey::Epoch(epoch.parse().ok()?),
         ["jobs", _, "blocks", epoch, page] => {
             JobKey::Blocks(epoch.parse().ok()?, page.parse().ok()?)

@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc};
 
 use rotamax_base::{Digest, Error};
 use rotamax_data::{Part, Piece, ReadOptions};
-use rotamax_schedule::{Config, LossSum, Shape};
+use rotamax_schedule::{Config, Layout, LossSum, Shape};
 use serde::{Deserialize, Serialize};
 
 use crate::{Destination, Durability, JobId, Located, NodeName, Object, Peer, Ticket};
@@ -63,6 +63,19 @@ pub enum IngestStep {
         catalogue: Located,
         to: Destination,
     },
+    Inherit(Box<Inherit>),
+}
+
+/// Make and save some class blocks of a warm start's epoch 0.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inherit {
+    pub config: Config,
+    pub class_blocks: Range<u32>,
+    pub catalogue: Located,
+    pub parent_catalogue: Located,
+    pub parent_layout: Layout,
+    pub parent_blocks: Vec<Located>,
+    pub to: Destination,
 }
 
 /// The runs that one node has scattered.
@@ -100,7 +113,7 @@ pub struct Open {
 pub struct Lap {
     pub batch: Ticket,
     pub class_block: u32,
-    /// Absent in the first epoch.
+    /// Absent in the first epoch, unless it is a warm start.
     pub weights: Option<Located>,
     pub to: Destination,
 }
@@ -143,6 +156,7 @@ pub enum Outcome {
     Scattered(Vec<Object>),
     /// Each example block, with its number of rows.
     Assembled(Vec<(Object, u64)>),
+    Inherited(Vec<SavedBlock>),
     Lapped(SavedBlock),
     Sealed {
         mass: Object,

@@ -56,6 +56,11 @@ impl Default for Config {
 }
 
 impl Config {
+    /// A warm start has one epoch more than `epochs`: its first only scores.
+    pub fn last_epoch(&self) -> u32 {
+        self.epochs + u32::from(self.parent.is_some())
+    }
+
     pub fn validate(&self) -> Result<()> {
         let check = |holds: bool, problem: String| {
             if holds { Ok(()) } else { Err(Error::bad_input(problem)) }

@@ -88,7 +88,7 @@ impl Schedule {
         let measuring_epochs = u32::from(config.parent.is_some());
         Ok(Self {
             layout: Layout::new(config, stats.shape),
-            epochs: measuring_epochs + config.epochs,
+            epochs: config.last_epoch(),
             measuring_epochs,
             seed: config.seed,
             first_step: (config.step / typical_norm).min(MAX_LAP_DECAY * c * mean_weight),

@@ -53,6 +53,9 @@ impl Node {
                     .blocking(move || work.parse(&piece, upload, &options, chunk_bytes))
                     .await
             }
+            IngestStep::Inherit(step) => {
+                self.inherit(ticket, &step, work.lease).await.map(Outcome::Inherited)
+            }
             IngestStep::Combine { summaries } => work.combine(&summaries).await,
             IngestStep::Catalogue { summary, options, to } => {
                 work.catalogue(&summary, options, &to).await

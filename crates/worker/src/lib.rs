@@ -5,6 +5,7 @@
 mod election;
 mod follow;
 mod ingest;
+mod inherit;
 mod lap;
 mod lead;
 mod memory;

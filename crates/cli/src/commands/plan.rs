@@ -97,7 +97,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let layout = Layout::new(&config, Shape::new(args.rows, nonzeros, args.features, args.classes));
     let RoomArgs { rings, replicas, keep_epochs } = args.room;
     let footprint = Footprint::estimated(layout);
-    let needs = Needs { footprint, epochs: config.epochs, replicas, keep_epochs, rings };
+    let needs = Needs { footprint, epochs: config.last_epoch(), replicas, keep_epochs, rings };
 
     let nodes = args.cluster.nodes();
     if let Verdict::Never(refusal) = admit(&needs, &Vec::from_iter(&nodes), 0, 0) {
@@ -107,7 +107,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         footprint: &needs.footprint,
         block_bytes: layout.block_buffer_bytes,
         replicas,
-        epochs_left: config.epochs,
+        epochs_left: needs.epochs,
         rings,
     };
     let placement = problem.place(&vec![args.cluster.candidate()?; nodes.len()]);

@@ -2,7 +2,7 @@ use std::path::{Path, PathBuf};
 
 use indicatif::ProgressBar;
 use rotamax_base::{Error, Result};
-use rotamax_client::{Data, Input, NewJob, Until, outcome};
+use rotamax_client::{Data, Input, ModelName, NewJob, Until, outcome};
 use rotamax_protocol::{JobId, JobView, Source};
 
 use crate::{
@@ -33,6 +33,9 @@ pub struct Args {
     /// Train on the data set that this job has stored
     #[arg(long, group = "source", value_name = "JOB")]
     data_of: Option<JobId>,
+    /// Start from this job's weights, matched by label and feature. It adds one epoch, which only scores
+    #[arg(long, visible_alias = "parent", value_name = "JOB[@EPOCH]")]
+    warm_start: Option<ModelName>,
     /// Shown by `jobs`
     #[arg(long)]
     name: Option<String>,
@@ -72,6 +75,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let job = NewJob {
         key: args.key.map(|key| NewJob::key_of(&args.user, &key)),
         name: args.name,
+        parent: args.warm_start,
         options: args.read.into(),
         rings: args.room.rings,
         replicas: args.room.replicas,

@@ -1,10 +1,11 @@
 //! Promise 2: the reference's bits, whatever the cluster.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, fs, path::PathBuf};
 
+use rotamax_schedule::PackedHeader;
 use serde_json::Value;
 
-use crate::harness::{Cluster, MEDIUM, TINY, assert_same_files};
+use crate::harness::{Cluster, MEDIUM, TINY, assert_same_files, eventually, files_under};
 
 fn same_bits_in_rings(nodes: usize, ring_counts: &[usize]) {
     let cluster = Cluster::start(TINY, nodes, "--memory 96MiB");
@@ -96,4 +97,38 @@ fn a_job_waits_for_a_second_machine_and_says_so() {
     cluster.up(2);
     let done = cluster.json(&format!("wait {number}"));
     assert_eq!(done["fingerprint"], cluster.reference(job, "reference"));
+}
+
+#[test]
+fn a_warm_start_outlives_its_parents_job_a_restart_and_the_loss_of_its_own_weights() {
+    let cluster = Cluster::start(TINY, 4, "--memory 96MiB");
+    cluster.text("submit data/train --epochs 2 --block-width 16 --wait");
+    cluster.text("export 1 --out parent");
+    cluster.text("synth --rows 4000 --features 600 --classes 120 --nnz 10 --out next");
+    let job = "next/train --epochs 2 --block-width 4";
+    cluster.reference(&format!("{job} --warm-start parent"), "reference");
+
+    let child = cluster.submit(&format!("{job} --warm-start 1"));
+    cluster.text("delete 1");
+    cluster.text("cluster down");
+    cluster.up(4);
+    assert_eq!(cluster.json(&format!("wait {child}"))["committed_epoch"], 3);
+    cluster.text(&format!("export {child} --out exported"));
+    assert_same_files(&cluster.path("exported"), &cluster.path("reference"));
+
+    // With no weights of its own left, a rebuild has to begin from the parent's again.
+    cluster.text("cluster down");
+    let is_own_block = |file: &PathBuf| {
+        PackedHeader::parse(&fs::read(file).unwrap()).is_ok_and(|header| header.width() == 4)
+    };
+    let own: Vec<_> =
+        files_under(&cluster.path("cluster/nodes")).into_iter().filter(is_own_block).collect();
+    assert!(own.len() >= 60);
+    own.into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    cluster.up(4);
+    eventually(|| {
+        let export = cluster.command(&format!("export {child} --out rebuilt")).output().unwrap();
+        export.status.success().then_some(()).ok_or(format!("{export:?}"))
+    });
+    assert_same_files(&cluster.path("rebuilt"), &cluster.path("reference"));
 }

@@ -23,6 +23,8 @@ pub(super) struct Committed {
 }
 
 pub(super) struct History {
+    /// A warm start's epoch 0, while epoch 1 is being run and every block of it is there.
+    pub inherited: Vec<SavedBlock>,
     /// From epoch 1.
     pub epochs: Vec<Committed>,
     /// Until when each old epoch is being read.
@@ -48,7 +50,7 @@ impl History {
     pub fn inputs_of(&self, epoch: u32) -> Inputs<'_> {
         let before = self.epoch(epoch - 1);
         Inputs {
-            blocks: before.map_or(&[], |before| &before.blocks),
+            blocks: before.map_or(&self.inherited, |before| &before.blocks),
             normalizers: before.map_or(&[], |before| &before.normalizers),
             replicas: self.replicas,
         }

@@ -8,14 +8,14 @@ use rotamax_schedule::{Layout, Shape};
 use super::{
     cluster::Cluster,
     history::History,
-    ingest::Ingest,
+    ingest::{Ingest, Inheriting},
     training::Training,
     upkeep::{Want, Wanted},
 };
 use crate::{
     JobId, JobState, Source, Submission,
     plan::{Footprint, Needs},
-    record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, Progress},
+    record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, ParentRecord, Progress},
 };
 
 pub(super) struct Job {
@@ -23,9 +23,12 @@ pub(super) struct Job {
     pub submission: Submission,
     pub progress: Progress,
     pub data: Option<DataRecord>,
+    pub parent: Option<ParentRecord>,
     pub history: History,
     /// Until the data is stored, and again if some of it is lost.
     pub ingest: Option<Ingest>,
+    /// While a warm start's first epoch is being run.
+    inheriting: Option<Inheriting>,
     /// While there are laps to run: the next epoch's, or those that rebuild something lost.
     pub training: Option<Training>,
     pub waiting_for: Option<String>,
@@ -41,13 +44,16 @@ impl Job {
             submission,
             progress,
             data: None,
+            parent: None,
             history: History {
+                inherited: Vec::new(),
                 epochs: Vec::new(),
                 read_leases: BTreeMap::new(),
                 replicas,
                 keep_epochs,
             },
             ingest: None,
+            inheriting: None,
             training: None,
             waiting_for: None,
             submitted_at: None,
@@ -60,7 +66,7 @@ impl Job {
     }
 
     pub fn planned_epochs(&self) -> u32 {
-        self.submission.config.epochs
+        self.submission.config.last_epoch()
     }
 
     /// It has epochs still to train.
@@ -125,7 +131,7 @@ impl Job {
     /// The submission goes first: from then on a new leader would only tidy up the rest.
     pub fn delete(mut self, cluster: &mut Cluster) {
         self.stop(cluster);
-        let mut keys = vec![JobKey::Submission, JobKey::Progress, JobKey::Data];
+        let mut keys = vec![JobKey::Submission, JobKey::Progress, JobKey::Data, JobKey::Parent];
         for committed in &self.history.epochs {
             let (epoch, pages) =
                 (committed.view.epoch, committed.blocks.len().div_ceil(BLOCKS_PER_PAGE));
@@ -137,8 +143,10 @@ impl Job {
 
     /// Takes in what workers have finished, and commits if that completes an epoch.
     pub fn collect(&mut self, cluster: &mut Cluster) {
-        if let Err(error) =
-            self.advance_ingest(cluster).and_then(|()| self.collect_training(cluster))
+        if let Err(error) = self
+            .advance_ingest(cluster)
+            .and_then(|()| self.collect_training(cluster))
+            .and_then(|()| self.advance_inheritance(cluster))
         {
             self.fail(cluster, error);
         }
@@ -197,6 +205,34 @@ impl Job {
         Ok(())
     }
 
+    fn advance_inheritance(&mut self, cluster: &mut Cluster) -> Result<(), Error> {
+        self.history.inherited.clear();
+        let training = self.training.as_mut().filter(|training| training.inherits());
+        let Some((training, parent)) = training.zip(self.parent.as_ref()) else {
+            self.inheriting = None;
+            return Ok(());
+        };
+        let layout = training.footprint.layout;
+        let inheriting = self.inheriting.get_or_insert_with(|| Inheriting::new(cluster, layout));
+        match inheriting.advance(cluster, &self.submission, &training.data, parent)? {
+            Some(blocks) => self.history.inherited = blocks,
+            None => {
+                while !training.rings.is_empty() {
+                    training.dissolve(cluster, 0, "its memory is needed to make the first weights");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Why a warm start cannot run a lap yet, if it cannot.
+    pub fn awaited_inheritance(&self) -> Option<String> {
+        self.inheriting
+            .as_ref()
+            .filter(|_| self.history.inherited.is_empty())
+            .map(Inheriting::waiting_for)
+    }
+
     /// Says which objects it wants, and sets about getting back those that are lost.
     pub fn review(&mut self, cluster: &mut Cluster, wanted: &mut Wanted) {
         let saved = Want::saved(self.submission.replicas);
@@ -208,6 +244,10 @@ impl Job {
         }
         if let Some(data) = &self.data {
             wanted.add(data.objects(), saved);
+        }
+        wanted.add(self.parent.iter().flat_map(ParentRecord::objects), saved);
+        if let Some(inheriting) = &self.inheriting {
+            inheriting.want(wanted, self.submission.replicas);
         }
         if self.progress.failure.is_some() {
             return;

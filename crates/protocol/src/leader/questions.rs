@@ -1,15 +1,18 @@
 //! Answering clients.
 
-use rotamax_base::{ByteSize, Error, Result};
+use rotamax_base::{ByteSize, Digest, Error, Result};
+use rotamax_schedule::Layout;
 
-use super::{Leader, job::Job, log::put};
+use super::{Leader, history::Committed, job::Job, log::put};
 use crate::{
     Answer, Durability, JobId, NodeName, Question, Source, Submission,
-    record::{DataRecord, JobKey, Key, Progress},
+    record::{DataRecord, JobKey, Key, ParentRecord, Progress},
 };
 
 /// It has to fit in one etcd request, with the data record of `Source::SameAs` beside it.
 const MAX_SUBMISSION_BYTES: usize = 1 << 20;
+/// Their list goes in the same request.
+const MAX_PARENT_BLOCKS: usize = 4096;
 const MAX_PLACES: u32 = 4096;
 
 fn no_such_job(id: JobId) -> Error {
@@ -104,6 +107,9 @@ impl Leader {
             return Ok(Answer::Job(Box::new(job.view())));
         }
         let data = self.check(&submission)?;
+        let parent = submission.parent.zip(submission.config.parent);
+        let parent =
+            parent.map(|(id, fingerprint)| self.parent_model(id, fingerprint)).transpose()?;
         if let Source::Uploaded(pieces) = &submission.source {
             let unsaved = pieces
                 .iter()
@@ -115,7 +121,7 @@ impl Leader {
         }
         let progress = Progress { turn: self.next_turn(&submission.user), ..Progress::default() };
         let mut job = Job::new(self.record.next_job, submission, progress);
-        (job.data, job.submitted_at) = (data, Some(self.cluster.now));
+        (job.data, job.parent, job.submitted_at) = (data, parent, Some(self.cluster.now));
         self.record.next_job += 1;
         let mut writes = vec![
             put(Key::Cluster, &self.record),
@@ -123,6 +129,7 @@ impl Leader {
             put(job.key(JobKey::Progress), &job.progress),
         ];
         writes.extend(job.data.as_ref().map(|data| put(job.key(JobKey::Data), data)));
+        writes.extend(job.parent.as_ref().map(|parent| put(job.key(JobKey::Parent), parent)));
         self.cluster.log.atomically(writes);
         self.cluster
             .log
@@ -131,6 +138,27 @@ impl Leader {
         let view = job.view();
         self.jobs.insert(job.id, job);
         Ok(Answer::Job(Box::new(view)))
+    }
+
+    fn parent_model(&self, id: JobId, fingerprint: Digest) -> Result<ParentRecord> {
+        let job = self.jobs.get(&id).ok_or_else(|| no_such_job(id))?;
+        let is_there = |model: &&Committed| {
+            job.history.keeps(model.view.epoch)
+                || model.blocks.iter().all(|block| self.cluster.has(&block.object))
+        };
+        let named = job.history.epochs.iter().filter(|it| it.view.fingerprint == fingerprint);
+        let Some((model, data)) = named.rev().find(is_there).zip(job.data.as_ref()) else {
+            return Err(Error::not_found(format!("job {id} has no model {}", fingerprint.short())));
+        };
+        if model.blocks.len() > MAX_PARENT_BLOCKS {
+            let problem = format!("a parent may have at most {MAX_PARENT_BLOCKS} class blocks");
+            return Err(Error::bad_input(problem));
+        }
+        Ok(ParentRecord {
+            layout: Layout::new(&job.submission.config, data.shape),
+            catalogue: data.catalogue,
+            blocks: model.blocks.iter().map(|block| block.object).collect(),
+        })
     }
 
     /// Returns the stored data set, if the submission names one.
@@ -143,8 +171,8 @@ impl Leader {
             _ if size > MAX_SUBMISSION_BYTES => {
                 "the submission names too many files; join them, or use --shared"
             }
-            _ if submission.parent.is_some() || submission.config.parent.is_some() => {
-                "a warm start is not possible on a cluster"
+            _ if submission.parent.is_some() != submission.config.parent.is_some() => {
+                "a warm start needs the job that has the parent model; give --warm-start JOB"
             }
             Submission { source: Source::SameAs(id), .. } => {
                 let data = self.jobs.get(id).ok_or_else(|| no_such_job(*id))?.data.clone();

@@ -9,6 +9,7 @@ use super::{Leader, cluster::Cluster, job::Job, training::Training};
 use crate::{
     JobId, NodeName, NodeSpec,
     plan::{Verdict, admit},
+    record::ParentRecord,
 };
 
 struct Share {
@@ -89,6 +90,13 @@ impl Leader {
             now_bytes += bytes * u64::from(history.replicas);
             for_good_bytes += bytes * u64::from(history.replicas);
         }
+        for heir in self.jobs.values() {
+            let objects = heir.parent.iter().flat_map(ParentRecord::objects);
+            let uncounted = objects.filter(|object| counted.insert(object.digest));
+            let bytes = uncounted.map(|object| object.bytes).sum::<u64>();
+            now_bytes += bytes * u64::from(heir.submission.replicas);
+            for_good_bytes += bytes * u64::from(heir.submission.replicas);
+        }
         let cluster = &self.cluster;
         let needs = job.needs(job.shape()?);
         let up: Vec<&NodeSpec> = cluster.up().map(|member| &member.spec).collect();
@@ -119,9 +127,12 @@ impl Leader {
                 all_used.unwrap_or(footprint.layout.class_blocks.div_ceil(threads) as usize);
             let has_data =
                 !training.rings.is_empty() || training.data.objects().all(|o| cluster.has(o));
-            let nodes = unit.filter(|&unit| unit <= left && has_data).unwrap_or(0);
+            let inheritance = job.awaited_inheritance();
+            let nodes =
+                unit.filter(|&unit| unit <= left && has_data && inheritance.is_none()).unwrap_or(0);
             left -= nodes;
             job.waiting_for = match unit {
+                _ if inheritance.is_some() => inheritance,
                 _ if !has_data => {
                     Some("example blocks of which every copy is on a node that is down".to_owned())
                 }

@@ -66,6 +66,7 @@ impl Leader {
         let submission = records.require(id, JobKey::Submission)?;
         let mut job = Job::new(id, submission, records.require(id, JobKey::Progress)?);
         job.data = records.take(job.key(JobKey::Data))?;
+        job.parent = records.take(job.key(JobKey::Parent))?;
         for epoch in 1..=job.progress.committed_epoch {
             let mut blocks: Vec<SavedBlock> = Vec::new();
             for page in 0.. {

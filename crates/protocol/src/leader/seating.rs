@@ -30,7 +30,7 @@ impl Training {
             last.blocks.iter().map(|block| block.object.bytes).sum::<u64>()
                 / last.blocks.len() as u64
         });
-        let epochs_left = self.config.epochs.saturating_sub(history.last_epoch()).max(1);
+        let epochs_left = self.config.last_epoch().saturating_sub(history.last_epoch()).max(1);
         Problem {
             footprint: &self.footprint,
             block_bytes,

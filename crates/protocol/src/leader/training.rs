@@ -76,6 +76,11 @@ impl Training {
         self.replay.as_ref().or(self.forward.as_ref())
     }
 
+    /// The laps to run are a warm start's first, which must not begin from blank weights.
+    pub fn inherits(&self) -> bool {
+        self.config.parent.is_some() && self.pass().is_some_and(|pass| pass.goal.epoch == 1)
+    }
+
     pub fn rebuilding(&self) -> Option<&Goal> {
         self.replay.as_ref().map(|replay| &replay.goal)
     }
@@ -275,7 +280,7 @@ impl Training {
     }
 
     pub fn dispatch(&mut self, cluster: &mut Cluster, history: &History) {
-        if cluster.now < self.resting_until {
+        if cluster.now < self.resting_until || (self.inherits() && history.inherited.is_empty()) {
             return;
         }
         self.seat_members(cluster);

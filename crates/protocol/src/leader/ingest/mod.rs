@@ -4,6 +4,7 @@
 //! and is made again if that node goes, so each step is driven like `make`: if its output is not
 //! there and its inputs are, run it.
 
+mod inherit;
 mod listing;
 mod shuffle;
 mod summaries;
@@ -14,6 +15,7 @@ use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_data::{Piece, data_hash};
 use rotamax_schedule::Shape;
 
+pub(super) use self::inherit::Inheriting;
 use self::{listing::Listing, shuffle::Assembling};
 use super::{
     cluster::Cluster,
@@ -82,17 +84,8 @@ pub(super) struct Ingest {
 
 impl Ingest {
     pub fn new(cluster: &Cluster) -> Self {
-        let side = cluster.up().map(|member| side_bytes(member.spec.memory_bytes)).min();
-        let chunk_bytes = (side.unwrap_or(0) / 4).clamp(1 << 20, 32 << 20);
         Self {
-            foreman: Foreman {
-                chunk_bytes,
-                least_memory_bytes: 1 << 20,
-                own_faults: 0,
-                admitted: false,
-                resting_until: Duration::ZERO,
-                last_fault: None,
-            },
+            foreman: Foreman::new(cluster),
             listing: Listing::default(),
             pieces: Vec::new(),
             combined: Vec::new(),
@@ -235,6 +228,19 @@ impl Ingest {
 }
 
 impl Foreman {
+    fn new(cluster: &Cluster) -> Self {
+        let side = cluster.up().map(|member| side_bytes(member.spec.memory_bytes)).min();
+        let chunk_bytes = (side.unwrap_or(0) / 4).clamp(1 << 20, 32 << 20);
+        Self {
+            chunk_bytes,
+            least_memory_bytes: 1 << 20,
+            own_faults: 0,
+            admitted: false,
+            resting_until: Duration::ZERO,
+            last_fault: None,
+        }
+    }
+
     /// Asking for more than any node has would wait for ever. Running out of it gets an answer.
     fn grant_bytes(&self, cluster: &Cluster, memory_bytes: u64) -> u64 {
         memory_bytes.max(self.least_memory_bytes).min(cluster.largest_task_bytes)
