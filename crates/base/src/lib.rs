@@ -4,10 +4,12 @@ mod allocator;
 mod buffer;
 mod digest;
 mod error;
+mod sabotage;
 mod size;
 
 pub use allocator::tame_allocator;
 pub use buffer::Buffer;
 pub use digest::{Digest, Hasher};
 pub use error::{Error, ErrorKind, Result};
+pub use sabotage::Sabotage;
 pub use size::ByteSize;

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, Result, Sabotage};
 use rotamax_host::{Compare, LeaseId, Operation, Transaction};
 use rotamax_protocol::{Peer, Term, leader::Write, record::Key};
 
@@ -91,7 +91,7 @@ impl Node {
                 None => Operation::Delete { key },
             }
         };
-        let transaction = Transaction {
+        let mut transaction = Transaction {
             when: vec![
                 leads(term),
                 Compare::ValueBelow { key: SEQUENCE_KEY.to_owned(), value: number(sequence + 1) },
@@ -102,6 +102,9 @@ impl Node {
                 .chain([put(SEQUENCE_KEY, number(sequence))])
                 .collect(),
         };
+        if Sabotage::FencingOff.is_on() {
+            transaction.when.clear();
+        }
         loop {
             match self.etcd.transact(transaction.clone()).await {
                 Ok(verdict) if verdict.applied => return Ok(()),

@@ -11,7 +11,7 @@ use std::{
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use futures::{StreamExt, TryStreamExt, stream};
-use rotamax_base::{Buffer, Error, Result};
+use rotamax_base::{Buffer, Error, Result, Sabotage};
 use rotamax_host::Spawned;
 use rotamax_protocol::{Failure, JobId, Located, Open, Peer, Span, Spent, Ticket, plan::Footprint};
 use rotamax_schedule::{ClassBlock, DataStats, ExampleBlock, Normalizer, Schedule, Tally};
@@ -152,7 +152,11 @@ impl Batch {
             .as_mut()
             .filter(|_| !self.is_retired())
             .ok_or_else(|| Error::fenced("the batch is over"))?;
-        Tally::add_all(cast_slice_mut(&mut sections::body_mut(tally)[place]), scratch);
+        let tally = cast_slice_mut(&mut sections::body_mut(tally)[place]);
+        Tally::add_all(tally, scratch);
+        if Sabotage::MassTwice.is_on() && block.index() == 0 {
+            Tally::add_all(tally, scratch);
+        }
         *ledger.tiles.entry(block.index()).or_default() += 1;
         Ok((examples.nonzeros() + examples.rows() as u64) * block.width() as u64)
     }

@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use rotamax_base::{ByteSize, Digest, Error, Hasher, Result};
+use rotamax_base::{ByteSize, Digest, Error, Hasher, Result, Sabotage};
 use rotamax_host::{Disk, NewFile, OpenFile, PIECE_BYTES};
 use rotamax_protocol::{Durability, Object, Pin, Report, StoredCopy};
 
@@ -271,7 +271,8 @@ impl Writer {
     fn publish(self) -> Result<()> {
         let Self { mut room, copy, mut file, checksums, .. } = self;
         file.append(&checksums)?;
-        file.finish(&CopyFile::name(&copy), copy.durability == Durability::Fsynced)?;
+        let durable = copy.durability == Durability::Fsynced && !Sabotage::FsyncOff.is_on();
+        file.finish(&CopyFile::name(&copy), durable)?;
         room.bytes = 0;
         let mut state = room.store.state.lock().unwrap();
         state.copies.insert((copy.object.digest, copy.number), copy);

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use rotamax_base::Sabotage;
+
 use super::{cluster::Cluster, members::Member};
 use crate::{Destination, Durability, Located, NodeName, Object, Span, Task};
 
@@ -38,6 +40,7 @@ impl Cluster {
     }
 
     pub fn is_saved(&self, object: &Object, replicas: u8) -> bool {
+        let replicas = if Sabotage::OneCopy.is_on() { 1 } else { replicas };
         self.saved_on(object).len() >= usize::from(replicas)
     }
 
@@ -74,6 +77,7 @@ impl Cluster {
         copies: u8,
         durability: Durability,
     ) -> Destination {
+        let copies = if Sabotage::OneCopy.is_on() { 1 } else { copies };
         let count = usize::from(copies) + SPARE_CANDIDATES;
         let candidates = self.candidates(near, bytes, count, BTreeSet::new());
         let candidates = candidates.iter().map(|name| self.members[name].spec.peer.clone());

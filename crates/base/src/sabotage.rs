@@ -1,0 +1,58 @@
+//! Deliberate bugs, there to show that the checks of the promises can fail.
+//!
+//! They exist only in builds with debug assertions. That is a property of the profile, so unlike a
+//! cargo feature it cannot leak into a release build from some other crate in the workspace.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sabotage {
+    /// A deposed leader's transactions are applied.
+    FencingOff,
+    /// One copy of each object is made, and is taken to be enough.
+    OneCopy,
+    /// Copies are reported as saved without an fsync.
+    FsyncOff,
+    /// The first class block's mass is tallied twice.
+    MassTwice,
+}
+
+#[cfg(not(debug_assertions))]
+impl Sabotage {
+    pub const fn is_on(self) -> bool {
+        false
+    }
+}
+
+#[cfg(debug_assertions)]
+mod switch {
+    use std::cell::Cell;
+
+    use super::Sabotage;
+
+    thread_local! {
+        static ON: Cell<Option<Sabotage>> = Cell::new(from_environment());
+    }
+
+    fn from_environment() -> Option<Sabotage> {
+        Some(match std::env::var("ROTAMAX_SABOTAGE").ok()?.as_str() {
+            "fencing-off" => Sabotage::FencingOff,
+            "one-copy" => Sabotage::OneCopy,
+            "fsync-off" => Sabotage::FsyncOff,
+            "mass-twice" => Sabotage::MassTwice,
+            other => panic!("ROTAMAX_SABOTAGE has no switch named `{other}`"),
+        })
+    }
+
+    impl Sabotage {
+        pub fn is_on(self) -> bool {
+            ON.get() == Some(self)
+        }
+
+        /// Switches it on for this thread while `work` runs.
+        pub fn during<T>(self, work: impl FnOnce() -> T) -> T {
+            let before = ON.replace(Some(self));
+            let result = work();
+            ON.set(before);
+            result
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! A cluster of production nodes, and the power switch of each.
+
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
+
+use rotamax_base::Result;
+use rotamax_client::Client;
+use rotamax_protocol::{NodeSpec, Peer, Timeouts, plan::seat_budget_bytes};
+use rotamax_worker::{Host, Machine, Node};
+
+use crate::{
+    diary, random,
+    world::{
+        disk::{self, Folder},
+        etcd::{self, Session},
+        executor::{Process, sleep},
+        network::{self, CLIENTS, Interface},
+    },
+};
+
+#[derive(Clone, Debug)]
+pub struct NodePlan {
+    pub host: usize,
+    pub zone: Option<usize>,
+    pub threads: u32,
+    /// What a seat may take of its memory.
+    pub seat_bytes: u64,
+    pub disk_bytes: u64,
+    pub clock_rate: f64,
+    /// The longest that any piece of arithmetic or disk work takes.
+    pub longest_work: Duration,
+}
+
+impl NodePlan {
+    /// Nodes with room for any tiny job, each on a machine of its own.
+    pub fn roomy(count: usize) -> Vec<Self> {
+        let node = |host| Self {
+            host,
+            zone: None,
+            threads: 1,
+            seat_bytes: 1 << 20,
+            disk_bytes: 1 << 30,
+            clock_rate: 1.0,
+            longest_work: Duration::from_millis(20),
+        };
+        (0..count).map(node).collect()
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        const AMPLE_BYTES: u64 = 64 << 20;
+        AMPLE_BYTES - seat_budget_bytes(AMPLE_BYTES) + self.seat_bytes
+    }
+
+    pub fn spec(&self, index: usize) -> NodeSpec {
+        NodeSpec {
+            peer: Peer {
+                name: format!("node{index}").into(),
+                address: network::address(index).into(),
+            },
+            host: format!("host{}", self.host),
+            zone: self.zone.map(|zone| format!("zone{zone}")),
+            incarnation: random::bits(),
+            pid: index as u32,
+            threads: self.threads,
+            memory_bytes: self.memory_bytes(),
+            disk_bytes: self.disk_bytes,
+        }
+    }
+}
+
+struct Unmetered;
+
+impl Machine for Unmetered {
+    fn readable(&self, _: &str) -> Result<()> {
+        Ok(())
+    }
+
+    fn sent_bytes(&self) -> u64 {
+        0
+    }
+
+    fn memory_bytes(&self) -> (u64, u64) {
+        (0, 0)
+    }
+}
+
+/// Clones are handles on the same cluster. Nodes are known by their numbers.
+#[derive(Clone)]
+pub struct Cluster {
+    plans: Rc<[NodePlan]>,
+    processes: Rc<RefCell<Vec<Option<Process>>>>,
+    pub client: Client,
+}
+
+impl Cluster {
+    /// Returns once every node has joined.
+    pub async fn start(plans: Vec<NodePlan>) -> Self {
+        let addresses: Vec<String> = (0..plans.len()).map(network::address).collect();
+        let client =
+            Client::new(&addresses, Arc::new(Interface(CLIENTS)), Arc::new(Process::WORLD));
+        plans.iter().for_each(|plan| disk::install(plan.host));
+        let processes = Rc::new(RefCell::new(vec![None; plans.len()]));
+        let cluster = Self { plans: plans.into(), processes, client };
+        cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
+        let all_up = async || {
+            let view = cluster.client.cluster().await;
+            view.is_ok_and(|view| view.nodes.iter().filter(|it| it.up).count() == addresses.len())
+        };
+        cluster.eventually("every node joins", all_up).await;
+        cluster
+    }
+
+    pub fn nodes(&self) -> Vec<usize> {
+        (0..self.plans.len()).collect()
+    }
+
+    pub fn others(&self, nodes: &[usize]) -> Vec<usize> {
+        (0..self.plans.len()).filter(|node| !nodes.contains(node)).collect()
+    }
+
+    /// Waits for there to be one.
+    pub async fn leader(&self) -> usize {
+        self.eventually("a leader is elected", async || etcd::leader().is_some()).await;
+        etcd::leader().expect("there is one").0
+    }
+
+    fn process(&self, node: usize) -> Option<Process> {
+        self.processes.borrow()[node]
+    }
+
+    /// Starts a node, unless it is running.
+    pub fn boot(&self, node: usize) {
+        if self.process(node).is_some() {
+            return;
+        }
+        diary::note(format_args!("node{node} starts"));
+        let plan = &self.plans[node];
+        let process = Process::new(format!("node{node}"), plan.clock_rate, plan.longest_work);
+        self.processes.borrow_mut()[node] = Some(process);
+        let spec = plan.spec(node);
+        let host = Host {
+            runtime: Arc::new(process),
+            network: Arc::new(Interface(node)),
+            disk: Arc::new(Folder(node)),
+            etcd: Arc::new(Session { node, process }),
+            machine: Arc::new(Unmetered),
+        };
+        process.spawn(async move {
+            let started = Node::start(spec, Timeouts::default(), host).await;
+            network::listen(node, process, started.expect("its disk can be read"));
+        });
+    }
+
+    /// `kill -9`: its peers see their connections close, and its files stay as they are.
+    pub fn crash(&self, node: usize) {
+        let process = self.processes.borrow_mut()[node].take();
+        network::stop_listening(node);
+        process.into_iter().for_each(Process::kill);
+    }
+
+    /// Its peers hear nothing, and it keeps only what it fsynced.
+    pub fn lose_power(&self, node: usize) {
+        network::reset_connections(node, Duration::from_secs(20));
+        self.crash(node);
+        disk::lose_power(node);
+    }
+
+    pub async fn pause(&self, node: usize, duration: Duration) {
+        let process = self.process(node);
+        process.into_iter().for_each(Process::pause);
+        sleep(duration).await;
+        process.into_iter().for_each(Process::resume);
+    }
+}

@@ -1,0 +1,171 @@
+//! Tiny real jobs, and what the reference makes of each.
+
+use std::{fmt::Write, rc::Rc};
+
+use rotamax_base::{Buffer, Digest, Result};
+use rotamax_client::{Input, NewJob};
+use rotamax_data::{Catalogue, Parser, Piece, ReadOptions, assemble, scatter};
+use rotamax_math::mix;
+use rotamax_model::{Partial, Query, score};
+use rotamax_protocol::plan::{Footprint, Needs};
+use rotamax_schedule::{ClassBlock, Config, ExampleBlock, Schedule};
+use rotamax_train::{State, reference};
+
+use crate::promises;
+
+const FEATURES: u64 = 12;
+pub(crate) const TOP: u32 = 3;
+
+#[derive(Clone, Debug)]
+pub struct JobPlan {
+    /// These four make the data.
+    pub data_seed: u64,
+    pub rows: u32,
+    pub classes: u32,
+    pub parts: u32,
+    pub seed: u64,
+    pub epochs: u32,
+    pub block_width: u32,
+    pub rings: Option<u32>,
+    pub replicas: u8,
+    pub keep_epochs: bool,
+    pub user: &'static str,
+}
+
+impl Default for JobPlan {
+    fn default() -> Self {
+        Self {
+            data_seed: 0,
+            rows: 48,
+            classes: 12,
+            parts: 2,
+            seed: 0,
+            epochs: 3,
+            block_width: 2,
+            rings: None,
+            replicas: 2,
+            keep_epochs: false,
+            user: "ada",
+        }
+    }
+}
+
+/// The reference's model at the end of one epoch.
+pub(crate) struct Truth {
+    pub fingerprint: Digest,
+    pub loss: f64,
+    pub blocks: Vec<Digest>,
+    pub answers: Vec<Partial>,
+}
+
+pub struct TinyJob {
+    pub plan: JobPlan,
+    pub(crate) submission: NewJob,
+    /// Names and LIBSVM text.
+    pub(crate) parts: Vec<(String, Vec<u8>)>,
+    pub(crate) queries: Vec<Query>,
+    pub(crate) example_blocks: Vec<Digest>,
+    /// From epoch 1.
+    pub(crate) truths: Vec<Truth>,
+    /// As admission estimates it.
+    pub needs: Needs,
+    /// As it turns out.
+    pub footprint: Footprint,
+}
+
+impl JobPlan {
+    /// Trains the reference, against which the job will be checked.
+    pub fn prepare(self) -> Rc<TinyJob> {
+        promises::expect(|name| self.train(name).expect("the job is a valid one"))
+    }
+
+    fn train(self, name: String) -> Result<TinyJob> {
+        let Self { seed, epochs, block_width, rings, replicas, keep_epochs, .. } = self;
+        let config = Config { seed, epochs, block_width: Some(block_width), ..Config::default() };
+        let parts = self.write_parts();
+        let (catalogue, examples) =
+            ingest(parts.iter().flat_map(|part| &part.1).copied().collect())?;
+        let schedule = Schedule::new(&config, catalogue.stats())?;
+        let layout = schedule.layout();
+        let query = |index: u32| Query {
+            class: Some(index % layout.shape.classes),
+            nonzeros: (index..layout.shape.features).step_by(3).map(|f| (f, 0.5)).collect(),
+        };
+        let queries: Vec<Query> = (0..2).map(query).collect();
+        let buffer = || Buffer::zeroed(layout.block_buffer_bytes as usize);
+        let initial = (0..layout.class_blocks).map(|block| schedule.initial_block(block, buffer()));
+        let mut truths = Vec::new();
+        reference(&schedule, &examples, initial.collect(), |state| {
+            truths.push(Truth::of(state, &queries, TOP.min(layout.shape.classes)));
+            Ok(())
+        })?;
+        let block_bytes = examples.iter().map(|block| block.as_bytes().len() as u64);
+        let (name, defaults) = (Some(name), NewJob::new(self.user, config));
+        Ok(TinyJob {
+            submission: NewJob { name, rings, replicas, keep_epochs, ..defaults },
+            example_blocks: examples.iter().map(|block| Digest::of(block.as_bytes())).collect(),
+            needs: Needs {
+                footprint: Footprint::estimated(layout),
+                epochs,
+                replicas,
+                keep_epochs,
+                rings,
+            },
+            footprint: Footprint::measured(layout, block_bytes),
+            plan: self,
+            parts,
+            queries,
+            truths,
+        })
+    }
+
+    fn write_parts(&self) -> Vec<(String, Vec<u8>)> {
+        let mut parts = vec![String::new(); self.parts as usize];
+        for row in 0..self.rows {
+            let bits = mix(mix(self.data_seed) ^ u64::from(row));
+            let class = row % self.classes;
+            let line = &mut parts[(row * self.parts / self.rows) as usize];
+            write!(line, "{class}").expect("it is a string");
+            let is_set = |f: &u64| bits >> (2 * f) & 3 == 0 || *f == u64::from(class) % FEATURES;
+            for feature in (0..FEATURES).filter(is_set) {
+                let value = 1 + (bits >> (32 + 2 * feature) & 3);
+                write!(line, " {}:{value}", feature + 1).expect("it is a string");
+            }
+            line.push('\n');
+        }
+        let named = |(index, text): (usize, String)| (format!("part-{index}.svm"), text.into());
+        parts.into_iter().enumerate().map(named).collect()
+    }
+}
+
+/// The steps of ingest at their plainest, on all the rows as one chunk.
+fn ingest(text: Vec<u8>) -> Result<(Catalogue, Vec<ExampleBlock>)> {
+    let (piece, options) = (Piece::whole("all.svm", text.len() as u64), ReadOptions::default());
+    let mut parser = Parser::from_reader(&piece, &text[..], &options)?;
+    let chunk = parser.next_chunk(16 * text.len())?.expect("there are rows");
+    let catalogue = Catalogue::from_summary(parser.finish(), &options)?;
+    let run = scatter(&chunk.bytes, 0, &catalogue)?;
+    let blocks = 0..catalogue.shape().example_blocks;
+    let examples = blocks.map(|block| assemble(&catalogue, [run.section(block)]));
+    let examples = examples.collect::<Result<_>>()?;
+    Ok((catalogue, examples))
+}
+
+impl Truth {
+    fn of(state: &State, queries: &[Query], top: u32) -> Self {
+        let mut answers = vec![Partial::new(top); queries.len()];
+        state.blocks.iter().for_each(|block| score(block, queries, &mut answers));
+        let blocks = state.blocks.iter().map(ClassBlock::digest).collect();
+        Self { fingerprint: state.fingerprint(), loss: state.loss, blocks, answers }
+    }
+}
+
+impl TinyJob {
+    pub(crate) fn truth(&self, epoch: u32) -> Option<&Truth> {
+        self.truths.get(epoch.checked_sub(1)? as usize)
+    }
+
+    pub(crate) fn inputs(&self) -> Vec<Input> {
+        self.parts.iter().map(|(name, text)| Input::from_bytes(name, text.clone())).collect()
+    }
+}

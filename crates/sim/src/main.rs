@@ -1,0 +1,38 @@
+//! Runs the simulator on a range of seeds.
+
+use std::{process::ExitCode, time::Instant};
+
+use clap::Parser;
+use rotamax_sim::{run_seed, run_seed_on, sweep};
+
+/// Simulate clusters under faults, and check the five promises. To see what happens in one seed,
+/// run it alone with ROTAMAX_SIM_LOG=1.
+#[derive(Parser)]
+struct Args {
+    /// The first seed
+    #[arg(default_value_t = 0)]
+    seed: u64,
+    /// How many seeds to run
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// Fix the size of the cluster, which the seed otherwise chooses
+    #[arg(long, value_parser = clap::value_parser!(u32).range(2..))]
+    nodes: Option<u32>,
+    /// [default: one for each core]
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Stop after this many seeds have failed
+    #[arg(long, default_value_t = 20)]
+    most_violations: usize,
+}
+
+fn main() -> ExitCode {
+    let Args { seed, count, nodes, threads, most_violations } = Args::parse();
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let began = Instant::now();
+    let run =
+        |seed| nodes.map_or_else(|| run_seed(seed), |nodes| run_seed_on(nodes as usize, seed));
+    let total = sweep(seed..seed + count, threads.unwrap_or(cores), most_violations, run);
+    println!("{total}, in {:.1?}", began.elapsed());
+    if total.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

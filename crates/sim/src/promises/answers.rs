@@ -1,0 +1,63 @@
+//! The checks on what clients are told.
+
+use rotamax_base::Digest;
+use rotamax_model::Partial;
+use rotamax_protocol::{JobId, JobView};
+
+use super::{JobRecords, LEDGER, Ledger};
+use crate::diary::{self, require};
+
+/// Taken before a question is sent. Its answer may show no less.
+pub(crate) fn highest_epoch_shown(job: JobId) -> u32 {
+    LEDGER.with_borrow(|ledger| ledger.shown.get(&job).copied().unwrap_or(0))
+}
+
+impl Ledger {
+    /// Promises 1 and 4: what is shown has been committed, and is not older than `floor`.
+    fn show(&mut self, job: JobId, epoch: u32, floor: u32) -> Option<&JobRecords> {
+        let shown = self.shown.entry(job).or_default();
+        *shown = epoch.max(*shown);
+        let records = self.jobs.get(&job).or(self.deleted.get(&job));
+        let counter = records.map(|records| records.progress.committed_epoch);
+        require!(
+            counter >= Some(epoch),
+            "promise 4: job {job} was shown at epoch {epoch}, and etcd has {counter:?}"
+        );
+        require!(
+            epoch >= floor,
+            "promise 1: job {job} was shown at epoch {floor}, then at {epoch}"
+        );
+        records
+    }
+}
+
+pub(crate) fn check_view(view: &JobView, floor: u32) {
+    let (job, epoch) = (view.job, view.committed_epoch);
+    diary::count("answers: views checked");
+    LEDGER.with_borrow_mut(|ledger| {
+        let Some(records) = ledger.show(job, epoch, floor) else { return };
+        let truths = records.job.truths.iter().take(epoch as usize);
+        let epochs = view.epochs.iter().map(|epoch| (epoch.fingerprint, epoch.loss));
+        require!(
+            epochs.eq(truths.map(|truth| (truth.fingerprint, truth.loss)))
+                && view.fingerprint == records.job.truth(epoch).map(|truth| truth.fingerprint),
+            "promise 2: job {job} at epoch {epoch} was not shown as the reference has it"
+        );
+    });
+}
+
+pub(crate) fn check_answers(
+    job: JobId,
+    (epoch, fingerprint): (u32, Digest),
+    floor: u32,
+    answers: &[Partial],
+) {
+    diary::count("answers: queries checked");
+    LEDGER.with_borrow_mut(|ledger| {
+        let truth = ledger.show(job, epoch, floor).and_then(|records| records.job.truth(epoch));
+        require!(
+            truth.is_some_and(|truth| truth.fingerprint == fingerprint && truth.answers == answers),
+            "promise 4: job {job} at epoch {epoch} did not answer as the reference does"
+        );
+    });
+}

@@ -1,0 +1,140 @@
+//! What users do, through the production client. Whatever they are told goes to the checker.
+
+use std::time::Duration;
+
+use rotamax_base::{ErrorKind, Result};
+use rotamax_client::{Data, ModelName};
+use rotamax_protocol::{JobId, JobView, Source};
+
+use crate::{
+    Cluster, TinyJob,
+    diary::{self, require},
+    job::TOP,
+    promises::{self, records},
+    world::executor::{now, sleep},
+};
+
+/// With no fault in its way, anything that a tiny job needs is done well within this.
+const PATIENCE: Duration = Duration::from_secs(300);
+/// How long the cluster keeps an upload that was never submitted, and a little more.
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(900);
+
+impl Cluster {
+    /// Streams the job's data in.
+    pub async fn submit(&self, job: &TinyJob) -> Result<JobId> {
+        self.submit_data(job, Data::Streamed(job.inputs())).await
+    }
+
+    pub async fn submit_from(&self, job: &TinyJob, source: Source) -> Result<JobId> {
+        self.submit_data(job, Data::InPlace(source)).await
+    }
+
+    async fn submit_data(&self, job: &TinyJob, data: Data) -> Result<JobId> {
+        let view = self.client.submit(&job.submission, &data, &|_| {}).await?;
+        promises::check_view(&view, 0);
+        Ok(view.job)
+    }
+
+    pub async fn look(&self, job: JobId) -> Result<JobView> {
+        let floor = promises::highest_epoch_shown(job);
+        let view = self.client.job(job).await;
+        match &view {
+            Ok(view) => promises::check_view(view, floor),
+            Err(error) => require!(
+                error.kind != ErrorKind::NotFound || records(job).is_none(),
+                "job {job} was accepted, and then was not found"
+            ),
+        }
+        view
+    }
+
+    /// Opens the model, waits for `delay` while the job moves on, and scores some rows. Returns
+    /// the epoch that answered.
+    pub async fn query(&self, name: ModelName, delay: Duration) -> Result<u32> {
+        let floor = name.epoch.unwrap_or(promises::highest_epoch_shown(name.job));
+        let queries = records(name.job).map(|records| records.job.queries.clone());
+        let model = self.client.model(name).await?;
+        sleep(delay).await;
+        let answers = model.score(&queries.unwrap_or_default(), TOP).await?;
+        let (epoch, fingerprint) = (model.provenance().epoch, model.provenance().fingerprint);
+        require!(name.epoch.is_none_or(|asked| asked == epoch), "{name} answered as epoch {epoch}");
+        promises::check_answers(name.job, (epoch, fingerprint), floor, &answers);
+        Ok(epoch)
+    }
+
+    pub async fn cancel(&self, job: JobId) -> Result<()> {
+        promises::give_up(job);
+        let floor = promises::highest_epoch_shown(job);
+        self.client.cancel(job).await.map(|view| promises::check_view(&view, floor))
+    }
+
+    pub async fn delete(&self, job: JobId) -> Result<()> {
+        promises::give_up(job);
+        self.client.delete(job).await
+    }
+
+    /// A hang is a violation.
+    pub async fn eventually(&self, what: &str, mut holds: impl AsyncFnMut() -> bool) {
+        until_no(PATIENCE, async || (!holds().await).then(|| format!("never: {what}"))).await;
+    }
+
+    /// Waits until every job has ended.
+    pub async fn finish_jobs(&self) {
+        let unfinished = async || Some(format!("job {} is not done", promises::unfinished_job()?));
+        if is_there_still(PATIENCE, unfinished).await.is_some() {
+            let job = promises::unfinished_job().expect("there was one");
+            let view = self.client.job(job).await.map(|it| (it.committed_epoch, it.waiting_for));
+            diary::violate(format_args!("hang: job {job} is stuck at {view:?}"));
+        }
+    }
+
+    /// The end of every story: the jobs finish, their models answer, and the disks hold just what
+    /// they should.
+    pub async fn come_to_rest(&self) {
+        self.finish_jobs().await;
+        for job in promises::job_ids() {
+            until_no(PATIENCE, async || self.failure_to_answer(job).await).await;
+        }
+        until_no(PATIENCE, async || promises::untidy_copy(false)).await;
+    }
+
+    /// Waits out the lease on abandoned uploads too.
+    pub async fn come_to_a_long_rest(&self) {
+        self.come_to_rest().await;
+        until_no(UPLOAD_PATIENCE, async || promises::untidy_copy(true)).await;
+    }
+
+    async fn failure_to_answer(&self, job: JobId) -> Option<String> {
+        let mut answer = self.look(job).await.map(|view| view.committed_epoch);
+        if answer.as_ref().is_ok_and(|&epoch| epoch > 0) {
+            answer = self.query(ModelName { job, epoch: None }, Duration::ZERO).await;
+        }
+        let records = records(job)?;
+        let is_excused = records.has_lost_input() || records.progress.failure.is_some();
+        answer
+            .err()
+            .filter(|_| !is_excused)
+            .map(|error| format!("job {job} cannot answer: {error}"))
+    }
+}
+
+async fn until_no(limit: Duration, problem: impl AsyncFnMut() -> Option<String>) {
+    if let Some(problem) = is_there_still(limit, problem).await {
+        diary::violate(format_args!("hang: {problem}"));
+        std::future::pending().await
+    }
+}
+
+async fn is_there_still(
+    limit: Duration,
+    mut problem: impl AsyncFnMut() -> Option<String>,
+) -> Option<String> {
+    let began = now();
+    loop {
+        let problem = problem().await?;
+        if now() > began + limit {
+            return Some(problem);
+        }
+        sleep(Duration::from_millis(50) + (now() - began) / 8).await;
+    }
+}

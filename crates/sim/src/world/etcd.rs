@@ -1,0 +1,289 @@
+//! etcd as its clients see it: one order of transactions, but answers that get lost, requests that
+//! land long after their sender gave up, and reads from the past.
+
+use std::{cell::RefCell, collections::BTreeMap, ops::Bound, time::Duration};
+
+use futures::channel::oneshot;
+use rotamax_base::{Error, Result};
+use rotamax_host::{
+    Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict, async_trait,
+};
+use rotamax_protocol::{
+    Term,
+    record::{JobKey, Key},
+};
+use rotamax_worker::{LEADER_KEY, STATE_PREFIX};
+
+use super::{
+    Weather,
+    executor::{Process, now, sleep, within},
+    latency,
+    network::{ETCD, carries},
+};
+use crate::{Moment, diary, promises, random};
+
+const PATIENCE: Duration = Duration::from_millis(2500);
+
+#[derive(Clone)]
+struct Entry {
+    value: Vec<u8>,
+    created_at: u64,
+    lease: Option<LeaseId>,
+    creator: Session,
+}
+
+struct Lease {
+    ttl: Duration,
+    expires_at: Duration,
+}
+
+#[derive(Default)]
+struct Store {
+    revision: u64,
+    keys: BTreeMap<String, Entry>,
+    /// What each key outside the cluster's state held before it was created or deleted.
+    past: Vec<(String, Option<Entry>)>,
+    leases: BTreeMap<LeaseId, Lease>,
+    leases_granted: LeaseId,
+    outages: u32,
+    /// The next request waits this long on its way.
+    hold: Option<Duration>,
+}
+
+thread_local! {
+    static STORE: RefCell<Store> = RefCell::default();
+}
+
+pub(super) fn reset() {
+    STORE.set(Store { revision: 1, ..Store::default() });
+}
+
+pub(super) fn revision() -> u64 {
+    STORE.with_borrow(|store| store.revision)
+}
+
+/// The node that holds the leader's key, and its term.
+pub fn leader() -> Option<(usize, Term)> {
+    STORE.with_borrow(|store| {
+        store.keys.get(LEADER_KEY).map(|key| (key.creator.node, key.created_at))
+    })
+}
+
+/// Delays the next transaction that is on its way, whatever becomes of its sender.
+pub fn hold_next(delay: Duration) {
+    STORE.with_borrow_mut(|store| store.hold = Some(delay));
+}
+
+/// etcd has no quorum for this long. When it has one again, it renews every lease.
+pub async fn outage(duration: Duration) {
+    STORE.with_borrow_mut(|store| store.outages += 1);
+    sleep(duration).await;
+    STORE.with_borrow_mut(|store| {
+        store.outages -= 1;
+        store.leases.values_mut().for_each(|lease| lease.expires_at = now() + lease.ttl);
+    });
+}
+
+/// Ends every lease early, as a jump of etcd's clock can.
+pub fn expire_leases() {
+    STORE.with_borrow_mut(|store| {
+        while let Some((&lease, _)) = store.leases.first_key_value() {
+            store.revoke(lease);
+        }
+    });
+}
+
+impl Store {
+    fn holds(&self, compare: &Compare) -> bool {
+        match compare {
+            Compare::CreatedAt { key, revision } => {
+                self.keys.get(key).map_or(0, |entry| entry.created_at) == *revision
+            }
+            Compare::ValueBelow { key, value } => {
+                self.keys.get(key).is_some_and(|entry| entry.value < *value)
+            }
+        }
+    }
+
+    fn set(&mut self, key: String, entry: Option<Entry>) {
+        let old = self.keys.remove(&key);
+        if old.is_some() != entry.is_some() && !key.starts_with(STATE_PREFIX) {
+            self.past.push((key.clone(), old));
+        }
+        self.keys.extend(entry.map(|entry| (key, entry)));
+    }
+
+    /// The keys under `prefix`, as they were before the last `changes` of `past`.
+    fn read(&self, prefix: &str, changes: usize) -> Vec<KeyValue> {
+        let keys = self.keys.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+        let keys = keys.take_while(|(key, _)| key.starts_with(prefix));
+        let mut found: BTreeMap<_, _> = keys.map(|(key, entry)| (key, Some(entry))).collect();
+        let undone =
+            self.past.iter().rev().take(changes).filter(|(key, _)| key.starts_with(prefix));
+        found.extend(undone.map(|(key, entry)| (key, entry.as_ref())));
+        let key_value = |(key, entry): (&String, Option<&Entry>)| {
+            let Entry { value, created_at, .. } = entry?.clone();
+            Some(KeyValue { key: key.clone(), value, created_at })
+        };
+        found.into_iter().filter_map(key_value).collect()
+    }
+
+    fn transact(&mut self, from: Session, transaction: Transaction) -> Result<Verdict> {
+        if !transaction.when.iter().all(|compare| self.holds(compare)) {
+            return Ok(Verdict { applied: false, revision: self.revision, read: Vec::new() });
+        }
+        let has_expired = |operation: &Operation| matches!(operation, Operation::Put { lease: Some(lease), .. } if !self.leases.contains_key(lease));
+        if transaction.then.iter().any(has_expired) {
+            return Err(Error::unavailable("requested lease not found"));
+        }
+        let leader = self.keys.get(LEADER_KEY);
+        let term = leader.filter(|key| key.creator == from).map(|key| key.created_at);
+        let mut changes = Vec::new();
+        let mut read = Vec::new();
+        self.revision += 1;
+        for operation in transaction.then {
+            let (key, entry) = match operation {
+                Operation::Put { key, value, lease } => {
+                    let created_at =
+                        self.keys.get(&key).map_or(self.revision, |old| old.created_at);
+                    (key, Some(Entry { value, created_at, lease, creator: from }))
+                }
+                Operation::Delete { key } => (key, None),
+                Operation::Read { prefix } => {
+                    read.extend(self.read(&prefix, 0));
+                    continue;
+                }
+            };
+            let value = entry.as_ref().map(|entry| &entry.value);
+            if key == LEADER_KEY && value.is_some() {
+                diary::count("elections");
+                Moment::Elected.announce(from.node);
+            }
+            if self.keys.get(&key).map(|old| &old.value) != value {
+                changes.extend(record_key(&key).map(|key| (key, value.cloned())));
+            }
+            self.set(key, entry);
+        }
+        promises::check_transaction(from.node, term, changes);
+        Ok(Verdict { applied: true, revision: self.revision, read })
+    }
+
+    fn revoke(&mut self, lease: LeaseId) {
+        self.leases.remove(&lease);
+        let held = self.keys.iter().filter(|(_, entry)| entry.lease == Some(lease));
+        for key in held.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
+            diary::note(format_args!("{key} has expired"));
+            self.revision += 1;
+            self.set(key, None);
+        }
+    }
+}
+
+fn record_key(key: &str) -> Option<Key> {
+    Some(key.strip_prefix(STATE_PREFIX)?.parse().expect("the leader writes only records"))
+}
+
+async fn expire(lease: LeaseId) {
+    let left = |store: &Store| {
+        let lease = store.leases.get(&lease)?;
+        Some(if store.outages > 0 { lease.ttl } else { lease.expires_at.saturating_sub(now()) })
+    };
+    while let Some(left) = STORE.with_borrow(left).filter(|left| !left.is_zero()) {
+        sleep(left).await;
+    }
+    STORE.with_borrow_mut(|store| store.revoke(lease));
+}
+
+/// One process's client of etcd.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Session {
+    pub node: usize,
+    pub process: Process,
+}
+
+impl Session {
+    /// The request travels by itself, so it may land after its sender has given up or died.
+    async fn call<T: Send + 'static>(
+        self,
+        is_transaction: bool,
+        request: impl FnOnce(&mut Store) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (reply, answer) = oneshot::channel();
+        Process::WORLD.spawn(async move {
+            sleep(latency()).await;
+            let mut hold = STORE.with_borrow_mut(|store| store.hold.take_if(|_| is_transaction));
+            let mut reply = Some(reply);
+            if random::chance(Weather::now().unknown_outcome) {
+                diary::count("weather: etcd requests with an unknown outcome");
+                (reply, hold) = (None, Some(random::up_to_seconds(random::pick(&[0, 1, 10]))));
+            }
+            sleep(hold.unwrap_or_default()).await;
+            while !carries(self.node, ETCD) || STORE.with_borrow(|store| store.outages > 0) {
+                if random::chance(0.5) {
+                    return sleep(random::up_to(PATIENCE)).await;
+                }
+                sleep(random::up_to_seconds(6)).await;
+            }
+            let result = STORE.with_borrow_mut(request);
+            sleep(latency()).await;
+            match reply {
+                Some(reply) if carries(ETCD, self.node) => drop(reply.send(result)),
+                _ => sleep(random::up_to(PATIENCE)).await,
+            }
+        });
+        let answer = within(PATIENCE, answer).await.and_then(|answer| answer.ok());
+        answer.unwrap_or_else(|| Err(Error::unavailable("etcd did not answer")))
+    }
+}
+
+#[async_trait]
+impl Etcd for Session {
+    async fn transact(&self, transaction: Transaction) -> Result<Verdict> {
+        for operation in &transaction.then {
+            let Operation::Put { key, .. } = operation else { continue };
+            match record_key(key) {
+                Some(Key::Job(_, JobKey::Batch(_))) => Moment::BeforeAccept.announce(self.node),
+                Some(Key::Job(_, JobKey::Epoch(_))) => Moment::BeforeCommit.announce(self.node),
+                _ => {}
+            }
+        }
+        let from = *self;
+        self.call(true, move |store| store.transact(from, transaction)).await
+    }
+
+    async fn peek(&self, prefix: &str) -> Result<Vec<KeyValue>> {
+        let (prefix, stale) = (prefix.to_owned(), random::chance(Weather::now().stale_peek));
+        if stale {
+            diary::count("weather: stale reads of etcd");
+        }
+        let changes = if stale { 1 + random::below(4) } else { 0 };
+        self.call(false, move |store| Ok(store.read(&prefix, changes))).await
+    }
+
+    async fn grant(&self, ttl_seconds: u64) -> Result<LeaseId> {
+        let grant = move |store: &mut Store| {
+            let ttl = Duration::from_secs(ttl_seconds);
+            store.leases_granted += 1;
+            store.leases.insert(store.leases_granted, Lease { ttl, expires_at: now() + ttl });
+            Process::WORLD.spawn(expire(store.leases_granted));
+            Ok(store.leases_granted)
+        };
+        self.call(false, grant).await
+    }
+
+    async fn renew(&self, lease: LeaseId) -> Result<bool> {
+        let renew = move |store: &mut Store| {
+            let lease = store.leases.get_mut(&lease);
+            Ok(lease.map(|lease| lease.expires_at = now() + lease.ttl).is_some())
+        };
+        self.call(false, renew).await
+    }
+
+    async fn revoke(&self, lease: LeaseId) -> Result<()> {
+        let revoke = move |store: &mut Store| {
+            store.revoke(lease);
+            Ok(())
+        };
+        self.call(false, revoke).await
+    }
+}

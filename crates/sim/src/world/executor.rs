@@ -1,0 +1,305 @@
+//! Simulated time, and processes that can be paused and killed.
+//!
+//! Ready tasks run in a random order, as they might on many threads. Time moves only when none is
+//! ready.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, VecDeque},
+    panic::{AssertUnwindSafe, catch_unwind},
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    task::{Context, Poll, Wake, Waker},
+    time::Duration,
+};
+
+use futures::future::{BoxFuture, Either, LocalBoxFuture, select};
+use rotamax_host::Runtime;
+use slab::Slab;
+
+use crate::{diary, random};
+
+/// This many steps at one instant are a loop that never waits.
+const MOST_STEPS_AT_ONCE: u32 = 5_000_000;
+
+/// One life of a node, from its start to its crash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Process(usize);
+
+#[derive(Default)]
+struct Life {
+    name: String,
+    dead: bool,
+    pauses: u32,
+    parked: Vec<Arc<Signal>>,
+    /// How fast its clock runs, and what it read at time zero.
+    clock_rate: f64,
+    clock_origin: Duration,
+    longest_work: Duration,
+}
+
+struct Task {
+    /// Absent while it is being polled.
+    future: Option<LocalBoxFuture<'static, ()>>,
+    signal: Arc<Signal>,
+}
+
+struct Signal {
+    slot: usize,
+    process: Process,
+    /// Stays set once the task has ended, so that a late wake does nothing.
+    queued: AtomicBool,
+}
+
+impl Wake for Signal {
+    fn wake(self: Arc<Self>) {
+        if !self.queued.swap(true, Relaxed) {
+            with(|executor| match self.process {
+                Process::WORLD => executor.urgent.push_back(self),
+                _ => executor.ready.push(self),
+            });
+        }
+    }
+}
+
+#[derive(Default)]
+struct Executor {
+    now: Duration,
+    lives: Vec<Life>,
+    tasks: Slab<Task>,
+    /// The world's own tasks go first, so that an aimed fault lands on its moment.
+    urgent: VecDeque<Arc<Signal>>,
+    ready: Vec<Arc<Signal>>,
+    timers: BTreeMap<(Duration, u64), Waker>,
+    timers_made: u64,
+    running: usize,
+    /// When the blocking work that is now running is taken to have begun.
+    work_began: Option<Duration>,
+    story_is_over: bool,
+}
+
+thread_local! {
+    static EXECUTOR: RefCell<Executor> = RefCell::default();
+}
+
+/// Nothing may be woken or dropped inside.
+fn with<T>(work: impl FnOnce(&mut Executor) -> T) -> T {
+    EXECUTOR.with_borrow_mut(work)
+}
+
+impl Executor {
+    fn next_ready(&mut self) -> Option<(Arc<Signal>, LocalBoxFuture<'static, ()>)> {
+        loop {
+            let signal = match self.urgent.pop_front() {
+                Some(signal) => signal,
+                None if self.ready.is_empty() => return None,
+                None => self.ready.swap_remove(random::below(self.ready.len())),
+            };
+            let life = &mut self.lives[signal.process.0];
+            let task = self.tasks.get_mut(signal.slot);
+            match task.filter(|task| Arc::ptr_eq(&task.signal, &signal)) {
+                None => {}
+                Some(_) if life.pauses > 0 => life.parked.push(signal),
+                Some(task) => {
+                    self.running = signal.process.0;
+                    return Some((signal, task.future.take().expect("one task runs at a time")));
+                }
+            }
+        }
+    }
+}
+
+/// Runs until `story` ends or a promise is broken. Returns the simulated time that took.
+pub fn run(story: impl Future<Output = ()> + 'static) -> Duration {
+    EXECUTOR.take();
+    Process::new("world".to_owned(), 1.0, Duration::from_millis(1));
+    Process::WORLD.spawn(async {
+        story.await;
+        with(|executor| executor.story_is_over = true);
+    });
+    if let Err(panic) = catch_unwind(AssertUnwindSafe(step_to_the_end)) {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied());
+        diary::violate(format_args!("panic: {}", text.unwrap_or("with no message")));
+        // Their destructors might meet a poisoned lock.
+        std::mem::forget(with(|executor| std::mem::take(&mut executor.tasks)));
+    }
+    while with(|executor| !executor.tasks.is_empty()) {
+        drop(with(|executor| std::mem::take(&mut executor.tasks)));
+    }
+    now()
+}
+
+fn step_to_the_end() {
+    let mut steps_at_once = 0;
+    while !with(|executor| executor.story_is_over) && !diary::is_violated() {
+        steps_at_once += 1;
+        diary::require!(steps_at_once < MOST_STEPS_AT_ONCE, "{} is spinning", running_name());
+        if let Some((signal, future)) = with(Executor::next_ready) {
+            poll(signal, future);
+        } else if let Some(((at, _), waker)) = with(|executor| executor.timers.pop_first()) {
+            if with(|executor| std::mem::replace(&mut executor.now, at)) < at {
+                steps_at_once = 0;
+            }
+            waker.wake();
+        } else {
+            diary::violate("nothing is left to run");
+        }
+    }
+}
+
+fn poll(signal: Arc<Signal>, mut future: LocalBoxFuture<'static, ()>) {
+    signal.queued.store(false, Relaxed);
+    let slot = signal.slot;
+    match future.as_mut().poll(&mut Context::from_waker(&Waker::from(signal))) {
+        Poll::Pending => with(|executor| executor.tasks[slot].future = Some(future)),
+        Poll::Ready(()) => {
+            with(|executor| executor.tasks.remove(slot).signal.queued.store(true, Relaxed))
+        }
+    }
+}
+
+pub fn now() -> Duration {
+    with(|executor| executor.now)
+}
+
+pub fn running_name() -> String {
+    with(|executor| executor.lives.get(executor.running).map(|life| life.name.clone()))
+        .unwrap_or_default()
+}
+
+pub fn sleep(duration: Duration) -> Sleep {
+    Sleep::until(now() + duration)
+}
+
+/// `None` if `work` takes longer than `limit`.
+pub async fn within<T>(limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+    match select(std::pin::pin!(work), sleep(limit)).await {
+        Either::Left((value, _)) => Some(value),
+        Either::Right(_) => None,
+    }
+}
+
+pub struct Sleep {
+    until: Duration,
+    timer: Option<u64>,
+}
+
+impl Sleep {
+    pub fn until(until: Duration) -> Self {
+        Self { until, timer: None }
+    }
+}
+
+impl Future for Sleep {
+    type Output = ();
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
+        with(|executor| {
+            if executor.now >= self.until {
+                return Poll::Ready(());
+            }
+            executor.timers_made += 1;
+            let timer = *self.timer.get_or_insert(executor.timers_made);
+            executor.timers.insert((self.until, timer), context.waker().clone());
+            Poll::Pending
+        })
+    }
+}
+
+impl Drop for Sleep {
+    fn drop(&mut self) {
+        if let Some(timer) = self.timer {
+            with(|executor| executor.timers.remove(&(self.until, timer)));
+        }
+    }
+}
+
+impl Process {
+    /// etcd, the users and the faults.
+    pub const WORLD: Self = Self(0);
+
+    pub fn new(name: String, clock_rate: f64, longest_work: Duration) -> Self {
+        let clock_origin = random::up_to_seconds(100);
+        with(|executor| {
+            let life = Life { name, clock_rate, clock_origin, longest_work, ..Life::default() };
+            executor.lives.push(life);
+            Self(executor.lives.len() - 1)
+        })
+    }
+
+    pub fn spawn(self, future: impl Future<Output = ()> + 'static) {
+        if with(|executor| executor.lives[self.0].dead) {
+            return;
+        }
+        let signal = with(|executor| {
+            let entry = executor.tasks.vacant_entry();
+            let signal =
+                Arc::new(Signal { slot: entry.key(), process: self, queued: false.into() });
+            entry.insert(Task { future: Some(Box::pin(future)), signal: signal.clone() });
+            signal
+        });
+        signal.wake();
+    }
+
+    pub fn kill(self) {
+        let doomed: Vec<Task> = with(|executor| {
+            executor.lives[self.0].dead = true;
+            let tasks = executor.tasks.iter().filter(|(_, task)| task.signal.process == self);
+            let slots: Vec<usize> = tasks.map(|(slot, _)| slot).collect();
+            slots.into_iter().map(|slot| executor.tasks.remove(slot)).collect()
+        });
+        drop(doomed);
+    }
+
+    /// Its clock runs on. Pauses nest.
+    pub fn pause(self) {
+        with(|executor| executor.lives[self.0].pauses += 1);
+    }
+
+    pub fn resume(self) {
+        with(|executor| {
+            let life = &mut executor.lives[self.0];
+            life.pauses = life.pauses.saturating_sub(1);
+            executor.ready.append(&mut life.parked);
+        });
+    }
+}
+
+impl Runtime for Process {
+    fn now(&self) -> Duration {
+        with(|executor| {
+            let (time, life) = (executor.work_began.take(), &executor.lives[self.0]);
+            let nanos = time.unwrap_or(executor.now).as_nanos() as u64 as f64 * life.clock_rate;
+            life.clock_origin + Duration::from_nanos(nanos as u64)
+        })
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        let rate = with(|executor| executor.lives[self.0].clock_rate);
+        Box::pin(sleep(Duration::from_nanos((duration.as_secs_f64() * 1e9 / rate) as u64 + 2)))
+    }
+
+    fn spawn_boxed(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
+
+    /// The work runs in an instant, at the end of the time that it is taken to need. Its first
+    /// look at the clock shows the start of that time, so that it can measure a node's pace.
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        let (began, longest) = with(|executor| (executor.now, executor.lives[self.0].longest_work));
+        self.spawn(async move {
+            sleep(random::up_to(longest)).await;
+            with(|executor| executor.work_began = Some(began));
+            work();
+            with(|executor| executor.work_began = None);
+        });
+    }
+
+    fn random(&self) -> u64 {
+        random::bits()
+    }
+}

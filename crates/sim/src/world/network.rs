@@ -1,0 +1,319 @@
+//! Connections that behave as TCP's do: ordered, but free to stall, reset or fall silent.
+//!
+//! An end of a link is a node's number, [`CLIENTS`] or [`ETCD`].
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, VecDeque},
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use futures::FutureExt;
+use rotamax_base::{Error, Result};
+use rotamax_host::{Network, Stream, async_trait};
+use rotamax_protocol::Request;
+use rotamax_worker::{Caller, Node};
+use slab::Slab;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use super::{
+    Weather,
+    executor::{Process, Sleep, now, sleep},
+    latency,
+};
+use crate::{Moment, diary, random};
+
+pub const CLIENTS: usize = usize::MAX;
+pub const ETCD: usize = usize::MAX - 1;
+const FRAME_HEADER_BYTES: usize = 8;
+
+/// One direction of a connection.
+#[derive(Default)]
+struct Pipe {
+    /// Bytes, and when they arrive.
+    queue: VecDeque<(Duration, Vec<u8>)>,
+    /// When the reader learns that no more will come.
+    ends_at: Option<Duration>,
+    reader: Option<Waker>,
+}
+
+struct Connection {
+    /// The caller, then the server. Each writes to the pipe of its own index.
+    ends: [usize; 2],
+    pipes: [Pipe; 2],
+    open_sockets: u8,
+    /// What the caller has sent, if it is to be replayed.
+    recording: Option<Vec<u8>>,
+}
+
+/// Nothing gets from any of `from` to any of `to`. Both are sorted.
+struct Cut {
+    from: Vec<usize>,
+    to: Vec<usize>,
+}
+
+#[derive(Default)]
+struct Net {
+    listeners: BTreeMap<usize, (Process, Arc<Node>)>,
+    connections: Slab<Connection>,
+    cuts: BTreeMap<u64, Cut>,
+    cuts_made: u64,
+    /// Readers behind a cut.
+    stalled: Vec<Waker>,
+}
+
+thread_local! {
+    static NET: RefCell<Net> = RefCell::default();
+}
+
+pub(super) fn reset() {
+    NET.take();
+}
+
+/// Drops the nodes while there is still a network for their sockets to leave.
+pub(crate) fn close() {
+    drop(NET.with_borrow_mut(|net| std::mem::take(&mut net.listeners)));
+}
+
+impl Net {
+    fn carries(&self, from: usize, to: usize) -> bool {
+        let severs =
+            |cut: &Cut| cut.from.binary_search(&from).is_ok() && cut.to.binary_search(&to).is_ok();
+        from == to || !self.cuts.values().any(severs)
+    }
+}
+
+impl Pipe {
+    fn end(&mut self, at: Duration) {
+        self.ends_at.get_or_insert(at);
+        self.reader.take().into_iter().for_each(Waker::wake);
+    }
+
+    fn reset(&mut self, at: Duration) {
+        self.queue.truncate(random::below(self.queue.len() + 1));
+        self.end(at);
+    }
+}
+
+pub(super) fn carries(from: usize, to: usize) -> bool {
+    NET.with_borrow(|net| net.carries(from, to))
+}
+
+/// A cut, for as long as this lives.
+#[must_use = "dropping it heals the cut"]
+pub struct Partition(Vec<u64>);
+
+pub fn cut_one_way(from: &[usize], to: &[usize]) -> Partition {
+    let mut cut = Cut { from: from.to_vec(), to: to.to_vec() };
+    cut.from.sort_unstable();
+    cut.to.sort_unstable();
+    NET.with_borrow_mut(|net| {
+        net.cuts_made += 1;
+        net.cuts.insert(net.cuts_made, cut);
+        Partition(vec![net.cuts_made])
+    })
+}
+
+pub fn cut(a: &[usize], b: &[usize]) -> Partition {
+    let mut both = cut_one_way(a, b);
+    both.0.append(&mut cut_one_way(b, a).0);
+    both
+}
+
+impl Drop for Partition {
+    fn drop(&mut self) {
+        NET.with_borrow_mut(|net| {
+            net.cuts.retain(|cut, _| !self.0.contains(cut));
+            net.stalled.drain(..).for_each(Waker::wake);
+        });
+    }
+}
+
+/// Breaks all of a node's connections. Each peer finds out within `notice`.
+pub fn reset_connections(node: usize, notice: Duration) {
+    NET.with_borrow_mut(|net| {
+        for (_, connection) in net.connections.iter_mut().filter(|(_, it)| it.ends.contains(&node))
+        {
+            connection.pipes.iter_mut().for_each(|pipe| pipe.reset(now() + random::up_to(notice)));
+        }
+    });
+}
+
+pub(crate) fn address(node: usize) -> String {
+    format!("node{node}:1")
+}
+
+pub(crate) fn listen(index: usize, process: Process, node: Arc<Node>) {
+    NET.with_borrow_mut(|net| net.listeners.insert(index, (process, node)));
+}
+
+pub(crate) fn stop_listening(index: usize) {
+    NET.with_borrow_mut(|net| net.listeners.remove(&index));
+}
+
+/// The network as one end sees it.
+pub(crate) struct Interface(pub usize);
+
+#[async_trait]
+impl Network for Interface {
+    async fn connect(&self, address: &str) -> Result<Stream> {
+        let number = address.strip_prefix("node").and_then(|rest| rest.strip_suffix(":1"));
+        let server = number.and_then(|number| number.parse().ok()).expect("it is a node's address");
+        sleep(latency()).await;
+        while !(carries(self.0, server) && carries(server, self.0)) {
+            sleep(Duration::from_secs(1)).await;
+        }
+        let recording = random::chance(Weather::now().replay).then(Vec::new);
+        let socket = open(self.0, server, recording);
+        Ok(Box::new(socket.ok_or_else(|| Error::unavailable("connection refused"))?))
+    }
+}
+
+fn open(caller: usize, server: usize, recording: Option<Vec<u8>>) -> Option<Socket> {
+    let (process, node) = NET.with_borrow(|net| net.listeners.get(&server).cloned())?;
+    let connection = Connection {
+        ends: [caller, server],
+        pipes: Default::default(),
+        open_sockets: 2,
+        recording,
+    };
+    let connection = NET.with_borrow_mut(|net| net.connections.insert(connection));
+    let [near, far] = [0, 1].map(|side| Socket { connection, side, alarm: None });
+    let role = if caller == CLIENTS { Caller::Client } else { Caller::Node };
+    process.spawn(async move { node.serve(Box::new(far), role).await });
+    Some(near)
+}
+
+fn request_in(frame: &[u8]) -> Option<(Request, usize)> {
+    let (request, rest) = postcard::take_from_bytes(frame.get(FRAME_HEADER_BYTES..)?).ok()?;
+    Some((request, frame.len() - rest.len()))
+}
+
+/// Sends a finished connection's requests again, as a retry that was long delayed would.
+async fn replay([caller, server]: [usize; 2], mut sent: Vec<u8>) {
+    // A node sends its reports only once it is welcomed, so all that can come late is its greeting.
+    if let Some((Request::Join(_), length)) = request_in(&sent) {
+        sent.truncate(length);
+    }
+    sleep(random::up_to_seconds(4)).await;
+    if let Some(socket) = open(caller, server, None) {
+        diary::count("weather: replayed connections");
+        socket.send(sent);
+        sleep(random::up_to_seconds(2)).await;
+    }
+}
+
+struct Socket {
+    connection: usize,
+    side: usize,
+    alarm: Option<Sleep>,
+}
+
+impl Socket {
+    fn with<T>(&self, work: impl FnOnce(&mut Connection) -> T) -> T {
+        NET.with_borrow_mut(|net| work(&mut net.connections[self.connection]))
+    }
+
+    fn send(&self, mut bytes: Vec<u8>) {
+        let (weather, arrival) = (Weather::now(), now() + latency());
+        diary::trace(arrival.as_nanos() as u64 ^ (bytes.len() as u64) << 44);
+        self.with(|connection| {
+            if let (Some(recording), 0) = (&mut connection.recording, self.side) {
+                recording.extend(&bytes);
+            }
+            if random::chance(weather.flipped_bit) {
+                diary::count("weather: bits flipped on the wire");
+                let at = random::below(bytes.len());
+                bytes[at] ^= 1 << random::below(8);
+            }
+            let pipe = &mut connection.pipes[self.side];
+            if pipe.ends_at.is_none() && !bytes.is_empty() {
+                pipe.queue.push_back((arrival, bytes));
+                pipe.reader.take().into_iter().for_each(Waker::wake);
+            }
+            if random::chance(weather.reset) {
+                diary::count("weather: connections reset");
+                connection.pipes.iter_mut().for_each(|pipe| pipe.reset(now() + latency()));
+            }
+        });
+    }
+
+    /// Reads what has arrived. Otherwise it says when to look again, if it will not be woken.
+    fn receive(&self, into: &mut ReadBuf, waker: &Waker) -> Result<(), Option<Duration>> {
+        NET.with_borrow_mut(|net| {
+            let (far, ends) = (1 - self.side, net.connections[self.connection].ends);
+            if !net.carries(ends[far], ends[self.side]) {
+                net.stalled.push(waker.clone());
+                return Err(None);
+            }
+            let pipe = &mut net.connections[self.connection].pipes[far];
+            match pipe.queue.front().map(|(arrival, _)| *arrival).or(pipe.ends_at) {
+                Some(at) if at <= now() => {}
+                later => {
+                    pipe.reader = later.is_none().then(|| waker.clone());
+                    return Err(later);
+                }
+            }
+            if let Some((_, bytes)) = pipe.queue.front_mut() {
+                into.put_slice(bytes.drain(..bytes.len().min(into.remaining())).as_slice());
+                pipe.queue.pop_front_if(|(_, bytes)| bytes.is_empty());
+            }
+            Ok(())
+        })
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        into: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let Err(next) = self.receive(into, context.waker()) else { return Poll::Ready(Ok(())) };
+        self.alarm = next.map(Sleep::until);
+        let _ = self.alarm.as_mut().map(|alarm| alarm.poll_unpin(context));
+        Poll::Pending
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(self: Pin<&mut Self>, _: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        if Moment::HandOff.is_awaited()
+            && self.side == 0
+            && matches!(request_in(bytes), Some((Request::HandOff { .. }, _)))
+        {
+            Moment::HandOff.announce(self.with(|connection| connection.ends[0]));
+        }
+        self.send(bytes.to_vec());
+        Poll::Ready(Ok(bytes.len()))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        self.with(|connection| connection.pipes[self.side].end(now() + latency()));
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        let (ends, recording, open_sockets) = self.with(|connection| {
+            connection.pipes[self.side].end(now() + latency());
+            connection.open_sockets -= 1;
+            (connection.ends, connection.recording.take(), connection.open_sockets)
+        });
+        if open_sockets == 0 {
+            NET.with_borrow_mut(|net| net.connections.remove(self.connection));
+        }
+        if let Some(sent) = recording.filter(|sent| !sent.is_empty()) {
+            Process::WORLD.spawn(replay(ends, sent));
+        }
+    }
+}
