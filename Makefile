@@ -27,6 +27,7 @@ test-rust: tools .venv/ready
 # The package is tested as pip installs it, but with the assertions left on.
 test-python: tools .venv/ready
 	MATURIN_PEP517_ARGS="--profile dev" .venv/bin/pip install --quiet .
+	.venv/bin/python -m mypy.stubtest rotamax._native --mypy-config-file pyproject.toml
 	.venv/bin/pytest
 
 tools:

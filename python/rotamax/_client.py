@@ -42,7 +42,8 @@ class Job:
 class Client:
     """A cluster: the folder of `cluster up` or a connection file, by default `$ROTAMAX_CLUSTER`.
 
-    Calls ride out the loss of nodes and of the leader. Ctrl-C ends a call, and never a job.
+    Calls ride out the loss of nodes and of the leader. Ctrl-C ends any call. A job that `submit`
+    has returned runs on.
     """
 
     def __init__(self, cluster: StrPath | None = None) -> None:
@@ -89,6 +90,8 @@ class Client:
             "keep_epochs": keep_epochs,
         }
         rows = _data.training_data(data, y, sample_weight)
+        if shared and isinstance(rows, list):
+            rows = [path if "://" in path else os.path.abspath(path) for path in rows]
         with progress_bar(progress) as show:
             view = self._native.submit(
                 rows, _data.options_json(options), json.dumps(submission), show
@@ -109,9 +112,12 @@ class Client:
         return [Job._of(view) for view in json.loads(self._native.jobs())]
 
     def nodes(self) -> list[dict[str, Any]]:
-        """Each node that the cluster knows, and whether it is `up`."""
+        """Each node that the cluster knows: its `name`, `pid`, `meters`, whether it is `up`..."""
         nodes = json.loads(self._native.view())["nodes"]
-        return [{**node.pop("spec"), **node.pop("meters"), **node} for node in nodes]
+        for node in nodes:
+            node.update(node.pop("spec"))
+            node.update(node.pop("peer"))
+        return list(nodes)
 
     def cancel(self, job: Job | int) -> Job:
         """Stops a job. What it has committed stays."""
@@ -153,6 +159,6 @@ def _id(job: Job | int) -> int:
 
 def _user() -> str:
     try:
-        return os.environ.get("ROTAMAX_USER") or getpass.getuser()
+        return getpass.getuser()
     except (KeyError, OSError):
         return f"uid-{os.getuid()}"

@@ -2,6 +2,7 @@ import json
 import re
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -47,3 +48,25 @@ def catalogue(tmp_path_factory):
 
 def files(folder):
     return {p.relative_to(folder): p.read_bytes() for p in folder.rglob("*") if p.is_file()}
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """The folder of a real cluster, started by the command that the package installed."""
+    folder = tmp_path_factory.mktemp("cluster")
+    try:
+        command(
+            "cluster", "up", "--dir", folder, "--nodes", 3, "--memory", "128MiB", "--threads", 1
+        )
+        yield folder
+    finally:
+        command("cluster", "down", "--cluster", folder)
+
+
+def eventually(look, seconds=120):
+    """What `look` returns, once that is true."""
+    deadline = time.monotonic() + seconds
+    while not (found := look()):
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.05)
+    return found

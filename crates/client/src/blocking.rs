@@ -81,6 +81,12 @@ pub struct ClusterModel {
     cluster: Blocking,
 }
 
+impl ClusterModel {
+    pub fn export(&self, out: &Path) -> Result<()> {
+        self.cluster.run(self.model.export(out, &|| ())).map(drop)
+    }
+}
+
 impl Scorer for ClusterModel {
     fn provenance(&self) -> &Provenance {
         self.model.provenance()

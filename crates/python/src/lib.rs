@@ -3,6 +3,7 @@
 
 #![cfg(feature = "extension")]
 
+mod cluster;
 mod data;
 mod model;
 mod task;
@@ -11,7 +12,7 @@ mod train;
 use std::ffi::OsString;
 
 use pyo3::prelude::*;
-use rotamax_base::{Error, Result};
+use rotamax_base::{ByteSize, Error, Result};
 use serde::{Serialize, de::DeserializeOwned};
 
 #[pymodule(name = "_native")]
@@ -19,6 +20,8 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_function(wrap_pyfunction!(command, module)?)?;
     module.add_function(wrap_pyfunction!(train::train, module)?)?;
+    module.add_function(wrap_pyfunction!(size_bytes, module)?)?;
+    module.add_class::<cluster::Cluster>()?;
     module.add_class::<model::Model>()
 }
 
@@ -26,6 +29,11 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
 #[pyfunction]
 fn command(py: Python, arguments: Vec<OsString>) -> u8 {
     py.detach(|| rotamax::run(arguments))
+}
+
+#[pyfunction]
+fn size_bytes(size: &str) -> PyResult<u64> {
+    size.parse().map(|ByteSize(bytes)| bytes).map_err(exception)
 }
 
 /// The exception of the error's kind, from `rotamax.errors`.

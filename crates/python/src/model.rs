@@ -6,6 +6,7 @@ use numpy::{IntoPyArray, PyArray1, PyReadwriteArray2};
 use pyo3::prelude::*;
 use rayon::prelude::*;
 use rotamax_base::{ByteSize, Error, Result};
+use rotamax_client::ClusterModel;
 use rotamax_data::{Catalogue, CsrRows, Format, RawRow};
 use rotamax_model::{
     LocalModel, Partial, Provenance, Query, Scorer, Weights, compare::compare, evaluate, row_bytes,
@@ -22,7 +23,8 @@ use crate::{
 const SCORES_PER_THREAD: usize = 200_000;
 
 pub enum Home {
-    Folder(LocalModel),
+    Folder(Box<LocalModel>),
+    Cluster(Box<ClusterModel>),
 }
 
 #[pyclass(frozen, module = "rotamax._native")]
@@ -47,7 +49,7 @@ impl Model {
     #[new]
     fn new(py: Python, folder: PathBuf, memory: Option<String>) -> PyResult<Self> {
         let model = py.detach(|| LocalModel::open(&folder, parse_size(memory)?));
-        model.map(Home::Folder).map(Self).map_err(exception)
+        Ok(Self(Home::Folder(Box::new(model.map_err(exception)?))))
     }
 
     #[pyo3(name = "provenance")]
@@ -146,6 +148,7 @@ impl Model {
     fn save(&self, py: Python, folder: PathBuf) -> PyResult<()> {
         Task::run(py, 0, None, |_| match &self.0 {
             Home::Folder(model) => model.folder().copy_to(&folder),
+            Home::Cluster(model) => model.export(&folder),
         })
     }
 }
@@ -153,13 +156,15 @@ impl Model {
 impl Model {
     fn scorer(&self) -> &dyn Scorer {
         match &self.0 {
-            Home::Folder(model) => model,
+            Home::Folder(model) => &**model,
+            Home::Cluster(model) => &**model,
         }
     }
 
     fn local(&self) -> Result<&LocalModel> {
         match &self.0 {
             Home::Folder(model) => Ok(model),
+            Home::Cluster(_) => Err(Error::bad_input("the model is on a cluster; export it first")),
         }
     }
 
@@ -249,6 +254,6 @@ impl RowsRef<'_> {
     }
 }
 
-pub fn parse_size(size: Option<String>) -> Result<Option<ByteSize>, Error> {
+pub fn parse_size(size: Option<String>) -> Result<Option<ByteSize>> {
     size.map(|size| size.parse()).transpose()
 }

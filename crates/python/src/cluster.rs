@@ -1,0 +1,204 @@
+//! A connection to a cluster.
+
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use pyo3::prelude::*;
+use rotamax_base::{Error, Result};
+use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
+use rotamax_data::{CsrRows, RawRow};
+use rotamax_protocol::{JobId, JobState, JobView};
+use rotamax_train::Source;
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+
+use crate::{
+    data::TrainingData,
+    exception, from_json,
+    model::{Home, Model},
+    task::{Task, carry_on},
+    to_json,
+    train::parse_options,
+};
+
+/// A matrix is sent in parts of about this many non-zeros, so that many nodes share the reading.
+const PART_NONZEROS: usize = 1 << 20;
+const MOST_PARTS: usize = 2000;
+
+/// How long Ctrl-C may be kept waiting by the cancelling of a job that was half submitted.
+const CANCEL_LIMIT: Duration = Duration::from_secs(3);
+
+#[pyclass(frozen, module = "rotamax._native")]
+pub struct Cluster(Blocking);
+
+#[derive(Deserialize)]
+struct Submission {
+    user: String,
+    name: Option<String>,
+    shared: bool,
+    parent: Option<JobId>,
+    rings: Option<u32>,
+    replicas: u8,
+    keep_epochs: bool,
+}
+
+#[pymethods]
+impl Cluster {
+    #[new]
+    fn new(path: PathBuf) -> PyResult<Self> {
+        Ok(Self(Blocking::connect(&path).map_err(exception)?.interrupted_by(carry_on)))
+    }
+
+    fn submit(
+        &self,
+        py: Python,
+        data: TrainingData,
+        options: &str,
+        submission: &str,
+        on_progress: Option<Py<PyAny>>,
+    ) -> PyResult<String> {
+        let source = data.source()?;
+        Task::run(py, 1, on_progress.as_ref(), |task| {
+            let (config, options) = parse_options(options)?;
+            let Submission { user, name, shared, parent, rings, replicas, keep_epochs } =
+                from_json(submission)?;
+            let job = NewJob::new(&user, config);
+            let job = NewJob { name, options, rings, replicas, keep_epochs, parent, ..job };
+            let (data, _parts) = prepare(source, shared)?;
+            let job = self.send(task, &job, &data)?;
+            let admitted = self.follow(task, job, Until::Admitted);
+            if task.carry_on().is_err() {
+                self.abandon(job);
+            }
+            admitted.map(|view| to_json(&view)).map_err(|error| data.locate(error))
+        })
+    }
+
+    fn wait(&self, py: Python, job: JobId, on_progress: Option<Py<PyAny>>) -> PyResult<String> {
+        Task::run(py, 1, on_progress.as_ref(), |task| {
+            Ok(to_json(&self.follow(task, job, Until::Ended)?))
+        })
+    }
+
+    fn job(&self, py: Python, job: JobId) -> PyResult<String> {
+        self.ask(py, || self.0.job(job))
+    }
+
+    fn jobs(&self, py: Python) -> PyResult<String> {
+        self.ask(py, || self.0.jobs())
+    }
+
+    fn view(&self, py: Python) -> PyResult<String> {
+        self.ask(py, || self.0.cluster())
+    }
+
+    fn cancel(&self, py: Python, job: JobId) -> PyResult<String> {
+        self.ask(py, || self.0.cancel(job))
+    }
+
+    fn delete(&self, py: Python, job: JobId) -> PyResult<()> {
+        self.ask(py, || self.0.delete(job)).map(drop)
+    }
+
+    fn model(&self, py: Python, job: JobId, epoch: Option<u32>) -> PyResult<Model> {
+        let model = Task::run(py, 1, None, |_| self.0.open_model(ModelName { job, epoch }))?;
+        Ok(Model(Home::Cluster(Box::new(model))))
+    }
+}
+
+impl Cluster {
+    fn ask<T: Serialize, F: Future<Output = Result<T>>>(
+        &self,
+        py: Python,
+        question: impl FnOnce() -> F + Send,
+    ) -> PyResult<String> {
+        Task::run(py, 1, None, |_| Ok(to_json(&self.0.run(question())?)))
+    }
+
+    fn send(&self, task: &Task, job: &NewJob, data: &Data) -> Result<JobId> {
+        let total: u64 = match data {
+            Data::Streamed(inputs) => inputs.iter().map(|input| input.piece.bytes).sum(),
+            Data::InPlace(_) => 0,
+        };
+        let sent = AtomicU64::new(0);
+        let show = |bytes| {
+            task.report(
+                "sending",
+                (sent.fetch_add(bytes, Relaxed) + bytes) as f64 / total.max(1) as f64,
+            );
+        };
+        Ok(self.0.run(self.0.submit(job, data, &show))?.job)
+    }
+
+    fn follow(&self, task: &Task, job: JobId, until: Until) -> Result<JobView> {
+        let mut share = 0.0;
+        let view = self.0.run(self.0.wait(job, until, |seen| match seen {
+            Ok(view) => {
+                let laps = f64::from(view.laps_done) / f64::from(view.class_blocks.max(1));
+                share = (f64::from(view.committed_epoch) + laps)
+                    / f64::from(view.planned_epochs.max(1));
+                task.report(stage(view), share);
+            }
+            Err(_) => task.report("the cluster does not answer", share),
+        }))?;
+        outcome(&view).map(|()| view)
+    }
+
+    /// The caller was interrupted before it learnt the job's number, so nobody would collect it.
+    fn abandon(&self, job: JobId) {
+        let deadline = Instant::now() + CANCEL_LIMIT;
+        let cluster = self.0.clone().interrupted_by(move || match Instant::now() < deadline {
+            true => Ok(()),
+            false => Err(Error::cancelled("it took too long")),
+        });
+        let _ = cluster.run(cluster.delete(job));
+    }
+}
+
+fn stage(view: &JobView) -> String {
+    match (&view.waiting_for, view.state, view.epochs.last()) {
+        (Some(what), ..) => format!("waiting for {what}"),
+        (None, JobState::Training | JobState::Done, Some(last)) => {
+            format!("epoch {} of {}, loss {:.4}", last.epoch, view.planned_epochs, last.loss)
+        }
+        (None, state, _) => format!("{state:?}").to_lowercase(),
+    }
+}
+
+/// The folder, if there is one, holds the parts of a matrix until they have been sent.
+fn prepare(source: Source, shared: bool) -> Result<(Data, Option<TempDir>)> {
+    match (source, shared) {
+        (Source::Files(paths), true) => {
+            let paths = paths.iter().map(|path| path.to_string_lossy().into_owned()).collect();
+            Ok((Data::InPlace(rotamax_protocol::Source::Shared(paths)), None))
+        }
+        (Source::Files(paths), false) => Ok((Data::Streamed(Input::list(paths)?), None)),
+        (Source::Rows(_), true) => Err(Error::bad_input("only files can be shared, not a matrix")),
+        (Source::Rows(rows), false) => {
+            let folder = TempDir::with_prefix("rotamax-")?;
+            write_parts(rows, folder.path())?;
+            Ok((Data::Streamed(Input::list(&[folder.path()])?), Some(folder)))
+        }
+    }
+}
+
+fn write_parts(rows: CsrRows, folder: &Path) -> Result<()> {
+    let parts = rows.indices.len().div_ceil(PART_NONZEROS).clamp(1, MOST_PARTS);
+    let part_rows = rows.rows().div_ceil(parts).max(1);
+    for (part, first) in (0..rows.rows().max(1)).step_by(part_rows).enumerate() {
+        carry_on()?;
+        let mut range = first..rows.rows().min(first + part_rows);
+        let path = folder.join(format!("part-{part:04}"));
+        let file = File::create(&path).map_err(Error::from);
+        file.and_then(|file| rows.slice(range.clone()).write_to(file)).map_err(|error| {
+            // A part counts its rows from 0, so find a bad row again under its own number.
+            let bad_row = range.find_map(|row| rows.read_row(row, &mut RawRow::default()).err());
+            bad_row.unwrap_or(error.at(path.display()))
+        })?;
+    }
+    Ok(())
+}

@@ -1,0 +1,128 @@
+"""What runs on Ray's machines: one keeper for each node and each etcd member."""
+
+import os
+import random
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import ray
+
+# Above the ports of Ray's workers, and below those that Linux gives to outgoing connections.
+_PORTS = range(20_000, 32_000)
+_MEMBER_PORTS = 3
+_RESTART_SECONDS = 0.5, 10.0
+
+
+@dataclass(frozen=True)
+class Process:
+    """A node or a member, wherever it may run."""
+
+    name: str
+    port: int
+    arguments: list[str]
+    memory_bytes: int = 0
+    simulated_host: bool = False
+
+    def command_at(self, address: str) -> list[str]:
+        here = endpoint(address, self.port)
+        if self.arguments[0] == "etcd":
+            return [*self.arguments, "--advertise", here]
+        # On another machine it is another node: its old self may be cut off, and not dead.
+        name = f"{self.name}@{address}"
+        host = name if self.simulated_host else address
+        return [*self.arguments, "--listen", here, "--name", name, "--host", host]
+
+
+class Keeper:
+    """Starts its process again whenever it ends. Ray does the same for the keeper."""
+
+    def __init__(
+        self, process: Process, root: str | None, run: str, credentials: dict[str, bytes]
+    ) -> None:
+        address = ray.util.get_node_ip_address()
+        self._folder = Path(root or tempfile.gettempdir()) / f"{run}-{process.name}-{address}"
+        self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for name, content in credentials.items():
+            (self._folder / name).write_bytes(content)
+        self._command = [
+            *(sys.executable, "-m", "rotamax._tether", str(os.getpid()), str(process.memory_bytes)),
+            *process.command_at(address),
+            *("--dir", str(self._folder / "state"), "--credentials", str(self._folder)),
+        ]
+        self._lock, self._stopping = threading.Lock(), threading.Event()
+        self._child: subprocess.Popen[bytes] | None = None
+        self._failure: str | None = None
+        self._thread = threading.Thread(target=self._keep, daemon=True)
+        self._thread.start()
+
+    def _keep(self) -> None:
+        shortest, longest = _RESTART_SECONDS
+        pause = 0.0
+        while not self._stopping.wait(pause):
+            started = time.monotonic()
+            try:
+                self._run_once()
+            except OSError as error:
+                self._failure = f"{self._folder}: {error}"
+            lasted = time.monotonic() - started > longest
+            pause = shortest if lasted else min(max(2 * pause, shortest), longest)
+
+    def _run_once(self) -> None:
+        path = self._folder / "log"
+        with self._lock, path.open("ab") as log:
+            if self._stopping.is_set():
+                return
+            self._child = subprocess.Popen(
+                self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
+        # A negative status is a signal, which says nothing about whether it can run.
+        if self._child.wait() > 0:
+            said = path.read_text(errors="replace").strip()
+            self._failure = (
+                f"{path}: {said[said.rfind('error: ') :] if 'error: ' in said else said}"
+            )
+
+    def failure(self) -> str | None:
+        """Why the process last ended by itself, if it ever has."""
+        return self._failure
+
+    def stop(self) -> None:
+        """Ends the process and deletes its folder."""
+        with self._lock:
+            self._stopping.set()
+            if self._child:
+                self._child.kill()
+        self._thread.join()
+        shutil.rmtree(self._folder, ignore_errors=True)
+
+
+def free_ports(count: int) -> list[int]:
+    """Ports on this machine, each with room after it for what an etcd member needs."""
+    address, found = ray.util.get_node_ip_address(), []
+    candidates = _PORTS[::_MEMBER_PORTS]
+    for port in random.SystemRandom().sample(candidates, len(candidates)):
+        if all(_is_free(address, port + offset) for offset in range(_MEMBER_PORTS)):
+            found.append(port)
+        if len(found) == count:
+            return found
+    raise OSError(f"{address} has too few free ports")
+
+
+def endpoint(address: str, port: int) -> str:
+    return f"[{address}]:{port}" if ":" in address else f"{address}:{port}"
+
+
+def _is_free(address: str, port: int) -> bool:
+    with socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET) as probe:
+        try:
+            probe.bind((address, port))
+        except OSError:
+            return False
+    return True

@@ -1,0 +1,209 @@
+"""Runs a rotamax cluster on a Ray cluster. Ray places and restarts processes, and moves no data."""
+
+from __future__ import annotations
+
+import secrets
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+import weakref
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
+from itertools import cycle, islice
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import ray
+from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+from . import _native, errors
+from ._client import Client
+from ._keeper import Keeper, Process, endpoint, free_ports
+
+__all__ = ["RayClient", "start"]
+
+_MEMBERS = 3
+_NODES_FOR_CLIENTS = 64
+_STOP_SECONDS = 20
+_NODE_CREDENTIALS = "ca.pem", "client-ca.pem", "node.pem", "node.key"
+_MEMBER_CREDENTIALS = *_NODE_CREDENTIALS, "etcd.pem", "etcd.key"
+
+
+class _Machine(NamedTuple):
+    id: str
+    address: str
+    cpus: int
+
+    def pinned(self) -> dict[str, Any]:
+        """By address, which a machine keeps when its raylet restarts."""
+        return {"num_cpus": 0, "resources": {f"node:{self.address}": 0.001}}
+
+
+class RayClient(Client):
+    """A `Client` that owns its cluster. The cluster ends at `stop()`, or when this program does."""
+
+    def __init__(self, folder: Path, keepers: list[Any]) -> None:
+        self._keepers = keepers
+        self._stop = weakref.finalize(self, _stop, folder, keepers)
+        super().__init__(folder / "connection.toml")
+
+    def stop(self) -> None:
+        """Ends every process and deletes its files, so export what you want to keep first."""
+        self._stop()
+
+    def __enter__(self) -> RayClient:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stop()
+
+    def _wait_for_nodes(self, count: int, timeout_seconds: float) -> None:
+        deadline, up = time.monotonic() + timeout_seconds, 0
+        while True:
+            asked = [keeper.failure.remote() for keeper in self._keepers]
+            placed, unplaced = ray.wait(asked, num_returns=len(asked), timeout=1)
+            if failure := next(filter(None, ray.get(placed)), None):
+                raise errors.UnavailableError(f"a process cannot start; {failure}")
+            if not unplaced:
+                with suppress(errors.UnavailableError):
+                    up = sum(node["up"] for node in self.nodes())
+            if up >= count:
+                return
+            if time.monotonic() > deadline:
+                raise errors.UnavailableError(
+                    f"Ray has found no room for {len(unplaced)} processes; see `ray status`"
+                    if unplaced
+                    else f"only {up} of {count} nodes joined in {timeout_seconds} seconds"
+                )
+            time.sleep(0.2)
+
+
+def start(
+    *,
+    memory: int | str,
+    nodes: int | None = None,
+    threads: int | None = None,
+    folder: str | None = None,
+    data_roots: Sequence[str] = (),
+    node_options: Mapping[str, object] | None = None,
+    simulated_hosts: bool = False,
+    timeout_seconds: float = 300,
+) -> RayClient:
+    """Starts three etcd members and some nodes, and returns once they are all up.
+
+    memory
+        Each node's hard budget, such as "8GiB". It is reserved from Ray.
+    nodes
+        By default, one on each machine that has CPUs.
+    threads
+        Each node's, reserved from Ray as CPUs. By default a machine's nodes share all of its CPUs.
+    folder
+        Where each machine keeps its files: on a local disk, and by default its temporary folder.
+    data_roots
+        What the nodes may be asked to read, by `submit(shared=True)`.
+    node_options
+        Further options of `rotamax node`, such as `{"disk": "100GiB"}`.
+    simulated_hosts
+        Treat each node as a machine of its own, to try things out. One disk may then hold both
+        copies of a block.
+    """
+    if not ray.is_initialized():
+        ray.init(address="auto")
+    memory_bytes = _native.size_bytes(str(memory))
+    machines = _machines()
+    workers = [machine for machine in machines if machine.cpus >= (threads or 1)]
+    node_homes = list(islice(cycle(workers), len(workers) if nodes is None else nodes))
+    if len(node_homes if simulated_hosts else {home.address for home in node_homes}) < 2:
+        raise errors.NoRoomError(
+            "saving twice takes nodes on two machines, each with enough CPUs; "
+            "to try things on one, pass nodes=2 and simulated_hosts=True"
+        )
+    member_homes = list(islice(cycle({m.address: m for m in machines}.values()), _MEMBERS))
+    ports = _ports(member_homes + node_homes)
+    members, seats = ([(m, next(ports[m.address])) for m in h] for h in (member_homes, node_homes))
+
+    etcd = "--etcd", _endpoints(members)
+    arguments = ["node", *etcd, f"--memory={memory_bytes}"]
+    arguments += [f"--data-root={root}" for root in data_roots]
+    arguments += [f"--{key.replace('_', '-')}={v}" for key, v in (node_options or {}).items()]
+    here = _credentials(*etcd, "--nodes", _endpoints(seats[:_NODES_FOR_CLIENTS]))
+    client = RayClient(here, keepers := [])
+    run = f"rotamax-{secrets.token_hex(6)}"
+
+    def keep(process: Process, files: Sequence[str], **placement: Any) -> None:
+        credentials = {name: (here / name).read_bytes() for name in files}
+        keeper: Any = ray.remote(Keeper).options(max_restarts=-1, **placement)
+        keepers.append(keeper.remote(process, folder, run, credentials))
+
+    try:
+        for number, (home, port) in enumerate(members):
+            keep(
+                Process(f"etcd-{number}", port, ["etcd", *etcd]),
+                _MEMBER_CREDENTIALS,
+                **home.pinned(),
+            )
+        sharing = Counter(node_homes)
+        for number, (home, port) in enumerate(seats):
+            cpus = threads or max(home.cpus // sharing[home], 1)
+            own = [*arguments, f"--threads={cpus}"]
+            node = Process(f"node-{number}", port, own, memory_bytes, simulated_hosts)
+            # If its machine dies, a node goes wherever there is room, which may be a new machine.
+            near = NodeAffinitySchedulingStrategy(home.id, soft=True)
+            keep(
+                node,
+                _NODE_CREDENTIALS,
+                num_cpus=cpus,
+                memory=memory_bytes,
+                scheduling_strategy=near,
+            )
+        client._wait_for_nodes(len(seats), timeout_seconds)
+    except BaseException:
+        client.stop()
+        raise
+    return client
+
+
+def _machines() -> list[_Machine]:
+    """The head is first, and so gets an etcd member: Ray itself does not outlive it."""
+    alive = [node for node in ray.nodes() if node["Alive"]]
+    alive.sort(
+        key=lambda n: ("node:__internal_head__" not in n["Resources"], n["NodeManagerAddress"])
+    )
+    return [
+        _Machine(node["NodeID"], node["NodeManagerAddress"], int(node["Resources"].get("CPU", 0)))
+        for node in alive
+    ]
+
+
+def _ports(homes: list[_Machine]) -> dict[str, Iterator[int]]:
+    """By address, a free port for each process that will be there."""
+    counts, find = Counter(home.address for home in homes), ray.remote(free_ports)
+    machines = {home.address: home for home in homes}.values()
+    asked = {m.address: find.options(**m.pinned()).remote(counts[m.address]) for m in machines}
+    return {address: iter(ray.get(ports)) for address, ports in asked.items()}
+
+
+def _endpoints(seats: list[tuple[_Machine, int]]) -> str:
+    return ",".join(endpoint(machine.address, port) for machine, port in seats)
+
+
+def _credentials(*arguments: str) -> Path:
+    folder = Path(tempfile.mkdtemp(prefix="rotamax-"))
+    command = [sys.executable, "-m", "rotamax", "credentials", "--out", str(folder), *arguments]
+    made = subprocess.run(command, capture_output=True, text=True)
+    if made.returncode:
+        shutil.rmtree(folder)
+        raise errors.IoError(made.stderr.strip())
+    return folder
+
+
+def _stop(folder: Path, keepers: list[Any]) -> None:
+    shutil.rmtree(folder, ignore_errors=True)
+    if keepers and ray.is_initialized():
+        stopped = [keeper.stop.remote() for keeper in keepers]
+        ray.wait(stopped, num_returns=len(stopped), timeout=_STOP_SECONDS)
+        for keeper in keepers:
+            ray.kill(keeper)

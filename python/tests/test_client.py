@@ -1,0 +1,118 @@
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+from conftest import eventually, examples, files
+from scipy import sparse
+from sklearn.model_selection import cross_val_score
+
+import rotamax
+from rotamax import Client, Model, SoftmaxClassifier, errors
+
+ENDLESS = 20_000
+
+
+@pytest.fixture
+def client(cluster):
+    client = Client(cluster)
+    yield client
+    for job in client.jobs():
+        client.delete(job)
+
+
+def ctrl_c_once(condition):
+    def interrupt():
+        try:
+            eventually(condition)
+        finally:
+            os.kill(os.getpid(), signal.SIGINT)
+
+    return ThreadPoolExecutor(1).submit(interrupt)
+
+
+def test_a_cluster_gives_the_same_files_and_answers(client, catalogue, tmp_path, capsys):
+    job = client.wait(client.submit(catalogue.train, name="weekly", **catalogue.OPTIONS))
+    assert (job.state, job.name, job.fingerprint) == ("done", "weekly", catalogue.fingerprint)
+    assert "epoch 3 of 3" in capsys.readouterr().err
+
+    remote, local = client.model(job), Model.load(catalogue.model)
+    for there, here in zip(*(m.predict(catalogue.X_test) for m in (remote, local)), strict=True):
+        np.testing.assert_array_equal(there, here)
+    assert remote.evaluate(catalogue.test) == local.evaluate(catalogue.test)
+    assert remote.compare(local)["identical"]
+    client.export(job, tmp_path / "model")
+    assert files(tmp_path / "model") == files(catalogue.model)
+
+
+def test_nodes_can_read_the_files_themselves(client, catalogue, monkeypatch):
+    monkeypatch.chdir(catalogue.train.parent)
+    job = client.submit("train", shared=True, keep_epochs=True, **catalogue.OPTIONS)
+    assert client.wait(job, progress=False).fingerprint == catalogue.fingerprint
+    assert client.model(job, epoch=1).epoch == 1
+
+
+def test_the_estimator_has_the_same_bits_there(client, catalogue):
+    # Enough non-zeros to be sent in several parts.
+    X, y = sparse.vstack([catalogue.X] * 20), np.tile(catalogue.y, 20).astype(str)
+    weights = np.random.default_rng(0).random(len(y))
+    here, there = (
+        SoftmaxClassifier(epochs=2, class_weight="balanced", cluster=where).fit(X, y, weights)
+        for where in (None, client.path)
+    )
+    assert there.fingerprint_ == here.fingerprint_
+    assert client.jobs() == []
+
+    weights[-1] = -1
+    with pytest.raises(errors.BadInputError, match=f"row {len(y) - 1}:"):
+        there.fit(X, y, weights)
+
+
+def test_cross_validation_in_other_processes(client, catalogue):
+    X, y = catalogue.X, catalogue.y % 3
+    here = cross_val_score(SoftmaxClassifier(epochs=2), X, y, cv=2)
+    there = cross_val_score(SoftmaxClassifier(epochs=2, cluster=client), X, y, cv=2, n_jobs=2)
+    assert list(there) == list(here)
+
+
+def test_errors_keep_their_kinds_across_the_network(client, tmp_path):
+    with pytest.raises(errors.NotFoundError):
+        client.status(10**6)
+    (tmp_path / "broken.svm").write_text("a 1:1\nb 2:oops\n")
+    with pytest.raises(errors.BadInputError, match=r"broken\.svm:2"):
+        client.submit(tmp_path / "broken.svm")
+    wide = sparse.csr_array((np.ones(600_000), np.arange(600_000), np.arange(601) * 1000))
+    with pytest.raises(errors.NoRoomError):
+        client.submit(wide, np.arange(600), block_width=64)
+
+
+def test_ctrl_c_ends_a_wait_and_not_the_job(client, catalogue):
+    job = client.submit(catalogue.train, epochs=ENDLESS)
+    with pytest.raises(KeyboardInterrupt):
+        interrupter = ctrl_c_once(lambda: client.status(job).committed_epoch > 1)
+        client.wait(job)
+    interrupter.result()
+    assert client.status(job).state == "training"
+    client.cancel(job)
+    with pytest.raises(errors.CancelledError):
+        client.wait(job)
+
+
+def test_ctrl_c_in_fit_takes_its_job_away(client, catalogue):
+    with pytest.raises(KeyboardInterrupt):
+        interrupter = ctrl_c_once(lambda: any(job.committed_epoch for job in client.jobs()))
+        SoftmaxClassifier(epochs=ENDLESS, cluster=client).fit(catalogue.X, catalogue.y)
+    interrupter.result()
+    assert client.jobs() == []
+
+
+def test_the_examples_in_the_documentation(client, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("ROTAMAX_CLUSTER", str(client.path))
+    shape = "--rows=5000", "--features=1000", "--classes=50"
+    assert rotamax._native.command(["rotamax", "synth", *shape, "--out=catalogue"]) == 0
+    namespace = {}
+    for title, code in examples("python.md").items():
+        exec(compile(code, title, "exec"), namespace)
+    assert (tmp_path / "this-week/manifest.json").exists()

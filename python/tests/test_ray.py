@@ -1,0 +1,101 @@
+"""A real Ray cluster: a head and three more raylets, each with a loopback address of its own."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+import ray
+from conftest import eventually, examples, files
+from ray.cluster_utils import Cluster
+
+import rotamax.ray
+from rotamax import errors
+
+HEAD, *WORKERS = (f"127.0.0.{number}" for number in range(2, 6))
+SMALL = {"object_store_memory": 80 << 20, "memory": 1 << 30}
+
+
+@pytest.fixture(scope="module")
+def raylets():
+    # Ray puts sockets in this folder, so its name must be short.
+    with pytest.MonkeyPatch.context() as patch, tempfile.TemporaryDirectory(dir="/tmp") as folder:
+        patch.setenv("RAY_USAGE_STATS_ENABLED", "0")
+        patch.setenv("RAY_TMPDIR", folder)
+        cluster = Cluster()
+        try:
+            dashboard = {"include_dashboard": True, "dashboard_port": 0}
+            cluster.add_node(node_ip_address=HEAD, num_cpus=0, **dashboard, **SMALL)
+            for address in WORKERS:
+                cluster.add_node(node_ip_address=address, num_cpus=1, **SMALL)
+            ray.init(address=cluster.address, _node_ip_address=HEAD)
+            yield cluster
+        finally:
+            ray.shutdown()
+            cluster.shutdown()
+
+
+def processes_under(folder):
+    found = {}
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        try:
+            words = path.read_text().split("\0")
+        except OSError:
+            continue
+        if any(word.startswith(str(folder)) for word in words):
+            found[int(path.parent.name)] = words
+    return found
+
+
+def nodes_up(client):
+    return {node["host"]: node["pid"] for node in client.nodes() if node["up"]}
+
+
+def test_a_raylet_dies_in_the_middle_of_a_job(raylets, catalogue, tmp_path):
+    job_keys = {"epochs": 150}
+    expected = rotamax.train(catalogue.train, threads=2, **job_keys).fingerprint
+    with rotamax.ray.start(memory="256MiB", folder=str(tmp_path)) as client:
+        before = nodes_up(client)
+        assert sorted(before) == WORKERS
+        job = client.submit(catalogue.train, rings=1, **job_keys)
+        eventually(lambda: client.status(job).committed_epoch >= 2)
+
+        # This machine has a node and an etcd member.
+        [victim] = (node for node in raylets.worker_nodes if node.node_ip_address == WORKERS[0])
+        victim.kill_raylet()
+        eventually(lambda: before[WORKERS[0]] not in processes_under(tmp_path))
+        assert client.status(job).state == "training", "the job ended before the node did"
+        raylets.remove_node(victim, allow_graceful=False)
+        assert client.wait(job, progress=False).fingerprint == expected
+
+        raylets.add_node(node_ip_address=WORKERS[0], num_cpus=1, **SMALL)
+        os.kill(before[WORKERS[1]], signal.SIGKILL)
+        eventually(lambda: len(set(nodes_up(client).values()) - set(before.values())) == 2)
+        eventually(
+            lambda: (
+                sum("--data-dir" in " ".join(w) for w in processes_under(tmp_path).values()) == 3
+            )
+        )
+        assert client.export(job, tmp_path / "model").fingerprint == expected
+    eventually(lambda: not processes_under(tmp_path))
+    assert [path.name for path in tmp_path.iterdir()] == ["model"]
+
+
+def test_a_node_that_cannot_start_says_why(raylets, tmp_path):
+    with pytest.raises(errors.UnavailableError, match="--colour"):
+        rotamax.ray.start(memory="256MiB", folder=str(tmp_path), node_options={"colour": "red"})
+    eventually(lambda: not processes_under(tmp_path))
+
+
+def test_the_example_runs_under_ray_job_submit(raylets, catalogue, tmp_path):
+    shutil.copytree(catalogue.train, tmp_path / "catalogue/train")
+    (tmp_path / "retrain.py").write_text(examples("ray.md")["A whole retrain"])
+    submit = [Path(sys.executable).with_name("ray"), "job", "submit"]
+    submit += ["--address", f"http://{raylets.webui_url}"]
+    script = f"cd {tmp_path} && {sys.executable} retrain.py"
+    subprocess.run([*submit, "--", "sh", "-c", script], check=True, timeout=300)
+    assert files(tmp_path / "model") == files(catalogue.model)
