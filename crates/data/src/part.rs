@@ -34,7 +34,11 @@ pub fn list_parts(paths: &[impl AsRef<Path>]) -> Result<Vec<Part>> {
         let cuttable = if bytes > Some(0) { sniff::cuttable(&name)? } else { None };
         Ok(Part { name, bytes: bytes.unwrap_or(0), cuttable })
     };
-    let parts: Vec<_> = entries.into_par_iter().map(describe).collect();
+    // A node has no pool of threads, and no memory for the stacks of one.
+    let parts: Vec<_> = match rayon::current_thread_index() {
+        Some(_) => entries.into_par_iter().map(describe).collect(),
+        None => entries.into_iter().map(describe).collect(),
+    };
     parts.into_iter().collect()
 }
 

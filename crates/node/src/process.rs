@@ -35,6 +35,9 @@ pub fn prepare(threads: usize) -> Result<Runtime> {
 fn end_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        // Printing a backtrace deadlocks if memory runs out, so the process ends either way.
+        // SAFETY: `alarm` takes no pointer.
+        unsafe { libc::alarm(2) };
         report(panic);
         // SAFETY: `_exit` takes no pointer, and runs no code of ours.
         unsafe { libc::_exit(101) }

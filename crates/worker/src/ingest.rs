@@ -88,7 +88,10 @@ impl Step {
 
     fn list(&self, paths: &[String]) -> Result<Outcome, Failure> {
         paths.iter().try_for_each(|path| self.node.machine.readable(path)).map_err(unreadable)?;
-        Ok(Outcome::Listed(list_parts(paths).map_err(unreadable)?))
+        let parts = list_parts(paths).map_err(unreadable)?;
+        // A link inside a data root may lead out of it.
+        parts.iter().try_for_each(|part| self.node.machine.readable(&part.name))?;
+        Ok(Outcome::Listed(parts))
     }
 
     fn parse(
