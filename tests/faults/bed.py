@@ -1,0 +1,216 @@
+"""A cluster to do harm to: six nodes and three etcd members, each a machine of its own."""
+
+import random
+import re
+import signal
+import time
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from . import record
+from .catalogue import Catalogue, Spec
+from .clients import Client, Traffic
+from .disks import DiskWatcher, digest_of
+from .history import History
+from .hosts import Host, Network, run
+from .record import STATE, Recorder, wait_for
+
+MIB = 1 << 20
+# Time enough to notice a fault, elect, form rings and train an epoch, many times over.
+PROGRESS_LIMIT_SECONDS = 90
+# Links are slow, so that an epoch takes about a second and little arithmetic.
+LINK_RATE = "60Mbit"
+SPECS = [
+    Spec(rows=12_000, features=3000, classes=256, epochs=8),
+    Spec(rows=12_000, features=3000, classes=256, epochs=5, seed=1, block_width=8),
+    Spec(rows=3_000, features=1000, classes=100, epochs=12, block_width=4),
+]
+
+
+class Bed:
+    def __init__(self, binary: Path, folder: Path, seed: int):
+        self.binary, self.folder, self.rng = binary, folder, random.Random(seed)
+        self.recorder = Recorder(folder, "record")
+        self._scratch, logs = folder / "scratch", folder / "logs"
+        self._scratch.mkdir()
+        logs.mkdir()
+        run("mount", "-t", "tmpfs", "scratch", self._scratch)
+        self.faults = 0
+        self.network = Network()
+        where = (self.network, self._scratch, logs, self.recorder)
+        self.nodes = [Host(f"node-{n}", *where) for n in range(6)]
+        self.members = [Host(f"etcd-{n}", *where) for n in range(3)]
+        self.hosts = self.nodes + self.members
+        self._credentials = self._scratch / "credentials"
+        self._etcd = ",".join(f"{member.address}:2379" for member in self.members)
+        self._addresses = [f"{node.address}:7470" for node in self.nodes]
+        contacts = ["--etcd", self._etcd, "--nodes", ",".join(self._addresses)]
+        run(binary, "credentials", "--out", self._credentials, *contacts)
+        self.watchers = {
+            node: DiskWatcher(self.recorder, node.name, self.objects(node)) for node in self.nodes
+        }
+        self.history = History(self.recorder, self._etcd.split(","), self._credentials)
+        self.catalogue = Catalogue(binary, self._scratch)
+        connection = self._credentials / "connection.toml"
+        self.client = Client(binary, connection, self.catalogue, self.recorder)
+        self.traffic = Traffic(self.client, seed)
+
+    def start(self, memory_bytes=64 * MIB, disk_bytes=600 * MIB, link_rate=LINK_RATE):
+        """Also restarts the nodes, if they are running, with these budgets."""
+        for node in self.nodes:
+            node.kill()
+        for host in self.hosts:
+            common = ["--dir", host.disk.path / "dir", "--etcd", self._etcd]
+            common += ["--credentials", self._credentials]
+            if host in self.members:
+                host.command = [self.binary, "etcd", *common, "--advertise", f"{host.address}:2379"]
+            else:
+                host.command = ["prlimit", f"--data={memory_bytes}", self.binary, "node", *common]
+                host.command += ["--listen", f"{host.address}:7470", "--link-rate", link_rate]
+                host.command += ["--name", host.name, "--host", host.name, "--threads", 1]
+                host.command += ["--memory", memory_bytes, "--disk", disk_bytes]
+                about = {"node": host.name, "host": host.name, "memory_bytes": memory_bytes}
+                self.recorder.add("machine", **about)
+            host.start()
+        self.expect_all_up()
+
+    def start_with_traffic(self):
+        self.start()
+        lone = [self.client_of(node) for node in self.nodes[:2]]
+        self.traffic.start(SPECS, users=2, observers=[self.client, *lone])
+        self.expect_progress("at first")
+
+    def finish(self):
+        self.expect_all_up()
+        self.traffic.finish()
+        self.traffic.read_out()
+        for node in self.nodes:
+            node.signal(signal.SIGSTOP)
+        for host in self.hosts:
+            host.kill()
+            text = host.log.read_text(errors="replace")
+            self.expect(f"{host} does not panic", not re.search(r"panicked at|^panic:", text, re.M))
+        for watcher in self.watchers.values():
+            watcher.scan()
+        self.record_references()
+
+    def record_references(self):
+        self.recorder.close()
+        calls = [event for event in record.load(self.folder) if event["kind"] == "call"]
+        self.catalogue.record_references(Recorder(self.folder, "references"), calls)
+
+    # What can be seen
+
+    def objects(self, node: Host) -> Path:
+        return node.disk.path / "dir/objects"
+
+    def client_of(self, node: Host) -> Client:
+        return self.client.through(f"{node.address}:7470", self._scratch)
+
+    def node(self, name: str | None) -> Host | None:
+        return next((node for node in self.nodes if node.name == name), None)
+
+    def leader(self) -> Host:
+        leader = wait_for(lambda: self.node(self.history.leader()), PROGRESS_LIMIT_SECONDS)
+        assert leader, "no node leads"
+        return leader
+
+    def others(self, *hosts: Host) -> list[Host]:
+        return [host for host in self.hosts if host not in hosts]
+
+    def rings(self) -> list[list[Host]]:
+        rings = [value for key, value in self.history.state().items() if "/rings/" in key]
+        return [[self.node(name) for name, _ in ring["members"]] for ring in rings]
+
+    def worker(self) -> Host:
+        """A node that does not lead, and is in a ring if any is."""
+        leader = self.node(self.history.leader())
+        idle = [node for node in self.nodes if node is not leader]
+        busy = [node for node in idle if any(node in ring for ring in self.rings())]
+        return self.rng.choice(busy or idle)
+
+    def job_state(self, job: int, key: str):
+        return self.history.state().get(f"{STATE}jobs/{job}/{key}")
+
+    def copies_of(self, digest: str) -> list[tuple[Host, str]]:
+        return [
+            (node, name)
+            for node, watcher in self.watchers.items()
+            for name in watcher.copies()
+            if digest_of(name) == digest
+        ]
+
+    def rejections(self) -> int:
+        return sum(len(node.rejections()) for node in self.nodes)
+
+    # What is demanded
+
+    def expect(self, that: str, ok) -> bool:
+        self.recorder.add("expect", that=that, ok=bool(ok))
+        return bool(ok)
+
+    def expect_soon(self, that: str, condition, every: float = 0.05):
+        """Gives up on the scenario if it does not happen, since the rest would only wait too."""
+        value = wait_for(condition, PROGRESS_LIMIT_SECONDS, every)
+        if not self.expect(f"within {PROGRESS_LIMIT_SECONDS} s, {that}", value):
+            self.client.jobs()
+            self.client.cluster_status()
+            raise TimeoutError(that)
+        return value
+
+    def expect_progress(self, when: str):
+        """Two commits, because one may have been on its way."""
+        commits = []
+
+        def count(key, value):
+            if "/epochs/" in key and value:
+                commits.append(key)
+
+        with self.listening(self.history, count):
+            self.expect_soon(f"epochs are committed {when}", lambda: len(commits) >= 2)
+
+    def expect_all_up(self):
+        def all_up():
+            nodes = (self.client.cluster_status() or {}).get("nodes", [])
+            up = {node["pid"] for node in nodes if node["state"] == "up"}
+            return up == {node.pid for node in self.nodes}
+
+        self.expect_soon("every node is up", all_up, every=0.3)
+
+    def expect_members_caught_up(self):
+        goal = self.history.revision
+        self.expect_soon(
+            "every etcd member has caught up",
+            lambda: all(seen > goal for seen in self.history.seen.values()),
+        )
+
+    @contextmanager
+    def listening(self, source, listener):
+        source.listeners.append(listener)
+        try:
+            yield
+        finally:
+            source.listeners.remove(listener)
+
+    # What is done
+
+    def note(self, fault: str, victims=(), **more):
+        self.faults += 1
+        self.recorder.add("fault", fault=fault, victims=[host.name for host in victims], **more)
+
+    def note_destroyed(self, node: Host, names, by_restart: bool):
+        self.recorder.add("destroyed", node=node.name, names=names, by_restart=by_restart)
+
+    @contextmanager
+    def changing_disks(self, hosts: list[Host]):
+        watchers = [self.watchers[host] for host in hosts if host in self.watchers]
+        with ExitStack() as locks:
+            for watcher in watchers:
+                locks.enter_context(watcher.lock)
+                watcher.drain()
+            yield
+            for watcher in watchers:
+                watcher.scan()
+
+    def sleep(self, low: float, high: float):
+        time.sleep(self.rng.uniform(low, high))

@@ -1,0 +1,85 @@
+"""Promise 5. One job, and budgets 2% either side of the least that `rotamax plan` accepts."""
+
+import json
+import os
+import subprocess
+import threading
+
+from .bed import MIB, Bed
+from .catalogue import Spec
+from .hosts import run
+from .record import spawn
+
+# Neither its data (39 MB) nor its weights (31 MB) fit in what a node has to spare.
+SPEC = Spec(rows=150_000, features=20_000, classes=384, epochs=3, nnz=40)
+MARGIN = 0.02
+
+
+def _least(fits) -> int:
+    low, high = MIB, 600 * MIB
+    while high - low > 4096:
+        middle = (low + high) // 2
+        low, high = (low, middle) if fits(middle) else (middle, high)
+    return high
+
+
+def _least_budgets(bed: Bed) -> tuple[int, int]:
+    data = bed.catalogue.data(SPEC) / "train"
+    shape = json.loads(run(bed.binary, "train", data, "--epochs", 1, "--no-save", "--json"))
+    job = [f"--{key}={shape[key]}" for key in ("rows", "features", "classes")]
+    job += [f"--nnz={SPEC.nnz}", f"--nodes={len(bed.nodes)}", *map(str, SPEC.options())]
+
+    def fits(memory: int, disk: int) -> bool:
+        command = [bed.binary, "plan", *job, f"--memory={memory}", f"--disk={disk}"]
+        return subprocess.run(command, capture_output=True).returncode == 0
+
+    memory = _least(lambda memory: fits(memory, 600 * MIB))
+    return memory, _least(lambda disk: fits(int(memory * (1 + MARGIN)), disk))
+
+
+def _stored_bytes(bed: Bed, node) -> int:
+    total = 0
+    for name in os.listdir(bed.objects(node)):
+        try:
+            total += (bed.objects(node) / name).stat().st_size
+        except FileNotFoundError:
+            pass
+    return total
+
+
+def just_over_and_just_under(bed: Bed):
+    least = _least_budgets(bed)
+    memory, disk = (int(budget * (1 + MARGIN)) for budget in least)
+    short_memory, short_disk = (int(budget * (1 - MARGIN)) for budget in least)
+    for lacking, budgets in (("memory", (short_memory, 600 * MIB)), ("disk", (memory, short_disk))):
+        bed.start(*budgets, link_rate="1Gbit")
+        call = bed.client.submit(SPEC, f"over/{lacking}")
+        refused = call["exit"] == 3 and lacking in call["error"] and "would fit" in call["error"]
+        bed.expect(f"with 2% too little {lacking} it is refused: {call['error']}", refused)
+
+    bed.start(memory, disk, link_rate="1Gbit")
+    peaks, over = [0], threading.Event()
+
+    def measure():
+        while not over.wait(0.02):
+            peaks.append(max(_stored_bytes(bed, node) for node in bed.nodes))
+
+    spawn(measure)
+    job = bed.traffic.submit(SPEC, "under/0")
+    assert bed.expect(f"with {memory} bytes of memory and {disk} of disk it is accepted", job)
+
+    def done():
+        bed.client.status(job)
+        if job.epoch:
+            bed.client.ask("evaluate", job, 4)
+        return job.state == "done"
+
+    bed.expect_soon("it finishes", done, every=0.3)
+    bed.expect("it can be exported", bed.client.export(job)["answer"])
+    bed.client.delete(job)
+    bed.expect_soon(
+        "a deleted job's copies are collected",
+        lambda: not any(".saved" in n for w in bed.watchers.values() for n in w.copies()),
+    )
+    over.set()
+    bed.expect(f"no disk held more than {disk} bytes; the most was {max(peaks)}", max(peaks) <= disk)

@@ -1,0 +1,109 @@
+"""The jobs and queries of a run, and what the single-process reference makes of them."""
+
+import hashlib
+import json
+import subprocess
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+from .record import Recorder
+
+QUERY_ROWS = [1, 3, 10, 40, 150]
+
+
+@dataclass(frozen=True)
+class Spec:
+    """Everything that decides a job's bits."""
+
+    rows: int
+    features: int
+    classes: int
+    epochs: int
+    seed: int = 0
+    block_width: int = 16
+    nnz: int = 20
+
+    @property
+    def name(self) -> str:
+        return "-".join(map(str, asdict(self).values()))
+
+    @staticmethod
+    def named(name: str) -> "Spec":
+        return Spec(*map(int, name.split("-")))
+
+    def options(self) -> list:
+        return ["--epochs", self.epochs, "--seed", self.seed, "--block-width", self.block_width]
+
+
+def summarise(answer: dict) -> dict:
+    """An answer's epoch and fingerprint, and a hash that covers every digit of it."""
+    digest = hashlib.sha256(json.dumps(answer, sort_keys=True).encode()).hexdigest()
+    return {"epoch": answer["epoch"], "fingerprint": answer["fingerprint"], "sha256": digest}
+
+
+def summarise_folder(model: Path) -> dict:
+    files = sorted(path for path in model.rglob("*") if path.is_file())
+    hashes = {str(f.relative_to(model)): hashlib.sha256(f.read_bytes()).hexdigest() for f in files}
+    manifest = json.loads((model / "manifest.json").read_text())
+    return summarise({"epoch": manifest["epoch"], "fingerprint": manifest["fingerprint"], **hashes})
+
+
+class Catalogue:
+    def __init__(self, binary: Path, folder: Path):
+        self._binary, self._folder = binary, folder
+
+    def _run(self, *args) -> str:
+        done = subprocess.run(map(str, [self._binary, *args]), capture_output=True, text=True)
+        assert done.returncode == 0, f"{args}: {done.stderr}"
+        return done.stdout
+
+    def data(self, spec: Spec) -> Path:
+        """A folder with train/ and query-0.svm, query-1.svm..."""
+        folder = self._folder / f"data-{spec.rows}-{spec.features}-{spec.classes}-{spec.nnz}"
+        if not folder.exists():
+            shape = ["--rows", spec.rows, "--features", spec.features, "--classes", spec.classes]
+            self._run("synth", *shape, "--nnz", spec.nnz, "--parts", 6, "--out", folder)
+            lines = (folder / "test.svm").read_text().splitlines(keepends=True)
+            for query, rows in enumerate(QUERY_ROWS):
+                (folder / f"query-{query}.svm").write_text("".join(lines[query : query + rows]))
+        return folder
+
+    def record_references(self, recorder: Recorder, calls: list[dict]):
+        """Trains every job that was submitted, and asks it everything that the cluster answered."""
+        for name in {call["spec"] for call in calls if call["op"] == "submit" and call["exit"] != 3}:
+            spec = Spec.named(name)
+            models = self._train(recorder, spec)
+            questions = {
+                (call["op"], call.get("query"), call["answer"]["epoch"])
+                for call in calls
+                if call.get("spec") == name and "sha256" in (call["answer"] or {})
+            }
+            for op, query, epoch in questions:
+                if (model := models / f"epoch-{epoch}").exists():
+                    answer = self._ask(spec, model, op, query)
+                    recorder.add("reference", spec=name, op=op, query=query, **answer)
+
+    def _train(self, recorder: Recorder, spec: Spec) -> Path:
+        models = self._folder / f"reference-{spec.name}"
+        how = ["--reference", "--keep-epochs", models, "--out", models.with_suffix(".last")]
+        self._run("train", self.data(spec) / "train", *spec.options(), *how)
+        for epoch in range(1, spec.epochs + 1):
+            manifest = json.loads((models / f"epoch-{epoch}/manifest.json").read_text())
+            recorder.add(
+                "reference",
+                spec=spec.name,
+                op="train",
+                query=None,
+                epoch=epoch,
+                fingerprint=manifest["fingerprint"],
+                loss=manifest["losses"][-1],
+                blocks=[block["digest"] for block in manifest["class_blocks"]],
+                example_blocks=manifest["shape"]["example_blocks"],
+            )
+        return models
+
+    def _ask(self, spec: Spec, model: Path, op: str, query: int | None) -> dict:
+        if op == "export":
+            return summarise_folder(model)
+        rows = self.data(spec) / f"query-{query}.svm"
+        return summarise(json.loads(self._run(op, model, rows, "--json")))

@@ -1,0 +1,43 @@
+"""Holds a record against the promises. It knows the user documents, and none of the code."""
+
+from collections import Counter
+
+from . import answers, counter, jobs, saved, writers
+from .run import Run
+
+CHECKS = [
+    counter.etcd_has_one_history,
+    counter.counter_rises_by_whole_commits,
+    counter.counter_never_goes_back_for_observers,
+    saved.saved_means_two_machines,
+    saved.lost_copies_are_made_again,
+    writers.only_the_leader_writes,
+    writers.one_writer_and_none_after_its_fence,
+    answers.commits_equal_the_reference,
+    answers.answers_equal_the_reference,
+    jobs.accepted_jobs_are_never_lost,
+    jobs.one_key_gives_one_job,
+    jobs.jobs_finish_and_can_be_read,
+    jobs.nothing_hangs_or_crashes,
+    jobs.memory_stays_within_budget,
+    jobs.expectations_were_met,
+]
+
+
+def violations(run: Run) -> dict[str, list[str]]:
+    """What each check found, for those that found something."""
+    found = {check.__name__: list(check(run)) for check in CHECKS}
+    return {name: each for name, each in found.items() if each}
+
+
+def extent(run: Run) -> Counter:
+    """How much the record holds, so that a pass can be weighed."""
+    return Counter(
+        faults=len(run.of("fault")),
+        jobs=len(run.jobs),
+        terms=len({revision.term for revision in run.revisions} - {None}),
+        commits=sum(len(job.commits) for job in run.jobs.values()),
+        calls=len(run.of("call")),
+        answers=sum("sha256" in (call["answer"] or {}) for call in run.of("call")),
+        copies=len(run.of("copy")),
+    )

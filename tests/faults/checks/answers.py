@@ -1,0 +1,44 @@
+"""Promises 2 and 4: every commit and every answer is the reference's, at the epoch that it names."""
+
+from .run import Run
+
+
+def _reference(run: Run, job: int, epoch: int) -> dict:
+    submit = run.jobs[job].submit if job in run.jobs else None
+    return run.references.get((submit and submit["spec"], "train", None, epoch), {})
+
+
+def _covered(spans: list[dict]) -> list[int]:
+    return sorted(b for s in spans for b in range(s["blocks"]["start"], s["blocks"]["end"]))
+
+
+def commits_equal_the_reference(run: Run):
+    for job in run.jobs.values():
+        for epoch, commit in job.commits.items():
+            reference = _reference(run, job.number, epoch)
+            everything = list(range(reference.get("example_blocks", 0)))
+            if any(_covered(spans) != everything for spans in commit.normalizers.values()):
+                yield f"job {job.number}'s epoch {epoch} lacks normalizers, or has some twice"
+            found = {
+                "fingerprint": commit.summary["fingerprint"],
+                "loss": commit.summary["loss"],
+                "blocks": [block["digest"] for block in commit.blocks],
+            }
+            if wrong := [key for key in found if found[key] != reference.get(key)]:
+                yield f"job {job.number}'s epoch {epoch} differs from the reference in {wrong}"
+
+
+def answers_equal_the_reference(run: Run):
+    for call, job, view in run.views():
+        epoch = view["committed_epoch"]
+        reference = _reference(run, job, epoch)
+        found = (view.get("fingerprint"), view["losses"][-1:])
+        if epoch and found != (reference.get("fingerprint"), [reference.get("loss")]):
+            yield f"{call['op']} at {call['t']:.3f} misreported epoch {epoch} of job {job}"
+    for call in run.answers():
+        answer = call["answer"]
+        reference = run.references.get((call["spec"], call["op"], call.get("query"), answer["epoch"]))
+        if call["asked_epoch"] not in (None, answer["epoch"]):
+            yield f"{call['args']} at {call['t']:.3f} was answered from epoch {answer['epoch']}"
+        elif not reference or any(answer[key] != reference[key] for key in answer):
+            yield f"{call['args']} at {call['t']:.3f} is not the reference's at {answer['epoch']}"

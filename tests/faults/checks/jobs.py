@@ -1,0 +1,117 @@
+"""A failure may cost time, but never a job, and never more memory than was given."""
+
+import math
+from collections import defaultdict
+
+from ..catalogue import Spec
+from .run import Run
+
+
+def _first_asked(run: Run, op: str) -> dict[int, float]:
+    """A request that got no answer may still have been carried out, at any time after it began."""
+    asked = {call["job"]: call["t"] for call in reversed(run.calls(op))}
+    return defaultdict(lambda: math.inf, asked)
+
+
+def _accepted(run: Run) -> dict[int, dict]:
+    return {call["answer"]["job"]: call for call in reversed(run.calls("submit")) if call["answer"]}
+
+
+def accepted_jobs_are_never_lost(run: Run):
+    accepted, deleting = _accepted(run), _first_asked(run, "delete")
+    deleted = {call["job"]: call["end"] for call in reversed(run.calls("delete")) if call["answer"]}
+    for number in accepted:
+        if number not in run.jobs:
+            yield f"job {number} was accepted, and was never in etcd"
+        elif (revision := run.jobs[number].deleted_revision) and (
+            run.latest(revision) < deleting[number]
+        ):
+            yield f"job {number} left etcd at revision {revision}, and nobody had deleted it"
+    for call in run.of("call"):
+        if call["op"] == "jobs" and call["answer"]:
+            listed = {view["job"] for view in call["answer"]["jobs"]}
+            missing = accepted.keys() - listed
+            for number in listed & deleted.keys():
+                if deleted[number] < call["t"]:
+                    yield f"jobs at {call['t']:.3f} listed job {number}, after its deletion"
+        else:
+            missing = {call.get("job")} if "there is no job" in call["error"] else set()
+        for number in missing & accepted.keys():
+            if accepted[number]["end"] < call["t"] and call["end"] < deleting[number]:
+                yield f"{call['op']} at {call['t']:.3f} did not know job {number}"
+
+
+def one_key_gives_one_job(run: Run):
+    """Until that job is deleted, as one that is refused is."""
+    by_key, by_number = defaultdict(set), defaultdict(set)
+    for call in run.calls("submit"):
+        if call["answer"]:
+            by_key[call["key"]].add(call["answer"]["job"])
+            by_number[call["answer"]["job"]].add(call["key"])
+    for job in run.jobs.values():
+        if job.submit and job.deleted_revision is None:
+            by_key[job.submit["key"]].add(job.number)
+    yield from (f"key {key} gave jobs {each}" for key, each in by_key.items() if len(each) > 1)
+    yield from (f"job {job} has keys {each}" for job, each in by_number.items() if len(each) > 1)
+
+
+def jobs_finish_and_can_be_read(run: Run):
+    deleting, cancelling = _first_asked(run, "delete"), _first_asked(run, "cancel")
+    doomed = {event.get("doomed_job") for event in run.of("fault")}
+    final, reported = {}, set()
+    for call, job, view in run.views():
+        if call["t"] > run.settled_at:
+            final[job] = view
+        unasked = view["state"] == "cancelled" and call["end"] < min(cancelling[job], deleting[job])
+        if (unasked or view["state"] == "failed") and job not in doomed | reported:
+            reported.add(job)
+            yield f"job {job} was {view['state']} at {call['t']:.3f}: {view.get('error')}"
+    exported = {call["job"] for call in run.calls("export") if call["t"] > run.settled_at}
+    for job, submit in _accepted(run).items():
+        if deleting[job] < math.inf or job in doomed:
+            continue
+        state, epoch = (final.get(job, {}).get(key) for key in ("state", "committed_epoch"))
+        if state != "cancelled" and (state, epoch) != ("done", Spec.named(submit["spec"]).epochs):
+            yield f"job {job} was left {state} at epoch {epoch}: {final.get(job)}"
+        elif epoch and job not in exported:
+            yield f"job {job} was never read out"
+    for call in run.of("call"):
+        if call["t"] > run.settled_at and call["exit"] != 0 and call.get("job") not in doomed:
+            yield f"{call['args']} failed after everything was healed: {call['error']}"
+
+
+def nothing_hangs_or_crashes(run: Run):
+    for call in run.of("call"):
+        if call["exit"] not in (0, 1, 2, 3):
+            yield f"{call['args']} at {call['t']:.3f} ended with {call['exit']}: {call['error']}"
+    for event in run.of("exit"):
+        # Giving up with an error, as on a full disk, is allowed. A panic or a signal is not.
+        if event["status"] not in (None, 0, 1, 3):
+            yield f"{event['host']} ended with status {event['status']} before {event['t']:.3f}"
+
+
+def memory_stays_within_budget(run: Run):
+    budgets, peaks = {}, defaultdict(int)
+    for event in sorted(run.of("machine") + run.of("exit"), key=lambda event: event["t"]):
+        if event["kind"] == "machine":
+            budgets[event["node"]] = event["memory_bytes"]
+        elif budget := budgets.get(event["host"]):
+            key = event["host"], budget
+            peaks[key] = max(peaks[key], event.get("peak_memory_bytes", 0))
+    for call in run.calls("cluster status"):
+        for node in (call["answer"] or {}).get("nodes", []):
+            key = node["name"], node["memory_budget_bytes"]
+            peaks[key] = max(peaks[key], node["peak_memory_bytes"] or 0)
+    for (node, budget), peak in peaks.items():
+        if peak > budget:
+            yield f"{node} took {peak} bytes of memory, with a budget of {budget}"
+
+
+def expectations_were_met(run: Run):
+    for event in run.of("expect"):
+        if not event["ok"]:
+            yield f"not so at {event['t']:.3f}: {event['that']}"
+    if run.settled_at == math.inf:
+        yield "the run did not reach its end"
+    if not run.answers():
+        yield "no query was answered, so the record shows nothing"

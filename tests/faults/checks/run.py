@@ -1,0 +1,124 @@
+"""A record, arranged for the checks."""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from ..record import LEADER, STATE
+
+
+@dataclass
+class Revision:
+    number: int
+    term: int | None  # Of the leader whose key existed when the transaction began.
+    changes: dict[str, object]  # Keys are below rotamax/state/. A deletion is None.
+
+
+@dataclass
+class Commit:
+    revision: int
+    summary: dict
+    blocks: list[dict]
+    normalizers: dict[int, list[dict]]  # By revision: a rebuild may cut them into other spans.
+
+
+@dataclass
+class Job:
+    number: int
+    submit: dict | None  # A call that asked for it.
+    commits: dict[int, Commit] = field(default_factory=dict)
+    data: dict | None = None
+    data_revision: int | None = None
+    deleted_revision: int | None = None
+
+
+def job_key(key: str) -> tuple[int | None, str, list[str]]:
+    """`jobs/7/blocks/2/0` is (7, "blocks", ["2", "0"])."""
+    parts = key.split("/")
+    return (int(parts[1]), parts[2], parts[3:]) if parts[0] == "jobs" else (None, parts[0], [])
+
+
+class Run:
+    """`slack` is how far apart, in seconds, the clocks of the recorders may have been."""
+
+    def __init__(self, events: list[dict], slack: float = 0.0):
+        self.slack = slack
+        self._by_kind = defaultdict(list)
+        for event in sorted(events, key=lambda event: event["t"]):
+            self._by_kind[event["kind"]].append(event)
+        self.revisions = list(self._replay())
+        self.jobs = self._find_jobs()
+        self.settled_at = min((event["t"] for event in self.of("settled")), default=math.inf)
+        self.references = {
+            (each["spec"], each["op"], each["query"], each["epoch"]): each
+            for each in self.of("reference")
+        }
+        self._ticks = sorted((tick["revision"], tick["t"]) for tick in self.of("tick"))
+        sightings = [(event["revision"], event["t"]) for event in self.of("revision")]
+        sightings = sorted(sightings + [(tick["revision"], tick["end"]) for tick in self.of("tick")])
+        self._sighted = [revision for revision, _ in sightings]
+        self._sighted_at = list(itertools.accumulate((t for _, t in sightings[::-1]), min))[::-1]
+
+    def of(self, kind: str) -> list[dict]:
+        return self._by_kind[kind]
+
+    def calls(self, *ops: str) -> list[dict]:
+        return [call for call in self.of("call") if call["op"] in ops]
+
+    def earliest(self, revision: int | None) -> float:
+        """The transaction had not happened yet at this time. None stands for never."""
+        if revision is None:
+            return math.inf
+        before = bisect.bisect_left(self._ticks, (revision,))
+        return self._ticks[before - 1][1] if before else 0.0
+
+    def latest(self, revision: int) -> float:
+        """The transaction had happened by this time."""
+        return self._sighted_at[bisect.bisect_left(self._sighted, revision)]
+
+    def views(self):
+        """Every (call, job number, view of the job) that a client was given."""
+        for call in self.calls("submit", "status", "cancel", "jobs"):
+            if call["answer"]:
+                for view in call["answer"].get("jobs", [call["answer"]]):
+                    yield call, view["job"], view
+
+    def answers(self) -> list[dict]:
+        return [call for call in self.calls("predict", "evaluate", "export") if call["answer"]]
+
+    def _replay(self):
+        term = None
+        first_shown = {event["revision"]: event for event in reversed(self.of("revision"))}
+        for number, event in sorted(first_shown.items()):
+            changes = dict(event["changes"])
+            state = {k.removeprefix(STATE): v for k, v in changes.items() if k.startswith(STATE)}
+            yield Revision(number, term, state)
+            if LEADER in changes:
+                term = None if changes[LEADER] is None else term or number
+
+    def _find_jobs(self) -> dict[int, Job]:
+        submits = {call["key"]: call for call in reversed(self.calls("submit"))}
+        jobs, pages = {}, defaultdict(dict)
+        for revision in self.revisions:
+            changes = [(*job_key(key), value) for key, value in revision.changes.items()]
+            for number, kind, rest, value in changes:
+                if kind == "submission" and value is not None:
+                    jobs.setdefault(number, Job(number, submits.get(value["name"])))
+                elif kind == "submission":
+                    jobs[number].deleted_revision = revision.number
+                elif kind == "blocks":
+                    pages[number, int(rest[0])][int(rest[1])] = value or []
+            for number, kind, rest, value in changes:
+                if kind == "data" and value and not jobs[number].data:
+                    jobs[number].data, jobs[number].data_revision = value, revision.number
+                elif kind == "epochs" and value:
+                    epoch = int(rest[0])
+                    blocks = [b for _, page in sorted(pages[number, epoch].items()) for b in page]
+                    spans = revision.changes.get(f"jobs/{number}/normalizers/{epoch}") or []
+                    commit = Commit(revision.number, value, blocks, {revision.number: spans})
+                    jobs[number].commits.setdefault(epoch, commit)
+                elif kind == "normalizers" and value and int(rest[0]) in jobs[number].commits:
+                    jobs[number].commits[int(rest[0])].normalizers[revision.number] = value
+        return jobs

@@ -1,0 +1,149 @@
+"""Promise 1: what the counter shows is on two machines' disks, and stays there while it is needed."""
+
+import itertools
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+
+from ..disks import digest_of
+from .run import Job, Run
+
+
+@dataclass
+class Copy:
+    node: str
+    name: str
+    since: float
+    until: float = math.inf
+
+
+@dataclass
+class Need:
+    job: Job
+    what: str
+    digest: str
+    revision: int  # From this transaction...
+    released: int | None  # ...until this one.
+    of_an_epoch: bool = True
+
+    def __str__(self):
+        return f"job {self.job.number}'s {self.what} ({self.digest[:12]})"
+
+    @property
+    def replicas(self) -> int:
+        args = self.job.submit["args"] if self.job.submit else []
+        return int(args[args.index("--replicas") + 1]) if "--replicas" in args else 2
+
+
+def _needs(run: Run):
+    for job in run.jobs.values():
+        deleted = job.deleted_revision
+        keeps_all = job.submit and "--keep-epochs" in job.submit["args"]
+        for epoch, commit in job.commits.items():
+            successor = job.commits.get(epoch + 1)
+            released = successor.revision if successor and not keeps_all else deleted
+            for index, block in enumerate(commit.blocks):
+                what = f"class block {index} of epoch {epoch}"
+                yield Need(job, what, block["object"]["digest"], commit.revision, released)
+            for written, replaced in itertools.pairwise([*commit.normalizers, deleted]):
+                for span in commit.normalizers[written]:
+                    what = f"normalizers from {span['blocks']['start']} of epoch {epoch}"
+                    yield Need(job, what, span["object"]["digest"], written, replaced)
+        if job.data:
+            for each in [job.data["catalogue"], job.data["stats"], *job.data["example_blocks"]]:
+                yield Need(job, "data", each["digest"], job.data_revision, deleted, False)
+
+
+def _copies(run: Run) -> dict[str, list[Copy]]:
+    """For each hash, when each intact copy of it was on a disk."""
+    copies, present = defaultdict(list), defaultdict(dict)
+    events = run.of("copy") + run.of("gone") + run.of("scan") + run.of("destroyed")
+    for event in sorted(events, key=lambda event: event["t"]):
+        held = present[event["node"]]
+        came, went = {}, []
+        match event["kind"]:
+            case "copy":
+                came = {event["name"]: event["since"]}
+            case "gone":
+                went = [event["name"]]
+            case "scan":
+                came, went = event["copies"], held.keys() - event["copies"].keys()
+            case "destroyed":
+                went = _destroyed_names(event, held)
+        for name in went:
+            if name in held:
+                held.pop(name).until = event["t"]
+        for name in came.keys() - held.keys():
+            held[name] = Copy(event["node"], name, came[name])
+            copies[digest_of(name)].append(held[name])
+    return copies
+
+
+def _destroyed_names(event: dict, held) -> list[str]:
+    return list(held) if event["names"] == "all" else event["names"]
+
+
+class _Disks:
+    def __init__(self, run: Run):
+        self.run = run
+        self.copies = _copies(run)
+        self.host = {event["node"]: event["host"] for event in run.of("machine")}
+        self._destroyed = {(event["node"], event["t"]): event for event in run.of("destroyed")}
+        self._joins = defaultdict(list)
+        incarnations = {}
+        for revision in run.revisions:
+            for key, node in revision.changes.items():
+                if key.startswith("nodes/") and node and incarnations.get(key) != node["incarnation"]:
+                    incarnations[key] = node["incarnation"]
+                    self._joins[key.removeprefix("nodes/")].append(revision.number)
+
+    def _excused(self, copy: Copy, need: Need) -> bool:
+        """We destroyed it. A commit may not count on it, though, once its node has said so."""
+        event = self._destroyed.get((copy.node, copy.until))
+        if event is None:
+            return False
+        if not need.of_an_epoch or not event["by_restart"]:
+            return True
+        return not any(
+            join < need.revision and self.run.earliest(join) > copy.until
+            for join in self._joins[copy.node]
+        )
+
+    def holders(self, need: Need, start: float, end: float) -> set[str]:
+        """The machines that had a copy at some time in this span, or would have but for us."""
+        return {
+            self.host[copy.node]
+            for copy in self.copies[need.digest]
+            if copy.since <= end and (copy.until > start or self._excused(copy, need))
+        }
+
+
+def saved_means_two_machines(run: Run):
+    disks = _Disks(run)
+    for need in _needs(run):
+        start, end = run.latest(need.revision), run.earliest(need.released) - run.slack
+        # When an epoch is replaced within a tick or two, its commit is known only to a span.
+        moments = [(start if start < end else run.earliest(need.revision), start)]
+        moments += [(c.until, c.until) for c in disks.copies[need.digest] if start < c.until < end]
+        for low, high in moments:
+            holders = disks.holders(need, low - run.slack * (high == start), high + run.slack)
+            if len(holders) < need.replicas:
+                yield f"{need}, saved by {start:.3f}, was only on {sorted(holders)} at {high:.3f}"
+                break
+
+
+def lost_copies_are_made_again(run: Run):
+    """At the end there are no excuses, but for a flipped bit that nothing has read since."""
+    disks = _Disks(run)
+    flipped = {n for event in run.of("destroyed") if not event["by_restart"] for n in event["names"]}
+    last_scans = {scan["node"]: scan for scan in run.of("scan")}
+    unread = defaultdict(set)
+    for node, scan in last_scans.items():
+        for name in flipped.intersection(scan["damaged"]):
+            unread[digest_of(name)].add(disks.host[node])
+    doomed = {event.get("doomed_job") for event in run.of("fault")}
+    for need in _needs(run):
+        if need.released is None and need.job.number not in doomed:
+            holders = {disks.host[c.node] for c in disks.copies[need.digest] if c.until == math.inf}
+            if len(holders | unread[need.digest]) < need.replicas:
+                yield f"{need} ended up only on {sorted(holders)}"

@@ -1,0 +1,208 @@
+"""Users, as seen from outside: every call is a real command, and every call is recorded."""
+
+import json
+import os
+import random
+import re
+import shutil
+import subprocess
+import tempfile
+import threading
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from .catalogue import QUERY_ROWS, Catalogue, Spec, summarise, summarise_folder
+from .record import Recorder, spawn, wait_for
+
+# Commands promise to give up after 20 s without an answer. One that takes this long has hung.
+CALL_LIMIT_SECONDS = 180
+# Once everything is healed, every job must end within this time.
+FINISH_LIMIT_SECONDS = 180
+ENDED = ("done", "failed", "cancelled")
+
+
+@dataclass
+class Job:
+    number: int
+    spec: Spec
+    epoch: int = 0
+    state: str = "queued"
+    deleted: bool = False
+
+
+def _view(job: dict) -> dict:
+    view = {key: value for key, value in job.items() if key not in ("epochs", "rings", "shape")}
+    return view | {"losses": [epoch["loss"] for epoch in job.get("epochs", [])]}
+
+
+class Client:
+    def __init__(self, binary: Path, connection: Path, catalogue: Catalogue, recorder: Recorder):
+        self.binary, self.connection = binary, connection
+        self.catalogue, self.recorder = catalogue, recorder
+
+    def through(self, address: str, folder: Path) -> "Client":
+        """A client that knows only one node, and so may hear from a deposed leader."""
+        path = folder / f"connection-{address}.toml"
+        text = self.connection.read_text()
+        path.write_text(re.sub(r"nodes = \[[^\]]*\]", f'nodes = ["{address}"]', text))
+        return Client(self.binary, path, self.catalogue, self.recorder)
+
+    def _call(self, op: str, args: list, digest=_view, **context) -> dict:
+        command = [*map(str, [self.binary, *op.split(), *args]), "--json"]
+        environment = os.environ | {"ROTAMAX_CLUSTER": str(self.connection)}
+        start = time.time()
+        try:
+            done = subprocess.run(
+                command, env=environment, capture_output=True, text=True, timeout=CALL_LIMIT_SECONDS
+            )
+            status, output, error = done.returncode, done.stdout, done.stderr[-600:]
+        except subprocess.TimeoutExpired:
+            status, output, error = None, "", "hung"
+        end = time.time()
+        answer = digest(json.loads(output)) if status == 0 else None
+        outcome = {"end": end, "exit": status, "answer": answer, "error": error if status else ""}
+        return self.recorder.add("call", t=start, op=op, args=command[1:], **outcome, **context)
+
+    def submit(self, spec: Spec, key: str, *options) -> dict:
+        data = self.catalogue.data(spec) / "train"
+        user = key.split("/")[0]
+        args = [data, *spec.options(), "--user", user, "--key", key, "--name", key, *options]
+        return self._call("submit", args, spec=spec.name, key=key)
+
+    def status(self, job: Job) -> dict:
+        call = self._call("status", [job.number], job=job.number)
+        if view := call["answer"]:
+            job.epoch, job.state = view["committed_epoch"], view["state"]
+        return call
+
+    def jobs(self) -> dict:
+        return self._call("jobs", [], lambda answer: {"jobs": list(map(_view, answer["jobs"]))})
+
+    def cluster_status(self) -> dict | None:
+        return self._call("cluster status", [], lambda answer: answer)["answer"]
+
+    def ask(self, op: str, job: Job, query: int, epoch: int | None = None) -> dict:
+        model = job.number if epoch is None else f"{job.number}@{epoch}"
+        rows = self.catalogue.data(job.spec) / f"query-{query}.svm"
+        about = {"job": job.number, "spec": job.spec.name, "query": query, "asked_epoch": epoch}
+        return self._call(op, [model, rows], summarise, **about)
+
+    def export(self, job: Job) -> dict:
+        folder = Path(tempfile.mkdtemp())
+        about = {"job": job.number, "spec": job.spec.name, "asked_epoch": None}
+        args = [job.number, "--out", folder / "model"]
+        call = self._call("export", args, lambda _: summarise_folder(folder / "model"), **about)
+        shutil.rmtree(folder)
+        return call
+
+    def cancel(self, job: Job) -> dict:
+        return self._call("cancel", [job.number], job=job.number)
+
+    def delete(self, job: Job) -> dict:
+        job.deleted = True
+        return self._call("delete", [job.number], job=job.number)
+
+
+def _zipf(rng: random.Random, items):
+    return rng.choices(items, [1 / rank**1.2 for rank in range(1, len(items) + 1)])[0]
+
+
+class Traffic:
+    """Users who submit one job after another, and observers who watch and query them all."""
+
+    def __init__(self, client: Client, seed: int):
+        self.client, self._seed = client, seed
+        self.jobs: list[Job] = []
+        self._users, self._observers = [], []
+        self._no_more_jobs, self._stop = threading.Event(), threading.Event()
+
+    def start(self, specs: list[Spec], users: int, observers: list[Client]):
+        for spec in specs:
+            self.client.catalogue.data(spec)
+        self._users = [spawn(self._use, f"user-{user}", specs) for user in range(users)]
+        self._observers = [spawn(self._observe, *each) for each in enumerate(observers)]
+
+    def submit(self, spec: Spec, key: str, *options) -> Job | None:
+        """Retries under one key, as a script would. None means refused."""
+        while not self._stop.is_set():
+            call = self.client.submit(spec, key, *options)
+            if call["exit"] == 0:
+                self.jobs.append(job := Job(call["answer"]["job"], spec))
+                return job
+            if call["exit"] == 3:
+                return None
+            time.sleep(0.5)
+
+    def follow(self, job: Job):
+        while job.state not in ENDED and not job.deleted and not self._stop.wait(0.3):
+            self.client.status(job)
+
+    def _use(self, user: str, specs: list[Spec]):
+        rng = random.Random(f"{self._seed} {user}")
+        finished = []
+        for serial in range(100_000):
+            # Few specs and many jobs: identical jobs store the same hashes while others delete them.
+            spec, key = _zipf(rng, specs), f"{user}/{serial}"
+            options = ["--rings", rng.choice([1, 1, 2])] if rng.random() < 0.8 else []
+            options += ["--keep-epochs"] if rng.random() < 0.3 else []
+            if job := self.submit(spec, key, *options):
+                if rng.random() < 0.2:
+                    self.client.submit(spec, key, *options)
+                if len(finished) > 1:
+                    self._delete(finished.pop(0))
+                if rng.random() < 0.1 and not self._no_more_jobs.wait(rng.uniform(0, 4)):
+                    self.client.cancel(job)
+                self.follow(job)
+                finished.append(job)
+            if self._no_more_jobs.wait(0 if job else 1):
+                return
+
+    def _delete(self, job: Job):
+        for _ in range(5):
+            if self.client.delete(job)["exit"] == 0:
+                return
+
+    def _observe(self, number: int, client: Client):
+        rng = random.Random(f"{self._seed} observer {number}")
+        while not self._stop.wait(rng.expovariate(4)):
+            if not (jobs := [job for job in reversed(self.jobs) if not job.deleted]):
+                continue
+            job, query = _zipf(rng, jobs), _zipf(rng, range(len(QUERY_ROWS)))
+            draw = rng.random()
+            if draw < 0.1:
+                client.jobs()
+            elif draw < 0.3 or job.epoch == 0:
+                client.status(job)
+            elif draw < 0.7:
+                client.ask("predict", job, query)
+            elif draw < 0.85:
+                # The next epoch too, which is being written and must not be seen.
+                client.ask("predict", job, query, max(1, job.epoch + rng.choice([-2, -1, 0, 1, 1])))
+            elif draw < 0.96:
+                client.ask("evaluate", job, query)
+            else:
+                client.export(job)
+
+    def finish(self):
+        """Call it once everything is healed. Lets the jobs end, then reads each one out."""
+        self._no_more_jobs.set()
+        followers = self._users + [spawn(self.follow, job) for job in self.jobs]
+        ended = wait_for(lambda: not any(f.is_alive() for f in followers), FINISH_LIMIT_SECONDS)
+        self.client.recorder.add("expect", that="every job ends after healing", ok=bool(ended))
+        self._stop.set()
+        for observer in self._observers:
+            observer.join()
+
+    def read_out(self):
+        def repaired():
+            status = self.client.cluster_status()
+            return status and status["leader"] and not status["copies_to_repair"]
+
+        wait_for(repaired, FINISH_LIMIT_SECONDS, every=0.5)
+        self.client.recorder.add("settled")
+        self.client.jobs()
+        for job in self.jobs:
+            if not job.deleted and self.client.status(job)["answer"] and job.epoch > 0:
+                self.client.ask("predict", job, len(QUERY_ROWS) - 1)
+                self.client.export(job)

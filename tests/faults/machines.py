@@ -1,0 +1,80 @@
+"""The recorders alone, for a cluster of real machines whose faults come from elsewhere.
+
+Run `watch-disk` beside each node, from before its start, and `traffic` on a machine that is left in
+peace. Tell `note` of each fault. Then gather every `--out` below one folder, and `check` it.
+"""
+
+import tempfile
+import time
+from pathlib import Path
+
+from . import record
+from .catalogue import Catalogue, Spec
+from .clients import Client, Traffic
+from .disks import DiskWatcher
+from .history import History
+from .record import Recorder, wait_for
+
+_RESCAN_SECONDS = 20
+
+
+def watch_disk(args):
+    recorder = Recorder(args.out, f"disk-{args.node}-{time.time_ns()}")
+    recorder.add("machine", node=args.node, host=args.host or args.node, memory_bytes=None)
+    watcher = DiskWatcher(recorder, args.node, args.dir / "objects")
+    print("watching", flush=True)
+    while True:
+        time.sleep(_RESCAN_SECONDS)
+        watcher.scan()
+
+
+def traffic(args):
+    recorder = Recorder(args.out, "clients")
+    History(recorder, args.etcd.split(","), args.credentials)
+    scratch = Path(tempfile.mkdtemp())
+    catalogue = Catalogue(args.binary, scratch)
+    client = Client(args.binary, args.credentials / "connection.toml", catalogue, recorder)
+    lone = [client.through(address, scratch) for address in args.through]
+    users = Traffic(client, args.seed)
+    users.start(list(map(Spec.named, args.spec)), args.users, [client, client, *lone])
+    wait_for(args.until.exists, args.seconds, every=0.5)
+    users.finish()
+    users.read_out()
+    print("settled", flush=True)
+    calls = [event for event in record.load(args.out) if event["kind"] == "call"]
+    catalogue.record_references(recorder, calls)
+    print("done", flush=True)
+
+
+def note(args):
+    recorder = Recorder(args.out, "faults")
+    recorder.add("fault", t=args.at, fault=args.fault, victims=args.nodes)
+    for node in args.nodes if args.disk_destroyed else []:
+        recorder.add("destroyed", t=args.at, node=node, names="all", by_restart=True)
+
+
+def add_commands(commands, path):
+    watch = commands.add_parser("watch-disk", help="record one real machine's disk")
+    watch.add_argument("--node", required=True, help="the node's --name")
+    watch.add_argument("--host", help="its machine [default: the name]")
+    watch.add_argument("--dir", type=path, required=True, help="its --dir")
+
+    load = commands.add_parser("traffic", help="use a real cluster, and record that and its etcd")
+    load.add_argument("--etcd", required=True)
+    load.add_argument("--credentials", type=path, required=True)
+    load.add_argument("--spec", nargs="+", required=True, help="ROWS-FEATURES-CLASSES-EPOCHS[-SEED]")
+    load.add_argument("--through", nargs="*", default=[], help="a node for each lone observer")
+    load.add_argument("--users", type=int, default=3)
+    load.add_argument("--seed", type=int, default=1)
+    load.add_argument("--until", type=path, required=True, help="make this file once all is healed")
+    load.add_argument("--seconds", type=float, default=1800, help="the longest to wait for it")
+
+    noted = commands.add_parser("note", help="record a fault")
+    noted.add_argument("fault")
+    noted.add_argument("nodes", nargs="*")
+    noted.add_argument("--at", type=float, default=time.time(), help="Unix time [default: now]")
+    noted.add_argument("--disk-destroyed", action="store_true")
+
+    for each, run in ((watch, watch_disk), (load, traffic), (noted, note)):
+        each.add_argument("--out", type=path, required=True)
+        each.set_defaults(run=run)

@@ -1,0 +1,129 @@
+"""Moments to aim at. Each waits for its moment, freezes `choose()` in it, and returns those."""
+
+import itertools
+import time
+from contextlib import ExitStack, suppress
+
+from .bed import SPECS, Bed
+from .checks.run import job_key
+from .disks import digest_in, is_durable
+from .harm import freeze, thaw
+from .record import STATE, spawn, wait_for
+
+_serials = itertools.count()
+
+
+def _when(bed: Bed, that: str, sources: list, condition, choose, first=lambda: None) -> list:
+    """Freezes from inside the listener, since another thread would wake too late."""
+    victims = []
+
+    def listener(*event):
+        if not victims and condition(*event):
+            victims.extend(choose())
+            freeze(victims)
+
+    with ExitStack() as stack:
+        for source in sources:
+            stack.enter_context(bed.listening(source, listener))
+        first()
+        bed.expect_soon(that, lambda: victims, every=0.005)
+    return victims
+
+
+def _in_etcd(bed: Bed, that: str, condition, choose, first=lambda: None) -> list:
+    def on_change(key, value):
+        return value is not None and condition(*job_key(key.removeprefix(STATE))[:2], value)
+
+    return _when(bed, that, [bed.history], on_change, choose, first)
+
+
+def _submit_one(bed: Bed):
+    spawn(bed.traffic.submit, SPECS[2], f"aimed/{next(_serials)}")
+
+
+def _laps_to_go(bed: Bed, job: int, epoch: int) -> int:
+    state, prefix = bed.history.state(), f"{STATE}jobs/{job}/"
+    batches = [value for key, value in state.items() if key.startswith(f"{prefix}batches/")]
+    classes = state[f"{prefix}data"]["shape"]["classes"]
+    width = state[f"{prefix}submission"]["config"]["block_width"]
+    return -(-classes // width) - sum(len(b["laps"]) for b in batches if b["epoch"] == epoch)
+
+
+def during_upload(bed: Bed, choose):
+    def uploaded(_, name):
+        return ".upload-" in name
+
+    watchers = list(bed.watchers.values())
+    return _when(bed, "a piece is uploaded", watchers, uploaded, choose, lambda: _submit_one(bed))
+
+
+def during_ingest(bed: Bed, choose):
+    def admitted(job, kind, value):
+        return kind == "progress" and value["started"] and not bed.job_state(job, "data")
+
+    return _in_etcd(bed, "a job is being loaded", admitted, choose, lambda: _submit_one(bed))
+
+
+def mid_lap(bed: Bed, choose):
+    def some_left(job, kind, batch):
+        return kind == "batches" and _laps_to_go(bed, job, batch["epoch"]) > 0
+
+    return _in_etcd(bed, "an epoch is under way", some_left, choose)
+
+
+def between_copies(bed: Bed, choose):
+    """One node's fsyncs are held up, until something that it is writing is saved on another."""
+
+    def aim():
+        thaw(victims := mid_lap(bed, choose))
+        slow = victims[0] if victims[0] in bed.nodes else bed.worker()
+        tampering = slow.tamper_with_fsync("delay_enter=600s")
+        hit = wait_for(lambda: _holds_up_a_second_copy(bed, slow), 1.5)
+        if hit:
+            time.sleep(1)  # For a commit, if the cluster were content with one copy.
+            freeze(victims)
+        tampering.end()
+        return hit and victims
+
+    return bed.expect_soon("a second copy is held up", aim)
+
+
+def _holds_up_a_second_copy(bed: Bed, node) -> bool:
+    for path in bed.objects(node).iterdir():
+        if not is_durable(path.name) and not path.name.endswith(".scratch"):
+            with suppress(FileNotFoundError):
+                if any(other is not node for other, _ in bed.copies_of(digest_in(path.read_bytes()))):
+                    return True
+    return False
+
+
+def before_commit(bed: Bed, choose):
+    def last_lap(job, kind, batch):
+        return kind == "batches" and _laps_to_go(bed, job, batch["epoch"]) == 0
+
+    return _in_etcd(bed, "an epoch's last lap is accepted", last_lap, choose)
+
+
+def during_commit(bed: Bed, choose):
+    """etcd stands still until the transaction has been sent, so its sender never hears of it."""
+    before_commit(bed, lambda: bed.members)
+    time.sleep(0.5)
+    victims = choose()
+    freeze(victims)
+    thaw([member for member in bed.members if member not in victims])
+    return victims
+
+
+def after_commit(bed: Bed, choose):
+    return _in_etcd(bed, "an epoch is committed", lambda _, kind, __: kind == "epochs", choose)
+
+
+ALL = [
+    during_upload,
+    during_ingest,
+    mid_lap,
+    between_copies,
+    before_commit,
+    during_commit,
+    after_commit,
+]

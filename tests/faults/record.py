@@ -1,0 +1,73 @@
+"""The record of a run: files of JSON lines, each with a `kind` and a wall-clock time `t`.
+
+| kind        | written by | what                                                              |
+|-------------|------------|-------------------------------------------------------------------|
+| `call`      | clients    | One command, from `t` to `end`, with its exit status and answer   |
+| `revision`  | history    | One etcd transaction, as one `member` showed it                   |
+| `tick`      | history    | A write of our own, which places a revision between `t` and `end` |
+| `machine`   | disks      | A node's host and budgets                                         |
+| `scan`      | disks      | Every intact copy on a disk                                       |
+| `copy`      | disks      | A copy appeared, and was read and hashed                          |
+| `gone`      | disks      | A copy went                                                       |
+| `fault`     | faults     | What was done to whom                                             |
+| `destroyed` | faults     | Copies that we destroyed: the only ones that may be missing       |
+| `expect`    | faults     | Something that a scenario demands, and whether it was so          |
+| `exit`      | hosts      | A process ended, with its peak memory                             |
+| `settled`   | clients    | Everything was healed and has had time to finish                  |
+| `reference` | reference  | What `train --reference` gives                                    |
+"""
+
+import json
+import threading
+import time
+from pathlib import Path
+
+
+LEADER = "rotamax/leader"
+STATE = "rotamax/state/"
+
+
+class Recorder:
+    def __init__(self, folder: Path, name: str):
+        folder.mkdir(parents=True, exist_ok=True)
+        self._file = open(folder / f"{name}.jsonl", "a", buffering=1)
+        self._lock = threading.Lock()
+
+    def add(self, kind: str, **fields) -> dict:
+        event = {"kind": kind, "t": time.time(), **fields}
+        line = json.dumps(event) + "\n"
+        with self._lock:
+            if not self._file.closed:
+                self._file.write(line)
+        return event
+
+    def close(self):
+        """Ends the record, even if clients are still at work."""
+        with self._lock:
+            self._file.close()
+
+
+def load(folder: Path) -> list[dict]:
+    """Every event in or below the folder, by time."""
+    events = []
+    for path in sorted(folder.rglob("*.jsonl")):
+        with open(path) as lines:
+            # A recorder that is still running may be half way through its last line.
+            events += [json.loads(line) for line in lines if line.endswith("\n")]
+    return sorted(events, key=lambda event: event["t"])
+
+
+def spawn(target, *args) -> threading.Thread:
+    thread = threading.Thread(target=target, args=args, daemon=True)
+    thread.start()
+    return thread
+
+
+def wait_for(condition, seconds: float, every: float = 0.05):
+    """The condition's first true value, or None once the time is up."""
+    deadline = time.monotonic() + seconds
+    while not (value := condition()):
+        if time.monotonic() > deadline:
+            return None
+        time.sleep(every)
+    return value
