@@ -2,7 +2,7 @@
 
 export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: build demo test lint test-rust test-python tools
+.PHONY: build demo test lint test-rust test-python test-faults soak tools
 .NOTPARALLEL:
 
 build: tools
@@ -11,13 +11,13 @@ build: tools
 demo: build
 	scripts/demo
 
-test: lint test-rust test-python
+test: lint test-rust test-python test-faults
 
 lint: tools .venv/ready
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --features rotamax-python/extension -- -D warnings
-	ruff format --check python
-	ruff check python
+	ruff format --check python tests/faults
+	ruff check python tests/faults
 	mypy
 
 # Some Rust tests check their answers against numpy and scikit-learn, found through PATH.
@@ -29,6 +29,14 @@ test-python: tools .venv/ready
 	MATURIN_PEP517_ARGS="--profile dev" .venv/bin/pip install --quiet .
 	.venv/bin/python -m mypy.stubtest rotamax._native --mypy-config-file pyproject.toml
 	.venv/bin/pytest
+
+# Real processes under faults (docs/guarantees.md). The debug build is for the sabotages.
+test-faults: build .venv/ready
+	cargo build -p rotamax
+	cd tests && ../.venv/bin/python -m faults aimed
+
+soak: build .venv/ready
+	cd tests && ../.venv/bin/python -m faults soak --faults 200
 
 tools:
 	@scripts/install-tools

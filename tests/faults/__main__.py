@@ -5,7 +5,8 @@ import os
 import sys
 from pathlib import Path
 
-from . import machines, runner
+from . import checks, machines, record, runner
+from .controls import SABOTAGES
 from .scenarios import SCENARIOS
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -20,8 +21,9 @@ def parser() -> argparse.ArgumentParser:
     top.add_argument("--binary", type=path, default=ROOT / "target/release/rotamax")
     commands = top.add_subparsers(dest="command", required=True)
 
-    aimed = commands.add_parser("aimed", help="the aimed faults")
-    aimed.add_argument("names", nargs="*", help=f"default: {', '.join(SCENARIOS)}")
+    aimed = commands.add_parser("aimed", help="the aimed faults, and the sabotages")
+    aimed.add_argument("names", nargs="*", help=f"default: {', '.join([*SCENARIOS, *SABOTAGES])}")
+    aimed.add_argument("--debug-binary", type=path, default=ROOT / "target/debug/rotamax")
     soak = commands.add_parser("soak", help="faults at random")
     soak.add_argument("--faults", type=int, default=200, help="for each cluster")
     soak.add_argument("--clusters", type=int, default=1, help="each with the next seed")
@@ -47,19 +49,27 @@ def main() -> bool:
     args = parser().parse_args()
     match args.command:
         case "aimed":
-            runs = [(name, args.seed) for name in args.names or SCENARIOS]
+            if b"ROTAMAX_SABOTAGE" in args.binary.read_bytes():
+                sys.exit(f"{args.binary} can be sabotaged, which a release build must not be")
+            runs = [
+                (name, args.seed, args.debug_binary if name in SABOTAGES else args.binary)
+                for name in args.names or [*SCENARIOS, *SABOTAGES]
+            ]
         case "soak":
-            runs = [(f"soak-{args.faults}", args.seed + n) for n in range(args.clusters)]
+            runs = [
+                (f"soak-{args.faults}", args.seed + n, args.binary) for n in range(args.clusters)
+            ]
         case "check":
-            ok, extent, found = runner.verdict(args.folder, args.slack)
-            print(f"{runner.describe(extent)}\n{found or 'no violation'}")
-            return ok
+            run = checks.Run(record.load(args.folder), args.slack)
+            found = runner.listing(checks.violations(run))
+            print(runner.describe(checks.extent(run)), *found or ["no violation"], sep="\n")
+            return not found
         case "play":
             return runner.play(args.name, args.binary, args.folder, args.seed)
         case _:
             args.run(args)
             return True
-    return runner.run_all(runs, args.binary, args.out, args.at_once)
+    return runner.run_all(runs, args.out, args.at_once)
 
 
 sys.exit(0 if main() else 1)

@@ -92,7 +92,6 @@ class Bed:
             self.expect(f"{host} does not panic", not re.search(r"panicked at|^panic:", text, re.M))
         for watcher in self.watchers.values():
             watcher.scan()
-        self.record_references()
 
     def record_references(self):
         self.recorder.close()

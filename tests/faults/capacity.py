@@ -82,4 +82,6 @@ def just_over_and_just_under(bed: Bed):
         lambda: not any(".saved" in n for w in bed.watchers.values() for n in w.copies()),
     )
     over.set()
-    bed.expect(f"no disk held more than {disk} bytes; the most was {max(peaks)}", max(peaks) <= disk)
+    bed.expect(
+        f"no disk held more than {disk} bytes; the most was {max(peaks)}", max(peaks) <= disk
+    )

@@ -70,7 +70,9 @@ class Catalogue:
 
     def record_references(self, recorder: Recorder, calls: list[dict]):
         """Trains every job that was submitted, and asks it everything that the cluster answered."""
-        for name in {call["spec"] for call in calls if call["op"] == "submit" and call["exit"] != 3}:
+        for name in {
+            call["spec"] for call in calls if call["op"] == "submit" and call["exit"] != 3
+        }:
             spec = Spec.named(name)
             models = self._train(recorder, spec)
             questions = {

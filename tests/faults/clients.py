@@ -142,7 +142,7 @@ class Traffic:
         rng = random.Random(f"{self._seed} {user}")
         finished = []
         for serial in range(100_000):
-            # Few specs and many jobs: identical jobs store the same hashes while others delete them.
+            # Few specs, so identical jobs store the same hashes while others delete them.
             spec, key = _zipf(rng, specs), f"{user}/{serial}"
             options = ["--rings", rng.choice([1, 1, 2])] if rng.random() < 0.8 else []
             options += ["--keep-epochs"] if rng.random() < 0.3 else []

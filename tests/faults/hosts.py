@@ -142,7 +142,7 @@ class Disk:
 
 
 class Host:
-    """Restarts its process a second after it ends by itself, as the documented systemd unit does."""
+    """Restarts its process a second after it ends by itself, like the documented systemd unit."""
 
     def __init__(self, name: str, network: Network, disks: Path, logs: Path, recorder: Recorder):
         self.name, self.address = name, network.attach(name)

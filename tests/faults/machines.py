@@ -62,7 +62,9 @@ def add_commands(commands, path):
     load = commands.add_parser("traffic", help="use a real cluster, and record that and its etcd")
     load.add_argument("--etcd", required=True)
     load.add_argument("--credentials", type=path, required=True)
-    load.add_argument("--spec", nargs="+", required=True, help="ROWS-FEATURES-CLASSES-EPOCHS[-SEED]")
+    load.add_argument(
+        "--spec", nargs="+", required=True, help="ROWS-FEATURES-CLASSES-EPOCHS[-SEED]"
+    )
     load.add_argument("--through", nargs="*", default=[], help="a node for each lone observer")
     load.add_argument("--users", type=int, default=3)
     load.add_argument("--seed", type=int, default=1)

@@ -92,7 +92,9 @@ def _holds_up_a_second_copy(bed: Bed, node) -> bool:
     for path in bed.objects(node).iterdir():
         if not is_durable(path.name) and not path.name.endswith(".scratch"):
             with suppress(FileNotFoundError):
-                if any(other is not node for other, _ in bed.copies_of(digest_in(path.read_bytes()))):
+                if any(
+                    other is not node for other, _ in bed.copies_of(digest_in(path.read_bytes()))
+                ):
                     return True
     return False
 

@@ -22,7 +22,6 @@ import threading
 import time
 from pathlib import Path
 
-
 LEADER = "rotamax/leader"
 STATE = "rotamax/state/"
 

@@ -1,4 +1,4 @@
-"""Promises 2 and 4: every commit and every answer is the reference's, at the epoch that it names."""
+"""Promises 2 and 4: every commit and answer is the reference's, at the epoch that it names."""
 
 from .run import Run
 
@@ -37,7 +37,9 @@ def answers_equal_the_reference(run: Run):
             yield f"{call['op']} at {call['t']:.3f} misreported epoch {epoch} of job {job}"
     for call in run.answers():
         answer = call["answer"]
-        reference = run.references.get((call["spec"], call["op"], call.get("query"), answer["epoch"]))
+        reference = run.references.get(
+            (call["spec"], call["op"], call.get("query"), answer["epoch"])
+        )
         if call["asked_epoch"] not in (None, answer["epoch"]):
             yield f"{call['args']} at {call['t']:.3f} was answered from epoch {answer['epoch']}"
         elif not reference or any(answer[key] != reference[key] for key in answer):

@@ -57,7 +57,9 @@ class Run:
         }
         self._ticks = sorted((tick["revision"], tick["t"]) for tick in self.of("tick"))
         sightings = [(event["revision"], event["t"]) for event in self.of("revision")]
-        sightings = sorted(sightings + [(tick["revision"], tick["end"]) for tick in self.of("tick")])
+        sightings = sorted(
+            sightings + [(tick["revision"], tick["end"]) for tick in self.of("tick")]
+        )
         self._sighted = [revision for revision, _ in sightings]
         self._sighted_at = list(itertools.accumulate((t for _, t in sightings[::-1]), min))[::-1]
 
@@ -89,12 +91,14 @@ class Run:
         return [call for call in self.calls("predict", "evaluate", "export") if call["answer"]]
 
     def _replay(self):
-        term = None
+        term, values = None, {}
         first_shown = {event["revision"]: event for event in reversed(self.of("revision"))}
         for number, event in sorted(first_shown.items()):
             changes = dict(event["changes"])
             state = {k.removeprefix(STATE): v for k, v in changes.items() if k.startswith(STATE)}
-            yield Revision(number, term, state)
+            # A transaction whose answer was lost is sent again, and then changes nothing.
+            yield Revision(number, term, {k: v for k, v in state.items() if v != values.get(k)})
+            values |= state
             if LEADER in changes:
                 term = None if changes[LEADER] is None else term or number
 

@@ -1,4 +1,4 @@
-"""Promise 1: what the counter shows is on two machines' disks, and stays there while it is needed."""
+"""Promise 1: what the counter shows is on two machines' disks, and stays while it is needed."""
 
 import itertools
 import math
@@ -93,7 +93,11 @@ class _Disks:
         incarnations = {}
         for revision in run.revisions:
             for key, node in revision.changes.items():
-                if key.startswith("nodes/") and node and incarnations.get(key) != node["incarnation"]:
+                if (
+                    key.startswith("nodes/")
+                    and node
+                    and incarnations.get(key) != node["incarnation"]
+                ):
                     incarnations[key] = node["incarnation"]
                     self._joins[key.removeprefix("nodes/")].append(revision.number)
 
@@ -135,7 +139,9 @@ def saved_means_two_machines(run: Run):
 def lost_copies_are_made_again(run: Run):
     """At the end there are no excuses, but for a flipped bit that nothing has read since."""
     disks = _Disks(run)
-    flipped = {n for event in run.of("destroyed") if not event["by_restart"] for n in event["names"]}
+    flipped = {
+        n for event in run.of("destroyed") if not event["by_restart"] for n in event["names"]
+    }
     last_scans = {scan["node"]: scan for scan in run.of("scan")}
     unread = defaultdict(set)
     for node, scan in last_scans.items():

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from .run import Revision, Run, job_key
+from .run import Job, Revision, Run, job_key
 
 
 def only_the_leader_writes(run: Run):
@@ -41,27 +41,36 @@ class _Ledger:
         if len(blocks) != len(set(blocks)):
             yield f"{key} gave a class block of epoch {batch['epoch']} a second writer"
 
+    def commit(self, job: Job, epoch: int):
+        self.committed = epoch
+        accepted = sorted(self.accepted(epoch), key=lambda lap: lap[0])
+        if accepted != [list(lap) for lap in enumerate(job.commits[epoch].blocks)]:
+            yield f"job {job.number}'s epoch {epoch} is not made of its accepted laps, once each"
+
+
+def _order(change: tuple) -> tuple:
+    """A transaction may hold many steps. It is judged as if they came in the one lawful order."""
+    key, value = change
+    kind = job_key(key)[1]
+    if value is None:
+        return (2,)
+    return (1, value["epoch"], kind == "epochs") if kind in ("batches", "epochs") else (0,)
+
 
 def one_writer_and_none_after_its_fence(run: Run):
     ledgers = defaultdict(_Ledger)
     for revision in run.revisions:
-        changes = [(key, *job_key(key), value) for key, value in revision.changes.items()]
-        # One transaction may start a generation, accept its batches, commit them and fence it off.
-        for _, job, kind, rest, value in changes:
-            if kind == "rings" and value is not None:
-                ledgers[job].rings.add(rest[0])
-        for key, job, kind, _, value in changes:
-            if kind == "batches" and value is not None:
-                yield from ledgers[job].accept(revision, key, value)
-        for _, job, kind, rest, value in changes:
-            if kind == "epochs" and value is not None:
-                epoch = ledgers[job].committed = int(rest[0])
-                accepted = sorted(ledgers[job].accepted(epoch), key=lambda lap: lap[0])
-                committed = [list(lap) for lap in enumerate(run.jobs[job].commits[epoch].blocks)]
-                if accepted != committed:
-                    yield f"job {job}'s epoch {epoch} is not made of its accepted laps, once each"
-        for key, job, kind, rest, value in changes:
-            if kind == "batches" and value is None:
-                ledgers[job].batches.pop(key, None)
-            elif kind == "rings" and value is None:
-                ledgers[job].rings.discard(rest[0])
+        for key, value in sorted(revision.changes.items(), key=_order):
+            job, kind, rest = job_key(key)
+            ledger = ledgers[job]
+            match kind, value:
+                case "rings", None:
+                    ledger.rings.discard(rest[0])
+                case "rings", _:
+                    ledger.rings.add(rest[0])
+                case "batches", None:
+                    ledger.batches.pop(key, None)
+                case "batches", _:
+                    yield from ledger.accept(revision, key, value)
+                case "epochs", {"epoch": epoch}:
+                    yield from ledger.commit(run.jobs[job], epoch)

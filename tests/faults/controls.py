@@ -1,0 +1,45 @@
+"""The checks can fail: on sabotaged nodes, and on doctored records."""
+
+import copy
+import time
+from pathlib import Path
+
+from . import checks, harm, record, scenarios
+from .bed import Bed
+from .doctored import DOCTORINGS
+
+# The record to doctor comes from here, since it has several terms and destroyed copies.
+DOCTORED_SCENARIO = "nodes_return_with_empty_and_old_disks"
+
+
+def _no_fault(bed: Bed):
+    bed.start_with_traffic()
+
+
+def _power_loss(bed: Bed):
+    bed.start_with_traffic()
+    with harm.power_loss(bed, bed.nodes):
+        time.sleep(1)
+
+
+# A debug build obeys ROTAMAX_SABOTAGE. For each: what is done, and the checks that may catch it.
+SABOTAGES = {
+    "fencing-off": (
+        scenarios.paused_leader,
+        {"only_the_leader_writes", "one_writer_and_none_after_its_fence"},
+    ),
+    "one-copy": (_no_fault, {"saved_means_two_machines"}),
+    "fsync-off": (_power_loss, {"saved_means_two_machines"}),
+    "mass-twice": (_no_fault, {"commits_equal_the_reference"}),
+}
+
+
+def uncaught_doctorings(folder: Path) -> list[str]:
+    events = record.load(folder)
+    missed = [check.__name__ for check in checks.CHECKS]
+    missed = [f"nothing tests {name}" for name in missed if name not in dict(DOCTORINGS)]
+    for check, doctor in DOCTORINGS:
+        doctor(doctored := copy.deepcopy(events))
+        if check not in checks.violations(checks.Run(doctored)):
+            missed.append(f"{check} missed that {doctor.__name__}")
+    return missed

@@ -1,0 +1,167 @@
+"""Ways to falsify a good record. Each must be noticed, by the check that it is filed under."""
+
+import copy
+
+from .checks import Run
+from .disks import digest_of
+from .record import STATE
+
+DOCTORINGS = []
+
+
+def caught_by(check: str):
+    return lambda doctor: DOCTORINGS.append((check, doctor))
+
+
+def _calls(events, op: str, wanted=lambda answer: True) -> list[dict]:
+    calls = [event for event in events if event["kind"] == "call" and event["op"] == op]
+    return [call for call in calls if call["answer"] and wanted(call["answer"])]
+
+
+def _writes(events, part: str) -> list[tuple[dict, list]]:
+    """(revision event, [key, value]) for each put to such a key, as the first member showed it."""
+    firsts = {e["revision"]: e for e in reversed(events) if e["kind"] == "revision"}
+    changes = [
+        (event, change) for _, event in sorted(firsts.items()) for change in event["changes"]
+    ]
+    return [(event, change) for event, change in changes if part in change[0] and change[1]]
+
+
+def _forget_copies(events, unwanted):
+    events[:] = [e for e in events if not (e["kind"] == "copy" and unwanted(e["node"], e["name"]))]
+    for scan in (event for event in events if event["kind"] == "scan"):
+        scan["copies"] = {n: t for n, t in scan["copies"].items() if not unwanted(scan["node"], n)}
+
+
+def _lasting_commit(events):
+    job = next(j for j in Run(events).jobs.values() if j.commits and not j.deleted_revision)
+    return job.commits[max(job.commits)]
+
+
+@caught_by("etcd_has_one_history")
+def a_member_forgets_a_commit(events):
+    event, _ = _writes(events, "/epochs/")[0]
+    events.append(event | {"member": "another", "changes": []})
+
+
+@caught_by("counter_rises_by_whole_commits")
+def the_counter_goes_back_in_etcd(events):
+    _writes(events, "/progress")[-1][1][1]["committed_epoch"] = -1
+
+
+@caught_by("counter_never_goes_back_for_observers")
+def a_client_sees_an_old_counter(events):
+    _calls(events, "status", lambda view: view["committed_epoch"])[-1]["answer"][
+        "committed_epoch"
+    ] -= 1
+
+
+@caught_by("counter_never_goes_back_for_observers")
+def an_answer_comes_before_its_commit(events):
+    call = _calls(events, "export")[-1]
+    call["t"] = call["end"] = events[0]["t"]
+
+
+@caught_by("saved_means_two_machines")
+def a_block_has_one_copy(events):
+    digest = _lasting_commit(events).blocks[0]["object"]["digest"]
+    keeper = next(e["node"] for e in events if e["kind"] == "copy" and digest in e["name"])
+    _forget_copies(events, lambda node, name: digest_of(name) == digest and node != keeper)
+
+
+@caught_by("saved_means_two_machines")
+def both_copies_are_on_one_machine(events):
+    for event in events:
+        if event["kind"] == "machine":
+            event["host"] = "the same"
+
+
+@caught_by("saved_means_two_machines")
+def copies_come_after_the_commit(events):
+    for event in events:
+        if event["kind"] == "copy":
+            event["since"] += 1
+
+
+@caught_by("saved_means_two_machines")
+def a_disk_is_lost_and_not_by_us(events):
+    events[:] = [event for event in events if event["kind"] != "destroyed"]
+
+
+@caught_by("lost_copies_are_made_again")
+def a_destroyed_disk_is_not_made_up_for(events):
+    for node in ("node-0", "node-1", "node-2"):
+        end = {"t": events[-1]["t"] + 1, "node": node, "names": "all", "by_restart": True}
+        events.append({"kind": "destroyed", **end})
+
+
+@caught_by("only_the_leader_writes")
+def a_deposed_leader_writes(events):
+    _, (key, ring) = _writes(events, "/rings/")[0]
+    _writes(events, "/rings/")[-1][0]["changes"].append([key + "000", ring])
+
+
+@caught_by("one_writer_and_none_after_its_fence")
+def a_batch_is_accepted_after_its_fence(events):
+    _writes(events, "/batches/")[-1][1][1]["generation"]["serial"] = 0
+
+
+@caught_by("one_writer_and_none_after_its_fence")
+def a_lap_is_accepted_twice(events):
+    event, (key, batch) = _writes(events, "/batches/")[0]
+    event["changes"].append([key + "000", copy.deepcopy(batch)])
+
+
+@caught_by("commits_equal_the_reference")
+def a_commit_has_other_bits(events):
+    _writes(events, "/epochs/")[-1][1][1]["fingerprint"] = "0" * 64
+
+
+@caught_by("answers_equal_the_reference")
+def an_answer_names_the_wrong_epoch(events):
+    call = _calls(events, "predict", lambda answer: answer["epoch"] > 1)[-1]
+    call["answer"]["epoch"] -= 1
+
+
+@caught_by("answers_equal_the_reference")
+def an_export_differs(events):
+    _calls(events, "export")[-1]["answer"]["sha256"] = "0" * 64
+
+
+@caught_by("accepted_jobs_are_never_lost")
+def a_job_is_not_listed(events):
+    _calls(events, "jobs")[-1]["answer"]["jobs"].clear()
+
+
+@caught_by("accepted_jobs_are_never_lost")
+def a_job_leaves_etcd_unasked(events):
+    job = _calls(events, "export")[-1]["job"]
+    _writes(events, "/epochs/")[-1][0]["changes"].append([f"{STATE}jobs/{job}/submission", None])
+
+
+@caught_by("one_key_gives_one_job")
+def a_retry_makes_a_second_job(events):
+    first, *_, last = _calls(events, "submit")
+    events.append(first | {"answer": last["answer"] | {"job": 999}})
+
+
+@caught_by("jobs_finish_and_can_be_read")
+def a_job_never_ends(events):
+    _calls(events, "status")[-1]["answer"]["state"] = "training"
+
+
+@caught_by("nothing_hangs_or_crashes")
+def a_command_hangs(events):
+    _calls(events, "predict")[0].update(exit=None, answer=None)
+
+
+@caught_by("memory_stays_within_budget")
+def a_node_takes_too_much(events):
+    next(e for e in events if e["kind"] == "exit" and "node" in e["host"])["peak_memory_bytes"] = (
+        1e10
+    )
+
+
+@caught_by("expectations_were_met")
+def nothing_is_answered(events):
+    events[:] = [e for e in events if e.get("op") not in ("predict", "evaluate", "export")]
