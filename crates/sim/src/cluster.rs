@@ -12,7 +12,7 @@ use crate::{
     world::{
         disk::{self, Folder},
         etcd::{self, Session},
-        executor::{Process, sleep},
+        executor::Process,
         network::{self, CLIENTS, Interface},
     },
 };
@@ -164,10 +164,10 @@ impl Cluster {
         disk::lose_power(node);
     }
 
-    pub async fn pause(&self, node: usize, duration: Duration) {
+    pub async fn pause(&self, node: usize, until: impl Future<Output = ()>) {
         let process = self.process(node);
         process.into_iter().for_each(Process::pause);
-        sleep(duration).await;
+        until.await;
         process.into_iter().for_each(Process::resume);
     }
 }

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{LocalBoxFuture, join_all};
+use rotamax_base::ErrorKind;
 use rotamax_protocol::Object;
 
 use crate::{
@@ -25,6 +26,7 @@ pub enum Fault {
     EmptyDisk,
     OldDisk,
     FullDisk,
+    FailingDisk,
     FlippedBit,
     ResetConnections,
     Isolation,
@@ -42,7 +44,7 @@ pub enum Fault {
 }
 
 /// Each fault, and what it is counted as.
-pub const FAULTS: [(Fault, &str); 21] = [
+pub const FAULTS: [(Fault, &str); 22] = [
     (Fault::Crash, "fault: crash"),
     (Fault::PowerLoss, "fault: power loss"),
     (Fault::Blackout, "fault: power loss everywhere"),
@@ -50,6 +52,7 @@ pub const FAULTS: [(Fault, &str); 21] = [
     (Fault::EmptyDisk, "fault: return with an empty disk"),
     (Fault::OldDisk, "fault: return with an old disk"),
     (Fault::FullDisk, "fault: full disk"),
+    (Fault::FailingDisk, "fault: every write fails"),
     (Fault::FlippedBit, "fault: flipped bit on disk"),
     (Fault::ResetConnections, "fault: all connections reset"),
     (Fault::Isolation, "fault: node cut off"),
@@ -91,27 +94,51 @@ pub async fn take_aim(cluster: &Cluster) -> usize {
     }
 }
 
+/// Faults of one node or one link, which a cluster with a node to spare must work round.
+pub const LASTING: [Fault; 10] = [
+    Fault::Crash,
+    Fault::PowerLoss,
+    Fault::Pause,
+    Fault::FullDisk,
+    Fault::FailingDisk,
+    Fault::Isolation,
+    Fault::OneWay,
+    Fault::RingLink,
+    Fault::CutFromEtcd,
+    Fault::EmptyDisk,
+];
+
+/// Both sides of every time-out are met often.
+pub fn any_duration() -> Duration {
+    Duration::from_millis(pick(&[200, 4000, 8000, 14_000])).mul_f64(random::fraction())
+}
+
 impl Fault {
-    pub async fn strike(self, cluster: &Cluster, node: usize) {
-        // Both sides of every time-out are met often.
-        let duration = Duration::from_millis(pick(&[200, 4000, 8000, 14_000]));
-        let duration = duration.mul_f64(random::fraction());
+    /// It lasts until `mended` is done. `duration` sets the pace of its smaller parts.
+    pub async fn strike(
+        self,
+        cluster: &Cluster,
+        node: usize,
+        duration: Duration,
+        mended: impl Future<Output = ()>,
+    ) {
         diary::note(format_args!("FAULT {self:?} of node{node} for {duration:.3?}"));
         match self {
             Self::Crash | Self::PowerLoss | Self::EmptyDisk | Self::OldDisk => {
-                self.restart(cluster, node, duration).await
+                self.restart(cluster, node, mended).await
             }
             Self::Blackout => {
                 let restart =
-                    |node| Self::PowerLoss.restart(cluster, node, random::up_to(duration));
+                    |node| Self::PowerLoss.restart(cluster, node, sleep(random::up_to(duration)));
                 let restarts = join_all(cluster.nodes().into_iter().map(restart));
                 futures::join!(restarts, etcd::outage(random::up_to(duration)));
             }
-            Self::Pause => cluster.pause(node, duration).await,
-            Self::FullDisk => {
-                disk::set_full(node, true);
-                sleep(duration).await;
-                disk::set_full(node, false);
+            Self::Pause => cluster.pause(node, mended).await,
+            Self::FullDisk | Self::FailingDisk => {
+                let kind = if self == Self::FullDisk { ErrorKind::NoRoom } else { ErrorKind::Io };
+                disk::fail_writes(node, Some(kind));
+                mended.await;
+                disk::fail_writes(node, None);
             }
             Self::FlippedBit => {
                 let copies = disk::all_copies().into_iter();
@@ -125,7 +152,7 @@ impl Fault {
             | Self::RingLink
             | Self::CutFromEtcd => {
                 let _cut = self.cut(cluster, node);
-                sleep(duration).await;
+                mended.await;
             }
             Self::Flapping => {
                 let kind =
@@ -141,14 +168,17 @@ impl Fault {
             Self::LateTransaction => {
                 etcd::hold_next(duration);
                 let then = pick(&[Self::Crash, Self::Pause, Self::CutFromEtcd]);
-                Box::pin(then.strike(cluster, node)).await;
+                let duration = any_duration();
+                let strike: LocalBoxFuture<()> =
+                    Box::pin(then.strike(cluster, node, duration, sleep(duration)));
+                strike.await;
             }
             Self::EarlyExpiry => etcd::expire_leases(),
             Self::LostBlock | Self::LostNormalizers | Self::LostData => self.destroy(cluster).await,
         }
     }
 
-    async fn restart(self, cluster: &Cluster, node: usize, downtime: Duration) {
+    async fn restart(self, cluster: &Cluster, node: usize, mended: impl Future<Output = ()>) {
         let image = if self == Self::OldDisk { disk::image(node) } else { Image::default() };
         if self == Self::OldDisk {
             sleep(random::up_to_seconds(4)).await;
@@ -161,7 +191,7 @@ impl Fault {
                 disk::replace(node, image);
             }
         }
-        sleep(downtime).await;
+        mended.await;
         cluster.boot(node);
     }
 
@@ -211,7 +241,7 @@ impl Fault {
         if chance(0.7) {
             return holders.for_each(|node| disk::flip_bit(node, digest));
         }
-        let wipe = |node| Self::EmptyDisk.restart(cluster, node, random::up_to_seconds(8));
+        let wipe = |node| Self::EmptyDisk.restart(cluster, node, sleep(random::up_to_seconds(8)));
         join_all(holders.map(wipe)).await;
     }
 }

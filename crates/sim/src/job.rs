@@ -6,7 +6,7 @@ use rotamax_base::{Buffer, Digest, Result};
 use rotamax_client::{Input, NewJob};
 use rotamax_data::{Catalogue, Parser, Piece, ReadOptions, assemble, scatter};
 use rotamax_math::mix;
-use rotamax_model::{Partial, Query, score};
+use rotamax_model::{Inheritance, Partial, Query, score};
 use rotamax_protocol::plan::{Footprint, Needs};
 use rotamax_schedule::{ClassBlock, Config, ExampleBlock, Schedule};
 use rotamax_train::{State, reference};
@@ -71,22 +71,32 @@ pub struct TinyJob {
     pub needs: Needs,
     /// As it turns out.
     pub footprint: Footprint,
+    /// The final model, for a warm start to begin from.
+    catalogue: Catalogue,
+    blocks: Vec<ClassBlock>,
 }
 
 impl JobPlan {
     /// Trains the reference, against which the job will be checked.
     pub fn prepare(self) -> Rc<TinyJob> {
-        promises::expect(|name| self.train(name).expect("the job is a valid one"))
+        promises::expect(|name| self.train(name, None).expect("the job is a valid one"))
     }
 
-    fn train(self, name: String) -> Result<TinyJob> {
+    /// The same, for a warm start from the final model of `parent`.
+    pub fn prepare_from(self, parent: &TinyJob) -> Rc<TinyJob> {
+        promises::expect(|name| self.train(name, Some(parent)).expect("the job is a valid one"))
+    }
+
+    fn train(self, name: String, parent: Option<&TinyJob>) -> Result<TinyJob> {
         let Self { seed, epochs, block_width, rings, replicas, keep_epochs, .. } = self;
-        let config = Config { seed, epochs, block_width: Some(block_width), ..Config::default() };
+        let mut config =
+            Config { seed, epochs, block_width: Some(block_width), ..Config::default() };
+        config.parent = parent.and_then(|parent| Some(parent.truths.last()?.fingerprint));
         let parts = self.write_parts();
         let (catalogue, examples) =
             ingest(parts.iter().flat_map(|part| &part.1).copied().collect())?;
         let schedule = Schedule::new(&config, catalogue.stats())?;
-        let layout = schedule.layout();
+        let (layout, epochs) = (schedule.layout(), schedule.epochs());
         let query = |index: u32| Query {
             class: Some(index % layout.shape.classes),
             nonzeros: (index..layout.shape.features).step_by(3).map(|f| (f, 0.5)).collect(),
@@ -94,8 +104,11 @@ impl JobPlan {
         let queries: Vec<Query> = (0..2).map(query).collect();
         let buffer = || Buffer::zeroed(layout.block_buffer_bytes as usize);
         let initial = (0..layout.class_blocks).map(|block| schedule.initial_block(block, buffer()));
-        let mut truths = Vec::new();
-        reference(&schedule, &examples, initial.collect(), |state| {
+        let (mut initial, mut truths) = (Vec::from_iter(initial), Vec::new());
+        if let Some(parent) = parent {
+            parent.bequeath(&catalogue, &mut initial)?;
+        }
+        let last = reference(&schedule, &examples, initial, |state| {
             truths.push(Truth::of(state, &queries, TOP.min(layout.shape.classes)));
             Ok(())
         })?;
@@ -116,6 +129,8 @@ impl JobPlan {
             parts,
             queries,
             truths,
+            catalogue,
+            blocks: last.blocks,
         })
     }
 
@@ -161,6 +176,21 @@ impl Truth {
 }
 
 impl TinyJob {
+    /// A warm start has one more than its plan says.
+    pub fn epochs(&self) -> u32 {
+        self.truths.len() as u32
+    }
+
+    fn bequeath(&self, heir: &Catalogue, blocks: &mut [ClassBlock]) -> Result<()> {
+        let inheritance = Inheritance::new(heir, &self.catalogue, &self.footprint.layout)?;
+        for block in blocks {
+            for source in inheritance.sources(block.classes()) {
+                inheritance.copy(&self.blocks[source as usize], block);
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn truth(&self, epoch: u32) -> Option<&Truth> {
         self.truths.get(epoch.checked_sub(1)? as usize)
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rotamax_base::{ErrorKind, Result};
-use rotamax_client::{Data, ModelName};
+use rotamax_client::{Data, ModelName, NewJob};
 use rotamax_protocol::{JobId, JobView, Source};
 
 use crate::{
@@ -22,15 +22,20 @@ const UPLOAD_PATIENCE: Duration = Duration::from_secs(900);
 impl Cluster {
     /// Streams the job's data in.
     pub async fn submit(&self, job: &TinyJob) -> Result<JobId> {
-        self.submit_data(job, Data::Streamed(job.inputs())).await
+        self.submit_with(job, None, None).await
     }
 
-    pub async fn submit_from(&self, job: &TinyJob, source: Source) -> Result<JobId> {
-        self.submit_data(job, Data::InPlace(source)).await
-    }
-
-    async fn submit_data(&self, job: &TinyJob, data: Data) -> Result<JobId> {
-        let view = self.client.submit(&job.submission, &data, &|_| {}).await?;
+    /// `source` stands in for streamed data, and `parent` is for a warm start.
+    pub async fn submit_with(
+        &self,
+        job: &TinyJob,
+        source: Option<Source>,
+        parent: Option<JobId>,
+    ) -> Result<JobId> {
+        let data = source.map_or_else(|| Data::Streamed(job.inputs()), Data::InPlace);
+        let parent = parent.map(|job| ModelName { job, epoch: None });
+        let job = NewJob { parent, ..job.submission.clone() };
+        let view = self.client.submit(&job, &data, &|_| {}).await?;
         promises::check_view(&view, 0);
         Ok(view.job)
     }
@@ -91,7 +96,13 @@ impl Cluster {
     /// The end of every story: the jobs finish, their models answer, and the disks hold just what
     /// they should.
     pub async fn come_to_rest(&self) {
+        let began = now();
         self.finish_jobs().await;
+        diary::count(match (now() - began).as_secs() {
+            0..10 => "at rest: jobs ended within 10 s",
+            10..40 => "at rest: jobs ended within 40 s",
+            _ => "at rest: jobs took longer",
+        });
         for job in promises::job_ids() {
             until_no(PATIENCE, async || self.failure_to_answer(job).await).await;
         }

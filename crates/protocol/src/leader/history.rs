@@ -57,7 +57,12 @@ impl History {
     }
 
     /// Says what to keep, and returns the earliest laps to run again, if anything is lost.
-    pub fn review(&mut self, cluster: &Cluster, wanted: &mut Wanted) -> Option<Goal> {
+    pub fn review(
+        &mut self,
+        cluster: &Cluster,
+        wanted: &mut Wanted,
+        may_rebuild: bool,
+    ) -> Option<Goal> {
         self.read_leases.retain(|_, &mut until| cluster.now < until);
         let (mut goal, mut needed) = (None, BTreeSet::new());
         for committed in self.epochs.iter().rev() {
@@ -74,6 +79,9 @@ impl History {
                 wanted.add(blocks, Want::KEPT);
             }
 
+            if !may_rebuild {
+                continue;
+            }
             needed.retain(|class_block| !cluster.has(block(class_block)));
             let merge = normalizers.clone().any(|object| cluster.is_lost(object));
             if merge {

@@ -236,7 +236,7 @@ impl Job {
     /// Says which objects it wants, and sets about getting back those that are lost.
     pub fn review(&mut self, cluster: &mut Cluster, wanted: &mut Wanted) {
         let saved = Want::saved(self.submission.replicas);
-        let rebuild = self.history.review(cluster, wanted);
+        let rebuild = self.history.review(cluster, wanted, self.progress.failure.is_none());
         if let (Source::Uploaded(pieces), None, true) =
             (&self.submission.source, &self.data, self.is_active())
         {

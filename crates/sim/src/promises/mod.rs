@@ -27,6 +27,7 @@ use crate::{TinyJob, diary::require, world::disk};
 pub struct JobRecords {
     pub(crate) job: Rc<TinyJob>,
     pub uploads: Vec<Object>,
+    parent: Vec<Object>,
     pub progress: Progress,
     pub data: Option<DataRecord>,
     /// By epoch and page.
@@ -42,7 +43,7 @@ pub struct JobRecords {
 impl JobRecords {
     pub fn is_active(&self) -> bool {
         let Progress { committed_epoch, cancelled, failure, .. } = &self.progress;
-        !cancelled && failure.is_none() && *committed_epoch < self.job.plan.epochs
+        !cancelled && failure.is_none() && *committed_epoch < self.job.epochs()
     }
 
     pub fn blocks(&self, epoch: u32) -> impl Iterator<Item = &SavedBlock> {
@@ -51,17 +52,20 @@ impl JobRecords {
 
     /// What it is trained from, and cannot make again.
     pub fn inputs(&self) -> Vec<Object> {
+        let mut inputs = self.parent.clone();
         match &self.data {
-            Some(data) => data.objects().copied().collect(),
-            None => self.uploads.clone(),
+            Some(data) => inputs.extend(data.objects()),
+            None if self.is_active() => inputs.extend(&self.uploads),
+            None => {}
         }
+        inputs
     }
 
     /// Every object that the cluster must keep for it.
     pub fn kept(&self) -> Vec<Object> {
         let last = self.progress.committed_epoch;
         let epochs = if self.job.plan.keep_epochs { 1..=last } else { last..=last };
-        let mut kept = if self.data.is_some() || self.is_active() { self.inputs() } else { vec![] };
+        let mut kept = self.inputs();
         kept.extend(epochs.flat_map(|epoch| self.blocks(epoch)).map(|block| block.object));
         kept.extend(self.normalizers.values().flatten().map(|span| span.object));
         kept

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rotamax_base::ErrorKind;
 use rotamax_protocol::{
     EpochView, JobId, Object, Source, Submission, Term, Ticket,
-    record::{BatchRecord, DataRecord, JobKey, Key, Progress, RingRecord},
+    record::{BatchRecord, DataRecord, JobKey, Key, ParentRecord, Progress, RingRecord},
 };
 use serde::de::DeserializeOwned;
 
@@ -96,6 +96,7 @@ impl Step {
         let records = JobRecords {
             job: ledger.expected[index].clone(),
             uploads,
+            parent: Vec::new(),
             progress: Progress::default(),
             data: None,
             pages: BTreeMap::new(),
@@ -123,6 +124,9 @@ impl Step {
             let Some(value) = value else { continue };
             match *key {
                 JobKey::Data => self.take_data(records, parse(value)),
+                JobKey::Parent => {
+                    records.parent = parse::<ParentRecord>(value).objects().copied().collect()
+                }
                 JobKey::Blocks(epoch, page) => {
                     let committed = epoch <= records.progress.committed_epoch;
                     require!(!committed, "promise 4: the blocks of epoch {epoch} were replaced");
@@ -215,6 +219,9 @@ impl Step {
             );
             self.check_commit(records, epoch, written(changes, JobKey::Epoch(epoch)));
         }
+        if new.shape.is_some() && old.shape.is_none() {
+            diary::count("jobs: admitted");
+        }
         if new.cancelled && !old.cancelled {
             diary::count("jobs: cancelled");
         }
@@ -246,7 +253,7 @@ impl Step {
         let blocks = records.blocks(epoch).map(|block| block.object);
         self.check_saved(records, &format!("the blocks of epoch {epoch}"), blocks);
         diary::count("epochs committed");
-        if epoch == records.job.plan.epochs {
+        if epoch == records.job.epochs() {
             diary::count("jobs: done");
         }
         Moment::AfterCommit.announce(self.node);

@@ -40,7 +40,7 @@ struct Drive {
     files: Image,
     /// A removal is not fsynced, so a power loss may undo it until the folder next is.
     unsynced_removals: Vec<(String, File)>,
-    full: bool,
+    write_error: Option<ErrorKind>,
 }
 
 /// An fsynced copy.
@@ -170,9 +170,9 @@ pub fn flip_bit(node: usize, digest: Digest) {
     note_if_lost(digest);
 }
 
-/// Something other than the node has taken all the room, or has given it back.
-pub fn set_full(node: usize, full: bool) {
-    with(node, |drive| drive.full = full);
+/// `NoRoom` is a disk that something other than the node has filled. `None` mends it.
+pub fn fail_writes(node: usize, kind: Option<ErrorKind>) {
+    with(node, |drive| drive.write_error = kind);
 }
 
 /// The disk of the node with this number.
@@ -222,8 +222,8 @@ struct Unnamed {
 
 impl NewFile for Unnamed {
     fn append(&mut self, bytes: &[u8]) -> Result<()> {
-        if with(self.node, |drive| drive.full) {
-            return Err(Error::no_room("no space left on device"));
+        if let Some(kind) = with(self.node, |drive| drive.write_error) {
+            return Err(Error::new(kind, "the disk takes no more"));
         }
         self.bytes.extend(bytes);
         Ok(())

@@ -1,0 +1,89 @@
+//! A whole run drawn from a seed: a cluster, its users and its faults, and then a demand that
+//! everything come right.
+//!
+//! Each seed uses only some kinds of fault. With all of them at once, the harshest would hide the
+//! rest.
+
+mod shapes;
+mod trouble;
+mod workload;
+
+use std::time::Duration;
+
+use self::workload::Workload;
+use crate::{
+    Cluster, Run,
+    diary::{self, count_of, require},
+    random::{below, chance, pick, within},
+    simulate, world,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Plot {
+    /// Nothing goes wrong, so nothing may be refused or go unanswered.
+    Calm,
+    /// The cluster is too small for the job, which it must refuse.
+    TooSmall,
+    /// One fault that is not mended until the jobs have finished in spite of it.
+    Lasting,
+    /// Many faults, which then all heal.
+    Storm,
+}
+
+pub fn run_seed(seed: u64) -> Run {
+    simulate(seed, async {
+        let nodes = match below(200) {
+            0 => within(17..=60),
+            1..=20 => within(7..=16),
+            _ => within(2..=6),
+        };
+        play(nodes as usize).await
+    })
+}
+
+pub fn run_seed_on(nodes: usize, seed: u64) -> Run {
+    simulate(seed, play(nodes))
+}
+
+async fn play(nodes: usize) {
+    let hosts = if chance(0.25) { within(2..=nodes as u32) as usize } else { nodes };
+    let plot = match below(100) {
+        0..=2 => Plot::Calm,
+        3 => Plot::TooSmall,
+        4..=13 if hosts > 3 => Plot::Lasting,
+        _ => Plot::Storm,
+    };
+    let mut jobs = shapes::draw_jobs(nodes, hosts);
+    let mut plans = shapes::draw_nodes(nodes, hosts);
+    if plot == Plot::TooSmall {
+        jobs.truncate(1);
+        shapes::starve(&mut plans, &jobs[0]);
+    } else if chance(0.7) {
+        shapes::squeeze_memory(&mut plans, &jobs, if plot == Plot::Lasting { 2 } else { 0 });
+    }
+    if matches!(plot, Plot::Calm | Plot::Storm) && chance(0.1) {
+        shapes::squeeze_disks(&mut plans, &jobs);
+    }
+    world::set_latency(Duration::from_millis(pick(&[1, 5, 40])));
+    jobs.iter().for_each(|job| diary::note(format_args!("{:?}", job.plan)));
+    plans.iter().for_each(|plan| diary::note(format_args!("{plot:?}: {plan:?}")));
+    let cluster = Cluster::start(plans).await;
+    let workload = Workload::new(&cluster, jobs, plot == Plot::Calm);
+    match plot {
+        Plot::Calm | Plot::TooSmall => workload.run().await,
+        Plot::Lasting => trouble::outlast(&cluster, workload.run()).await,
+        Plot::Storm => futures::join!(workload.run(), trouble::storm(&cluster)).0,
+    }
+    if chance(0.005) {
+        cluster.come_to_a_long_rest().await
+    } else {
+        cluster.come_to_rest().await
+    }
+    match plot {
+        Plot::Calm => require!(count_of("jobs: refused") == 0, "a job that fits was refused"),
+        Plot::TooSmall => {
+            require!(count_of("jobs: admitted") == 0, "promise 5: the job cannot fit")
+        }
+        _ => {}
+    }
+}

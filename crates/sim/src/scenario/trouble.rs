@@ -1,0 +1,75 @@
+//! Which faults a seed draws, and when.
+
+use std::time::Duration;
+
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+
+use crate::{
+    Cluster, Weather, diary,
+    faults::{FAULTS, LASTING, any_duration, take_aim},
+    promises,
+    random::{self, chance, pick, within},
+    sleep,
+};
+
+pub async fn outlast(cluster: &Cluster, users: impl Future<Output = ()>) {
+    let users = users.shared();
+    let fault = async {
+        let node = take_aim(cluster).await;
+        diary::count("faults that lasted until the jobs were done");
+        let finish = users.clone().then(|()| cluster.finish_jobs());
+        pick(&LASTING).strike(cluster, node, Duration::MAX, finish).await;
+    };
+    futures::join!(users.clone(), fault);
+}
+
+pub async fn storm(cluster: &Cluster) {
+    let sometimes = |most: f64| if chance(0.25) { most * random::fraction() } else { 0.0 };
+    // A ring is dropped whole after any fault, so a large one can bear few per message.
+    let per_message = 0.02 / cluster.nodes().len() as f64;
+    let weather = Weather {
+        stall: sometimes(per_message),
+        reset: sometimes(per_message),
+        flipped_bit: sometimes(per_message),
+        replay: sometimes(0.3),
+        failed_fsync: sometimes(0.1),
+        unknown_outcome: sometimes(0.2),
+        stale_peek: sometimes(0.5),
+    };
+    diary::note(format_args!("{weather:?}"));
+    weather.begin();
+    let kinds: Vec<_> = (0..pick(&[1, 2, 3, 8])).map(|_| pick(&FAULTS)).collect();
+    let mut striking = FuturesUnordered::new();
+    for _ in 0..within(1..=8) {
+        let node = while_driving(&mut striking, take_aim(cluster)).await;
+        let (fault, name) = pick(&kinds);
+        diary::count(name);
+        if promises::unfinished_job().is_some() {
+            diary::count("faults while a job was running");
+        }
+        let duration = any_duration();
+        striking.push(fault.strike(cluster, node, duration, sleep(duration)));
+        if chance(0.4) {
+            while striking.next().await.is_some() {}
+        }
+    }
+    while striking.next().await.is_some() {}
+    Weather::default().begin();
+    diary::note(format_args!("everything is healed"));
+}
+
+/// Runs `work`, and meanwhile the faults that are under way.
+async fn while_driving<T>(
+    faults: &mut FuturesUnordered<impl Future<Output = ()>>,
+    work: impl Future<Output = T>,
+) -> T {
+    let drive = async {
+        while faults.next().await.is_some() {}
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        never = drive => never,
+        value = work => value,
+    }
+}

@@ -1,0 +1,108 @@
+//! Users who submit, watch, query, cancel and delete.
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use futures::future::join_all;
+use rotamax_base::{Error, ErrorKind};
+use rotamax_client::ModelName;
+use rotamax_protocol::{JobId, Source};
+use tempfile::TempDir;
+
+use crate::{
+    Cluster, JobRecords, TinyJob,
+    diary::{self, require},
+    promises::{job_ids, records},
+    random::{self, below, chance, pick, within},
+    sleep,
+};
+
+pub struct Workload {
+    cluster: Cluster,
+    jobs: Vec<Rc<TinyJob>>,
+    is_calm: bool,
+    /// Real files, for the jobs whose nodes read their data for themselves.
+    folders: RefCell<Vec<TempDir>>,
+}
+
+fn find_job(is_it: impl Fn(&JobRecords) -> bool) -> Option<JobId> {
+    job_ids().into_iter().find(|&id| records(id).is_some_and(|records| is_it(&records)))
+}
+
+impl Workload {
+    pub fn new(cluster: &Cluster, jobs: Vec<Rc<TinyJob>>, is_calm: bool) -> Self {
+        Self { cluster: cluster.clone(), jobs, is_calm, folders: RefCell::default() }
+    }
+
+    pub async fn run(&self) {
+        join_all(self.jobs.iter().enumerate().map(async |(index, job)| {
+            sleep(random::up_to_seconds(if index == 0 { 0 } else { 8 })).await;
+            if let Some(id) = self.submit(job).await {
+                self.follow(id, job.epochs()).await;
+            }
+        }))
+        .await;
+    }
+
+    async fn submit(&self, job: &TinyJob) -> Option<JobId> {
+        let parent = match job.submission.config.parent {
+            Some(_) => Some(self.await_parent().await?),
+            None => None,
+        };
+        let source = match find_job(|it| it.data.is_some() && it.job.parts == job.parts) {
+            Some(other) if chance(0.4) => Some(Source::SameAs(other)),
+            _ => chance(0.15).then(|| self.share(job)),
+        };
+        let submitted = self.cluster.submit_with(job, source, parent).await;
+        submitted.map_err(|error| self.decline("submissions that failed", &error)).ok()
+    }
+
+    /// A warm start begins from the first job, if that is done soon.
+    async fn await_parent(&self) -> Option<JobId> {
+        let first = &self.jobs[0];
+        for _ in 0..40 {
+            let is_done = |it: &JobRecords| it.progress.committed_epoch == first.epochs();
+            if let Some(parent) = find_job(|it| Rc::ptr_eq(&it.job, first) && is_done(it)) {
+                diary::count("jobs: warm starts");
+                return Some(parent);
+            }
+            sleep(Duration::from_millis(500)).await;
+        }
+        None
+    }
+
+    fn share(&self, job: &TinyJob) -> Source {
+        let folder = TempDir::new().expect("there is a temporary folder");
+        for (name, text) in &job.parts {
+            std::fs::write(folder.path().join(name), text).expect("it has room");
+        }
+        let path = folder.path().to_string_lossy().into_owned();
+        self.folders.borrow_mut().push(folder);
+        Source::Shared(vec![path])
+    }
+
+    /// Under faults any request may fail. It is the answers that are checked.
+    fn decline(&self, what: &'static str, error: &Error) {
+        diary::note(format_args!("{what}: {error}"));
+        diary::count(what);
+        require!(!self.is_calm || error.kind == ErrorKind::NotFound, "in calm weather: {error}");
+    }
+
+    async fn follow(&self, job: JobId, epochs: u32) {
+        let (cluster, gap) = (&self.cluster, Duration::from_millis(pick(&[200, 2000, 5000])));
+        for _ in 0..below(8) {
+            sleep(random::up_to(gap)).await;
+            let name = ModelName { job, epoch: chance(0.3).then(|| within(1..=epochs)) };
+            let asked = match chance(0.4) {
+                true => cluster.look(job).await.map(drop),
+                false => cluster.query(name, random::up_to(gap)).await.map(drop),
+            };
+            asked.unwrap_or_else(|error| self.decline("answers: declined", &error));
+        }
+        if chance(0.2) {
+            sleep(random::up_to(gap)).await;
+            let ended =
+                if chance(0.6) { cluster.delete(job).await } else { cluster.cancel(job).await };
+            ended.unwrap_or_else(|error| self.decline("answers: declined", &error));
+        }
+    }
+}
