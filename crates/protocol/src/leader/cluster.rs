@@ -174,6 +174,9 @@ impl Cluster {
                 (self.members[node].quarrels[peer] > 1).then_some(worse)
             }
             None if failure.error.kind == ErrorKind::Io => Some(node),
+            None if failure.error.kind == ErrorKind::NoRoom && failure.memory_bytes.is_none() => {
+                Some(node)
+            }
             _ => None,
         };
         if let Some(suspect) = suspect {

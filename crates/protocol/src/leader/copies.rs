@@ -130,10 +130,13 @@ impl Cluster {
         self.copying.entry(object.digest).or_default().insert(to.clone(), claim);
     }
 
-    /// Whether `node` has an object that many nodes need. If not, it is sent one in its turn: each
+    /// Whether `node` can use an object that many need. If not, it is sent one in its turn: each
     /// new holder serves the next few, so that a thousand nodes do not all ask the same two.
     pub fn spread(&mut self, object: Object, node: &NodeName) -> bool {
-        if self.holders(&object).any(|holder| holder == node) {
+        // A suspect's disk may never take it, so it reads from the holders instead.
+        if self.holders(&object).any(|holder| holder == node)
+            || self.is_benched(&self.members[node])
+        {
             return true;
         }
         let copying = self.copying.get(&object.digest);

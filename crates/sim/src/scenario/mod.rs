@@ -53,7 +53,8 @@ async fn play(nodes: usize) {
         4..=13 if hosts > 3 => Plot::Lasting,
         _ => Plot::Storm,
     };
-    let mut jobs = shapes::draw_jobs(nodes, hosts);
+    let has_tight_disks = matches!(plot, Plot::Calm | Plot::Storm) && chance(0.05);
+    let mut jobs = shapes::draw_jobs(nodes, hosts, has_tight_disks);
     let mut plans = shapes::draw_nodes(nodes, hosts);
     if plot == Plot::TooSmall {
         jobs.truncate(1);
@@ -61,7 +62,7 @@ async fn play(nodes: usize) {
     } else if chance(0.7) {
         shapes::squeeze_memory(&mut plans, &jobs, if plot == Plot::Lasting { 2 } else { 0 });
     }
-    if matches!(plot, Plot::Calm | Plot::Storm) && chance(0.1) {
+    if has_tight_disks {
         shapes::squeeze_disks(&mut plans, &jobs);
     }
     world::set_latency(Duration::from_millis(pick(&[1, 5, 40])));

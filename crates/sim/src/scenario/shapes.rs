@@ -12,7 +12,8 @@ use crate::{
     random::{self, below, chance, pick, within},
 };
 
-pub fn draw_jobs(nodes: usize, hosts: usize) -> Vec<Rc<TinyJob>> {
+/// `many_classes` makes the weights outweigh the data, as they do in real jobs.
+pub fn draw_jobs(nodes: usize, hosts: usize, many_classes: bool) -> Vec<Rc<TinyJob>> {
     let nodes = nodes as u32;
     let draw = || JobPlan {
         data_seed: random::bits(),
@@ -26,6 +27,10 @@ pub fn draw_jobs(nodes: usize, hosts: usize) -> Vec<Rc<TinyJob>> {
         replicas: if hosts > 2 && chance(0.15) { 3 } else { 2 },
         keep_epochs: chance(0.25),
         user: pick(&["ada", "bo"]),
+    };
+    let draw = || match draw() {
+        plan if many_classes => JobPlan { classes: plan.rows.min(60), parts: nodes, ..plan },
+        plan => plan,
     };
     let mut plans = vec![draw()];
     for _ in 0..pick(&[0, 0, 0, 1, 1, 2]) {
@@ -84,7 +89,9 @@ pub fn squeeze_memory(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], spare: usize
 pub fn squeeze_disks(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>]) {
     let all_left: u64 = jobs.iter().map(|job| job.needs.final_disk_bytes()).sum();
     let mut specs: Vec<NodeSpec> = plans.iter().enumerate().map(|(i, plan)| plan.spec(i)).collect();
-    let mut disk_bytes = 1024;
+    // A piece is parsed and scattered on one disk. Real pieces are a sliver of it, and these are not.
+    let piece_rows = jobs.iter().map(|job| job.plan.rows.div_ceil(job.plan.parts));
+    let mut disk_bytes = 2048 + 300 * u64::from(piece_rows.sum::<u32>());
     let mut all_fit = |disk_bytes| {
         specs.iter_mut().for_each(|spec| spec.disk_bytes = disk_bytes);
         jobs.iter().all(|job| {

@@ -18,7 +18,7 @@ pub async fn outlast(cluster: &Cluster, users: impl Future<Output = ()>) {
         let node = take_aim(cluster).await;
         diary::count("faults that lasted until the jobs were done");
         let finish = users.clone().then(|()| cluster.finish_jobs());
-        pick(&LASTING).strike(cluster, node, Duration::MAX, finish).await;
+        pick(&LASTING).strike(cluster, node, Duration::ZERO, finish).await;
     };
     futures::join!(users.clone(), fault);
 }

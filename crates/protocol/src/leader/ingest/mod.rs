@@ -56,6 +56,8 @@ struct PieceState {
     origin: Origin,
     parsed: Slot<Parsed>,
     runs: Slot<Vec<Object>>,
+    /// Since it was last parsed. The disk that has its chunks may be unable to take its runs.
+    scatter_failed: bool,
 }
 
 /// Starts steps where there is room, and keeps count of their faults.
@@ -165,12 +167,12 @@ impl Ingest {
                     return Err(Error::bad_input("it changed while it was being read")
                         .at(&state.piece.name));
                 }
-                state.parsed.output = Some(parsed);
+                (state.parsed.output, state.scatter_failed) = (Some(parsed), false);
             }
-            if let Some(Outcome::Scattered(runs)) =
-                self.foreman.collect(cluster, &mut state.runs.claim)?
-            {
-                state.runs.output = Some(runs);
+            let was_running = state.runs.claim.is_some();
+            match self.foreman.collect(cluster, &mut state.runs.claim)? {
+                Some(Outcome::Scattered(runs)) => state.runs.output = Some(runs),
+                _ => state.scatter_failed |= was_running && state.runs.claim.is_none(),
             }
         }
         Ok(())

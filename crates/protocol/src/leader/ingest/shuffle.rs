@@ -81,8 +81,10 @@ impl Ingest {
             let Some(node) = cluster
                 .holders(&parsed.chunks[0])
                 .filter(has_all)
-                .max_by_key(|node| cluster.members[*node].spec.memory_bytes)
-                .cloned()
+                .map(|node| &cluster.members[node])
+                .filter(|member| !(state.scatter_failed && cluster.is_benched(member)))
+                .max_by_key(|member| (!cluster.is_benched(member), member.spec.memory_bytes))
+                .map(|member| member.name().clone())
             else {
                 self.parse(cluster, index, submission)?;
                 continue;
