@@ -223,6 +223,13 @@ fn check_trainable(summary: &Summary) -> Result<()> {
         Some(only) if summary.labels.len() == 1 => {
             format!("every row has the label `{only}`, and a classifier needs at least two classes")
         }
+        Some(first)
+            if summary.features.is_empty() && summary.text_rows == 0 && first.contains(',') =>
+        {
+            format!(
+                "no row has a feature, and `{first}` looks like CSV; convert it to LIBSVM or Parquet"
+            )
+        }
         Some(_) if summary.features.len() >= u32::MAX as usize => "too many features".to_owned(),
         Some(_) => return Ok(()),
     };

@@ -94,7 +94,7 @@ impl Synth {
             for start in rows.clone().step_by(batch_rows as usize) {
                 text.clear();
                 self.write_rows(start..rows.end.min(start + batch_rows), &mut text);
-                file.write_all(&text)?;
+                file.as_file_mut().write_all(&text)?;
             }
             file.persist(path)?;
             Ok(())

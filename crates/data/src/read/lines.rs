@@ -48,7 +48,7 @@ impl<'a> Lines<'a> {
             let found = memchr::memchr2(b'\n', 0, unsearched);
             if found.is_some_and(|at| unsearched[at] == 0) {
                 return Err(Error::bad_input(
-                    "this is binary data or UTF-16, not text; convert it to UTF-8 or Parquet",
+                    "this is binary data or UTF-16, not text; only gzip, zstd and bzip2 are unpacked",
                 ));
             }
             searched += found.unwrap_or(unsearched.len());

@@ -20,19 +20,20 @@ const COMPRESSED_BUFFER_BYTES: usize = 64 << 10;
 enum Compression {
     Gzip,
     Zstd,
+    Bzip2,
 }
 
 /// The format of a stored part, if one can start reading it in the middle.
 pub fn cuttable(name: &str) -> Result<Option<Format>> {
     let head = read_head(&mut store::open(name, 0)?).map_err(|e| read_error(e).at(name))?;
     Ok(Some(format(name, &head))
-        .filter(|&seen| seen != Format::Rows && compression(&head).is_none()))
+        .filter(|&seen| seen != Format::Rows && compression(name, &head).is_none()))
 }
 
 /// The part's bytes, decompressed, and their format.
 pub fn unwrap<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream<'a>, Format)> {
     let mut head = read_head(&mut stream)?;
-    if let Some(compression) = compression(&head) {
+    if let Some(compression) = compression(name, &head) {
         stream = decompress(compression, Box::new(Cursor::new(head).chain(stream)))?;
         head = read_head(&mut stream)?;
     }
@@ -46,13 +47,23 @@ fn read_head(stream: &mut Stream) -> io::Result<Vec<u8>> {
     Ok(head)
 }
 
-fn compression(head: &[u8]) -> Option<Compression> {
+fn compression(name: &str, head: &[u8]) -> Option<Compression> {
     match head {
         [0x1f, 0x8b, ..] => Some(Compression::Gzip),
+        [b'B', b'Z', b'h', b'1'..=b'9', 0x31 | 0x17, 0x41 | 0x72, 0x59 | 0x45, ..] => {
+            Some(Compression::Bzip2)
+        }
         // Parallel zstd starts with a skippable frame.
         [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
             Some(Compression::Zstd)
         }
+        // A compressed file that was cut before its mark must not pass for a short plain one.
+        _ if head.len() < 8 => match name.rsplit('.').next() {
+            Some("gz") => Some(Compression::Gzip),
+            Some("zst") => Some(Compression::Zstd),
+            Some("bz2") => Some(Compression::Bzip2),
+            _ => None,
+        },
         _ => None,
     }
 }
@@ -65,7 +76,7 @@ fn format(name: &str, head: &[u8]) -> Format {
     if head.starts_with(rows_file::MAGIC) {
         return Format::Rows;
     }
-    let name = name.trim_end_matches(".gz").trim_end_matches(".zst");
+    let name = name.trim_end_matches(".gz").trim_end_matches(".zst").trim_end_matches(".bz2");
     let extension = name.rsplit_once('.').map_or("", |(_, extension)| extension);
     match extension {
         "parquet" => return Format::Parquet,
@@ -107,6 +118,9 @@ fn decompress(compression: Compression, stream: Stream) -> io::Result<Stream> {
     Ok(match compression {
         Compression::Gzip => {
             Box::new(Decoded(flate2::bufread::MultiGzDecoder::new(stream), "gzip"))
+        }
+        Compression::Bzip2 => {
+            Box::new(Decoded(bzip2::bufread::MultiBzDecoder::new(stream), "bzip2"))
         }
         Compression::Zstd => Box::new(Decoded(zstd::Decoder::with_buffer(stream)?, "zstd")),
     })

@@ -4,7 +4,7 @@ use rotamax_data::{
     scatter,
 };
 
-use crate::{Folder, gzip, load, load_bytes, synthetic, upload, zstd};
+use crate::{Folder, bzip2, gzip, load, load_bytes, synthetic, upload, zstd};
 
 #[test]
 fn a_bad_line_is_named_with_its_fix() {
@@ -30,7 +30,10 @@ fn a_bad_line_is_named_with_its_fix() {
         (b"nan 1:1", "the label is nan"),
         (b"1,2 1:1", "the row has several labels; keep one, or use --first-label"),
         (b"\xff 1:1", "the label `\u{fffd}` is not UTF-8 text"),
-        (b"b\x001:1", "this is binary data or UTF-16, not text; convert it to UTF-8 or Parquet"),
+        (
+            b"b\x001:1",
+            "this is binary data or UTF-16, not text; only gzip, zstd and bzip2 are unpacked",
+        ),
     ] {
         let path = folder.write("a.svm", [b"# comment\na 1:1\n", line, b"\nc 1:1\n"].concat());
         assert_eq!(folder.refusal(load(path)), format!("a.svm:3: {complaint}"));
@@ -58,13 +61,18 @@ fn threads_report_the_first_of_many_errors() {
 #[test]
 fn damaged_compression_is_refused_wherever_it_ends() {
     let (folder, text) = (Folder::new(), synthetic(500));
-    for (name, bytes) in [("gzip", gzip(&text)), ("zstd", zstd(&text))] {
-        for length in [5, 100, bytes.len() / 2, bytes.len() - 1] {
+    let files = [
+        ("gzip", "a.gz", gzip(&text)),
+        ("zstd", "a.zst", zstd(&text)),
+        ("bzip2", "a.bz2", bzip2(&text)),
+    ];
+    for (kind, name, bytes) in files {
+        for length in [0, 1, 5, 100, bytes.len() / 2, bytes.len() - 1] {
             let message = folder.refusal(load(folder.write(name, &bytes[..length])));
             assert!(message.starts_with(name), "{message}");
             assert!(
-                message.contains(&format!(": the {name} data is cut short or damaged")),
-                "{message}"
+                message.contains(&format!(": the {kind} data is cut short or damaged")),
+                "{length}: {message}"
             );
         }
     }
@@ -85,6 +93,12 @@ fn data_that_cannot_be_trained_on_is_refused() {
     assert_eq!(
         folder.refusal(ingest(&twice, &IngestOptions::default())),
         "d/../b: the file is given twice"
+    );
+    let table = folder.write("f", "a,0.5,1\nb,1.5,0\n");
+    assert!(
+        folder
+            .refusal(load(table))
+            .starts_with("f: no row has a feature, and `a,0.5,1` looks like CSV")
     );
     folder.write("e/1", "x 1:1\n");
     folder.write("e/2", "y\tsome words\n");

@@ -102,3 +102,19 @@ fn a_damaged_file_is_refused_without_a_crash() {
         }
     });
 }
+
+#[test]
+fn a_page_header_cannot_ask_for_gigabytes() {
+    let folder = files();
+    let tiny = fs::read(folder.path().join("tiny.parquet")).unwrap();
+    let huge = [0xfe, 0xff, 0xff, 0xff, 0x07];
+    // The first page is a dictionary. Its header has its size at byte 7 and its entries at byte 12.
+    assert_eq!([tiny[6], tiny[8], tiny[10], tiny[11], tiny[13]], [0x15, 0x15, 0x4c, 0x15, 0x15]);
+    for (at, complaint) in
+        [(7, "a page is damaged, or over 256.0 MiB"), (12, "a dictionary is damaged")]
+    {
+        let path = folder.write("a.parquet", [&tiny[..at], &huge, &tiny[at + 1..]].concat());
+        let message = folder.refusal(load(path));
+        assert!(message.contains(complaint), "{message}");
+    }
+}

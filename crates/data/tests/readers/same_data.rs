@@ -8,7 +8,7 @@ use rotamax_data::{
     synth::{Spec, Synth},
 };
 
-use crate::{Folder, gzip, load, load_bytes, rows_of, synthetic, upload, zstd};
+use crate::{Folder, bzip2, gzip, load, load_bytes, rows_of, synthetic, upload, zstd};
 
 type Row = (u32, f32, BTreeMap<u32, f32>);
 
@@ -54,10 +54,11 @@ proptest! {
         let folder = Folder::new();
         for (i, rows) in rows.chunks(per_file).enumerate() {
             let (text, (head, tail)) = (libsvm(rows), rows.split_at(rows.len() / 2));
-            let bytes = match i % 4 {
+            let bytes = match i % 5 {
                 0 => text.into_bytes(),
                 1 => [gzip(libsvm(head)), gzip(libsvm(tail))].concat(),
                 2 => [zstd(libsvm(head)), zstd(libsvm(tail))].concat(),
+                3 => [bzip2(libsvm(head)), bzip2(libsvm(tail))].concat(),
                 _ => text.trim_end().into(),
             };
             folder.write(&format!("part-{i}"), bytes);

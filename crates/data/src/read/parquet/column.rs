@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use parquet::{
     basic::{ConvertedType, Type},
-    column::reader::{ColumnReader, ColumnReaderImpl},
+    column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader},
     data_type::{BoolType, ByteArrayType, DataType, DoubleType, FloatType, Int32Type, Int64Type},
     errors::Result as ParquetResult,
     file::reader::RowGroupReader,
@@ -12,7 +12,7 @@ use parquet::{
 };
 use rotamax_base::{Error, Result};
 
-use super::failure;
+use super::{failure, pages::CheckedPages};
 
 const BATCH_ROWS: usize = 256;
 
@@ -95,7 +95,9 @@ pub struct Column {
 
 impl Column {
     pub fn open(group: &dyn RowGroupReader, index: usize) -> Result<Self> {
-        let batch = match group.get_column_reader(index).map_err(failure)? {
+        let about = group.metadata().column(index).column_descr_ptr();
+        let pages = CheckedPages(group.get_column_page_reader(index).map_err(failure)?);
+        let batch = match get_column_reader(about.clone(), Box::new(pages)) {
             ColumnReader::BoolColumnReader(reader) => AnyBatch::Boolean(Batch::new(reader)),
             ColumnReader::Int32ColumnReader(reader) => AnyBatch::Int32(Batch::new(reader)),
             ColumnReader::Int64ColumnReader(reader) => AnyBatch::Int64(Batch::new(reader)),
@@ -104,7 +106,6 @@ impl Column {
             ColumnReader::ByteArrayColumnReader(reader) => AnyBatch::Text(Batch::new(reader)),
             _ => unreachable!("a column's kind is checked when it is chosen"),
         };
-        let about = group.metadata().column(index).column_descr_ptr();
         Ok(Self { about, batch, defined: vec![], repeated: vec![], levels: 0..0, next_value: 0 })
     }
 

@@ -2,6 +2,7 @@
 
 mod choice;
 mod column;
+mod pages;
 mod source;
 
 use std::{cell::Cell, fmt::Write, io, ops::Range, panic, sync::Once};
@@ -25,8 +26,10 @@ pub use source::Source;
 
 /// The footer's length, and then `PAR1`.
 const TAIL_BYTES: u64 = 8;
+const LARGEST_PAGE_BYTES: u64 = 256 << 20;
 
 struct Parquet {
+    source: Source,
     file: SerializedFileReader<Source>,
     chosen: Columns<usize>,
     tokenizer: text::Tokenizer,
@@ -44,24 +47,23 @@ pub(super) fn decoder(
     purpose: Purpose,
 ) -> Result<Box<dyn Decoder>> {
     guarded(|| {
-        let file = SerializedFileReader::new(source).map_err(failure)?;
+        let file = SerializedFileReader::new(source.clone()).map_err(failure)?;
         let metadata = file.metadata();
         let chosen = Columns::choose(metadata.file_metadata().schema_descr(), options, purpose)?;
         let (start, end) = piece.range.unwrap_or((0, u64::MAX));
         let groups = groups_in(metadata.row_groups(), start..end);
         let row = metadata.row_groups()[..groups.start].iter().map(rows).sum();
         let tokenizer = text::Tokenizer::new(options.ngrams);
-        Ok(
-            Box::new(Parquet {
-                file,
-                chosen,
-                tokenizer,
-                groups,
-                columns: None,
-                row,
-                group_end: row,
-            }) as _,
-        )
+        Ok(Box::new(Parquet {
+            source,
+            file,
+            chosen,
+            tokenizer,
+            groups,
+            columns: None,
+            row,
+            group_end: row,
+        }) as _)
     })
 }
 
@@ -101,10 +103,14 @@ fn rows(group: &RowGroupMetaData) -> u64 {
 }
 
 impl Decoder for Parquet {
-    fn next_row(&mut self, row: &mut RawRow, _: usize) -> Result<bool> {
+    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool> {
         guarded(|| {
             while self.row == self.group_end {
                 let Some(index) = self.groups.next() else { return Ok(false) };
+                // A page may take the memory that parsing the longest line would.
+                self.source.set_largest_page(
+                    LARGEST_PAGE_BYTES.min((longest_line as u64).saturating_mul(8)),
+                );
                 let group = self.file.get_row_group(index).map_err(failure)?;
                 self.group_end += rows(group.metadata());
                 self.columns = Some(self.chosen.open(|column| Column::open(&*group, column))?);

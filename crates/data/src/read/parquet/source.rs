@@ -3,10 +3,13 @@
 use std::{
     collections::VecDeque,
     fs::File,
-    io::{self, BufReader, Cursor, Read, Seek, SeekFrom},
+    io::{self, BufRead, BufReader, Cursor, Read, Seek, SeekFrom},
     ops::Range,
     os::unix::fs::FileExt,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -14,8 +17,9 @@ use parquet::{
     errors::ParquetError,
     file::reader::{ChunkReader, Length},
 };
-use rotamax_base::{Error, Result};
+use rotamax_base::{ByteSize, Error, Result};
 
+use super::pages;
 use crate::{
     read::read_error,
     s3,
@@ -30,6 +34,7 @@ const WINDOW_BYTES: u64 = s3::FULL_REQUEST_BYTES / 2;
 pub struct Source {
     len: u64,
     place: Arc<Place>,
+    largest_page_bytes: Arc<AtomicU64>,
 }
 
 enum Place {
@@ -44,7 +49,7 @@ impl Source {
             return Self::of_file(store::open_file(name)?);
         }
         let object = s3::Object::open(name)?;
-        Ok(Self { len: object.len(), place: Arc::new(Place::Object(object, Mutex::default())) })
+        Ok(Self::new(object.len(), Place::Object(object, Mutex::default())))
     }
 
     /// Copies a whole part, or what [`Self::excerpts`] gave, to a nameless temporary file.
@@ -62,7 +67,15 @@ impl Source {
     }
 
     fn of_file(file: File) -> Result<Self> {
-        Ok(Self { len: file.metadata()?.len(), place: Arc::new(Place::File(file)) })
+        Ok(Self::new(file.metadata()?.len(), Place::File(file)))
+    }
+
+    fn new(len: u64, place: Place) -> Self {
+        Self { len, place: Arc::new(place), largest_page_bytes: Arc::new(u64::MAX.into()) }
+    }
+
+    pub fn set_largest_page(&self, bytes: u64) {
+        self.largest_page_bytes.store(bytes, Relaxed);
     }
 
     /// Each range as its start, its length and its bytes.
@@ -145,7 +158,13 @@ impl ChunkReader for Source {
     type T = BufReader<Reader>;
 
     fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
-        Ok(BufReader::new(Reader { source: self.clone(), range: start..self.len }))
+        let mut reader = BufReader::new(Reader { source: self.clone(), range: start..self.len });
+        let largest = self.largest_page_bytes.load(Relaxed);
+        if pages::claimed_bytes(reader.fill_buf()?).is_some_and(|bytes| bytes > largest) {
+            let problem = format!("a page is damaged, or over {}", ByteSize(largest));
+            return Err(ParquetError::General(problem));
+        }
+        Ok(reader)
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
