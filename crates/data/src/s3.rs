@@ -5,13 +5,12 @@ use std::{
     io::{self, Read},
     ops::Range,
     sync::{Arc, LazyLock, Mutex, mpsc},
-    time::Duration,
 };
 
 use bytes::{Buf, Bytes};
-use futures::TryStreamExt;
+use futures::{TryStreamExt, stream::BoxStream};
 use object_store::{
-    GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+    GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
     path::Path,
 };
@@ -21,18 +20,21 @@ use tokio::runtime::Runtime;
 use crate::store::{Entry, is_bookkeeping};
 
 const SCHEME: &str = "s3://";
-/// Requests start small, for a look at a part's head, and grow to where their latency is hidden.
+/// The first request is small, since it is often only a look at a part's head.
 const FIRST_REQUEST_BYTES: u64 = 32 << 10;
-pub const FULL_REQUEST_BYTES: u64 = 4 << 20;
+const FULL_REQUEST_BYTES: u64 = 16 << 20;
+/// A node's memory limit counts stacks in full.
+const THREADS: usize = 2;
+const STACK_BYTES: usize = 512 << 10;
 
-/// Requests run on a thread of their own, so a caller may be inside another runtime or none.
+/// Requests run on threads of their own, so a caller may be inside another runtime or none.
 static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
     // An error means that the program has chosen a provider already.
     #[allow(deprecated, reason = "ring builds without CMake, and the cluster uses it already")]
     let _ = rustls::crypto::ring::default_provider().install_default();
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
-    builder.worker_threads(threads).thread_name("s3").enable_all().build()
+    builder.worker_threads(THREADS).max_blocking_threads(THREADS).thread_stack_size(STACK_BYTES);
+    builder.thread_name("s3").enable_all().build()
 });
 static BUCKETS: Mutex<BTreeMap<String, Arc<AmazonS3>>> = Mutex::new(BTreeMap::new());
 
@@ -44,7 +46,7 @@ pub fn is_address(name: &str) -> bool {
 pub fn list(address: &str) -> Result<Vec<Entry>> {
     let (bucket_name, bucket, key) = resolve(address)?;
     let depth = key.parts().count();
-    let objects = Request::start(async move {
+    let objects = wait_for(async move {
         match if depth == 0 { None } else { Some(bucket.head(&key).await) } {
             Some(Ok(object)) => Ok(vec![object]),
             None | Some(Err(object_store::Error::NotFound { .. })) => {
@@ -53,7 +55,7 @@ pub fn list(address: &str) -> Result<Vec<Entry>> {
             Some(Err(error)) => Err(error),
         }
     });
-    let mut objects: Vec<ObjectMeta> = objects.wait().map_err(|error| error.at(address))?;
+    let mut objects: Vec<ObjectMeta> = objects.map_err(|error| error.at(address))?;
     objects.retain(|object| {
         let mut names = object.location.parts().skip(depth);
         // Consoles and Hadoop stand an empty object in for each folder.
@@ -77,8 +79,7 @@ fn resolve(address: &str) -> Result<(&str, Arc<AmazonS3>, Path)> {
 }
 
 fn connect(bucket: &str) -> object_store::Result<AmazonS3> {
-    let retry = RetryConfig { retry_timeout: Duration::from_secs(60), ..RetryConfig::default() };
-    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
     // Whoever writes an `http://` endpoint means it.
     let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
     let mut endpoints = endpoints.iter().filter_map(|key| builder.get_config_value(key));
@@ -86,30 +87,25 @@ fn connect(bucket: &str) -> object_store::Result<AmazonS3> {
     builder.with_allow_http(plain).build()
 }
 
-struct Request<T>(Result<mpsc::Receiver<object_store::Result<T>>>);
-
-impl<T: Send + 'static> Request<T> {
-    fn start(work: impl Future<Output = object_store::Result<T>> + Send + 'static) -> Self {
-        let (answer, receiver) = mpsc::sync_channel(1);
-        Self(RUNTIME.as_ref().map_err(Error::unavailable).map(|runtime| {
-            runtime.spawn(async move { answer.send(work.await).is_ok() });
-            receiver
-        }))
-    }
-
-    fn wait(self) -> Result<T> {
-        use object_store::Error::{NotFound, PermissionDenied, Precondition, Unauthenticated};
-        let answer = self.0?.recv().map_err(|_| Error::unavailable("the S3 client failed"))?;
-        answer.map_err(|error| match error {
-            _ if error.to_string().contains("NoSuchBucket") => Error::bad_input("no such bucket"),
-            NotFound { .. } => Error::bad_input("no such object"),
-            Precondition { .. } => Error::bad_input("the object changed while it was being read"),
-            PermissionDenied { .. } | Unauthenticated { .. } => {
-                Error::bad_input("access denied; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
-            }
-            other => Error::unavailable(other),
-        })
-    }
+fn wait_for<T: Send + 'static>(
+    work: impl Future<Output = object_store::Result<T>> + Send + 'static,
+) -> Result<T> {
+    use object_store::Error::{NotFound, PermissionDenied, Precondition, Unauthenticated};
+    let (sender, receiver) = mpsc::sync_channel(1);
+    RUNTIME
+        .as_ref()
+        .map_err(Error::unavailable)?
+        .spawn(async move { sender.send(work.await).is_ok() });
+    let answer = receiver.recv().map_err(|_| Error::unavailable("the S3 client failed"))?;
+    answer.map_err(|error| match error {
+        _ if error.to_string().contains("NoSuchBucket") => Error::bad_input("no such bucket"),
+        NotFound { .. } => Error::bad_input("no such object"),
+        Precondition { .. } => Error::bad_input("the object changed while it was being read"),
+        PermissionDenied { .. } | Unauthenticated { .. } => {
+            Error::bad_input("access denied; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+        }
+        other => Error::unavailable(other),
+    })
 }
 
 /// One version of an object: reading fails if it has been replaced.
@@ -121,9 +117,8 @@ pub struct Object {
 impl Object {
     pub fn open(address: &str) -> Result<Self> {
         let (_, bucket, key) = resolve(address)?;
-        let request =
-            Request::start(async move { Ok(Self { about: bucket.head(&key).await?, bucket }) });
-        request.wait().map_err(|error| error.at(address))
+        let request = wait_for(async move { Ok(Self { about: bucket.head(&key).await?, bucket }) });
+        request.map_err(|error| error.at(address))
     }
 
     pub fn len(&self) -> u64 {
@@ -131,7 +126,8 @@ impl Object {
     }
 
     pub fn read(&self, range: Range<u64>) -> Result<Bytes> {
-        self.request(range).wait()
+        let response = self.get(range);
+        wait_for(async move { response.await?.bytes().await })
     }
 
     pub fn stream_from(self, start: u64) -> impl Read + Send {
@@ -141,47 +137,54 @@ impl Object {
             requested_to: start,
             request_bytes,
             ready: Bytes::new(),
-            ahead: None,
+            body: None,
         }
     }
 
-    fn request(&self, range: Range<u64>) -> Request<Bytes> {
+    fn get(
+        &self,
+        range: Range<u64>,
+    ) -> impl Future<Output = object_store::Result<GetResult>> + use<> {
         let (bucket, key) = (self.bucket.clone(), self.about.location.clone());
         let options =
             GetOptions::new().with_range(Some(range)).with_if_match(self.about.e_tag.clone());
-        Request::start(async move { bucket.get_opts(&key, options).await?.bytes().await })
+        async move { bucket.get_opts(&key, options).await }
     }
 }
 
-/// Fetches the next range while the last is being parsed.
+type Body = BoxStream<'static, object_store::Result<Bytes>>;
+
+/// Takes bytes as they are wanted. The socket does the reading ahead, outside our memory.
 struct Download {
     object: Object,
     requested_to: u64,
     request_bytes: u64,
     ready: Bytes,
-    ahead: Option<Request<Bytes>>,
+    body: Option<Body>,
 }
 
 impl Download {
-    fn next_request(&mut self) -> Option<Request<Bytes>> {
-        let range =
-            self.requested_to..self.object.len().min(self.requested_to + self.request_bytes);
-        self.requested_to += self.request_bytes;
-        self.request_bytes = FULL_REQUEST_BYTES.min(self.request_bytes * 8);
-        (!range.is_empty()).then(|| self.object.request(range))
+    fn fill(&mut self) -> Result<()> {
+        while self.ready.is_empty() {
+            if let Some(mut body) = self.body.take() {
+                let next = wait_for(async move { Ok(body.try_next().await?.zip(Some(body))) })?;
+                (self.ready, self.body) =
+                    next.map_or((Bytes::new(), None), |(bytes, body)| (bytes, Some(body)));
+            } else if self.requested_to < self.object.len() {
+                let end = self.object.len().min(self.requested_to + self.request_bytes);
+                self.body = Some(wait_for(self.object.get(self.requested_to..end))?.into_stream());
+                (self.requested_to, self.request_bytes) = (end, FULL_REQUEST_BYTES);
+            } else {
+                break;
+            }
+        }
+        Ok(())
     }
 }
 
 impl Read for Download {
     fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
-        if self.ready.is_empty() {
-            let only_a_look = self.request_bytes == FIRST_REQUEST_BYTES;
-            let Some(request) = self.ahead.take().or_else(|| self.next_request()) else {
-                return Ok(0);
-            };
-            self.ready = request.wait().map_err(io::Error::other)?;
-            self.ahead = if only_a_look { None } else { self.next_request() };
-        }
+        self.fill().map_err(io::Error::other)?;
         let count = out.len().min(self.ready.len());
         self.ready.copy_to_slice(&mut out[..count]);
         Ok(count)

@@ -9,7 +9,7 @@ use rotamax_base::Result;
 
 use super::{libsvm, lines::BYTE_ORDER_MARK, read_error, rows_file, text::LABEL_PREFIX};
 use crate::{
-    Format,
+    Format, s3,
     store::{self, Stream},
 };
 
@@ -25,6 +25,13 @@ enum Compression {
 
 /// The format of a stored part, if one can start reading it in the middle.
 pub fn cuttable(name: &str) -> Result<Option<Format>> {
+    // A look costs two requests, and there may be thousands of objects.
+    match name.rsplit('.').next().filter(|_| s3::is_address(name)) {
+        Some("gz" | "zst" | "bz2") => return Ok(None),
+        Some("parquet") => return Ok(Some(Format::Parquet)),
+        Some("svm") => return Ok(Some(Format::Libsvm)),
+        _ => {}
+    }
     let head = read_head(&mut store::open(name, 0)?).map_err(|e| read_error(e).at(name))?;
     Ok(Some(format(name, &head))
         .filter(|&seen| seen != Format::Rows && compression(name, &head).is_none()))

@@ -28,7 +28,8 @@ use crate::{
 
 /// One for each column that can be in use at once.
 const WINDOWS: usize = 4;
-const WINDOW_BYTES: u64 = s3::FULL_REQUEST_BYTES / 2;
+/// What a request takes beyond the page that it is for: the next header, or many small pages.
+const AHEAD_BYTES: u64 = 256 << 10;
 
 #[derive(Clone)]
 pub struct Source {
@@ -104,7 +105,7 @@ impl Source {
                     *start <= range.start && range.end <= start + bytes.len() as u64
                 };
                 let hit = windows.iter().position(covers).and_then(|at| windows.remove(at));
-                let wanted = range.start..range.end.max(range.start + WINDOW_BYTES).min(self.len);
+                let wanted = range.start..self.len.min(range.end + AHEAD_BYTES);
                 let (start, bytes) = match hit {
                     Some(window) => window,
                     None => (range.start, object.read(wanted)?),
