@@ -4,6 +4,7 @@
 //! fixed order or is done in fixed point.
 
 mod elementary;
+mod grid;
 mod hash;
 mod kernel;
 mod lanes;
@@ -16,6 +17,7 @@ mod weights;
 mod x86;
 
 pub use elementary::{exp, fast_exp, ln};
+pub use grid::rescale;
 pub use hash::{hash_words, mix};
 pub use kernel::{Kernel, MAX_WIDTH};
 pub use mass::{Normalizer, Tally};

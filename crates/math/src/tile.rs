@@ -13,6 +13,7 @@
 
 use crate::{
     FeatureNumber, Normalizer, Rows, Tally,
+    grid::Rounding,
     lanes::Lanes,
     mix,
     vector::Vector,
@@ -53,6 +54,8 @@ pub struct Tile<'a, F> {
     /// Feature by feature, one for each lane. The true weights are these times `scale`.
     pub weights: &'a mut [f32],
     pub scale: &'a mut f64,
+    /// The power of two that every change to `weights` is a multiple of.
+    pub spacing: f32,
     pub tallies: &'a mut [Tally],
 }
 
@@ -68,7 +71,8 @@ pub(crate) fn run_at_width<V: Vector, const N: usize, F: FeatureNumber>(tile: Ti
     for (i, (head, features, values)) in rows.enumerate() {
         let Normalizer { log_rest, rest_share } = normalizers[i];
         let weight = head.weight * tile.class_weights[head.class as usize];
-        let (draw, dither) = uniform_pair(tile.key.wrapping_add(i as u64));
+        let key = tile.key.wrapping_add(i as u64);
+        let (draw, dither) = uniform_pair(key);
         scale *= rates.decay;
 
         // SAFETY: `Rows` keeps its features under `feature_count`, and each of those has weights.
@@ -99,7 +103,7 @@ pub(crate) fn run_at_width<V: Vector, const N: usize, F: FeatureNumber>(tile: Ti
         // The share of the step that the cap leaves to this row.
         let share = (rates.step_cap / (rates.step * head.squared_norm)).min(weight) * boost;
         let change = gradient.mul(Lanes::splat(-share * rates.step / scale as f32));
-        scatter(weights, features, values, change);
+        scatter(weights, features, values, change, Rounding::new(tile.spacing, !key));
         intercepts = gradient.mul_add(Lanes::splat(-share * rates.intercept_step), intercepts);
     }
     intercepts.store(tile.intercepts);

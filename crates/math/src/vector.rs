@@ -3,7 +3,7 @@
 //! Every implementation must give the same bits in each lane, NaNs apart.
 
 /// Adding this to a small number rounds it to an integer, which lands in the low bits.
-const ROUNDER: f32 = (3 << 22) as f32;
+pub(crate) const ROUNDER: f32 = (3 << 22) as f32;
 
 /// `exp` is exactly zero from here down, which keeps subnormal numbers out of the kernel.
 const MIN_EXPONENT: f32 = -40.0;

@@ -3,7 +3,7 @@
 //! A class block seldom fits a core's cache, so the time goes on waiting for memory. The loads of
 //! one row are too few to hide that wait: the weights of later rows must be on their way already.
 
-use crate::{FeatureNumber, lanes::Lanes, vector::Vector};
+use crate::{FeatureNumber, grid::Rounding, lanes::Lanes, vector::Vector};
 
 /// How many non-zeros ahead weights are prefetched. See journal/kernel.md.
 const LOOKAHEAD_NONZEROS: usize = 128;
@@ -99,12 +99,13 @@ pub(crate) fn scatter<V: Vector, const N: usize, F: FeatureNumber>(
     features: &[F],
     values: &[f32],
     change: Lanes<V, N>,
+    mut rounding: Rounding<V, N>,
 ) {
     let width = Lanes::<V, N>::WIDTH;
     let value_stride = usize::from(values.len() > 1);
     for (i, feature) in features.iter().enumerate() {
         let row = &mut weights[feature.index() * width..][..width];
-        change.mul_add(Lanes::splat(values[i * value_stride]), Lanes::load(row)).store(row);
+        rounding.product(change, values[i * value_stride]).add(Lanes::load(row)).store(row);
     }
 }
 

@@ -3,10 +3,13 @@
 use std::ops::Range;
 
 use bytemuck::{cast_slice, cast_slice_mut};
+use multiversion::multiversion;
 use rotamax_base::{Buffer, Digest, Hasher};
+use rotamax_math::rescale;
 
 use crate::{
     Layout,
+    group::{GROUP_FEATURES, present_rows},
     packed::{Header, MAGIC, Regions},
 };
 
@@ -38,7 +41,8 @@ impl ClassBlock {
             width: layout.block_width,
             classes: layout.classes_of(index).len() as u32,
             features: layout.shape.features,
-            stored_rows: 0,
+            packed_words: 0,
+            spacing: 1.0,
             scale: 1.0,
         };
         let mut block = Self { header, buffer };
@@ -114,15 +118,12 @@ impl ClassBlock {
         self.buffer
     }
 
-    /// Multiplies the L2 factor into the weights, and turns −0 into +0.
-    pub(crate) fn fold_scale(&mut self) {
-        let width = self.width();
+    /// Multiplies the L2 factor into the weights, which are rounded by draws that `key` seeds.
+    pub(crate) fn fold_scale(&mut self, key: u64) {
+        let (width, spacing) = (self.width(), self.header.spacing);
         let (_, weights, scale) = self.parts_mut();
         let scale = std::mem::replace(scale, 1.0) as f32;
-        // Rows of zeros are not written, so their pages need never exist.
-        for row in weights.chunks_exact_mut(width).filter(|row| !is_zero(row)) {
-            row.iter_mut().for_each(|w| *w = *w * scale + 0.0);
-        }
+        rescale_rows(weights, width, scale, spacing, key);
     }
 
     /// Every lane's intercept, the weights, and the L2 factor.
@@ -138,8 +139,23 @@ impl ClassBlock {
     }
 }
 
-pub(crate) fn is_zero(row: &[f32]) -> bool {
-    row.iter().fold(0, |bits, w| bits | w.to_bits()) == 0
+/// Rows of zeros are not written, so their pages need never exist.
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl+avx512dq", "x86_64+avx2"))]
+fn rescale_rows(weights: &mut [f32], width: usize, scale: f32, spacing: f32, key: u64) {
+    for (group, rows) in weights.chunks_mut(GROUP_FEATURES * width).enumerate() {
+        let mut present = present_rows(rows, width);
+        while present != 0 {
+            let row = present.trailing_zeros() as usize;
+            let key = key.wrapping_add((group * GROUP_FEATURES + row) as u64);
+            let row = &mut rows[row * width..][..width];
+            match width {
+                16 => rescale(&mut row[..16], scale, spacing, key),
+                32 => rescale(&mut row[..32], scale, spacing, key),
+                _ => rescale(row, scale, spacing, key),
+            }
+            present &= present - 1;
+        }
+    }
 }
 
 /// A model's name: the hash of its class blocks' digests, in order.

@@ -25,8 +25,7 @@ impl Layout {
             shape,
             block_width,
             class_blocks: shape.classes.div_ceil(block_width),
-            block_buffer_bytes: Regions::new(shape.features, block_width).end(shape.features)
-                as u64,
+            block_buffer_bytes: Regions::new(shape.features, block_width).unpacked_end as u64,
             first_lap_start: (mix(config.seed) % u64::from(shape.example_blocks.max(1))) as u32,
         }
     }

@@ -7,6 +7,7 @@
 mod class_block;
 mod config;
 mod example_block;
+mod group;
 mod layout;
 mod packed;
 mod recipe;
@@ -15,8 +16,9 @@ mod shape;
 pub use class_block::{ClassBlock, fingerprint};
 pub use config::{ClassWeight, Config, RECIPE};
 pub use example_block::{ExampleBlock, ExampleBlockBuilder, Row};
+pub use group::GROUP_FEATURES;
 pub use layout::Layout;
-pub use packed::PackedHeader;
+pub use packed::{PackedGroup, PackedHeader};
 pub use recipe::{LossSum, Schedule};
 pub use rotamax_math::{Kernel, Normalizer, Tally};
 pub use shape::{ClassStats, DataStats, Shape, example_block_count, example_block_of, shuffle_key};

@@ -1,32 +1,43 @@
-//! A class block as it is stored and sent: without its rows of zeros.
+//! A class block as it is stored and sent.
 //!
 //! ```text
-//! header | intercepts | directory: an entry for every 32 features | the rows that are not zero
+//! header | intercepts | directory: an entry for each group of features, and an end | the groups
 //! ```
 //!
-//! The unpacked block has the same front and all its rows, so either becomes the other in place.
+//! The unpacked block has the same front and then all its rows. No group is larger packed than
+//! unpacked, so either form becomes the other in place.
 
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut, pod_read_unaligned};
+use multiversion::multiversion;
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_math::MAX_WIDTH;
 
-use crate::{ClassBlock, class_block::is_zero};
+use crate::{
+    ClassBlock,
+    group::{Codec, GROUP_FEATURES, MAX_GROUP_WEIGHTS, present_rows},
+};
 
-pub(crate) const MAGIC: [u8; 4] = *b"rmw1";
+pub(crate) const MAGIC: [u8; 8] = *b"rmxblok1";
 const HEADER_BYTES: usize = size_of::<Header>();
-const ENTRY_FEATURES: usize = u32::BITS as usize;
+const WORD_BYTES: usize = 4;
+
+/// The directory counts words in 32 bits.
+pub(crate) const MAX_BLOCK_BYTES: u64 = u32::MAX as u64 * WORD_BYTES as u64;
 
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Header {
-    pub magic: [u8; 4],
+    pub magic: [u8; 8],
     pub index: u32,
     pub width: u32,
     pub classes: u32,
     pub features: u32,
-    pub stored_rows: u32,
+    /// The size of all the groups, once they are packed.
+    pub packed_words: u32,
+    /// Of the grid that the weights are on. Others are stored too, at a higher cost.
+    pub spacing: f32,
     /// The L2 factor: the true weights are the stored ones times this. It is 1 between laps.
     pub scale: f64,
 }
@@ -39,13 +50,17 @@ impl Header {
     pub fn class_range(&self) -> Range<u32> {
         self.index * self.width..self.index * self.width + self.classes
     }
+
+    fn codec(&self) -> Codec {
+        Codec { width: self.width as usize, spacing: self.spacing }
+    }
 }
 
-/// Which of 32 features have a stored row, and how many rows are stored before them.
+/// Where a group starts, and which of its features have a row. The next entry says where it ends.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct Entry {
-    rows_before: u32,
+    first_word: u32,
     present: u32,
 }
 
@@ -55,15 +70,16 @@ pub(crate) struct Regions {
     row_bytes: usize,
     entries: usize,
     pub rows: usize,
+    pub unpacked_end: usize,
 }
 
 impl Regions {
     pub fn new(features: u32, width: u32) -> Self {
         let row_bytes = width as usize * size_of::<f32>();
-        let entries = (features as usize).div_ceil(ENTRY_FEATURES);
+        let entries = (features as usize).div_ceil(GROUP_FEATURES) + 1;
         // Processors fetch cache lines in aligned pairs, so a row should not straddle two pairs.
         let rows = (HEADER_BYTES + row_bytes + entries * size_of::<Entry>()).next_multiple_of(128);
-        Self { row_bytes, entries, rows }
+        Self { row_bytes, entries, rows, unpacked_end: rows + features as usize * row_bytes }
     }
 
     pub fn intercepts(&self) -> Range<usize> {
@@ -74,8 +90,8 @@ impl Regions {
         self.intercepts().end..self.intercepts().end + self.entries * size_of::<Entry>()
     }
 
-    pub fn end(&self, rows: u32) -> usize {
-        self.rows + rows as usize * self.row_bytes
+    fn word(&self, word: u32) -> usize {
+        self.rows + word as usize * WORD_BYTES
     }
 }
 
@@ -84,8 +100,19 @@ fn damaged() -> Error {
 }
 
 /// The front of a packed block, which says where to read the rest without unpacking it.
+///
+/// Feature `f` is in group `f / GROUP_FEATURES`. To get its weights, read [`Self::entry_range`],
+/// give that to [`Self::locate`], read the range that it names, and [`Self::decode`] that.
 #[derive(Clone, Copy, Debug)]
 pub struct PackedHeader(Header);
+
+/// One group of features in a packed block.
+#[derive(Clone, Debug)]
+pub struct PackedGroup {
+    /// Empty if all its weights are zero.
+    pub range: Range<usize>,
+    present: u32,
+}
 
 impl PackedHeader {
     pub const BYTES: usize = HEADER_BYTES;
@@ -98,7 +125,9 @@ impl PackedHeader {
             && header.width as usize <= MAX_WIDTH
             && (1..=header.width).contains(&header.classes)
             && header.index < u32::MAX / header.width
-            && header.stored_rows <= header.features
+            && u64::from(header.packed_words)
+                <= u64::from(header.features) * u64::from(header.width)
+            && header.spacing.is_normal()
             && header.scale > 0.0
             && header.scale <= 1.0;
         if sound { Ok(Self(header)) } else { Err(damaged()) }
@@ -116,22 +145,21 @@ impl PackedHeader {
         self.0.features
     }
 
-    pub fn packed_bytes(&self) -> usize {
-        self.0.regions().end(self.0.stored_rows)
-    }
-
-    pub fn unpacked_bytes(&self) -> usize {
-        self.0.regions().end(self.0.features)
-    }
-
-    /// How many `f32`s a stored row has. The last class block may use fewer.
+    /// How many `f32`s a decoded row has. The last class block may use fewer.
     pub fn width(&self) -> usize {
         self.0.width as usize
     }
 
-    /// Where all the stored rows are.
-    pub fn rows_range(&self) -> Range<usize> {
-        self.0.regions().rows..self.packed_bytes()
+    pub fn groups(&self) -> usize {
+        self.0.regions().entries - 1
+    }
+
+    pub fn packed_bytes(&self) -> usize {
+        self.0.regions().word(self.0.packed_words)
+    }
+
+    pub fn unpacked_bytes(&self) -> usize {
+        self.0.regions().unpacked_end
     }
 
     /// Where the intercepts are: an `f32` for each class.
@@ -139,72 +167,60 @@ impl PackedHeader {
         HEADER_BYTES..HEADER_BYTES + self.0.classes as usize * size_of::<f32>()
     }
 
-    /// Where the bytes are that [`Self::row_range`] needs for this feature.
-    pub fn entry_range(&self, feature: u32) -> Range<usize> {
-        assert!(feature < self.0.features, "there is no feature {feature}");
-        let entry = feature as usize / ENTRY_FEATURES;
-        let start = self.0.regions().directory().start + entry * size_of::<Entry>();
-        start..start + size_of::<Entry>()
+    pub fn entry_range(&self, group: usize) -> Range<usize> {
+        assert!(group < self.groups(), "there is no group {group}");
+        let start = self.0.regions().directory().start + group * size_of::<Entry>();
+        start..start + 2 * size_of::<Entry>()
     }
 
-    /// Where a feature's weights are, an `f32` for each class, or `None` if they are all zero.
-    pub fn row_range(&self, feature: u32, entry: &[u8]) -> Result<Option<Range<usize>>> {
-        let entry: Entry = bytemuck::try_pod_read_unaligned(entry).map_err(|_| damaged())?;
-        let bit = 1 << (feature as usize % ENTRY_FEATURES);
-        if entry.present & bit == 0 {
-            return Ok(None);
-        }
-        let row = entry.rows_before.saturating_add((entry.present & (bit - 1)).count_ones());
-        if row >= self.0.stored_rows {
+    #[inline]
+    pub fn locate(&self, entry: &[u8]) -> Result<PackedGroup> {
+        let [own, next]: [Entry; 2] =
+            bytemuck::try_pod_read_unaligned(entry).map_err(|_| damaged())?;
+        let most_words = own.present.count_ones() * self.0.width;
+        let fits = next.first_word.checked_sub(own.first_word).is_some_and(|n| n <= most_words);
+        if !fits || next.first_word > self.0.packed_words {
             return Err(damaged());
         }
-        let start = self.0.regions().end(row);
-        Ok(Some(start..start + self.0.classes as usize * size_of::<f32>()))
+        let regions = self.0.regions();
+        let range = regions.word(own.first_word)..regions.word(next.first_word);
+        Ok(PackedGroup { range, present: own.present })
+    }
+
+    /// Overwrites `rows`, which has [`Self::width`] numbers for each feature of the group.
+    #[inline(always)]
+    pub fn decode(&self, group: &PackedGroup, bytes: &[u8], rows: &mut [f32]) -> Result<()> {
+        self.0.codec().decode(bytes, group.present, rows).ok_or_else(damaged)
     }
 }
 
 impl ClassBlock {
-    /// Squeezes out the rows of zeros, in place. The buffer keeps its capacity.
+    /// Packs the block in place, without loss. The buffer keeps its capacity.
     pub fn pack(self) -> Buffer {
         let Self { mut header, mut buffer } = self;
-        let (regions, width) = (header.regions(), header.width as usize);
-        let (directory, rows) = split(&mut buffer, regions);
-        let mut stored = 0;
-        for (entry, first) in directory.iter_mut().zip((0..).step_by(ENTRY_FEATURES)) {
-            let group = rows[first * width..].chunks_exact(width).take(ENTRY_FEATURES);
-            let present = group.rev().fold(0, |bits, row| bits << 1 | u32::from(!is_zero(row)));
-            *entry = Entry { rows_before: stored as u32, present };
-            for run in runs(present) {
-                if stored != first + run.start {
-                    let from = (first + run.start) * width..(first + run.end) * width;
-                    rows.copy_within(from, stored * width);
-                }
-                stored += run.len();
-            }
-        }
-        header.stored_rows = stored as u32;
+        let regions = header.regions();
+        let (front, rows) = buffer.split_at_mut(regions.rows);
+        let (directory, rows) =
+            (cast_slice_mut(&mut front[regions.directory()]), cast_slice_mut(rows));
+        header.packed_words = pack_groups(header.codec(), directory, rows);
         buffer[..HEADER_BYTES].copy_from_slice(bytemuck::bytes_of(&header));
-        buffer.set_len(regions.end(header.stored_rows));
+        buffer.set_len(regions.word(header.packed_words));
         buffer
     }
 
     /// Undoes [`Self::pack`], in place. The buffer needs a capacity of
     /// [`Layout::block_buffer_bytes`](crate::Layout::block_buffer_bytes).
     pub fn unpack(mut buffer: Buffer) -> Result<Self> {
-        let packed = PackedHeader::parse(&buffer)?;
-        let (header, regions) = (packed.0, packed.0.regions());
-        if buffer.len() != packed.packed_bytes()
-            || !is_sound(cast_slice(&buffer[regions.directory()]), &header)
-        {
+        let header = PackedHeader::parse(&buffer)?;
+        if buffer.len() != header.packed_bytes() {
             return Err(damaged());
         }
-        if buffer.capacity() < packed.unpacked_bytes() {
+        if buffer.capacity() < header.unpacked_bytes() {
             return Err(Error::damaged("a class block is too large for its buffer"));
         }
-        buffer.set_len(packed.unpacked_bytes());
-        let (directory, rows) = split(&mut buffer, regions);
-        spread(directory, rows, header.width as usize);
-        Ok(Self { header, buffer })
+        buffer.set_len(header.unpacked_bytes());
+        unpack_groups(&header, &mut buffer)?;
+        Ok(Self { header: header.0, buffer })
     }
 
     /// Unpacks a copy, in a buffer of its own.
@@ -220,48 +236,34 @@ impl ClassBlock {
     }
 }
 
-fn split(buffer: &mut [u8], regions: Regions) -> (&mut [Entry], &mut [f32]) {
-    let (front, rows) = buffer.split_at_mut(regions.rows);
-    (cast_slice_mut(&mut front[regions.directory()]), cast_slice_mut(rows))
-}
-
-fn is_sound(directory: &[Entry], header: &Header) -> bool {
-    let stored = directory.iter().try_fold(0, |stored: u32, entry| {
-        stored.checked_add(entry.present.count_ones()).filter(|_| entry.rows_before == stored)
-    });
-    let unused_bits = directory.len() * ENTRY_FEATURES - header.features as usize;
-    stored == Some(header.stored_rows)
-        && directory.last().is_none_or(|last| last.present.leading_zeros() as usize >= unused_bits)
-}
-
-/// Moves each stored row to its feature's place, last first, and zeroes the rows between.
-fn spread(directory: &[Entry], rows: &mut [f32], width: usize) {
-    let mut settled_from = rows.len();
-    for (group, entry) in directory.iter().enumerate().rev() {
-        let mut stored = (entry.rows_before + entry.present.count_ones()) as usize;
-        for run in runs(entry.present.reverse_bits()) {
-            let first = (group + 1) * ENTRY_FEATURES - run.end;
-            stored -= run.len();
-            if stored != first {
-                rows.copy_within(stored * width..(stored + run.len()) * width, first * width);
-            }
-            rows[(first + run.len()) * width..settled_from].fill(0.0);
-            settled_from = first * width;
-        }
+/// Returns how many words at the start of `rows` now hold the groups.
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl+avx512dq", "x86_64+avx2"))]
+fn pack_groups(codec: Codec, directory: &mut [Entry], rows: &mut [f32]) -> u32 {
+    let (mut packed, mut end) = ([0; MAX_GROUP_WEIGHTS], 0);
+    let group_weights = GROUP_FEATURES * codec.width;
+    for (index, entry) in directory.iter_mut().enumerate() {
+        let bound = |group: usize| rows.len().min(group * group_weights);
+        let group = &rows[bound(index)..bound(index + 1)];
+        *entry = Entry { first_word: end as u32, present: present_rows(group, codec.width) };
+        let words = codec.encode(group, entry.present, &mut packed);
+        rows[end..end + words].copy_from_slice(cast_slice(&packed[..words]));
+        end += words;
     }
-    rows[..settled_from].fill(0.0);
+    end as u32
 }
 
-/// The runs of set bits, lowest first.
-fn runs(bits: u32) -> impl Iterator<Item = Range<usize>> {
-    let mut bits = u64::from(bits);
-    std::iter::from_fn(move || {
-        if bits == 0 {
-            return None;
-        }
-        let start = bits.trailing_zeros();
-        let end = start + (bits >> start).trailing_ones();
-        bits = bits >> end << end;
-        Some(start as usize..end as usize)
-    })
+/// Last group first, so that none is overwritten before it has been read.
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl+avx512dq", "x86_64+avx2"))]
+fn unpack_groups(header: &PackedHeader, block: &mut [u8]) -> Result<()> {
+    let mut packed = [0; MAX_GROUP_WEIGHTS * WORD_BYTES];
+    let (regions, mut end) = (header.0.regions(), block.len());
+    for index in (0..header.groups()).rev() {
+        let group = header.locate(&block[header.entry_range(index)])?;
+        let packed = &mut packed[..group.range.len()];
+        packed.copy_from_slice(&block[group.range.clone()]);
+        let start = regions.rows + index * GROUP_FEATURES * regions.row_bytes;
+        header.decode(&group, packed, cast_slice_mut(&mut block[start..end]))?;
+        end = start;
+    }
+    Ok(())
 }

@@ -5,8 +5,8 @@ use rotamax_math::{FeatureNumber, Rates, Rows, Tile, hash_words, ln};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClassBlock, ClassWeight, Config, DataStats, ExampleBlock, Kernel, Layout, Normalizer, Tally,
-    example_block::AnyRows, shape::label_key,
+    ClassBlock, ClassWeight, Config, DataStats, ExampleBlock, Kernel, Layout, Normalizer, Shape,
+    Tally, example_block::AnyRows, packed::MAX_BLOCK_BYTES, shape::label_key,
 };
 
 /// The default `C` for rows of unit length.
@@ -29,6 +29,9 @@ const MAX_LAP_DECAY: f64 = 8.0;
 /// A warm start measures its first masses against this. A tally then spans `ln R` from −6 to 15,
 /// where nearly all of a trained model's rows lie.
 const UNMEASURED: Normalizer = Normalizer { log_rest: 6.0, rest_share: 0.0 };
+
+/// Spacings of the weights' grid in a typical change, for each epoch of the job.
+const GRID_FINENESS: f64 = 8.0;
 
 /// The prior of a class that has no weight.
 const MIN_PRIOR: f64 = 1e-12;
@@ -60,6 +63,7 @@ pub struct Schedule {
     seed: u64,
     first_step: f64,
     step_cap: f32,
+    spacing: f32,
     typical_norm: f64,
     c: f64,
     /// `λ`: the objective is the mean loss plus `λ·‖W‖²/2`.
@@ -74,6 +78,10 @@ impl Schedule {
     pub fn new(config: &Config, stats: &DataStats) -> Result<Self> {
         config.validate()?;
         check_stats(stats)?;
+        let layout = Layout::new(config, stats.shape);
+        if layout.block_buffer_bytes > MAX_BLOCK_BYTES {
+            return Err(Error::no_room("a class block would be over 16 GiB; lower block_width"));
+        }
         let factors = class_factors(config, stats)?;
         let totals: Vec<f64> =
             stats.classes.iter().zip(&factors).map(|(class, f)| class.weight * f).collect();
@@ -85,14 +93,16 @@ impl Schedule {
         let typical_norm =
             if stats.typical_norm > 0.0 { stats.typical_norm.clamp(1e-20, 1e20) } else { 1.0 };
         let c = config.c.unwrap_or(DEFAULT_C / typical_norm).clamp(1e-100, 1e100);
+        let first_step = (config.step / typical_norm).min(MAX_LAP_DECAY * c * mean_weight);
         let measuring_epochs = u32::from(config.parent.is_some());
         Ok(Self {
-            layout: Layout::new(config, stats.shape),
+            layout,
             epochs: config.last_epoch(),
             measuring_epochs,
             seed: config.seed,
-            first_step: (config.step / typical_norm).min(MAX_LAP_DECAY * c * mean_weight),
+            first_step,
             step_cap: (STEP_CAP * config.step) as f32,
+            spacing: spacing(first_step, typical_norm, stats.shape, config.epochs),
             typical_norm,
             c,
             penalty: 1.0 / (c * total),
@@ -134,6 +144,7 @@ impl Schedule {
     /// dirty, and is replaced if it is too small.
     pub fn initial_block(&self, class_block: u32, buffer: Buffer) -> ClassBlock {
         let mut block = ClassBlock::zeroed(&self.layout, class_block, buffer);
+        block.header.spacing = self.spacing;
         let priors = &self.priors[block.classes().start as usize..];
         for (intercept, &prior) in block.intercepts_mut().iter_mut().zip(priors) {
             *intercept = ln(prior) as f32;
@@ -187,6 +198,7 @@ impl Schedule {
             intercepts,
             weights,
             scale,
+            spacing: self.spacing,
             tallies,
         });
     }
@@ -212,8 +224,8 @@ impl Schedule {
     }
 
     /// Ends a lap, after its last tile: the L2 factor is multiplied into the weights.
-    pub fn finish_lap(&self, _epoch: u32, block: &mut ClassBlock) {
-        block.fold_scale();
+    pub fn finish_lap(&self, epoch: u32, block: &mut ClassBlock) {
+        block.fold_scale(hash_words(&[self.seed, epoch.into(), block.index().into()]));
     }
 
     /// Ends an epoch for one example block. `total` holds each class block's tallies exactly once.
@@ -240,6 +252,16 @@ impl Schedule {
     pub fn mean_loss(&self, sum: LossSum) -> f64 {
         sum.mean(self.layout.shape.rows)
     }
+}
+
+/// The grid follows the largest change that a typical non-zero can make. A longer job ends closer
+/// to the optimum, so its grid is finer.
+fn spacing(first_step: f64, typical_norm: f64, shape: Shape, epochs: u32) -> f32 {
+    let nonzeros = (shape.nonzeros as f64 / shape.rows as f64).max(1.0);
+    let largest_change = first_step * (typical_norm / nonzeros).sqrt();
+    let wanted = (largest_change / (GRID_FINENESS * f64::from(epochs))).clamp(1e-25, 1e25) as f32;
+    // Clearing the mantissa rounds down to a power of two.
+    f32::from_bits(wanted.to_bits() & 0x7f80_0000)
 }
 
 fn check_stats(stats: &DataStats) -> Result<()> {

@@ -5,7 +5,9 @@ use rotamax_base::{Buffer, Digest};
 use rotamax_schedule::*;
 
 fn class_block() -> impl Strategy<Value = ClassBlock> {
-    let cells = prop::collection::vec((any::<u32>(), any::<u32>(), -9.0..9.0_f32), 0..400);
+    // On the grid and small, on it and large, and off it.
+    let weight = prop_oneof![(-130..130).prop_map(|n| n as f32), Just(1e9), -9.0..9.0_f32];
+    let cells = prop::collection::vec((any::<u32>(), any::<u32>(), weight), 0..2000);
     (0..700_u32, 2..100_u32, 0..7_u32, cells).prop_map(|(features, classes, log_width, cells)| {
         let config = Config { block_width: Some(1 << log_width), ..Config::default() };
         let layout = Layout::new(&config, Shape::new(10, 10, features, classes));
@@ -45,13 +47,11 @@ proptest! {
     fn rows_can_be_read_without_unpacking(block in class_block()) {
         let packed = block.clone().pack();
         let header = PackedHeader::parse(&packed).unwrap();
-        for feature in 0..block.features() {
-            match header.row_range(feature, &packed[header.entry_range(feature)]).unwrap() {
-                Some(range) => {
-                    prop_assert_eq!(bytemuck::cast_slice::<_, f32>(&packed[range]), block.row(feature));
-                }
-                None => prop_assert!(block.row(feature).iter().all(|&w| w == 0.0)),
-            }
+        for (index, expected) in block.weights().chunks(GROUP_FEATURES * block.width()).enumerate() {
+            let group = header.locate(&packed[header.entry_range(index)]).unwrap();
+            let mut rows = vec![f32::NAN; expected.len()];
+            header.decode(&group, &packed[group.range.clone()], &mut rows).unwrap();
+            prop_assert_eq!(rows, expected);
         }
     }
 
@@ -63,9 +63,10 @@ proptest! {
     }
 
     #[test]
-    fn damaged_blocks_never_panic(block in class_block(), at in 0..120_usize, byte: u8) {
+    fn damaged_blocks_never_panic(block in class_block(), at in 0..2000_usize, byte: u8) {
         let mut packed = block.pack();
-        packed[at] = byte;
+        let place = at % packed.len();
+        packed[place] = byte;
         let _ = ClassBlock::unpack(packed).map(|block| block.digest());
         let mut bytes = example_block(100).into_buffer();
         let at = at % bytes.len();

@@ -1,19 +1,20 @@
 //! Scoring a packed class block where it lies, in little memory however large the block is.
 //!
-//! Only the rows of the queries' features are read. Those that lie close together are read at
+//! Only the groups of the queries' features are read. Those that lie close together are read at
 //! once, so one query costs a few pages of the block, and a large batch one pass over it.
 
 use std::ops::Range;
 
 use bytemuck::cast_slice_mut;
 use rotamax_base::Result;
-use rotamax_schedule::PackedHeader;
+use rotamax_schedule::{GROUP_FEATURES, PackedGroup, PackedHeader};
 
 use super::{Partial, Query, Weights, score, weights::add_squares};
 
 const LONGEST_READ_BYTES: usize = 128 << 10;
 /// Skipping less than a page would save nothing.
 const SKIPPED_FROM_BYTES: usize = 4 << 10;
+const GROUPS_AT_ONCE: usize = 1024;
 
 /// Fills the bytes from that offset of a packed block.
 pub trait ReadAt: FnMut(u64, &mut [u8]) -> Result<()> {}
@@ -27,8 +28,8 @@ pub struct Selection {
 }
 
 impl Selection {
-    /// What a feature takes beside its row: its number, its flag and where it is in the block.
-    const FEATURE_BYTES: usize = 32;
+    /// What a feature takes beside its row: its number, its flag and where its group is.
+    const FEATURE_BYTES: usize = 40;
 
     /// Cuts the queries into runs whose rows of `width` classes fit in `bytes`, or else are one query.
     pub fn cut(mut queries: Vec<Query>, width: usize, bytes: usize) -> Vec<Self> {
@@ -64,14 +65,6 @@ impl Selection {
     pub fn score(&self, mut read_at: impl ReadAt, partials: &mut [Partial]) -> Result<()> {
         let header = read_header(&mut read_at)?;
         let known = self.features.partition_point(|&feature| feature < header.features());
-        let features = &self.features[..known];
-        let mut places = Vec::with_capacity(known);
-        let entries = features.iter().map(|&feature| header.entry_range(feature));
-        read_ranges(entries, &mut read_at, |index, entry| {
-            places.extend(header.row_range(features[index], entry)?.map(|row| (index, row)));
-            Ok(())
-        })?;
-
         let width = header.classes().len();
         let mut table = Table {
             classes: header.classes(),
@@ -80,11 +73,19 @@ impl Selection {
             rows: vec![0.0; known * width],
         };
         read_at(header.intercepts_range().start as u64, cast_slice_mut(&mut table.intercepts))?;
-        read_ranges(places.iter().map(|(_, row)| row.clone()), &mut read_at, |place, row| {
-            let index = places[place].0;
-            table.stored[index] = true;
-            cast_slice_mut(&mut table.rows[index * width..][..width]).copy_from_slice(row);
-            Ok(())
+
+        let features = &self.features[..known];
+        let group_of = |feature: u32| feature as usize / GROUP_FEATURES;
+        let groups = features.chunk_by(|&a, &b| group_of(a) == group_of(b));
+        let mut place = 0;
+        read_groups(&header, groups.map(|run| group_of(run[0])), &mut read_at, |group, rows| {
+            place += features[place..].iter().take_while(|&&f| group_of(f) < group).count();
+            for &feature in features[place..].iter().take_while(|&&f| group_of(f) == group) {
+                let row = &rows[feature as usize % GROUP_FEATURES * header.width()..][..width];
+                table.rows[place * width..][..width].copy_from_slice(row);
+                table.stored[place] = true;
+                place += 1;
+            }
         })?;
         score(&table, &self.queries, partials);
         Ok(())
@@ -117,11 +118,10 @@ impl Weights for Table {
 /// The block's index, and the same bits as [`squared_norm`](super::squared_norm) of it.
 pub fn packed_squared_norm(mut read_at: impl ReadAt) -> Result<(u32, f64)> {
     let header = read_header(&mut read_at)?;
-    let (mut lanes, mut rows, all) = (vec![0.0; header.width()], Vec::new(), header.rows_range());
-    for start in all.clone().step_by(LONGEST_READ_BYTES) {
-        rows.resize((all.end - start).min(LONGEST_READ_BYTES) / size_of::<f32>(), 0.0);
-        read_at(start as u64, cast_slice_mut(&mut rows))?;
-        add_squares(&mut lanes, &rows);
+    let mut lanes = vec![0.0; header.width()];
+    for first in (0..header.groups()).step_by(GROUPS_AT_ONCE) {
+        let groups = first..header.groups().min(first + GROUPS_AT_ONCE);
+        read_groups(&header, groups, &mut read_at, |_, rows| add_squares(&mut lanes, rows))?;
     }
     Ok((header.index(), lanes[..header.classes().len()].iter().sum()))
 }
@@ -130,6 +130,26 @@ fn read_header(read_at: &mut impl ReadAt) -> Result<PackedHeader> {
     let mut front = [0; PackedHeader::BYTES];
     read_at(0, &mut front)?;
     PackedHeader::parse(&front)
+}
+
+/// Shows `found` the number and the rows of each of these groups that is not all zeros.
+fn read_groups(
+    header: &PackedHeader,
+    groups: impl Iterator<Item = usize> + Clone,
+    read_at: &mut impl ReadAt,
+    mut found: impl FnMut(usize, &[f32]),
+) -> Result<()> {
+    let (mut numbers, mut stored) = (groups.clone(), Vec::<(usize, PackedGroup)>::new());
+    read_ranges(groups.map(|group| header.entry_range(group)), read_at, |_, entry| {
+        let located = numbers.next().zip(Some(header.locate(entry)?));
+        stored.extend(located.filter(|(_, group)| !group.range.is_empty()));
+        Ok(())
+    })?;
+    let mut rows = vec![0.0; GROUP_FEATURES * header.width()];
+    read_ranges(stored.iter().map(|(_, group)| group.range.clone()), read_at, |place, bytes| {
+        let (number, group) = &stored[place];
+        header.decode(group, bytes, &mut rows).map(|()| found(*number, &rows))
+    })
 }
 
 /// Shows `found` the place in the list and the bytes of each range. Rising ranges share reads.

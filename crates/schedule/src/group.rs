@@ -1,0 +1,138 @@
+//! The unit of packing: the rows of 32 consecutive features.
+//!
+//! Rows of zeros are left out. Each weight of the others becomes a signed byte that counts
+//! spacings of the grid. One that does not fit becomes an escape, and follows the bytes as an
+//! `f32`. Where that would save nothing, the rows are stored as they are. Nothing is ever lost.
+
+use std::ops::Range;
+
+use bytemuck::{cast_slice, cast_slice_mut};
+use memchr::memchr_iter;
+use rotamax_math::MAX_WIDTH;
+
+pub const GROUP_FEATURES: usize = u32::BITS as usize;
+pub(crate) const MAX_GROUP_WEIGHTS: usize = GROUP_FEATURES * MAX_WIDTH;
+
+const ESCAPE: u8 = i8::MIN as u8;
+
+/// Adding this to a small number rounds it to an integer, which lands in the low bits.
+const ROUNDER: f32 = (3 << 22) as f32;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Codec {
+    pub width: usize,
+    pub spacing: f32,
+}
+
+/// A bit for each row that is not all +0.
+#[inline(always)]
+pub(crate) fn present_rows(rows: &[f32], width: usize) -> u32 {
+    #[inline(always)]
+    fn scan(rows: &[f32], width: usize) -> u32 {
+        let mut present = 0;
+        for (i, row) in rows.chunks_exact(width).enumerate() {
+            present |= u32::from(row.iter().fold(0, |bits, w| bits | w.to_bits()) != 0) << i;
+        }
+        present
+    }
+    // A width that is known when compiling makes a row one or two instructions.
+    match width {
+        16 => scan(rows, 16),
+        32 => scan(rows, 32),
+        _ => scan(rows, width),
+    }
+}
+
+impl Codec {
+    /// Packs the `present` rows into `out`, and returns how many of its words that took.
+    #[inline(always)]
+    pub fn encode(self, rows: &[f32], present: u32, out: &mut [u32; MAX_GROUP_WEIGHTS]) -> usize {
+        let weights = present.count_ones() as usize * self.width;
+        let (codes, escapes) = out[..weights].split_at_mut(weights.div_ceil(4));
+        codes.last_mut().into_iter().for_each(|padded| *padded = 0);
+        let (mut codes, mut escaped): (&mut [u8], _) = (cast_slice_mut(codes), 0);
+        for run in self.runs(present) {
+            let (run, own) =
+                (&rows[run.clone()], codes.split_off_mut(..run.len()).expect("counted"));
+            if !self.encode_run(run, own) {
+                continue;
+            }
+            for at in memchr_iter(ESCAPE, own) {
+                if let Some(escape) = escapes.get_mut(escaped) {
+                    *escape = run[at].to_bits();
+                }
+                escaped += 1;
+            }
+        }
+        if escaped < escapes.len() {
+            return weights.div_ceil(4) + escaped;
+        }
+        let mut raw = &mut out[..];
+        for run in self.runs(present) {
+            raw.split_off_mut(..run.len())
+                .expect("counted")
+                .copy_from_slice(cast_slice(&rows[run]));
+        }
+        weights
+    }
+
+    /// Returns whether any weight escaped.
+    #[inline(always)]
+    fn encode_run(self, weights: &[f32], codes: &mut [u8]) -> bool {
+        let (per_spacing, mut any_escaped) = (1.0 / self.spacing, false);
+        for (code, &weight) in codes.iter_mut().zip(weights) {
+            let rounded = weight * per_spacing + ROUNDER;
+            let count = rounded - ROUNDER;
+            let fits =
+                (count.abs() <= 127.0) & ((count * self.spacing).to_bits() == weight.to_bits());
+            *code = if fits { rounded.to_bits() as u8 } else { ESCAPE };
+            any_escaped |= !fits;
+        }
+        any_escaped
+    }
+
+    /// Overwrites all of `rows`. `None` if `bytes` are not what `encode` gives for such rows.
+    #[inline(always)]
+    pub fn decode(self, bytes: &[u8], present: u32, rows: &mut [f32]) -> Option<()> {
+        let weights = present.count_ones() as usize * self.width;
+        if weights < rows.len() {
+            rows.fill(0.0);
+        }
+        if bytes.len() == 4 * weights {
+            let mut raw = bytes;
+            for run in self.runs(present) {
+                let run: &mut [u8] = cast_slice_mut(rows.get_mut(run)?);
+                run.copy_from_slice(raw.split_off(..run.len())?);
+            }
+            return Some(());
+        }
+        let (mut codes, mut escapes) = bytes.split_at_checked(weights.next_multiple_of(4))?;
+        for run in self.runs(present) {
+            let (own, run) = (codes.split_off(..run.len())?, rows.get_mut(run)?);
+            for (weight, &code) in run.iter_mut().zip(own) {
+                *weight = f32::from(code as i8) * self.spacing;
+            }
+            if !escapes.is_empty() {
+                for at in memchr_iter(ESCAPE, own) {
+                    run[at] = bytemuck::pod_read_unaligned(escapes.split_off(..4)?);
+                }
+            }
+        }
+        escapes.is_empty().then_some(())
+    }
+
+    /// Where each run of present rows is, among the group's weights.
+    #[inline(always)]
+    fn runs(self, present: u32) -> impl Iterator<Item = Range<usize>> {
+        let mut bits = u64::from(present);
+        std::iter::from_fn(move || {
+            if bits == 0 {
+                return None;
+            }
+            let start = bits.trailing_zeros();
+            let end = start + (bits >> start).trailing_ones();
+            bits = bits >> end << end;
+            Some(start as usize * self.width..end as usize * self.width)
+        })
+    }
+}
