@@ -17,7 +17,7 @@ use crate::{
 
 /// An object with no reachable copy is waited for this long: a node may be restarting.
 const FETCH_LIMIT: Duration = Duration::from_secs(3);
-const REFRESH_LIMIT: Duration = Duration::from_secs(1);
+const REFRESH_LIMIT: Duration = Duration::from_millis(500);
 
 /// The leader keeps the epoch's weights for as long as this lives.
 pub struct Lease {
@@ -88,9 +88,10 @@ impl Lease {
                 Err(error) if is_passing(&error) => error,
                 result => return result,
             };
-            // Long work that fails near its end is still worth one more try.
-            let spent = runtime.now().saturating_sub(started);
-            if spent > limit && (retried || spent < 2 * limit) {
+            tracing::debug!("a read failed: {error}");
+            // One stall, even of this process, times every holder out at once. So however long the
+            // first try took, there is a second.
+            if retried && runtime.now() > started + limit {
                 let view = self.view();
                 return Err(error.at(ModelName { job: view.job, epoch: Some(view.epoch) }));
             }
@@ -119,15 +120,13 @@ impl Lease {
                 let reads = holders.into_iter().map(|peer| client.read(peer, object, capacity));
                 let hedge = Duration::from_millis(300 + object.bytes / 2_000);
                 let read = first_answer(&*client.runtime, hedge, reads.collect()).await;
-                read.map_err(|error| no_copy(what, &error))
+                read.map_err(|why| {
+                    Error::unavailable(format!("no copy of {what} can be reached; {why}"))
+                })
             }
         };
         self.persist(FETCH_LIMIT, attempt).await
     }
-}
-
-pub fn no_copy(what: &str, why: &Error) -> Error {
-    Error::unavailable(format!("no copy of {what} can be reached ({why})"))
 }
 
 /// Whatever went wrong on one holder, another may do better.

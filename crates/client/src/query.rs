@@ -7,20 +7,17 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{
-    FutureExt, StreamExt, TryStreamExt,
-    future::{BoxFuture, Either, select, select_ok},
+    FutureExt, StreamExt, TryFutureExt, TryStreamExt,
+    future::{BoxFuture, Either, select},
     stream::{self, FuturesUnordered},
 };
-use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_base::{Error, Result};
 use rotamax_model::{Partial, Query, row_bytes};
 use rotamax_protocol::{
     BATCH_BYTES, ModelView, NodeName, Peer, Request, ScoreRequest, ScoreWork, Scores,
 };
 
-use crate::{
-    Client, Model,
-    lease::{blame, no_copy},
-};
+use crate::{Client, Model, lease::blame};
 
 /// With the time-outs of a last try, a query that cannot be answered says so within 5 s.
 const QUERY_LIMIT: Duration = Duration::from_millis(1500);
@@ -104,7 +101,9 @@ impl Round<'_> {
                 };
                 let holders = self.view.blocks[block].0.holders.iter();
                 let peer = holders.filter(|peer| !tried.contains(&peer.name)).min_by_key(load);
-                let peer = peer.ok_or_else(|| unreachable_block(block, &tried))?;
+                let peer = peer.ok_or_else(|| {
+                    Error::unavailable(format!("no copy of class block {block} can be reached"))
+                })?;
                 shares.entry(&peer.name).or_insert((peer, Vec::new())).1.push(block);
             }
             let mut answers = FuturesUnordered::new();
@@ -125,21 +124,23 @@ impl Round<'_> {
             self.client.suspect(&peer.address);
             self.deal(share.clone(), [tried, std::slice::from_ref(&peer.name)].concat())
         };
+        let asked = self.ask(peer, &share).map_err(|error| blame(peer, &error)).boxed();
         let alarm = self.client.runtime.sleep(self.hedge_delay(&share));
-        match select(self.ask(peer, &share).boxed(), alarm).await {
-            Either::Left((Ok(scores), _)) => Ok(scores),
-            Either::Left((Err(error), _)) => {
-                tracing::debug!("{}", blame(peer, &error));
-                // A row that is too large is the better explanation than a lack of holders.
-                let too_large = error.kind == ErrorKind::NoRoom;
-                others().await.map_err(|later| if too_large { error } else { later })
-            }
-            Either::Right(((), slow)) => {
-                let slow = slow.map(|answer| answer.map_err(|error| blame(peer, &error)));
-                let last_failure = |error| no_copy("some class blocks", &error);
-                select_ok([slow.boxed(), others()]).await.map(|(it, _)| it).map_err(last_failure)
-            }
-        }
+        let (own, later) = match select(asked, alarm).await {
+            Either::Left((Ok(scores), _)) => return Ok(scores),
+            Either::Left((Err(own), _)) => (own, others().await),
+            Either::Right(((), slow)) => match select(slow, others()).await {
+                Either::Left((Ok(scores), _)) | Either::Right((Ok(scores), _)) => {
+                    return Ok(scores);
+                }
+                Either::Left((Err(own), others)) => (own, others.await),
+                Either::Right((Err(later), slow)) => match slow.await {
+                    Ok(scores) => return Ok(scores),
+                    Err(own) => (own, Err(later)),
+                },
+            },
+        };
+        later.map_err(|later| Error::unavailable(format!("{later}; {own}")))
     }
 
     fn hedge_delay(&self, share: &[usize]) -> Duration {
@@ -159,12 +160,4 @@ impl Round<'_> {
         conversation.end();
         Ok(scores)
     }
-}
-
-fn unreachable_block(block: usize, tried: &[NodeName]) -> Error {
-    let why = match tried {
-        [] => "every node that had one is down".to_owned(),
-        _ => format!("tried {}", tried.join(", ")),
-    };
-    no_copy(&format!("class block {block}"), &Error::unavailable(why))
 }

@@ -3,6 +3,9 @@
 use std::{
     collections::BTreeSet,
     fs,
+    io::{BufRead, BufReader, Write},
+    process::Stdio,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -64,6 +67,26 @@ fn a_paused_or_dead_holder_costs_a_query_under_five_seconds() {
         assert_eq!(cluster.json("predict 1 row.svm"), expected);
         assert!(started.elapsed() < Duration::from_secs(5), "{signal}: {:?}", started.elapsed());
     }
+}
+
+#[test]
+fn a_query_outlasts_a_stall_of_every_holder_at_once() {
+    let cluster = Cluster::start(TINY, 2, "--memory 96MiB");
+    write_one_row(&cluster);
+    cluster.text("submit data/train --epochs 1 --wait");
+    let mut predict = cluster.command("predict 1 -");
+    predict.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut predict = predict.spawn().unwrap();
+    let mut said = BufReader::new(predict.stderr.take().unwrap()).lines();
+    assert_eq!(said.next().unwrap().unwrap(), "answering from job 1 at epoch 1");
+
+    (0..2).for_each(|node| cluster.signal("STOP", node));
+    predict.stdin.take().unwrap().write_all(&fs::read(cluster.path("row.svm")).unwrap()).unwrap();
+    // Longer than the client's patience with one node.
+    thread::sleep(Duration::from_millis(2600));
+    (0..2).for_each(|node| cluster.signal("CONT", node));
+    let answer = String::from_utf8(predict.wait_with_output().unwrap().stdout).unwrap();
+    assert_eq!(answer, cluster.text("predict 1 row.svm"), "{:?}", said.next());
 }
 
 #[test]
