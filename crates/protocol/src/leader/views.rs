@@ -34,7 +34,10 @@ impl Training {
         let retry =
             self.last_fault.as_ref().map(|fault| format!("another try, after a fault on {fault}"));
         retry.or_else(|| {
-            let uncommitted = self.pass()?.all_laps_accepted() && !cluster.short_since.is_empty();
+            // Copies are short for a while after any node's death, and that is no lack of room.
+            let is_overdue = |&since| cluster.now > since + 3 * cluster.timeouts.grace();
+            let uncommitted =
+                self.pass()?.all_laps_accepted() && cluster.short_since.values().any(is_overdue);
             uncommitted.then(|| "room for every copy of the epoch, to commit it".to_owned())
         })
     }
