@@ -1,5 +1,6 @@
 //! Retrains from submission to committed model, through the command, on real processes and etcd.
 
+mod guide;
 mod harness;
 mod jobs;
 mod queries;

@@ -1,0 +1,23 @@
+//! The examples in `docs/cluster.md` work as they are written.
+
+use std::{env, iter, path::Path, process::Command};
+
+use crate::harness::Scratch;
+
+#[test]
+fn every_example_runs() {
+    let guide = include_str!("../../../../docs/cluster.md");
+    let examples = guide.split("```sh\n").skip(1).filter_map(|rest| rest.split("```").next());
+    let script: String = examples.collect();
+    assert!(script.contains("rotamax submit"));
+
+    let binaries = Path::new(env!("CARGO_BIN_EXE_rotamax")).parent().unwrap().to_owned();
+    let others = env::var_os("PATH").unwrap();
+    let path = env::join_paths(iter::once(binaries).chain(env::split_paths(&others))).unwrap();
+    let scratch = Scratch::new();
+    let mut shell = Command::new("sh");
+    let output = shell.args(["-exc", &script]).env("PATH", path).current_dir(scratch.path(""));
+    let output = output.output().unwrap();
+    let _ = scratch.command("cluster down").output();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
