@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 import os
 import random
 import signal
@@ -16,6 +17,8 @@ from dataclasses import dataclass
 from cluster import CORES, Cluster
 
 ROAMING_SECONDS = 3
+# Long enough for a failure to be noticed, and a leader replaced.
+FAULT_SECONDS = 6
 
 
 @dataclass
@@ -155,6 +158,38 @@ def three_jobs(cluster: Cluster) -> Run:
     return Run(time.monotonic() - began, jobs, peak_bytes(cluster))
 
 
+def querying(victim: Callable[[Cluster], str], fault: signal.Signals) -> Callable[[Cluster], Run]:
+    """Twenty single-row queries a second from the first commit on. A node fails in the fourth epoch."""
+
+    def percentiles(seconds: list[float]) -> str:
+        p50, p99, worst = (sorted(seconds)[math.ceil(share * len(seconds)) - 1] * 1e3 for share in (0.5, 0.99, 1))
+        return f"p50 {p50:.1f} p99 {p99:.1f} max {worst:.0f} ms of {len(seconds)}"
+
+    def query(watch: Watch) -> str:
+        cluster, workload = watch.cluster, watch.cluster.workload
+        program = workload.binary.parent / "examples/query_latency"
+        pid = cluster.pid(victim(cluster))
+        assert watch.until(1.01), "the job ended before it was queried"
+        arguments = [program, cluster.folder, str(watch.job), workload.folder / "test.svm"]
+        with subprocess.Popen(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as asker:
+            assert watch.until(3.5), "the job ended before its node failed"
+            failed_at = time.time()
+            os.kill(pid, fault)
+            time.sleep(FAULT_SECONDS)
+            timings = [tuple(map(float, line.split())) for line in asker.communicate()[0].splitlines()]
+        assert asker.returncode == 0, "a query failed, or was answered wrongly"
+        training = percentiles([waited for due, waited in timings if due < failed_at])
+        failing = percentiles([waited for due, waited in timings if due >= failed_at])
+        return f"; queries while training: {training}; as a node fails: {failing}"
+
+    def scenario(cluster: Cluster) -> Run:
+        subprocess.run(["cargo", "build", "-q", "--release", "--example", "query_latency"], check=True)
+        cluster.up()
+        return timed(cluster, query)
+
+    return scenario
+
+
 def any_worker(cluster: Cluster) -> str:
     return random.choice(cluster.workers())
 
@@ -174,4 +209,7 @@ SCENARIOS: dict[str, Callable[[Cluster], Run]] = {
     "restart-leader": killing(leader, restart=True),
     "churn": churn,
     "three-jobs": three_jobs,
+    "queries-kill": querying(any_worker, signal.SIGKILL),
+    "queries-pause": querying(any_worker, signal.SIGSTOP),
+    "queries-leader": querying(leader, signal.SIGKILL),
 }
