@@ -300,6 +300,7 @@ def lost_beyond_rebuilding(bed: Bed):
     bed.expect(f"it names what is gone: {error}", any(name in str(error) for name in names))
     bed.expect("a query is an error", bed.client.ask("predict", job, 0)["exit"] == 1)
     bed.expect_progress("by the other jobs")
+    bed.client.delete(job)
 
 
 def _frozen_in_training(bed: Bed, spec, key: str) -> Job:

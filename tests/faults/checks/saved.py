@@ -147,9 +147,8 @@ def lost_copies_are_made_again(run: Run):
     for node, scan in last_scans.items():
         for name in flipped.intersection(scan["damaged"]):
             unread[digest_of(name)].add(disks.host[node])
-    doomed = {event.get("doomed_job") for event in run.of("fault")}
     for need in _needs(run):
-        if need.released is None and need.job.number not in doomed:
+        if need.released is None:
             holders = {disks.host[c.node] for c in disks.copies[need.digest] if c.until == math.inf}
             if len(holders | unread[need.digest]) < need.replicas:
                 yield f"{need} ended up only on {sorted(holders)}"
