@@ -7,6 +7,7 @@ from dataclasses import replace
 from . import capacity, harm, moments
 from .bed import SPECS, Bed
 from .clients import Job
+from .record import wait_for
 
 SCENARIOS = {}
 
@@ -182,6 +183,23 @@ def members_return_with_empty_and_old_disks(bed: Bed):
         time.sleep(12)
     bed.expect_progress("once the member that knows is back")
     bed.expect_members_caught_up()
+
+
+@scenario
+def member_loses_its_disk_as_another_restarts(bed: Bed):
+    """Only one disk is lost, so etcd must come back."""
+    bed.start_with_traffic()
+    for restarting, unlucky in (bed.members[:2], bed.members[1:]):
+        with harm.kill(bed, [restarting]):
+            logged = restarting.log.stat().st_size + 100
+        # Its first words are what it has decided to do.
+        wait_for(lambda r=restarting, n=logged: r.log.stat().st_size > n, 5, every=0.005)
+        time.sleep(0.3)
+        with harm.empty_disk(bed, unlucky):
+            pass
+        bed.expect_progress("with one disk lost")
+        bed.expect_members_caught_up()
+        time.sleep(3)
 
 
 def trained(bed: Bed, spec, key: str, *options) -> Job:
