@@ -94,6 +94,8 @@ class Bed:
             watcher.scan()
 
     def record_references(self):
+        for watcher in self.watchers.values():
+            watcher.drain()
         self.recorder.close()
         calls = [event for event in record.load(self.folder) if event["kind"] == "call"]
         self.catalogue.record_references(Recorder(self.folder, "references"), calls)

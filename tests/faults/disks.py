@@ -38,7 +38,9 @@ def _intact_since(path: Path) -> float | None:
     """When the file last changed, or None if its bytes are not those that its name promises."""
     with open(path, "rb") as file:
         content = file.read()
-        changed = os.fstat(file.fileno()).st_ctime
+        status = os.fstat(file.fileno())
+    # The ctime is when it got its name, unless it was removed while we read it.
+    changed = status.st_ctime if status.st_nlink else status.st_mtime
     return changed if digest_in(content) == digest_of(path.name) else None
 
 
@@ -56,6 +58,7 @@ class DiskWatcher:
         spawn(self._follow)
 
     def copies(self) -> set[str]:
+        self.drain()
         return self._copies.copy()
 
     def scan(self):

@@ -16,6 +16,7 @@ from pathlib import Path
 
 from .record import Recorder, spawn, wait_for
 
+HEAD_START = 5  # How much less nice the harness is than the processes that it starts.
 _EXT4_IOC_SHUTDOWN, _NO_LOG_FLUSH = 0x8004587D, 2
 
 
@@ -165,7 +166,8 @@ class Host:
         with self._lock, open(self.log, "a") as log:
             if self._process is None:
                 print(f"=== started at {time.time():.3f}", file=log, flush=True)
-                command = ["nsenter", f"--net=/run/netns/{self.name}", *map(str, self.command)]
+                command = ["nice", f"-n{HEAD_START}", "nsenter", f"--net=/run/netns/{self.name}"]
+                command += map(str, self.command)
                 self._process = subprocess.Popen(
                     command, stdout=log, stderr=log, start_new_session=True
                 )

@@ -13,6 +13,7 @@ from pathlib import Path
 from . import checks, record
 from .bed import Bed
 from .controls import DOCTORED_SCENARIO, SABOTAGES, uncaught_doctorings
+from .hosts import HEAD_START
 from .scenarios import SCENARIOS
 from .soak import soak
 
@@ -37,6 +38,9 @@ def play(name: str, binary: Path, folder: Path, seed: int):
     """The scenario itself, inside its namespaces."""
     if name in SABOTAGES:
         os.environ["ROTAMAX_SABOTAGE"] = name
+    # On a busy machine the recorders must still be prompt, or faults miss their moments.
+    os.nice(-HEAD_START)
+    sys.setswitchinterval(0.001)
     bed = Bed(binary, folder, seed)
     try:
         if name in SABOTAGES:

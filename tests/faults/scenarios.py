@@ -7,7 +7,7 @@ from dataclasses import replace
 from . import capacity, harm, moments
 from .bed import SPECS, Bed
 from .clients import Job
-from .record import wait_for
+from .record import spawn, wait_for
 
 SCENARIOS = {}
 
@@ -85,12 +85,16 @@ def paused_leader(bed: Bed):
 @scenario
 def minority_partitions(bed: Bed):
     bed.start_with_traffic()
-    for who in ("worker", "leader"):
-        with harm.partition(bed, [*victims(bed, who), bed.worker(), bed.members[0]]):
-            bed.expect_progress(f"while a minority with a {who} is cut off")
+    for rows, who in ((2100, "worker"), (2200, "leader")):
+        with harm.partition(bed, [*victims(bed, who), bed.members[0]]):
             time.sleep(4)
-            bed.expect_progress("on the majority's side")
-        bed.expect_all_up()
+            bed.expect_progress(f"while a minority with a {who} is cut off")
+        expect_repair(bed)
+        # Two nodes may have both copies of some data. Its jobs wait, and others must not.
+        with harm.partition(bed, [*victims(bed, who), bed.worker(), bed.members[1]]):
+            time.sleep(4)
+            trained(bed, replace(SPECS[2], rows=rows, epochs=3), f"majority/{who}")
+        expect_repair(bed)
     # A ring that is cut off whole still agrees with itself.
     ring = bed.expect_soon("there is a ring", bed.rings)[0]
     with harm.partition(bed, ring):
@@ -203,7 +207,9 @@ def member_loses_its_disk_as_another_restarts(bed: Bed):
 
 
 def trained(bed: Bed, spec, key: str, *options) -> Job:
-    job = bed.traffic.submit(spec, key, *options)
+    accepted = []
+    spawn(lambda: accepted.append(bed.traffic.submit(spec, key, *options)))
+    (job,) = bed.expect_soon(f"{key} is accepted", lambda: accepted)
     bed.expect_soon(f"{key} is done", lambda: bed.client.status(job) and job.state == "done", 0.3)
     return job
 
@@ -300,7 +306,7 @@ def both_copies_lost(bed: Bed):
 
     bed.expect_soon("a finished job's block is rebuilt to the same hash", rebuilt, every=0.2)
 
-    job = _frozen_in_training(bed, replace(SPECS[0], seed=9), "running/0")
+    job = _frozen_in_training(bed, replace(SPECS[0], seed=9, epochs=30), "running/0")
     harm.lose_every_copy(bed, [_block_digest(bed, job, job.epoch, 5)])
     bed.expect_soon("the job goes on", lambda: bed.client.status(job) and job.state == "done", 0.3)
 
@@ -308,7 +314,7 @@ def both_copies_lost(bed: Bed):
 @scenario
 def lost_beyond_rebuilding(bed: Bed):
     bed.start_with_traffic()
-    job = _frozen_in_training(bed, replace(SPECS[0], rows=11_000), "doomed/0")
+    job = _frozen_in_training(bed, replace(SPECS[0], rows=11_000, epochs=30), "doomed/0")
     lost = bed.job_state(job.number, "data")["example_blocks"][7]["digest"]
     block = _block_digest(bed, job, job.epoch, 0)
     harm.lose_every_copy(bed, [lost, block], doomed_job=job.number)
@@ -327,6 +333,7 @@ def _frozen_in_training(bed: Bed, spec, key: str) -> Job:
     harm.freeze(bed.nodes)
     time.sleep(0.5)  # For a commit that was on its way.
     job.epoch = bed.job_state(job.number, "progress")["committed_epoch"]
+    assert job.epoch < spec.epochs, "the fault came too late"
     return job
 
 
