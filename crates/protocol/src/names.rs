@@ -57,6 +57,11 @@ pub struct Object {
 }
 
 impl Object {
+    /// What a copy takes of a disk, with a checksum of 4 bytes for every 4,096.
+    pub fn file_bytes(&self) -> u64 {
+        self.bytes.saturating_add(self.bytes.div_ceil(4096) * 4)
+    }
+
     pub fn of(bytes: &[u8]) -> Self {
         Self { digest: Digest::of(bytes), bytes: bytes.len() as u64 }
     }

@@ -10,10 +10,6 @@ use rotamax_protocol::{Durability, Object, Pin, StoredCopy};
 const PAGE_BYTES: u64 = 4096;
 const CHECKSUM_BYTES: u64 = 4;
 
-pub(crate) fn file_bytes(object_bytes: u64) -> u64 {
-    object_bytes.saturating_add(object_bytes.div_ceil(PAGE_BYTES) * CHECKSUM_BYTES)
-}
-
 /// The checksums of bytes that start on a page.
 pub(crate) fn checksums(bytes: &[u8]) -> impl Iterator<Item = u8> {
     bytes.chunks(PAGE_BYTES as usize).flat_map(|page| crc32fast::hash(page).to_le_bytes())

@@ -47,7 +47,7 @@ impl Store {
                 // It was never fsynced, so it may be torn.
                 Some(StoredCopy { durability: Durability::Scratch, .. }) => disk.remove(&name)?,
                 Some(copy) => {
-                    state.used_bytes += pages::file_bytes(copy.object.bytes);
+                    state.used_bytes += copy.object.file_bytes();
                     state.copies.insert((copy.object.digest, copy.number), copy);
                 }
                 None => {}
@@ -112,7 +112,7 @@ impl Store {
         durability: Durability,
         pin: Pin,
     ) -> Result<Writer> {
-        let bytes = pages::file_bytes(object.bytes);
+        let bytes = object.file_bytes();
         let mut state = self.state.lock().unwrap();
         if state.used_bytes.saturating_add(bytes) > self.capacity_bytes {
             let (bytes, capacity) = (ByteSize(bytes), ByteSize(self.capacity_bytes));
@@ -163,7 +163,7 @@ impl Store {
         if let Err(error) = self.disk.remove(&CopyFile::name(copy)) {
             tracing::warn!("cannot remove a copy of {:?}: {error}", copy.object.digest);
         }
-        self.state.lock().unwrap().used_bytes -= pages::file_bytes(copy.object.bytes);
+        self.state.lock().unwrap().used_bytes -= copy.object.file_bytes();
     }
 
     /// Gives up a damaged copy. The leader then has it made again from a good one.

@@ -97,7 +97,14 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let layout = Layout::new(&config, Shape::new(args.rows, nonzeros, args.features, args.classes));
     let RoomArgs { rings, replicas, keep_epochs } = args.room;
     let footprint = Footprint::estimated(layout);
-    let needs = Needs { footprint, epochs: config.last_epoch(), replicas, keep_epochs, rings };
+    let needs = Needs {
+        footprint,
+        epochs: config.last_epoch(),
+        replicas,
+        keep_epochs,
+        rings,
+        upload_bytes: 0,
+    };
 
     let nodes = args.cluster.nodes();
     if let Verdict::Never(refusal) = admit(&needs, &Vec::from_iter(&nodes), 0, 0) {

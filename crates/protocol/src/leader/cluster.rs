@@ -142,7 +142,7 @@ impl Cluster {
         if let Pin::Upload(upload) = copy.pin {
             self.uploads.insert(upload, self.now);
         }
-        self.member_mut(node).stored_bytes += copy.object.bytes;
+        self.member_mut(node).stored_bytes += copy.object.file_bytes();
         self.copies.entry(copy.object.digest).or_default().push((node.clone(), copy));
     }
 
@@ -155,7 +155,7 @@ impl Cluster {
         if copies.is_empty() {
             self.copies.remove(&copy.object.digest);
         }
-        self.member_mut(node).stored_bytes -= copy.object.bytes;
+        self.member_mut(node).stored_bytes -= copy.object.file_bytes();
     }
 
     /// Learns from a fault which node to work round. One broken conversation is usually a peer

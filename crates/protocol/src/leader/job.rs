@@ -13,7 +13,7 @@ use super::{
     upkeep::{Want, Wanted},
 };
 use crate::{
-    JobId, JobState, Source, Submission,
+    JobId, JobState, Object, Source, Submission,
     plan::{Footprint, Needs},
     record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, ParentRecord, Progress},
 };
@@ -101,7 +101,24 @@ impl Job {
             }
             None => Footprint::estimated(layout),
         };
-        Needs { footprint, epochs: self.planned_epochs(), replicas, keep_epochs, rings }
+        let upload_bytes = self.uploads().map(|object| object.bytes).sum();
+        Needs {
+            footprint,
+            epochs: self.planned_epochs(),
+            replicas,
+            keep_epochs,
+            rings,
+            upload_bytes,
+        }
+    }
+
+    /// Those that it still needs.
+    fn uploads(&self) -> impl Iterator<Item = &Object> {
+        let pieces = match &self.submission.source {
+            Source::Uploaded(pieces) if self.data.is_none() && self.is_active() => &pieces[..],
+            _ => &[],
+        };
+        pieces.iter().map(|(_, object)| object)
     }
 
     /// The shape of its data, once that is known.
@@ -153,7 +170,10 @@ impl Job {
     }
 
     fn advance_ingest(&mut self, cluster: &mut Cluster) -> Result<(), Error> {
-        if self.data.is_none() && self.is_active() && self.ingest.is_none() {
+        if self.progress.shape.is_some() && !self.progress.started {
+            // It is waiting for disk, so its parsed rows must not take that of the jobs ahead of it.
+            self.ingest = None;
+        } else if self.data.is_none() && self.is_active() && self.ingest.is_none() {
             self.ingest = Some(Ingest::new(cluster));
         }
         let Some(ingest) = &mut self.ingest else { return Ok(()) };
@@ -237,11 +257,9 @@ impl Job {
     pub fn review(&mut self, cluster: &mut Cluster, wanted: &mut Wanted) {
         let saved = Want::saved(self.submission.replicas);
         let rebuild = self.history.review(cluster, wanted, self.progress.failure.is_none());
-        if let (Source::Uploaded(pieces), None, true) =
-            (&self.submission.source, &self.data, self.is_active())
-        {
-            wanted.add(pieces.iter().map(|(_, object)| object), saved);
-        }
+        // A node that restarts reports its uploads as pinned again, but the job has taken them over.
+        cluster.uploads.remove(&self.submission.key);
+        wanted.add(self.uploads(), saved);
         if let Some(data) = &self.data {
             wanted.add(data.objects(), saved);
         }

@@ -98,7 +98,9 @@ impl Leader {
             for_good_bytes += bytes * u64::from(heir.submission.replicas);
         }
         let cluster = &self.cluster;
-        let needs = job.needs(job.shape()?);
+        let mut needs = job.needs(job.shape()?);
+        // Data that is stored already is judged as it would be if it were sent again.
+        needs.footprint = needs.footprint.evened().unwrap_or(needs.footprint);
         let up: Vec<&NodeSpec> = cluster.up().map(|member| &member.spec).collect();
         let verdict = admit(&needs, &up, now_bytes, for_good_bytes);
         let restarting = cluster.members.values().any(|member| {
@@ -116,6 +118,7 @@ impl Leader {
         let (mut shares, mut left) = (Vec::new(), memories.len());
         for id in self.in_turn(|job| job.training.is_some()) {
             let job = self.jobs.get_mut(&id).expect("it exists");
+            job.training.iter_mut().for_each(|training| training.squeeze_into(&memories));
             let training = job.training.as_ref().expect("it was filtered for");
             let footprint = &training.footprint;
             // Counted from the smallest nodes up, so that any nodes will do.

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     NodeName, Seat, Task,
-    plan::{Candidate, Placement, Problem, RingPlan, SeatPlan},
+    plan::{Candidate, Footprint, Placement, Problem, RingPlan, SeatPlan},
     record::{JobKey, Key, RingRecord},
 };
 
@@ -22,6 +22,18 @@ const WORTH_RECUTTING: f64 = 0.95;
 impl Training {
     pub fn nodes(&self) -> impl Iterator<Item = &NodeName> {
         self.rings.iter().flat_map(|ring| &ring.places).map(Place::node)
+    }
+
+    /// A job that was only just admitted may not fit once its example blocks' sizes are known.
+    /// `memories` are those of all the nodes, smallest first.
+    pub fn squeeze_into(&mut self, memories: &[u64]) {
+        let fits = |it: &Footprint| it.ring_length(memories.iter().rev().copied()).is_some();
+        if self.rings.is_empty()
+            && !fits(&self.footprint)
+            && let Some(even) = self.footprint.evened().filter(fits)
+        {
+            self.footprint = even;
+        }
     }
 
     fn problem<'a>(&'a self, history: &History, rings: Option<u32>) -> Problem<'a> {

@@ -2,13 +2,14 @@
 //! and removes what nothing needs.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 use rotamax_base::Digest;
 
-use super::{Action, cluster::Cluster};
+use super::{Action, cluster::Cluster, members::Member};
 use crate::{Durability, NodeName, Object, Order, Pin, StoredCopy};
 
 /// An upload that has not been heard of for this long has been abandoned.
@@ -76,6 +77,7 @@ impl Cluster {
         self.collect_copies(true);
         self.uploads.retain(|_, &mut heard| self.now < heard + UPLOAD_LEASE);
         self.repair(wanted);
+        self.relieve(wanted);
         self.remove_unwanted(wanted);
     }
 
@@ -116,6 +118,41 @@ impl Cluster {
         }
     }
 
+    /// Copies pile up on the other nodes while one is away. Room on that one alone is of no use to
+    /// an object that needs two machines, so crowded nodes pass it some of theirs: it is sent a
+    /// further copy, and theirs is then the one that is surplus.
+    fn relieve(&mut self, wanted: &Wanted) {
+        if !self.up().any(Member::is_crowded) {
+            return;
+        }
+        let mut roomy: Vec<&Member> = self.up().filter(|member| !member.is_crowded()).collect();
+        roomy.sort_by_key(|member| Reverse(member.free_disk_bytes()));
+        let mut moving: Vec<NodeName> =
+            self.copying.values().flat_map(BTreeMap::keys).cloned().collect();
+        let mut moves = Vec::new();
+        for &(object, Want { replicas, .. }) in wanted.0.values() {
+            let is_burden = self.holders(&object).any(|node| self.members[node].is_crowded());
+            if !is_burden || self.copying.contains_key(&object.digest) {
+                continue;
+            }
+            let hosts = self.saved_on(&object);
+            let can_take = |member: &&&Member| {
+                let incoming = moving.iter().filter(|node| *node == member.name()).count();
+                incoming < MAX_REPAIRS_PER_NODE
+                    && member.spare_disk_bytes() > (incoming as u64 + 1) * object.bytes
+                    && !hosts.contains(member.spec.host.as_str())
+            };
+            let is_settled = replicas > 0 && hosts.len() == usize::from(replicas);
+            if let Some(member) = roomy.iter().find(can_take).filter(|_| is_settled) {
+                moving.push(member.name().clone());
+                moves.push((object, member.name().clone()));
+            }
+        }
+        for (object, node) in moves {
+            self.start_copy(object, &node, Durability::Fsynced);
+        }
+    }
+
     fn remove_unwanted(&mut self, wanted: &Wanted) {
         self.release_retired();
         let mut doomed: BTreeMap<NodeName, Vec<StoredCopy>> = BTreeMap::new();
@@ -148,12 +185,13 @@ impl Cluster {
             {
                 return Vec::new();
             }
-            // The oldest copies stay, and so does one in a second zone.
+            // The oldest copies stay, and so does one in a second zone, unless their disks are crowded.
             let zone = |node: &NodeName| &self.members[node].spec.zone;
             let durable = |copy: &StoredCopy| copy.durability == Durability::Fsynced;
-            surplus.sort_by_key(|(_, copy)| !durable(copy));
+            let crowded = |node: &NodeName| self.members[node].is_crowded();
+            surplus.sort_by_key(|(node, copy)| (!durable(copy), crowded(node)));
             let first_zone = zone(&surplus[0].0);
-            surplus[1..].sort_by_key(|(node, _)| zone(node) == first_zone);
+            surplus[1..].sort_by_key(|(node, _)| (crowded(node), zone(node) == first_zone));
             let mut hosts = BTreeSet::new();
             surplus.retain(|(node, copy)| match durable(copy) {
                 true => hosts.len() == replicas || !hosts.insert(&self.members[node].spec.host),

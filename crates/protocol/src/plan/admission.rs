@@ -21,6 +21,8 @@ pub struct Needs {
     pub replicas: u8,
     pub keep_epochs: bool,
     pub rings: Option<u32>,
+    /// The files that the client streamed in. They are kept until the example blocks are saved.
+    pub upload_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -49,14 +51,14 @@ impl Needs {
     }
 
     /// The most that the job has on disk: the epoch being written beside the committed one and
-    /// its mass, or else the runs from which the example blocks are being assembled.
+    /// its mass, or else the files and runs from which the example blocks are being assembled.
     pub fn peak_disk_bytes(&self) -> u64 {
         let layout = self.footprint.layout;
         let batches = u64::from(BATCHES_PER_EPOCH.min(layout.class_blocks));
         let mass = layout.shape.rows * size_of::<Tally>() as u64 * batches;
         let next_epoch = if self.keep_epochs { 0 } else { self.weights_bytes() };
         let training = self.final_disk_bytes().saturating_add(self.on_disk(next_epoch + mass));
-        training.max(self.on_disk(2 * layout.shape.data_bytes()))
+        training.max(self.on_disk(self.upload_bytes + 2 * layout.shape.data_bytes()))
     }
 
     fn on_disk(&self, bytes: u64) -> u64 {

@@ -51,6 +51,20 @@ impl Footprint {
         Self { layout, before }
     }
 
+    /// As if the example blocks were all of one size, which admission had to assume. A slice may
+    /// then run over into the memory that is kept beside its seat, so it is `None` if they are so
+    /// uneven that it could take more than half of that.
+    pub(crate) fn evened(&self) -> Option<Self> {
+        let mean = self.all_slices_bytes() / u64::from(self.example_blocks());
+        let before: Vec<u64> = (0..self.before.len() as u64).map(|blocks| blocks * mean).collect();
+        let is_close = |(even, real): (&u64, &u64)| even.abs_diff(*real) <= side_bytes(0) / 4;
+        before
+            .iter()
+            .zip(&self.before)
+            .all(is_close)
+            .then_some(Self { layout: self.layout, before })
+    }
+
     /// The normalizers and tallies of this many rows.
     pub fn state_bytes(rows: u64) -> u64 {
         rows * (size_of::<Normalizer>() + OPEN_BATCHES * size_of::<Tally>()) as u64
@@ -85,8 +99,8 @@ impl Footprint {
 
     /// How many nodes with these memories, taken in order, make the shortest ring.
     pub fn ring_length(&self, memories: impl Iterator<Item = u64>) -> Option<usize> {
-        let (mut end, mut members) = (0, 0);
-        for memory in memories {
+        let (mut end, mut members, least) = (0, 0, self.least_seat_bytes());
+        for memory in memories.filter(|&memory| seat_budget_bytes(memory) >= least) {
             let room = seat_budget_bytes(memory).saturating_sub(self.overhead_bytes(MIN_BUFFERS));
             let next = self.slice_end(end, room);
             members += usize::from(next > end);
