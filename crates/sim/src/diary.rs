@@ -17,14 +17,14 @@ pub type Counts = BTreeMap<&'static str, u64>;
 /// `ROTAMAX_SIM_LOG=1` prints every fault, record and log line, with its time and its node.
 static VERBOSE: LazyLock<bool> = LazyLock::new(|| std::env::var_os("ROTAMAX_SIM_LOG").is_some());
 
-/// Phrases in the nodes' own logs, and what each is counted as.
+/// How some lines of the nodes' own logs begin, and what each is counted as.
 const PHRASES: [(&str, &str); 8] = [
     ("rejected a transaction", "rejected: a deposed leader's transaction"),
     ("rejected a hand-off", "rejected: a hand-off"),
     ("rejected a write", "rejected: a write"),
     ("rejected the work", "rejected: a result"),
-    (": rebuilding ", "recovered: rebuilds begun"),
-    (": revoked batch", "recovered: batches revoked"),
+    ("rebuilding", "recovered: rebuilds begun"),
+    ("revoked batch", "recovered: batches revoked"),
     ("discarding a damaged copy", "recovered: damaged copies found"),
     ("working round", "recovered: nodes worked round"),
 ];
@@ -115,7 +115,9 @@ impl Subscriber for Listener {
         event.record(&mut |_: &Field, message: &dyn Debug| {
             let message = format!("{message:?}");
             note(format_args!("{message}"));
-            if let Some((_, what)) = PHRASES.iter().find(|(phrase, _)| message.contains(phrase)) {
+            let line = message.strip_prefix("job ").and_then(|rest| rest.split_once(": "));
+            let line = line.map_or(&*message, |(_, line)| line);
+            if let Some((_, what)) = PHRASES.iter().find(|(phrase, _)| line.starts_with(phrase)) {
                 count(what);
             }
         });

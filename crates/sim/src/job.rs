@@ -69,8 +69,6 @@ pub struct TinyJob {
     pub(crate) truths: Vec<Truth>,
     /// As admission estimates it.
     pub needs: Needs,
-    /// As it turns out.
-    pub footprint: Footprint,
     /// The final model, for a warm start to begin from.
     catalogue: Catalogue,
     blocks: Vec<ClassBlock>,
@@ -112,7 +110,7 @@ impl JobPlan {
             truths.push(Truth::of(state, &queries, TOP.min(layout.shape.classes)));
             Ok(())
         })?;
-        let block_bytes = examples.iter().map(|block| block.as_bytes().len() as u64);
+
         let (name, defaults) = (Some(name), NewJob::new(self.user, config));
         Ok(TinyJob {
             submission: NewJob { name, rings, replicas, keep_epochs, ..defaults },
@@ -123,8 +121,9 @@ impl JobPlan {
                 replicas,
                 keep_epochs,
                 rings,
+                upload_bytes: parts.iter().map(|(_, text)| text.len() as u64).sum(),
             },
-            footprint: Footprint::measured(layout, block_bytes),
+
             plan: self,
             parts,
             queries,
@@ -182,7 +181,7 @@ impl TinyJob {
     }
 
     fn bequeath(&self, heir: &Catalogue, blocks: &mut [ClassBlock]) -> Result<()> {
-        let inheritance = Inheritance::new(heir, &self.catalogue, &self.footprint.layout)?;
+        let inheritance = Inheritance::new(heir, &self.catalogue, &self.needs.footprint.layout)?;
         for block in blocks {
             for source in inheritance.sources(block.classes()) {
                 inheritance.copy(&self.blocks[source as usize], block);

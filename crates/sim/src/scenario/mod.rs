@@ -73,7 +73,7 @@ async fn play(nodes: usize) {
     match plot {
         Plot::Calm | Plot::TooSmall => workload.run().await,
         Plot::Lasting => trouble::outlast(&cluster, workload.run()).await,
-        Plot::Storm => futures::join!(workload.run(), trouble::storm(&cluster)).0,
+        Plot::Storm => futures::join!(workload.run(), trouble::storm(&cluster, !has_tight_disks)).0,
     }
     if chance(0.005) {
         cluster.come_to_a_long_rest().await

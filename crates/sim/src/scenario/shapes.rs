@@ -4,7 +4,7 @@ use std::{rc::Rc, time::Duration};
 
 use rotamax_protocol::{
     NodeSpec,
-    plan::{Footprint, Verdict, admit},
+    plan::{Verdict, admit},
 };
 
 use crate::{
@@ -64,18 +64,16 @@ pub fn draw_nodes(count: usize, hosts: usize) -> Vec<NodePlan> {
     plans
 }
 
-/// Gives the nodes the least memory with which some of them, all but `spare` at most, can hold
-/// any of the jobs.
+/// Gives the nodes the least memory with which some of them, all but `spare` at most, are
+/// admitted for any of the jobs.
 pub fn squeeze_memory(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], spare: usize) {
     let usable = plans.len() - spare;
     let ring_length = 1 + below(usable).max(below(usable));
     let mut least = NodePlan { seat_bytes: 256, ..plans[0].clone() };
     for job in jobs {
         let members = ring_length.min(plans.len() / job.plan.rings.unwrap_or(1) as usize);
-        let fits = |footprint: &Footprint, plan: &NodePlan| {
-            footprint.ring_length(std::iter::repeat_n(plan.memory_bytes(), members)).is_some()
-        };
-        while !fits(&job.footprint, &least) || !fits(&job.needs.footprint, &least) {
+        let ring = |plan: &NodePlan| std::iter::repeat_n(plan.memory_bytes(), members);
+        while job.needs.footprint.ring_length(ring(&least)).is_none() {
             least.seat_bytes += 16;
         }
     }
@@ -87,15 +85,19 @@ pub fn squeeze_memory(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], spare: usize
 
 /// Gives the nodes the least disk on which each job is admitted beside what the others leave.
 pub fn squeeze_disks(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>]) {
-    let all_left: u64 = jobs.iter().map(|job| job.needs.final_disk_bytes()).sum();
+    let left = |job: &Rc<TinyJob>| {
+        job.needs.final_disk_bytes() + u64::from(job.plan.replicas) * job.needs.upload_bytes
+    };
+    let all_left: u64 = jobs.iter().map(left).sum();
     let mut specs: Vec<NodeSpec> = plans.iter().enumerate().map(|(i, plan)| plan.spec(i)).collect();
     // A piece is parsed and scattered on one disk. Real pieces are a sliver of it, and these are not.
     let piece_rows = jobs.iter().map(|job| job.plan.rows.div_ceil(job.plan.parts));
-    let mut disk_bytes = 2048 + 300 * u64::from(piece_rows.sum::<u32>());
+    let catalogue_bytes = 200 * jobs.iter().map(|job| job.plan.classes).max().unwrap_or(0);
+    let mut disk_bytes = u64::from(2048 + catalogue_bytes + 300 * piece_rows.sum::<u32>());
     let mut all_fit = |disk_bytes| {
         specs.iter_mut().for_each(|spec| spec.disk_bytes = disk_bytes);
         jobs.iter().all(|job| {
-            let taken = all_left - job.needs.final_disk_bytes();
+            let taken = all_left - left(job);
             admit(&job.needs, &Vec::from_iter(&specs), taken, taken) == Verdict::Fits
         })
     };
@@ -107,7 +109,7 @@ pub fn squeeze_disks(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>]) {
 
 /// Leaves too little memory for the data, or too little disk for two copies of it and the weights.
 pub fn starve(plans: &mut [NodePlan], job: &TinyJob) {
-    let layout = job.footprint.layout;
+    let layout = job.needs.footprint.layout;
     let (shape, count) = (layout.shape, plans.len() as u64);
     let weights_bytes = 4 * u64::from(shape.features) * u64::from(shape.classes);
     let of_memory = chance(0.5);

@@ -46,6 +46,8 @@ struct Connection {
     ends: [usize; 2],
     pipes: [Pipe; 2],
     open_sockets: u8,
+    /// It began with a greeting, so its frames are reports and not requests.
+    is_session: Option<bool>,
     /// What the caller has sent, if it is to be replayed.
     recording: Option<Vec<u8>>,
 }
@@ -84,6 +86,18 @@ impl Net {
         let severs =
             |cut: &Cut| cut.from.binary_search(&from).is_ok() && cut.to.binary_search(&to).is_ok();
         from == to || !self.cuts.values().any(severs)
+    }
+}
+
+impl Connection {
+    fn watch_for_hand_off(&mut self, frame: &[u8]) {
+        let is_greeting = || matches!(request_in(frame), Some((Request::Join(_), _)));
+        if !*self.is_session.get_or_insert_with(is_greeting)
+            && Moment::HandOff.is_awaited()
+            && matches!(request_in(frame), Some((Request::HandOff { .. }, _)))
+        {
+            Moment::HandOff.announce(self.ends[0]);
+        }
     }
 }
 
@@ -179,6 +193,7 @@ fn open(caller: usize, server: usize, recording: Option<Vec<u8>>) -> Option<Sock
         ends: [caller, server],
         pipes: Default::default(),
         open_sockets: 2,
+        is_session: None,
         recording,
     };
     let connection = NET.with_borrow_mut(|net| net.connections.insert(connection));
@@ -189,8 +204,8 @@ fn open(caller: usize, server: usize, recording: Option<Vec<u8>>) -> Option<Sock
 }
 
 fn request_in(frame: &[u8]) -> Option<(Request, usize)> {
-    let (request, rest) = postcard::take_from_bytes(frame.get(FRAME_HEADER_BYTES..)?).ok()?;
-    Some((request, frame.len() - rest.len()))
+    let end = FRAME_HEADER_BYTES + u32::from_le_bytes(*frame.first_chunk()?) as usize;
+    Some((postcard::from_bytes(frame.get(FRAME_HEADER_BYTES..end)?).ok()?, end))
 }
 
 /// Sends a finished connection's requests again, as a retry that was long delayed would.
@@ -282,11 +297,8 @@ impl AsyncRead for Socket {
 
 impl AsyncWrite for Socket {
     fn poll_write(self: Pin<&mut Self>, _: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        if Moment::HandOff.is_awaited()
-            && self.side == 0
-            && matches!(request_in(bytes), Some((Request::HandOff { .. }, _)))
-        {
-            Moment::HandOff.announce(self.with(|connection| connection.ends[0]));
+        if self.side == 0 {
+            self.with(|connection| connection.watch_for_hand_off(bytes));
         }
         self.send(bytes.to_vec());
         Poll::Ready(Ok(bytes.len()))

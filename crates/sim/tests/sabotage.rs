@@ -1,0 +1,35 @@
+//! The checks can fail: each deliberate bug is caught, as a breach of the promise that it breaks.
+
+#![cfg(debug_assertions)]
+
+use rotamax_base::Sabotage;
+use rotamax_sim::run_seed;
+
+fn assert_caught(sabotage: Sabotage, promise: &str) {
+    let run = |seed| sabotage.during(|| run_seed(seed));
+    let caught = (0..200).map(|seed| (seed, run(seed))).find(|(_, run)| run.violation.is_some());
+    let (seed, caught) = caught.expect("no seed noticed");
+    assert!(caught.violation.as_ref().unwrap().starts_with(promise), "{:?}", caught.violation);
+    assert_eq!(run(seed), caught, "a failing seed replays exactly");
+    run_seed(seed).assert_clean();
+}
+
+#[test]
+fn fencing_off_is_caught() {
+    assert_caught(Sabotage::FencingOff, "promise 3");
+}
+
+#[test]
+fn a_commit_after_one_copy_is_caught() {
+    assert_caught(Sabotage::OneCopy, "promise 1");
+}
+
+#[test]
+fn fsync_off_is_caught() {
+    assert_caught(Sabotage::FsyncOff, "promise 1");
+}
+
+#[test]
+fn mass_added_twice_is_caught() {
+    assert_caught(Sabotage::MassTwice, "promise 2");
+}

@@ -1,0 +1,44 @@
+//! The fixed share of seeds that every run of the tests tries.
+
+use rotamax_sim::{run_seed, run_seed_on, sweep};
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let total = sweep(0..5000, threads, 5, run_seed);
+    assert!(total.violations.is_empty(), "{total}");
+    // Seeds that never reached the code that recovers would pass too.
+    for what in [
+        "rejected: a deposed leader's transaction",
+        "rejected: a hand-off",
+        "rejected: a result",
+        "rejected: a write",
+        "recovered: batches revoked",
+        "recovered: damaged copies found",
+        "recovered: rebuilds begun",
+        "jobs: failed, data destroyed",
+        "jobs: refused",
+        "jobs: warm starts",
+        "rings: of 4 or more",
+        "answers: queries checked",
+    ] {
+        assert!(total.counts.get(what) >= Some(&20), "too little of `{what}` in\n{total}");
+    }
+}
+
+#[test]
+fn a_thousand_nodes_keep_every_promise() {
+    let run = run_seed_on(1000, 0);
+    run.assert_clean();
+    assert!(run.counts.contains_key("jobs: done"), "{:#?}", run.counts);
+}
+
+#[test]
+fn a_seed_replays_exactly_on_any_thread_and_after_any_other() {
+    let forwards: Vec<_> = (0..200).map(run_seed).collect();
+    let backwards = std::thread::spawn(|| Vec::from_iter((0..200).rev().map(run_seed)));
+    for (seed, again) in backwards.join().unwrap().iter().rev().enumerate() {
+        assert_eq!(&forwards[seed], again, "seed {seed}");
+    }
+    assert_ne!(forwards[0].trace, forwards[1].trace);
+}

@@ -1,0 +1,68 @@
+//! Every copy of something is destroyed.
+
+use rotamax_base::ErrorKind;
+use rotamax_sim::{count_of, sleep};
+
+use crate::*;
+
+fn a_block_of(job: JobId) -> Digest {
+    records(job).unwrap().blocks(counter(job)).next().unwrap().object.digest
+}
+
+fn an_example_block_of(job: JobId) -> Digest {
+    records(job).unwrap().data.unwrap().example_blocks[2].digest
+}
+
+#[test]
+fn a_lost_block_is_not_guessed_at_and_is_rebuilt_to_the_same_hash() {
+    tell(|| async {
+        let (cluster, job) = finished_job(4).await;
+        let block = a_block_of(job);
+        damage_every_copy(block);
+        assert_eq!(query(&cluster, job).await.unwrap_err().kind, ErrorKind::Unavailable);
+        assert_eq!(counter(job), 3);
+        cluster.come_to_rest().await;
+        assert_eq!(disk::saved_copies(block).len(), 2);
+    });
+}
+
+#[test]
+fn lost_normalizers_are_rebuilt() {
+    tell(|| async {
+        let (cluster, job) = finished_job(4).await;
+        damage_every_copy(records(job).unwrap().normalizers[&2][0].object.digest);
+        cluster.come_to_rest().await;
+        assert_eq!(count_of("recovered: rebuilds begun"), 2, "epoch 2 needs epoch 1's weights");
+    });
+}
+
+#[test]
+fn a_job_that_cannot_be_rebuilt_fails_and_names_what_is_gone() {
+    tell(|| async {
+        let (cluster, job) = finished_job(4).await;
+        damage_every_copy(a_block_of(job));
+        damage_every_copy(an_example_block_of(job));
+        sleep(seconds(60)).await;
+        let view = cluster.look(job).await.unwrap();
+        assert!(view.error.unwrap().message.contains("every copy of example block 2"));
+        assert_eq!(view.committed_epoch, 3);
+    });
+}
+
+#[test]
+fn a_job_that_fails_halfway_through_a_rebuild_frees_the_old_epochs() {
+    tell(|| async {
+        let (cluster, job) = finished_job(4).await;
+        damage_every_copy(a_block_of(job));
+        query(&cluster, job).await.unwrap_err();
+        while count_of("recovered: rebuilds begun") < 2 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        damage_every_copy(an_example_block_of(job));
+        // Or it would finish with the example block that it has in memory.
+        cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
+        cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
+        cluster.eventually("it fails", async || count_of("jobs: failed, data destroyed") > 0).await;
+        cluster.come_to_rest().await;
+    });
+}

@@ -1,0 +1,60 @@
+//! Faults aimed by hand. The checker watches every step of each story, so a story says only what is
+//! particular to it.
+
+mod losses;
+mod ownership;
+mod room;
+
+use std::time::Duration;
+
+use rotamax_base::Digest;
+use rotamax_client::ModelName;
+use rotamax_protocol::JobId;
+use rotamax_sim::{Cluster, JobPlan, NodePlan, disk, records, simulate};
+
+/// A story must hold however its tasks happen to interleave, so it is told on several seeds.
+fn tell<F: Future<Output = ()> + 'static>(story: fn() -> F) {
+    for seed in 0..20 {
+        println!("seed {seed}");
+        simulate(seed, story()).assert_clean();
+    }
+}
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// Nodes of which each can hold about a third of the default job's data.
+fn small_nodes(count: usize) -> Vec<NodePlan> {
+    NodePlan::roomy(count).into_iter().map(|plan| NodePlan { seat_bytes: 3600, ..plan }).collect()
+}
+
+async fn start_job(nodes: Vec<NodePlan>, plan: JobPlan) -> (Cluster, JobId) {
+    let cluster = Cluster::start(nodes).await;
+    let job = cluster.submit(&plan.prepare()).await.unwrap();
+    (cluster, job)
+}
+
+async fn finished_job(nodes: usize) -> (Cluster, JobId) {
+    let (cluster, job) = start_job(NodePlan::roomy(nodes), JobPlan::default()).await;
+    cluster.come_to_rest().await;
+    (cluster, job)
+}
+
+fn counter(job: JobId) -> u32 {
+    records(job).unwrap().progress.committed_epoch
+}
+
+async fn assert_finishes(cluster: &Cluster, job: JobId) {
+    cluster.finish_jobs().await;
+    let view = cluster.look(job).await.unwrap();
+    assert_eq!((view.committed_epoch, view.error), (view.planned_epochs, None));
+}
+
+async fn query(cluster: &Cluster, job: JobId) -> rotamax_base::Result<u32> {
+    cluster.query(ModelName { job, epoch: None }, Duration::ZERO).await
+}
+
+fn damage_every_copy(digest: Digest) {
+    disk::saved_copies(digest).iter().for_each(|copy| disk::flip_bit(copy.node, digest));
+}

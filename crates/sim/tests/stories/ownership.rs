@@ -1,0 +1,95 @@
+//! Nodes that die, sleep or are cut off while they own something.
+
+use rotamax_sim::{JobPlan, Moment, count_of, etcd, network, records, sleep};
+
+use crate::*;
+
+#[test]
+fn a_leader_that_sleeps_through_its_lease_cannot_commit() {
+    tell(|| async {
+        let (cluster, job) = start_job(NodePlan::roomy(4), JobPlan::default()).await;
+        let leader = Moment::BeforeCommit.comes().await;
+        etcd::hold_next(seconds(30));
+        cluster
+            .pause(leader, async {
+                assert_finishes(&cluster, job).await;
+                assert_eq!(count_of("rejected: a deposed leader's transaction"), 0);
+            })
+            .await;
+        sleep(seconds(30)).await;
+        assert_eq!(count_of("rejected: a deposed leader's transaction"), 1);
+        cluster.come_to_rest().await;
+    });
+}
+
+#[test]
+fn a_worker_that_sleeps_with_a_block_is_turned_away_when_it_wakes() {
+    tell(|| async {
+        let (cluster, job) = start_job(small_nodes(5), JobPlan::default()).await;
+        let leader = cluster.leader().await;
+        let mut worker = leader;
+        while worker == leader {
+            worker = Moment::HandOff.comes().await;
+        }
+        cluster.pause(worker, assert_finishes(&cluster, job)).await;
+        sleep(seconds(5)).await;
+        assert!(count_of("rejected: a result") + count_of("rejected: a hand-off") > 0);
+        cluster.come_to_rest().await;
+    });
+}
+
+#[test]
+fn a_commit_that_its_leader_never_hears_of_survives_a_blackout() {
+    tell(|| async {
+        let (cluster, job) = start_job(small_nodes(4), JobPlan::default()).await;
+        Moment::AfterCommit.comes().await;
+        cluster.nodes().into_iter().for_each(|node| cluster.lose_power(node));
+        cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
+        assert!(query(&cluster, job).await.unwrap() >= 1);
+        assert_finishes(&cluster, job).await;
+        cluster.come_to_rest().await;
+    });
+}
+
+#[test]
+fn a_machine_is_destroyed_between_the_first_copy_and_the_second() {
+    tell(|| async {
+        let (cluster, job) = start_job(small_nodes(5), JobPlan::default()).await;
+        Moment::AfterCommit.comes().await;
+        let node = Moment::FirstCopy.comes().await;
+        cluster.lose_power(node);
+        disk::replace(node, disk::Image::default());
+        assert_finishes(&cluster, job).await;
+        cluster.come_to_rest().await;
+    });
+}
+
+#[test]
+fn a_ring_is_formed_again_round_a_link_that_stays_cut() {
+    tell(|| async {
+        let (cluster, job) = start_job(small_nodes(5), JobPlan::default()).await;
+        while records(job).unwrap().rings.is_empty() {
+            Moment::HandOff.comes().await;
+        }
+        let ring = records(job).unwrap().rings.pop_first().unwrap().1;
+        let _cut = network::cut(&[ring[0]], &[ring[1]]);
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
+fn a_deposed_leader_s_clean_up_spares_an_identical_job() {
+    tell(|| async {
+        let (cluster, first) = finished_job(4).await;
+        cluster.delete(first).await.unwrap();
+        let leader = cluster.leader().await;
+        Moment::Removed.comes().await;
+        let second = async {
+            sleep(seconds(5)).await;
+            let second = cluster.submit(&JobPlan::default().prepare()).await.unwrap();
+            assert_finishes(&cluster, second).await;
+        };
+        cluster.pause(leader, second).await;
+        cluster.come_to_rest().await;
+    });
+}
