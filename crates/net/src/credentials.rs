@@ -124,7 +124,7 @@ impl Credentials {
         for (holder, issuer) in
             [(Holder::Node, &members), (Holder::Etcd, &members), (Holder::Client, &clients)]
         {
-            let key = KeyPair::generate()?;
+            let key = new_key()?;
             let certificate = leaf(holder, hosts)?.signed_by(&key, issuer)?;
             files.push((self.certificate_path(holder), certificate.pem()));
             files.push((self.key_path(holder), key.serialize_pem()));
@@ -136,12 +136,17 @@ impl Credentials {
     }
 }
 
+/// Not the default, P-384, which ring has no fast code for. A new leader shakes hands with every node.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
 fn authority(name: &str) -> Result<CertifiedIssuer<'static, KeyPair>, rcgen::Error> {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, name);
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    CertifiedIssuer::self_signed(params, KeyPair::generate()?)
+    CertifiedIssuer::self_signed(params, new_key()?)
 }
 
 fn leaf(holder: Holder, hosts: &[String]) -> Result<CertificateParams, rcgen::Error> {

@@ -2,7 +2,15 @@
 //! time, and they cannot keep anyone else out.
 
 use std::{
-    collections::VecDeque, convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration,
+    collections::VecDeque,
+    convert::Infallible,
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use rotamax_base::{Error, Result};
@@ -20,8 +28,9 @@ use crate::{Link, ServerTls, socket::Socket};
 const BACKLOG: u32 = 4096;
 const MAX_HANDSHAKES: usize = 256;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
-/// When every place is taken, a handshake of this age gives way to a newcomer.
-const CROWDED_HANDSHAKE_TIME: Duration = Duration::from_millis(200);
+/// When every place is taken and nobody has got in for this many pauses, old handshakes give way.
+const STALL_PAUSES: u32 = 100;
+const PAUSE: Duration = Duration::from_millis(2);
 /// Counted apart, so that clients cannot crowd nodes out.
 const MAX_NODE_CONNECTIONS: usize = 8192;
 const MAX_CLIENT_CONNECTIONS: usize = 512;
@@ -43,6 +52,7 @@ struct Door {
     link: Arc<Link>,
     nodes: Arc<Semaphore>,
     clients: Arc<Semaphore>,
+    pauses_since_admission: AtomicU32,
 }
 
 impl Listener {
@@ -57,7 +67,11 @@ impl Listener {
             listen().map_err(|e| Error::from(e).at(format!("cannot listen on {address}")))?;
         let nodes = Arc::new(Semaphore::new(MAX_NODE_CONNECTIONS));
         let clients = Arc::new(Semaphore::new(MAX_CLIENT_CONNECTIONS));
-        Ok(Self { socket, door: Arc::new(Door { tls, link, nodes, clients }) })
+        let pauses_since_admission = AtomicU32::new(0);
+        Ok(Self {
+            socket,
+            door: Arc::new(Door { tls, link, nodes, clients, pauses_since_admission }),
+        })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -74,7 +88,7 @@ impl Listener {
         loop {
             match self.socket.accept().await {
                 Ok((stream, _)) => {
-                    make_room(&mut handshakes).await;
+                    self.door.make_room(&mut handshakes).await;
                     let task = tokio::spawn(self.door.clone().admit(stream, serve.clone()));
                     handshakes.push_back((Instant::now(), task));
                 }
@@ -88,24 +102,28 @@ impl Listener {
     }
 }
 
-async fn make_room(handshakes: &mut VecDeque<(Instant, JoinHandle<()>)>) {
-    loop {
-        handshakes.retain(|(_, task)| !task.is_finished());
-        match handshakes.front() {
-            Some((started, oldest)) if handshakes.len() >= MAX_HANDSHAKES => {
-                if started.elapsed() >= CROWDED_HANDSHAKE_TIME {
-                    oldest.abort();
-                    handshakes.pop_front();
-                } else {
-                    sleep(Duration::from_millis(2)).await;
-                }
+impl Door {
+    /// Age alone does not mark a stranger. When a thousand nodes call at once, honest handshakes are
+    /// slow because this thread is busy, and ending them only makes more work. So a stall is counted
+    /// in pauses, each of which lasts until every handshake that can go on has had its turn.
+    async fn make_room(&self, handshakes: &mut VecDeque<(Instant, JoinHandle<()>)>) {
+        loop {
+            handshakes.retain(|(_, task)| !task.is_finished());
+            if handshakes.len() < MAX_HANDSHAKES {
+                return;
             }
-            _ => return,
+            let (started, oldest) = &handshakes[0];
+            let is_stalled = self.pauses_since_admission.load(Relaxed) >= STALL_PAUSES;
+            if is_stalled && started.elapsed() >= STALL_PAUSES * PAUSE {
+                oldest.abort();
+                handshakes.pop_front();
+            } else {
+                sleep(PAUSE).await;
+                self.pauses_since_admission.fetch_add(1, Relaxed);
+            }
         }
     }
-}
 
-impl Door {
     async fn admit<F>(self: Arc<Self>, stream: TcpStream, serve: impl Fn(Stream, Role) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
@@ -116,6 +134,7 @@ impl Door {
             Ok(Err(error)) => return tracing::debug!("turned a caller away: {error}"),
             Err(_) => return tracing::debug!("turned a silent caller away"),
         };
+        self.pauses_since_admission.store(0, Relaxed);
         let places = if role == Role::Node { &self.nodes } else { &self.clients };
         let Ok(place) = places.clone().try_acquire_owned() else {
             return tracing::debug!("turned a caller away: too many of the role {role:?}");

@@ -131,3 +131,20 @@ async fn a_big_request_may_follow_the_handshake_at_once() {
     send(&mut stream, 100_000).await;
     assert_eq!(stream.read_u8().await.unwrap(), 1);
 }
+
+/// What a new leader sees. Ending the oldest handshakes by age alone once let almost nobody in.
+#[tokio::test]
+async fn a_crowd_of_honest_callers_all_get_in_to_a_busy_node() {
+    let (_folder, ours) = credentials();
+    let address = serve(&ours, Link::new(None));
+    let busy = tokio::spawn(async {
+        loop {
+            std::thread::sleep(Duration::from_millis(50));
+            tokio::task::yield_now().await;
+        }
+    });
+    let node = ours.identity(Holder::Node).unwrap();
+    let calls = join_all((0..400).map(|_| call(&node, Link::new(None), &address))).await;
+    busy.abort();
+    assert_eq!(calls.iter().flatten().count(), 400);
+}
