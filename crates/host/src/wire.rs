@@ -35,7 +35,11 @@ struct Patience {
 
 impl Patience {
     async fn allow<T>(&self, io: impl Future<Output = std::io::Result<T>>) -> Result<T> {
-        self.runtime.within(self.limit, async { io.await.map_err(Error::unavailable) }).await
+        let explain = |error: std::io::Error| match error.kind() {
+            std::io::ErrorKind::UnexpectedEof => Error::unavailable("the connection was closed"),
+            _ => Error::unavailable(error),
+        };
+        self.runtime.within(self.limit, async { io.await.map_err(explain) }).await
     }
 }
 

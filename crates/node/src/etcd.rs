@@ -21,8 +21,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Address;
 
-/// How long a member may be silent before the next is asked too.
-const HEDGE: Duration = Duration::from_millis(300);
+/// How long a member may be silent before the next is asked too. Only a leader renews, so it can
+/// afford to be hasty. If every node were, a slow etcd would get three times the calls.
+const RENEWAL_HEDGE: Duration = Duration::from_millis(300);
+const HEDGE: Duration = Duration::from_secs(1);
 /// The pause after a member has said no, as all of them do during an election.
 const RETRY: Duration = Duration::from_millis(50);
 const CALL_TIME: Duration = Duration::from_millis(2500);
@@ -89,7 +91,11 @@ impl EtcdCluster {
     }
 
     /// Makes a call that is safe to repeat on one member after another, until one succeeds.
-    async fn hedged<T, F>(&self, call: impl Fn(Client) -> F) -> Result<(usize, Client, T)>
+    async fn hedged<T, F>(
+        &self,
+        hedge: Duration,
+        call: impl Fn(Client) -> F,
+    ) -> Result<(usize, Client, T)>
     where
         F: Future<Output = Result<T, etcd_client::Error>>,
     {
@@ -109,7 +115,7 @@ impl EtcdCluster {
                 };
                 let answer = call(client.clone());
                 open.push(async move { (member, client, answer.await) });
-                next_turn = Instant::now() + HEDGE;
+                next_turn = Instant::now() + hedge;
             }
             tokio::select! {
                 biased;
@@ -150,7 +156,7 @@ impl EtcdCluster {
 
     async fn contact(&self) -> Result<Contact> {
         let (member, client, reply) = self
-            .hedged(|mut client| async move {
+            .hedged(HEDGE, |mut client| async move {
                 client.get("/", Some(GetOptions::new().with_serializable())).await
             })
             .await?;
@@ -161,8 +167,10 @@ impl EtcdCluster {
     /// proposal silently when its leader changes.
     async fn lose_hope(&self, sent: &Contact) -> Error {
         let deadline = Instant::now() + TRANSACTION_TIME;
+        let mut pause = RENEWAL_HEDGE;
         while Instant::now() < deadline {
-            sleep(HEDGE).await;
+            sleep(pause).await;
+            pause = (2 * pause).min(HEDGE);
             match self.contact().await {
                 Ok(now) if (now.member, now.raft_term) == (sent.member, sent.raft_term) => {}
                 Ok(_) => return Error::unavailable("etcd: a member failed during a transaction"),
@@ -203,24 +211,24 @@ impl Etcd for EtcdCluster {
             let mut store = client.kv_client().max_decoding_message_size(MAX_REPLY_BYTES);
             store.get(prefix, Some(GetOptions::new().with_prefix().with_serializable())).await
         };
-        Ok(key_values(self.hedged(call).await?.2).collect())
+        Ok(key_values(self.hedged(HEDGE, call).await?.2).collect())
     }
 
     /// A repeated call leaves a spare lease, which holds nothing and soon expires.
     async fn grant(&self, ttl_seconds: u64) -> Result<LeaseId> {
         let call =
             |mut client: Client| async move { client.lease_grant(ttl_seconds as i64, None).await };
-        Ok(self.hedged(call).await?.2.id())
+        Ok(self.hedged(HEDGE, call).await?.2.id())
     }
 
     async fn renew(&self, lease: LeaseId) -> Result<bool> {
         let call = |mut client: Client| async move { found(client.lease_keep_alive(lease).await) };
-        Ok(self.hedged(call).await?.2)
+        Ok(self.hedged(RENEWAL_HEDGE, call).await?.2)
     }
 
     async fn revoke(&self, lease: LeaseId) -> Result<()> {
         let call = |mut client: Client| async move { found(client.lease_revoke(lease).await) };
-        self.hedged(call).await.map(drop)
+        self.hedged(HEDGE, call).await.map(drop)
     }
 }
 

@@ -34,11 +34,17 @@ impl Reports {
 
 impl Node {
     pub(crate) async fn follow_leaders(self: Arc<Self>) {
-        let (mut known, mut last_session) = (None, self.runtime.now());
+        let (mut known, mut waiting_since) = (None, self.runtime.now());
         let mut complained_of = 0;
         loop {
             match self.look_for_leader().await {
-                Ok(found) => known = found,
+                Ok(found) => {
+                    // A new leader has a whole cluster to let in, so its failures start afresh.
+                    if found != known {
+                        waiting_since = self.runtime.now();
+                    }
+                    known = found;
+                }
                 // The last leader may still be there for a node that has only lost etcd.
                 Err(error) => tracing::warn!("cannot reach etcd: {error}"),
             }
@@ -47,7 +53,7 @@ impl Node {
                     Ok(connection) => {
                         let Err(error) = self.keep_session(connection, leader).await;
                         tracing::warn!("the session with {} has ended: {error}", leader.name);
-                        last_session = self.runtime.now();
+                        waiting_since = self.runtime.now();
                     }
                     Err(error) if error.kind == ErrorKind::BadInput => {
                         tracing::error!("{} refuses this node: {error}", leader.name);
@@ -56,7 +62,7 @@ impl Node {
                     Err(error) => {
                         tracing::debug!("cannot join {}: {error}", leader.name);
                         let is_new = *term > complained_of
-                            && self.runtime.now() > last_session + 2 * self.timeouts.silence;
+                            && self.runtime.now() > waiting_since + 2 * self.timeouts.silence;
                         if is_new && self.complain(*term).await.is_ok() {
                             complained_of = *term;
                         }
