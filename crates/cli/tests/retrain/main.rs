@@ -3,7 +3,9 @@
 mod guide;
 mod harness;
 mod jobs;
+mod operations;
 mod queries;
 mod room;
 mod sources;
 mod training;
+mod watching;
