@@ -53,6 +53,15 @@ def test_nodes_can_read_the_files_themselves(client, catalogue, monkeypatch):
     assert client.model(job, epoch=1).epoch == 1
 
 
+def test_a_warm_start_has_the_same_bits_there(client, catalogue):
+    parent = client.wait(client.submit(catalogue.train, **catalogue.OPTIONS))
+    there = client.wait(client.submit(catalogue.test, warm_start=parent, epochs=2))
+    here = rotamax.train(catalogue.test, warm_start=Model.load(catalogue.model), epochs=2)
+    assert (
+        there.fingerprint == here.fingerprint != rotamax.train(catalogue.test, epochs=2).fingerprint
+    )
+
+
 def test_the_estimator_has_the_same_bits_there(client, catalogue):
     # Enough non-zeros to be sent in several parts.
     X, y = sparse.vstack([catalogue.X] * 20), np.tile(catalogue.y, 20).astype(str)

@@ -58,7 +58,9 @@ def nodes_up(client):
 def test_a_raylet_dies_in_the_middle_of_a_job(raylets, catalogue, tmp_path):
     job_keys = {"epochs": 150}
     expected = rotamax.train(catalogue.train, threads=2, **job_keys).fingerprint
-    with rotamax.ray.start(memory="256MiB", folder=str(tmp_path)) as client:
+    # Slow links make the job outlast the raylet, however fast this machine is.
+    slow = {"link_rate": "20Mbit"}
+    with rotamax.ray.start(memory="256MiB", folder=str(tmp_path), node_options=slow) as client:
         before = nodes_up(client)
         assert sorted(before) == WORKERS
         job = client.submit(catalogue.train, rings=1, **job_keys)

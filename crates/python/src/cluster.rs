@@ -66,6 +66,7 @@ impl Cluster {
             let (config, options) = parse_options(options)?;
             let Submission { user, name, shared, parent, rings, replicas, keep_epochs } =
                 from_json(submission)?;
+            let parent = parent.map(|job| ModelName { job, epoch: None });
             let job = NewJob::new(&user, config);
             let job = NewJob { name, options, rings, replicas, keep_epochs, parent, ..job };
             let (data, _parts) = prepare(source, shared)?;

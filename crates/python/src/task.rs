@@ -30,8 +30,8 @@ pub struct Task {
 }
 
 impl Task {
-    /// Runs `work` in a pool of `threads`, or of one for each core if that is 0. A new pool for
-    /// each call costs microseconds, and unlike a shared one it survives a `fork`.
+    /// Runs `work` in a pool of `threads`, or of one for each core if that is 0. Each call has
+    /// its own, because a shared pool would not survive a `fork`.
     pub fn run<T: Send>(
         py: Python,
         threads: usize,

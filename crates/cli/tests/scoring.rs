@@ -1,0 +1,141 @@
+//! What `predict`, `evaluate` and `compare` print, and how they fail.
+
+use std::{
+    fmt::Write,
+    fs,
+    io::{BufRead, BufReader},
+    path::Path,
+    process::{Command, Stdio},
+};
+
+use rotamax_base::Buffer;
+use rotamax_data::{IngestOptions, ingest};
+use rotamax_model::ModelWriter;
+use rotamax_schedule::{ClassBlock, Config, Layout};
+use tempfile::TempDir;
+
+/// A folder with two models that were written by hand, so that no recipe can change their answers.
+fn shop() -> TempDir {
+    let folder = TempDir::new().unwrap();
+    let test = "cup 0:1\ncup 0:0.5 1:0.25\nmug 1:1 77:3\npot 2:1\nurn 2:1\n";
+    for (name, text) in [("test.svm", test), ("bare.svm", "0:1 1:1\n"), ("empty.svm", "")] {
+        fs::write(folder.path().join(name), text).unwrap();
+    }
+    write_model(folder.path(), "old", "cup 0:1\nmug 1:1\npot 2:1\n");
+    write_model(folder.path(), "new", "cup 0:1\nmug 1:1\nurn 2:1\n");
+    folder
+}
+
+/// Feature `i` adds 2 to the score of class `i`.
+fn write_model(folder: &Path, name: &str, rows: &str) {
+    fs::write(folder.join("rows.svm"), rows).unwrap();
+    let data = ingest(&[folder.join("rows.svm")], &IngestOptions::default()).unwrap();
+    let config = Config { c: Some(10.0), ..Config::default() };
+    let layout = Layout::new(&config, data.catalogue().shape());
+    let mut block = ClassBlock::zeroed(&layout, 0, Buffer::zeroed(0));
+    (0..3).for_each(|i| block.row_mut(i)[i as usize] = 2.0);
+    let writer = ModelWriter::create(&folder.join(name), &config, data.catalogue(), data.hash());
+    let writer = writer.unwrap();
+    writer.write_block(&block).unwrap();
+    writer.commit(&[]).unwrap();
+}
+
+fn rotamax(folder: &TempDir, line: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_rotamax"));
+    command.args(line.split_whitespace()).current_dir(folder).env_remove("ROTAMAX_CLUSTER");
+    command
+}
+
+fn assert_transcript(name: &str, folder: &TempDir, lines: &[&str]) {
+    let mut transcript = String::new();
+    for line in lines {
+        let output = rotamax(folder, line).output().unwrap();
+        let [stdout, stderr] =
+            [output.stdout, output.stderr].map(|b| String::from_utf8(b).unwrap());
+        let status = output.status.code().unwrap();
+        writeln!(transcript, "$ rotamax {line}\n{stdout}{stderr}[exit {status}]\n").unwrap();
+    }
+    let hashes = [(r"\b[0-9a-f]{64}\b", "[hash]"), (r"\b[0-9a-f]{12}\b", "[   hash   ]")];
+    insta::with_settings!({ filters => hashes }, { insta::assert_snapshot!(name, transcript) });
+}
+
+#[test]
+fn answers() {
+    let folder = shop();
+    let lines = [
+        "predict old test.svm bare.svm",
+        "predict old test.svm --top 1 --json",
+        "predict old empty.svm --json",
+        "evaluate old test.svm",
+        "evaluate old test.svm --json",
+        "compare old old",
+        "compare old new test.svm --html report.html",
+    ];
+    assert_transcript("answers", &folder, &lines);
+    let page = fs::read_to_string(folder.path().join("report.html")).unwrap();
+    assert!(page.contains("The models differ") && page.ends_with("</html>"));
+}
+
+#[test]
+fn errors() {
+    let folder = shop();
+    fs::write(folder.path().join("broken.svm"), "cup 0:1\nmug 1:nan\n").unwrap();
+    fs::write(folder.path().join("strangers.svm"), "vase 0:1\n").unwrap();
+    fs::write(folder.path().join("new/weights/block-00000.safetensors"), "junk").unwrap();
+    let lines = [
+        "predict absent test.svm",
+        "predict . test.svm",
+        "predict new test.svm --json",
+        "predict old broken.svm",
+        "predict old test.svm --memory 1MiB",
+        "evaluate old bare.svm",
+        "evaluate old empty.svm",
+        "evaluate old strangers.svm",
+        "compare old old -",
+        "compare old old --html /dev/full",
+    ];
+    assert_transcript("errors", &folder, &lines);
+}
+
+#[test]
+fn a_closed_pipe_is_quiet_and_a_full_disk_is_not() {
+    let folder = shop();
+    fs::write(folder.path().join("many.svm"), "0:1\n".repeat(100_000)).unwrap();
+    let predict = || rotamax(&folder, "predict old many.svm");
+
+    let mut child = predict().stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let output = child.wait_with_output().unwrap();
+    assert_eq!((output.status.code(), &output.stderr[..]), (Some(0), &[][..]));
+
+    let output = predict().stdout(fs::File::create("/dev/full").unwrap()).output().unwrap();
+    assert_eq!(output.status.code(), Some(3));
+}
+
+/// A command's output, and the most memory that it held.
+#[expect(clippy::zombie_processes, reason = "`wait4` waits for it")]
+fn measured(mut command: Command) -> (String, i64) {
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    let printed = std::io::read_to_string(child.stdout.take().unwrap()).unwrap();
+    let mut status = 0;
+    // SAFETY: zeros are a valid `rusage`, and both pointers are to locals.
+    let usage = unsafe {
+        let mut usage = std::mem::zeroed();
+        libc::wait4(child.id() as i32, &mut status, 0, &mut usage);
+        usage
+    };
+    assert_eq!(status, 0);
+    (printed, usage.ru_maxrss << 10)
+}
+
+#[test]
+fn the_memory_budget_holds_when_the_weights_do_not_fit() {
+    let folder = TempDir::new().unwrap();
+    measured(rotamax(&folder, "synth --rows 100000 --features 20000 --classes 2000 --out data"));
+    measured(rotamax(&folder, "train data/train --epochs 1 --threads 4 --out model"));
+    let evaluate = "evaluate model data/train --json --threads 4";
+    let (free, free_peak) = measured(rotamax(&folder, evaluate));
+    let (capped, capped_peak) = measured(rotamax(&folder, &format!("{evaluate} --memory 48MiB")));
+    assert!(capped_peak <= 48 << 20 && free_peak > 64 << 20, "{capped_peak}, {free_peak}");
+    assert_eq!(capped, free);
+}
