@@ -16,8 +16,8 @@ test: lint test-rust test-python test-faults
 lint: tools .venv/ready
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --features rotamax-python/extension -- -D warnings
-	ruff format --check python tests/faults
-	ruff check python tests/faults
+	ruff format --check python scripts tests/faults
+	ruff check python scripts tests/faults
 	mypy
 
 # Some Rust tests check their answers against numpy and scikit-learn, found through PATH.

@@ -34,7 +34,7 @@ _HOMES = {
 }
 
 if not TYPE_CHECKING:
-    # Nodes run as `python -m rotamax node`, under a memory budget that has no room for numpy.
+    # The command starts through this package, and should not wait for scikit-learn to load.
     def __getattr__(name: str) -> Any:
         if name not in _HOMES:
             raise AttributeError(f"module {__name__!r} has no attribute {name!r}")

@@ -1,15 +1,15 @@
-"""The `rotamax` command."""
+"""The `rotamax` command: the program that comes with this package, in place of the interpreter."""
 
-import signal
+import os
 import sys
+from pathlib import Path
+from typing import NoReturn
 
-from ._native import command
+PROGRAM = Path(__file__).with_name("rotamax")
 
 
-def main() -> None:
-    # Python's own handler would wait for the command to return.
-    signal.signal(signal.SIGINT, signal.SIG_DFL)
-    sys.exit(command(sys.argv))
+def main(arguments: list[str] | None = None) -> NoReturn:
+    os.execv(PROGRAM, [PROGRAM, *(sys.argv[1:] if arguments is None else arguments)])
 
 
 if __name__ == "__main__":

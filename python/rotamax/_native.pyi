@@ -7,10 +7,9 @@ from numpy.typing import NDArray
 from ._data import Matrix
 from ._progress import OnProgress
 
-__all__ = ["Cluster", "Model", "__version__", "command", "size_bytes", "train"]
+__all__ = ["Cluster", "Model", "__version__", "size_bytes", "train"]
 __version__: str
 
-def command(arguments: list[str]) -> int: ...
 def size_bytes(size: str) -> int: ...
 def train(
     data: Matrix | list[str], options: str, place: str, on_progress: OnProgress | None

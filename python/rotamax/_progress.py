@@ -19,9 +19,10 @@ def progress_bar(shown: bool) -> Iterator[OnProgress | None]:
     with tqdm(total=1.0, bar_format=layout, miniters=0) as bar:
 
         def show(stage: str, share: float) -> None:
-            if stage != bar.desc and share < bar.n:
-                bar.reset()
+            starts_afresh = stage != bar.desc and share < bar.n
             bar.set_description_str(stage, refresh=False)
+            if starts_afresh:
+                bar.reset()
             bar.update(min(share, 1.0) - bar.n)
 
         yield show

@@ -10,6 +10,8 @@ import resource
 import signal
 import sys
 
+from .__main__ import main
+
 _PR_SET_PDEATHSIG = 1
 
 if __name__ == "__main__":
@@ -18,4 +20,4 @@ if __name__ == "__main__":
         sys.exit("the parent has gone")
     if memory_bytes:
         resource.setrlimit(resource.RLIMIT_DATA, (memory_bytes, memory_bytes))
-    os.execv(sys.executable, [sys.executable, "-m", "rotamax", *sys.argv[3:]])
+    main(sys.argv[3:])

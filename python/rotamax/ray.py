@@ -5,7 +5,6 @@ from __future__ import annotations
 import secrets
 import shutil
 import subprocess
-import sys
 import tempfile
 import time
 import weakref
@@ -20,6 +19,7 @@ import ray
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 from . import _native, errors
+from .__main__ import PROGRAM
 from ._client import Client
 from ._keeper import Keeper, Process, endpoint, free_ports
 
@@ -192,7 +192,7 @@ def _endpoints(seats: list[tuple[_Machine, int]]) -> str:
 
 def _credentials(*arguments: str) -> Path:
     folder = Path(tempfile.mkdtemp(prefix="rotamax-"))
-    command = [sys.executable, "-m", "rotamax", "credentials", "--out", str(folder), *arguments]
+    command = [str(PROGRAM), "credentials", "--out", str(folder), *arguments]
     made = subprocess.run(command, capture_output=True, text=True)
     if made.returncode:
         shutil.rmtree(folder)

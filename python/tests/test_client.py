@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from conftest import eventually, examples, files
+from conftest import command, eventually, examples, files
 from scipy import sparse
 from sklearn.model_selection import cross_val_score
 
@@ -120,7 +120,7 @@ def test_the_examples_in_the_documentation(client, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("ROTAMAX_CLUSTER", str(client.path))
     shape = "--rows=5000", "--features=1000", "--classes=50"
-    assert rotamax._native.command(["rotamax", "synth", *shape, "--out=catalogue"]) == 0
+    command("synth", *shape, "--out=catalogue")
     namespace = {}
     for title, code in examples("python.md").items():
         exec(compile(code, title, "exec"), namespace)

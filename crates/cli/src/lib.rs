@@ -1,4 +1,4 @@
-//! The `rotamax` command. It is a library so that the Python package can ship the same command.
+//! The `rotamax` command: it parses arguments and prints results, and other crates do the work.
 
 mod commands;
 mod job_args;

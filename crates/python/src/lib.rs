@@ -9,8 +9,6 @@ mod model;
 mod task;
 mod train;
 
-use std::ffi::OsString;
-
 use pyo3::prelude::*;
 use rotamax_base::{ByteSize, Error, Result};
 use serde::{Serialize, de::DeserializeOwned};
@@ -18,17 +16,10 @@ use serde::{Serialize, de::DeserializeOwned};
 #[pymodule(name = "_native")]
 fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
-    module.add_function(wrap_pyfunction!(command, module)?)?;
     module.add_function(wrap_pyfunction!(train::train, module)?)?;
     module.add_function(wrap_pyfunction!(size_bytes, module)?)?;
     module.add_class::<cluster::Cluster>()?;
     module.add_class::<model::Model>()
-}
-
-/// Runs the `rotamax` command, and returns its exit status.
-#[pyfunction]
-fn command(py: Python, arguments: Vec<OsString>) -> u8 {
-    py.detach(|| rotamax::run(arguments))
 }
 
 #[pyfunction]

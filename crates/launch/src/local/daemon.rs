@@ -34,7 +34,7 @@ impl Daemon {
 
     pub(super) fn spawn(&self) -> Result<Child> {
         let log = File::options().append(true).create(true).open(&self.log)?;
-        let mut command = this_program()?;
+        let mut command = Command::new(std::env::current_exe()?);
         command.args(&self.arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let memory_bytes = self.memory_bytes;
         // SAFETY: `setsid` and `setrlimit` are async-signal-safe, and nothing here allocates.
@@ -73,16 +73,4 @@ fn live_pid(pid_file: &Path, folder: &Path) -> Option<u32> {
     let command_line = fs::read(format!("/proc/{pid}/cmdline")).ok()?;
     let mut words = command_line.split(|&byte| byte == 0);
     words.any(|word| word == folder.as_os_str().as_encoded_bytes()).then_some(pid)
-}
-
-/// The Python package runs the same commands inside an interpreter.
-fn this_program() -> Result<Command> {
-    let program = std::env::current_exe()?;
-    if !program.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"python")) {
-        return Ok(Command::new(program));
-    }
-    // By the name that it was called, because resolving links would leave its virtual environment.
-    let mut command = Command::new(std::env::args_os().next().unwrap_or(program.into()));
-    command.args(["-m", "rotamax"]);
-    Ok(command)
 }

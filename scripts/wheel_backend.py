@@ -1,0 +1,39 @@
+"""maturin's build backend, but the wheel also gets the real `rotamax` program.
+
+maturin packs a module or a program, not both. The command could run inside the interpreter, but
+that would take 10 MiB from every `--memory` budget.
+"""
+
+import json
+import subprocess
+
+import maturin
+from maturin import (  # noqa: F401
+    build_sdist,
+    get_requires_for_build_editable,
+    get_requires_for_build_sdist,
+    get_requires_for_build_wheel,
+    prepare_metadata_for_build_editable,
+    prepare_metadata_for_build_wheel,
+)
+
+PROGRAM = "python/rotamax/rotamax"
+
+
+def _build_program(settings):
+    arguments = maturin.get_maturin_pep517_args(settings)
+    profile = arguments[arguments.index("--profile") + 1] if "--profile" in arguments else "release"
+    cargo = ["cargo", "build", "--package=rotamax", f"--profile={profile}"]
+    printed = subprocess.check_output([*cargo, "--message-format=json-render-diagnostics"])
+    [built] = filter(None, (json.loads(line).get("executable") for line in printed.splitlines()))
+    subprocess.check_call(["strip", "-S", "-o", PROGRAM, built])
+
+
+def build_wheel(wheel_directory, config_settings=None, metadata_directory=None):
+    _build_program(config_settings)
+    return maturin.build_wheel(wheel_directory, config_settings, metadata_directory)
+
+
+def build_editable(wheel_directory, config_settings=None, metadata_directory=None):
+    _build_program(config_settings)
+    return maturin.build_editable(wheel_directory, config_settings, metadata_directory)
