@@ -9,7 +9,7 @@ PROGRAM = Path(__file__).with_name("rotamax")
 
 
 def main(arguments: list[str] | None = None) -> NoReturn:
-    os.execv(PROGRAM, [PROGRAM, *(sys.argv[1:] if arguments is None else arguments)])
+    os.execv(PROGRAM, [str(PROGRAM), *(sys.argv[1:] if arguments is None else arguments)])
 
 
 if __name__ == "__main__":
