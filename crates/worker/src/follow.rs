@@ -48,7 +48,7 @@ impl Node {
                 // The last leader may still be there for a node that has only lost etcd.
                 Err(error) => tracing::warn!("cannot reach etcd: {error}"),
             }
-            if let Some((leader, term)) = &known {
+            if let Some((leader, term)) = known.as_ref().filter(|_| self.watchdog.check().is_ok()) {
                 match self.join(leader).await {
                     Ok(connection) => {
                         let Err(error) = self.keep_session(connection, leader).await;
@@ -151,6 +151,7 @@ impl Node {
 
     async fn beat(&self, reports: &Reports) -> Result<Infallible> {
         loop {
+            self.watchdog.check()?;
             reports.send(Report::Beat(self.meters()));
             self.runtime.sleep(self.timeouts.beat()).await;
         }

@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     follow::Allegiance, lead::Office, memory::Memory, meters::Counters, store::Store, tasks::Tasks,
+    watchdog::Watchdog,
 };
 
 /// Longer than a dialer keeps an idle connection, so that it is the dialer that hangs up.
@@ -55,6 +56,7 @@ pub struct Node {
     pub(crate) machine: Arc<dyn Machine>,
     pub(crate) dialer: Dialer,
     pub(crate) store: Arc<Store>,
+    pub(crate) watchdog: Arc<Watchdog>,
     pub(crate) memory: Arc<Memory>,
     /// One permit for each thread of arithmetic.
     pub(crate) cores: Arc<Semaphore>,
@@ -74,10 +76,13 @@ impl Node {
     pub async fn start(spec: NodeSpec, timeouts: Timeouts, host: Host) -> Result<Arc<Self>> {
         let Host { runtime, network, disk, etcd, machine } = host;
         let (capacity_bytes, random) = (spec.disk_bytes, runtime.random());
+        let watchdog = Watchdog::new(runtime.clone(), timeouts);
+        let disk = watchdog.watch(disk);
         let store = runtime.blocking(move || Store::open(disk, capacity_bytes, random)).await?;
         let node = Arc::new(Self {
             dialer: Dialer::new(network, runtime.clone(), timeouts.silence),
             store: Arc::new(store),
+            watchdog,
             memory: Arc::new(Memory::new(task_budget_bytes(spec.memory_bytes))),
             cores: Arc::new(Semaphore::new(spec.threads as usize)),
             scorers: Arc::new(Semaphore::new(spec.threads.div_ceil(2) as usize)),
@@ -130,14 +135,19 @@ impl Node {
                     Box::pin(connection.keep_waiting(self.answer(question, passed_on))).await?;
                 connection.reply(answer).await
             }
-            Request::Read(ranges) => Box::pin(self.serve_read(connection, ranges)).await,
+            Request::Read(ranges) => {
+                Box::pin(self.watchdog.guard(self.serve_read(connection, ranges))).await
+            }
             Request::Write { object, durability, pin } => {
-                Box::pin(self.serve_write(connection, object, durability, pin)).await
+                Box::pin(self.watchdog.guard(self.serve_write(connection, object, durability, pin)))
+                    .await
             }
             Request::HandOff { stamp, bytes } => {
                 Box::pin(self.serve_hand_off(connection, stamp, bytes)).await
             }
-            Request::Score(request) => Box::pin(self.serve_score(connection, request)).await,
+            Request::Score(request) => {
+                Box::pin(self.watchdog.guard(self.serve_score(connection, request))).await
+            }
         }
     }
 

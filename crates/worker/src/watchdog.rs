@@ -1,0 +1,122 @@
+//! Notices a disk that has stopped answering.
+//!
+//! Such a node would go on sending heartbeats while every save that involves it waits for ever. So
+//! it behaves as if it were down: it leaves its session, and turns its peers away, until the disk
+//! answers again.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use rotamax_base::{Error, Result};
+use rotamax_host::{Disk, NewFile, OpenFile, Runtime};
+use rotamax_protocol::Timeouts;
+
+/// An operation is allowed this many silences, and time to write its file this slowly.
+const PATIENCE_IN_SILENCES: u32 = 5;
+const SLOWEST_BYTES_PER_SECOND: f64 = 5e6;
+
+pub(crate) struct Watchdog {
+    runtime: Arc<dyn Runtime>,
+    timeouts: Timeouts,
+    /// The operations in progress, by deadline and number, and how many there have been.
+    deadlines: Mutex<(BTreeSet<(Duration, u64)>, u64)>,
+}
+
+impl Watchdog {
+    pub fn new(runtime: Arc<dyn Runtime>, timeouts: Timeouts) -> Arc<Self> {
+        Arc::new(Self { runtime, timeouts, deadlines: Mutex::default() })
+    }
+
+    pub fn watch(self: &Arc<Self>, disk: Arc<dyn Disk>) -> Arc<dyn Disk> {
+        Arc::new(self.wrap(disk))
+    }
+
+    pub fn check(&self) -> Result<()> {
+        match self.deadlines.lock().unwrap().0.first() {
+            Some(&(deadline, _)) if deadline < self.runtime.now() => {
+                Err(Error::unavailable("its disk does not answer"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Gives up on `work` if the disk hangs.
+    pub async fn guard(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
+        let hangs = async {
+            loop {
+                self.runtime.sleep(self.timeouts.beat()).await;
+                self.check()?;
+            }
+        };
+        self.check()?;
+        tokio::select! {
+            biased;
+            result = work => result,
+            result = hangs => result,
+        }
+    }
+
+    fn wrap<T>(self: &Arc<Self>, inner: T) -> Watched<T> {
+        Watched { inner, watchdog: self.clone(), written_bytes: 0 }
+    }
+
+    fn time<T>(&self, bytes: usize, operation: impl FnOnce() -> T) -> T {
+        let allowed = self.timeouts.silence * PATIENCE_IN_SILENCES
+            + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
+        let entry = {
+            let (deadlines, count) = &mut *self.deadlines.lock().unwrap();
+            *count += 1;
+            let entry = (self.runtime.now() + allowed, *count);
+            deadlines.insert(entry);
+            entry
+        };
+        let result = operation();
+        self.deadlines.lock().unwrap().0.remove(&entry);
+        result
+    }
+}
+
+struct Watched<T> {
+    inner: T,
+    watchdog: Arc<Watchdog>,
+    written_bytes: usize,
+}
+
+impl Disk for Watched<Arc<dyn Disk>> {
+    fn list(&self) -> Result<Vec<(String, u64)>> {
+        self.inner.list()
+    }
+
+    fn create(&self) -> Result<Box<dyn NewFile>> {
+        Ok(Box::new(self.watchdog.wrap(self.watchdog.time(0, || self.inner.create())?)))
+    }
+
+    fn open(&self, name: &str) -> Result<Arc<dyn OpenFile>> {
+        Ok(Arc::new(self.watchdog.wrap(self.watchdog.time(0, || self.inner.open(name))?)))
+    }
+
+    fn remove(&self, name: &str) -> Result<()> {
+        self.watchdog.time(0, || self.inner.remove(name))
+    }
+}
+
+impl NewFile for Watched<Box<dyn NewFile>> {
+    fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        self.written_bytes += bytes.len();
+        self.watchdog.time(self.written_bytes, || self.inner.append(bytes))
+    }
+
+    fn finish(self: Box<Self>, name: &str, durable: bool) -> Result<()> {
+        let Self { inner, watchdog, written_bytes } = *self;
+        watchdog.time(written_bytes, || inner.finish(name, durable))
+    }
+}
+
+impl OpenFile for Watched<Arc<dyn OpenFile>> {
+    fn read_exact_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {
+        self.watchdog.time(into.len(), || self.inner.read_exact_at(offset, into))
+    }
+}
