@@ -12,7 +12,7 @@ use crate::NodeSpec;
 const DISK_SLACK: f64 = 1.05;
 
 /// An epoch's mass is saved in about this many batches, and one more for each ring.
-pub(crate) const BATCHES_PER_EPOCH: u32 = 8;
+pub(crate) const BATCHES_PER_EPOCH: u32 = 12;
 
 #[derive(Clone, Debug)]
 pub struct Needs {

@@ -54,7 +54,7 @@ impl RingCost {
             cost.period_seconds = cost.period_seconds.max(cores).max(link).max(1.2 * buffers);
             cost.latency_seconds += arithmetic + link;
             // Fewer laps than buffers: a ring in which every buffer is full cannot move.
-            window += (f64::from(seat.buffers) - 0.5).min(1.5 * f64::from(threads) + 1.0);
+            window += (f64::from(seat.buffers) - 0.5).min(1.5 * f64::from(threads) + 2.0);
         }
         Self { window: window as u32, ..cost }
     }

@@ -220,7 +220,7 @@ impl Problem<'_> {
             }
             let spare = budget - footprint.overhead_bytes(0) - footprint.slice_bytes(&(start..end));
             let buffers =
-                (spare / footprint.layout.block_buffer_bytes).min(u64::from(2 * threads + 4));
+                (spare / footprint.layout.block_buffer_bytes).min(u64::from(2 * threads + 5));
             plan.push(SeatPlan { candidate, slice: start..end, buffers: buffers as u32 });
             start = end;
         }
