@@ -37,7 +37,7 @@ pub use options::{Format, ReadOptions};
 pub use parser::{Chunk, Parser};
 pub use part::{Part, compare_names, list_parts};
 pub use piece::{Piece, cut_pieces, locate_error};
-pub use read::RowReader;
+pub use read::{RowReader, sniff::decompressor_bytes};
 pub use row::{EncodedRow, RawRow};
 pub use shuffle::{Run, assemble, scatter};
 pub use summary::Summary;

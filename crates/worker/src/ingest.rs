@@ -5,7 +5,8 @@ use std::{ops::Range, sync::Arc};
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_base::{Buffer, Error, ErrorKind};
 use rotamax_data::{
-    Catalogue, Parser, Piece, ReadOptions, Summary, assemble, list_parts, locate_error, scatter,
+    Catalogue, Parser, Piece, ReadOptions, Summary, assemble, decompressor_bytes, list_parts,
+    locate_error, scatter,
 };
 use rotamax_protocol::{
     Catalogued, Destination, Durability, Failure, IngestStep, Located, Object, Outcome, Parsed,
@@ -15,7 +16,7 @@ use rotamax_protocol::{
 use crate::{Node, memory::Lease, sections};
 
 const HOLDERS_AT_ONCE: usize = 4;
-/// A reader's own buffers, and a decompressor's window.
+/// A reader's own buffers.
 const READER_BYTES: u64 = 2 << 20;
 
 /// One step's memory and pin. It moves to whichever thread is doing the work.
@@ -103,17 +104,25 @@ impl Step {
     ) -> Result<Outcome, Failure> {
         let Some(upload) = upload else {
             self.node.machine.readable(&piece.name).map_err(unreadable)?;
+            let whole = piece.range.is_none().then(|| piece.open().ok()).flatten();
+            let reader_bytes =
+                self.make_room_to_read(whole.map_or(0, decompressor_bytes), chunk_bytes)?;
             let parser = Parser::open(piece, options).map_err(unreadable)?;
-            return self.drain(parser, piece, chunk_bytes).map_err(|failure| Failure {
-                error: locate_error(std::slice::from_ref(piece), failure.error),
-                ..failure
+            return self.drain(parser, piece, chunk_bytes, reader_bytes).map_err(|failure| {
+                Failure {
+                    error: locate_error(std::slice::from_ref(piece), failure.error),
+                    ..failure
+                }
             });
         };
         let reader = self.node.store.reader(upload.digest)?;
         let copy = reader.copy;
+        let reader_bytes = self
+            .make_room_to_read(decompressor_bytes(self.node.store.reader_of(copy)?), chunk_bytes)?;
         let parser = Parser::from_reader(piece, reader, options);
-        let parsed =
-            parser.map_err(Failure::from).and_then(|parser| self.drain(parser, piece, chunk_bytes));
+        let parsed = parser
+            .map_err(Failure::from)
+            .and_then(|parser| self.drain(parser, piece, chunk_bytes, reader_bytes));
         if parsed.is_err() {
             // A damaged copy must not be taken for a fault in the user's file.
             self.node.store.reader_of(copy)?.verify()?;
@@ -121,11 +130,19 @@ impl Step {
         parsed
     }
 
+    /// Returns the reader's share.
+    fn make_room_to_read(&mut self, window_bytes: u64, chunk_bytes: u64) -> Result<u64, Failure> {
+        let reader_bytes = READER_BYTES + window_bytes.min(1 << 40);
+        self.lease.grow_to(reader_bytes + chunk_bytes.min(window_bytes))?;
+        Ok(reader_bytes)
+    }
+
     fn drain(
         &mut self,
         parser: Parser,
         piece: &Piece,
         chunk_bytes: u64,
+        reader_bytes: u64,
     ) -> Result<Outcome, Failure> {
         let mut parser = parser.with_longest_line(chunk_bytes as usize);
         let (mut chunks, mut rows) = (Vec::new(), 0);
@@ -134,7 +151,7 @@ impl Step {
             chunks.push(self.keep(&chunk.bytes).map_err(|error| error.at(&piece.name))?);
             // The summary's tables may double with the next chunk, or as it is written out.
             self.lease.grow_to(
-                READER_BYTES + chunk.bytes.len() as u64 + 2 * parser.summary_memory_bytes() as u64,
+                reader_bytes + chunk.bytes.len() as u64 + 2 * parser.summary_memory_bytes() as u64,
             )?;
         }
         Ok(Outcome::Parsed(Parsed { chunks, rows, summary: self.keep_summary(&parser.finish())? }))

@@ -48,6 +48,24 @@ pub fn unwrap<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream<'a>,
     Ok((Box::new(Cursor::new(head).chain(stream)), format))
 }
 
+/// The memory that decompressing these bytes takes. A zstd frame names its window, which
+/// `zstd --long` makes larger than a small node.
+pub fn decompressor_bytes(stored: impl Read) -> u64 {
+    let mut head = Vec::new();
+    // Whoever goes on to parse it will meet the same error, and report it.
+    let _ = stored.take(18).read_to_end(&mut head);
+    match head[..] {
+        [0x28, 0xb5, 0x2f, 0xfd, flags, ..] if flags & 0x20 != 0 => {
+            zstd::zstd_safe::get_frame_content_size(&head).ok().flatten().unwrap_or(0)
+        }
+        [0x28, 0xb5, 0x2f, 0xfd, _, window, ..] => {
+            (8 + u64::from(window & 7)) << (7 + (window >> 3))
+        }
+        [b'B', b'Z', b'h', ..] => 4 << 20,
+        _ => 0,
+    }
+}
+
 fn read_head(stream: &mut Stream) -> io::Result<Vec<u8>> {
     let mut head = Vec::new();
     stream.take(HEAD_BYTES).read_to_end(&mut head)?;
@@ -152,5 +170,22 @@ impl<R: Read> Read for Decoded<R> {
                 io::Error::new(io::ErrorKind::InvalidData, message)
             })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn a_zstd_frame_says_how_much_memory_it_takes() {
+        let mut long = zstd::Encoder::new(Vec::new(), 3).unwrap();
+        long.window_log(27).unwrap();
+        long.write_all(b"1 1:1\n").unwrap();
+        assert_eq!(decompressor_bytes(&long.finish().unwrap()[..]), 128 << 20);
+        assert_eq!(decompressor_bytes(&zstd::bulk::compress(&[0; 5000], 3).unwrap()[..]), 5000);
+        assert_eq!(decompressor_bytes(&b"1 1:1\n"[..]), 0);
     }
 }
