@@ -21,6 +21,9 @@ const MAX_IDLE_TIME: Duration = Duration::from_secs(20);
 pub trait Network: Send + Sync + 'static {
     /// `address` is `host:port`.
     async fn connect(&self, address: &str) -> Result<Stream>;
+
+    /// True if the machine answers that nothing listens there. Silence is not a refusal.
+    async fn is_refused(&self, address: &str) -> bool;
 }
 
 struct Idle {
@@ -44,6 +47,11 @@ impl Dialer {
     pub async fn connect(&self, address: &str) -> Result<Connection> {
         let stream = self.runtime.within(self.patience, self.network.connect(address)).await?;
         Ok(Connection::new(stream, self.runtime.clone(), self.patience))
+    }
+
+    pub async fn is_refused(&self, address: &str) -> bool {
+        let probe = async { Ok(self.network.is_refused(address).await) };
+        self.runtime.within(self.patience / 8, probe).await == Ok(true)
     }
 
     /// Sends a request and waits for its first reply. The request may arrive twice.

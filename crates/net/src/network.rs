@@ -37,4 +37,9 @@ impl Network for TcpNetwork {
     async fn connect(&self, address: &str) -> Result<Stream> {
         self.open(address).await.map_err(Error::unavailable)
     }
+
+    async fn is_refused(&self, address: &str) -> bool {
+        let probe = TcpStream::connect(address).await;
+        probe.is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
+    }
 }

@@ -53,6 +53,7 @@ impl Node {
                     Ok(connection) => {
                         let Err(error) = self.keep_session(connection, leader).await;
                         tracing::warn!("the session with {} has ended: {error}", leader.name);
+                        self.end_term_if_dead(leader, *term).await;
                         waiting_since = self.runtime.now();
                     }
                     Err(error) if error.kind == ErrorKind::BadInput => {
@@ -72,6 +73,20 @@ impl Node {
             // At random, so that a thousand nodes do not all ask at once.
             let share = (self.runtime.random() % 1000) as f64 / 1000.0;
             self.runtime.sleep(self.timeouts.beat().mul_f64(0.1 + 0.6 * share)).await;
+        }
+    }
+
+    /// A leader whose machine says that its process is gone is not worth waiting a lease for.
+    async fn end_term_if_dead(&self, leader: &Peer, term: Term) {
+        // Its sessions close a moment before its port does, and the first node to act is enough.
+        let share = (self.runtime.random() % 1000) as f64 / 1000.0;
+        self.runtime.sleep(self.timeouts.beat().mul_f64(0.05 + 0.5 * share)).await;
+        let still_leads = |found: Option<(Peer, Term)>| found.is_some_and(|(_, now)| now == term);
+        if self.dialer.is_refused(&leader.address).await
+            && self.find_leader().await.is_ok_and(still_leads)
+        {
+            // If this fails, the lease runs out as it would have.
+            let _ = self.end_term(term).await;
         }
     }
 

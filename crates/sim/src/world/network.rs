@@ -174,6 +174,10 @@ pub(crate) struct Interface(pub usize);
 
 #[async_trait]
 impl Network for Interface {
+    async fn is_refused(&self, address: &str) -> bool {
+        self.connect(address).await.is_err()
+    }
+
     async fn connect(&self, address: &str) -> Result<Stream> {
         let number = address.strip_prefix("node").and_then(|rest| rest.strip_suffix(":1"));
         let server = number.and_then(|number| number.parse().ok()).expect("it is a node's address");
