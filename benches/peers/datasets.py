@@ -1,0 +1,76 @@
+"""The data sets, and a copy of each in every peer's own format. None of this is timed."""
+
+import json
+import shutil
+import subprocess
+import sys
+from dataclasses import dataclass
+from itertools import islice
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+ROTAMAX = ROOT / "target/release/rotamax"
+
+# Log-loss needs every class's probability, which some peers are slow to give.
+LOSS_ROWS = 2000
+
+SYNTH_OPTIONS = {
+    "catalogue": "--rows 1000000 --features 100000 --classes 4000 --nnz 13",
+    "long-tail": "--rows 300000 --features 50000 --classes 30000 --nnz 13",
+}
+
+
+@dataclass(frozen=True)
+class Dataset:
+    """Files named SPLIT.FORMAT. The split `loss` is the first rows of `test`."""
+
+    folder: Path
+    classes: int
+    features: int
+
+    @classmethod
+    def open(cls, folder: Path) -> "Dataset":
+        return cls(folder, **json.loads((folder / "shape.json").read_text()))
+
+    def path(self, split: str, suffix: str = "svm") -> str:
+        return str(self.folder / f"{split}.{suffix}")
+
+    def lines(self, split: str, suffix: str = "svm") -> list[str]:
+        return Path(self.path(split, suffix)).read_text().splitlines()
+
+    def labels(self, split: str) -> list[int]:
+        return [int(line.partition(" ")[0]) for line in self.lines(split)]
+
+
+def prepare(name: str, folder: Path) -> None:
+    if (folder / "shape.json").exists():
+        return
+    shutil.rmtree(folder, ignore_errors=True)
+    if name == "wordnet":
+        subprocess.run([sys.executable, ROOT / "benches/wordnet.py", folder], check=True)
+    else:
+        options = [*SYNTH_OPTIONS[name].split(), "--parts", "1", "--out", folder]
+        subprocess.run([ROTAMAX, "synth", *options], check=True, stdout=sys.stderr)
+        (folder / "train/part-00000.svm").rename(folder / "train.svm")
+    with open(folder / "test.svm") as test:
+        (folder / "loss.svm").write_text("".join(islice(test, LOSS_ROWS)))
+    shapes = {split: convert(folder / f"{split}.svm") for split in ("train", "test", "loss")}
+    (folder / "shape.json").write_text(json.dumps(shapes["train"]))
+
+
+def convert(svm: Path) -> dict[str, int]:
+    """Writes the rows for Vowpal Wabbit and for fastText, which takes words without values."""
+    classes = features = 0
+    with (
+        open(svm) as rows,
+        open(svm.with_suffix(".vw"), "w") as vw,
+        open(svm.with_suffix(".words"), "w") as words,
+    ):
+        for row in rows:
+            label, *pairs = row.split()
+            indices = [pair.partition(":")[0] for pair in pairs]
+            print(int(label) + 1, "|", *pairs, file=vw)
+            print(f"__label__{label}", *indices, file=words)
+            classes = max(classes, int(label) + 1)
+            features = max(features, int(indices[-1]) if indices else 0)
+    return {"classes": classes, "features": features}
