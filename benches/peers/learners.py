@@ -165,14 +165,19 @@ class VowpalWabbit(Learner):
         self.library.Workspace(f"--quiet {words}").finish()
 
     def train(self):
-        options = self.options.replace("K", str(self.data.classes))
+        # Classes count from 1, except for --plt, which is given a class 0 that no row has.
+        classes = self.data.classes + ("--plt" in self.options)
+        options = f"--loss_function logistic {self.options.replace('K', str(classes))}"
         if "--passes" in options:
             options += f" --holdout_off --cache_file {self.model}.cache"
         self.command(f"-d {self.data.path('train', 'vw')} -f {self.model} {options}")
 
     def output(self, split: str, options: str = "") -> list[str]:
         out = self.model.with_suffix(".out")
-        self.command(f"-t -i {self.model} -d {self.data.path(split, 'vw')} -p {out} {options}")
+        if "--plt" in self.options:
+            options += " --top_k 1"
+        rows = self.data.path(split, "vw")
+        self.command(f"-t -i {self.model} -d {rows} -p {out} --loss_function logistic {options}")
         return out.read_text().splitlines()
 
     def predict(self):
@@ -181,7 +186,7 @@ class VowpalWabbit(Learner):
     def scores(self):
         if "--oaa" not in self.options:  # the trees give a class and nothing more
             return np.array([[int(line)] for line in self.output("loss")]), False
-        lines = self.output("loss", "--probabilities --loss_function logistic")
+        lines = self.output("loss", "--probabilities")
         rows = [[pair.partition(":")[2] for pair in line.split()] for line in lines]
         return np.array(rows, np.float32), True
 
