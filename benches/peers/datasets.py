@@ -12,7 +12,7 @@ ROOT = Path(__file__).resolve().parents[2]
 ROTAMAX = ROOT / "target/release/rotamax"
 
 # Log-loss needs every class's probability, which some peers are slow to give.
-LOSS_ROWS = 2000
+LOSS_ROWS = {"wordnet": 2000, "catalogue": 2000, "long-tail": 500}
 
 SYNTH_OPTIONS = {
     "catalogue": "--rows 1000000 --features 100000 --classes 4000 --nnz 13",
@@ -53,7 +53,7 @@ def prepare(name: str, folder: Path) -> None:
         subprocess.run([ROTAMAX, "synth", *options], check=True, stdout=sys.stderr)
         (folder / "train/part-00000.svm").rename(folder / "train.svm")
     with open(folder / "test.svm") as test:
-        (folder / "loss.svm").write_text("".join(islice(test, LOSS_ROWS)))
+        (folder / "loss.svm").write_text("".join(islice(test, LOSS_ROWS[name])))
     shapes = {split: convert(folder / f"{split}.svm") for split in ("train", "test", "loss")}
     (folder / "shape.json").write_text(json.dumps(shapes["train"]))
 
