@@ -1,0 +1,43 @@
+# Losing an etcd member, and getting it back
+
+## An old disk
+
+Raft assumes that a member never forgets. We checked what stock etcd 3.4.23 does when one does: copy
+A's folder, kill B, write a key through A and C, kill both, put A's copy back, start A and B. They
+elect a leader and take writes, and the key is gone. That key could be the committed-epoch counter.
+
+| Option | Verdict |
+|---|---|
+| Reuse the disk when there is one | Loses the key, as above |
+| Always rejoin as a learner, with an empty disk | Safe, but nothing can start after a blackout |
+| Rejoin if the others have a quorum, and otherwise reuse the disk | Loses the key: in that story there is no quorum |
+| Without a quorum, wait for all three, and start the two with the best logs | Safe with one old disk. But if a machine never returns from a blackout, the cluster waits for ever |
+| **The same, but stop waiting after 5 s unless the folder is a copy** (1b8f1e7) | Chosen |
+
+A folder is known to be a copy by its inode and birth time, which the launcher records. A roll-back
+under the file system keeps both. It can lose a write only together with two more faults: a second
+member missing for over 5 s, and a third that lags. `docs/operations.md` says so. Both scenarios,
+with and without a whole seal, are in `crates/cli/tests/etcd.rs`.
+
+etcd answers no client until it has a quorum, so it cannot be asked how long its log is. The launcher
+reads the write-ahead log itself, and answers a roll call on a port of its own.
+
+Rejoining at *every* restart sounded slow. It took 0.27 and 0.28 s, from the start of the launcher to a
+vote, on a nearly empty store. etcd's strict reconfiguration check is off, because it refuses to add a
+member until the others have been connected for 5 s. The price of rejoining is that for that moment
+there are two voters, and both are needed.
+
+## A silent member
+
+A paused member gives no error, and a client that balances over all three keeps sending it a third of
+the calls. So a node has one connection, and a call that is safe to repeat goes to the next member as
+well after a short silence. A transaction is sent once, and given up when the member or Raft's term
+changes, because etcd drops proposals silently when its leader does.
+
+- With etcd's own leader frozen, the longest gap between renewals of a 3 s lease was 1.2 s (one run).
+- On six nodes, at load 95, etcd's leader was frozen for 5 s three times and killed three times. The
+  cluster's leader kept its term through all six.
+- At first every call was hedged after 300 ms, so a slow etcd got more calls and more handshakes from
+  a thousand nodes. Now only renewals are, and the rest wait 1 s (2f6e468; see `transport.md`).
+
+With 1,000 idle nodes, each member used 3% of a core and 60 MiB.
