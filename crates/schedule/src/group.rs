@@ -29,9 +29,10 @@ pub(crate) struct Codec {
 pub(crate) fn present_rows(rows: &[f32], width: usize) -> u32 {
     #[inline(always)]
     fn scan(rows: &[f32], width: usize) -> u32 {
-        let mut present = 0;
+        let (mut present, zeros) = (0, &[0; 4 * MAX_WIDTH][..4 * width]);
         for (i, row) in rows.chunks_exact(width).enumerate() {
-            present |= u32::from(row.iter().fold(0, |bits, w| bits | w.to_bits()) != 0) << i;
+            // Comparing bytes keeps the compiler from vectorising across rows, with slow gathers.
+            present |= u32::from(cast_slice::<_, u8>(row) != zeros) << i;
         }
         present
     }
