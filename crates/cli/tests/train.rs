@@ -1,0 +1,119 @@
+//! `rotamax train` as a process: its memory, its death, and what it says about bad input.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader, Read},
+    process::{Command, Output, Stdio},
+};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// A folder with made-up data in `data/train`, in which commands are run.
+struct Folder(TempDir);
+
+impl Folder {
+    fn with_data(shape: &str) -> Self {
+        let folder = Self(TempDir::new().unwrap());
+        folder.json(&format!("synth {shape} --out data"));
+        folder
+    }
+
+    fn command(&self, words: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_rotamax"));
+        command.args(words.split(' ')).arg("--json").current_dir(self.0.path());
+        command
+    }
+
+    fn json(&self, words: &str) -> Value {
+        let output = self.command(words).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    fn entries(&self) -> usize {
+        fs::read_dir(self.0.path()).unwrap().count()
+    }
+}
+
+#[track_caller]
+fn assert_refused(output: Output, status: i32, says: &str) {
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(status), "{stderr}");
+    assert!(stderr.lines().last().is_some_and(|line| line.contains(says)), "{stderr}");
+    assert!(output.stdout.is_empty());
+}
+
+#[test]
+#[expect(clippy::zombie_processes, reason = "wait4 reaps it")]
+fn it_keeps_to_its_memory_when_neither_data_nor_weights_fit() {
+    // 102 MB of example blocks and 120 MB of weights.
+    let folder = Folder::with_data("--rows 400000 --features 60000 --classes 500");
+    let job = "train data/train --epochs 2 --threads 4";
+    let mut capped = folder.command(&format!("{job} --out model --memory 64MiB"));
+    let mut child = capped.stdout(Stdio::piped()).spawn().unwrap();
+    let mut printed = String::new();
+    child.stdout.take().unwrap().read_to_string(&mut printed).unwrap();
+    // SAFETY: zeros are a valid `rusage`, and both pointers outlive the call.
+    let usage = unsafe {
+        let (mut status, mut usage) = (0, std::mem::zeroed::<libc::rusage>());
+        assert!(libc::wait4(child.id() as i32, &mut status, 0, &mut usage) > 0);
+        usage
+    };
+    assert!(usage.ru_maxrss <= 64 << 10, "its peak was {} KiB", usage.ru_maxrss);
+    let capped: Value = serde_json::from_str(&printed).unwrap();
+    assert_eq!(capped["fingerprint"], folder.json(&format!("{job} --no-save"))["fingerprint"]);
+}
+
+#[test]
+fn a_killed_job_resumes() {
+    let folder = Folder::with_data("--rows 20000 --features 3000 --classes 200");
+    let job = "train data/train --epochs 60 --threads 2";
+    let saving = format!("{job} --out model");
+    let mut child = folder.command(&saving).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().starts_with("epoch 2/")));
+    child.kill().unwrap();
+    child.wait().unwrap();
+
+    let resumed = folder.json(&saving);
+    assert!(resumed["resumed_epoch"].as_u64() >= Some(2), "{resumed}");
+    assert_eq!((&resumed["state"], &resumed["committed_epoch"]), (&"done".into(), &60.into()));
+    assert_eq!(resumed["fingerprint"], folder.json(&format!("{job} --no-save"))["fingerprint"]);
+    assert_eq!(folder.entries(), 2);
+}
+
+#[test]
+fn bad_input_gets_one_clear_error_and_leaves_nothing() {
+    let folder = Folder::with_data("--rows 300 --features 100 --classes 9");
+    let refused = |name: &str, text: &str, words: &str, says: &str| {
+        fs::write(folder.0.path().join("data").join(name), text).unwrap();
+        let output = folder.command(&format!("train {words} --out model")).output().unwrap();
+        assert_refused(output, 2, says);
+        assert_eq!(folder.entries(), 1, "{words}");
+    };
+    let with_file = "data/train --config data/job.toml";
+    refused("job.toml", "epochs = 2\nepoch = 3\n", with_file, "job.toml:2: unknown field `epoch`");
+    refused("job.toml", "C = -1\n", with_file, "C is -1");
+    refused("job.toml", "[label_weights]\nshoes = 2\n", with_file, "`shoes` has a weight");
+    refused("job.toml", "recipe = 99\n", with_file, "not recipe 99");
+    refused("a.svm", "0 1:1\n1 2:nan\n", "data/a.svm", "a.svm:2");
+    refused("a.svm", "0 1:1\n", "data/a.svm", "two classes");
+    refused("a.svm", "", "data/a.svm", "no rows");
+    refused("a.svm", "0 1:1\n1 2:x\n", "data/train --validation data/a.svm", "a.svm:2");
+}
+
+#[test]
+fn a_failed_write_leaves_the_old_model_and_nothing_else() {
+    let folder = Folder::with_data("--rows 3000 --features 5000 --classes 40");
+    let old = folder.json("train data/train --epochs 1 --out model");
+    for epochs in [1, 3] {
+        let limited = format!("trap '' XFSZ; ulimit -f 40; exec \"$0\" train data/train --epochs {epochs} --seed 1 --out model");
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &limited, env!("CARGO_BIN_EXE_rotamax")]).current_dir(folder.0.path());
+        assert_refused(shell.output().unwrap(), 1, "File too large");
+        assert_eq!(folder.entries(), 2);
+    }
+    assert_eq!(folder.json("audit model data/train --blocks all")["fingerprint"], old["fingerprint"]);
+    assert_refused(folder.command("audit model data/test.svm").output().unwrap(), 4, "trained on data");
+}

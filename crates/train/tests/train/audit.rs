@@ -1,0 +1,129 @@
+//! An audit catches a forger, who keeps the model's checksums in step with each change.
+
+use std::{fs, path::Path};
+
+use rotamax_base::{Buffer, ErrorKind, Result};
+use rotamax_model::{Folder, ModelWriter};
+use rotamax_schedule::{ClassBlock, Config, Normalizer};
+use rotamax_train::{AuditOptions, AuditReport, Machine, Options, Sample, Source, audit};
+
+use crate::rows::{Bench, epochs};
+
+pub fn run(bench: &Bench, model: &str, sample: Sample, parent: Option<&Path>) -> Result<AuditReport> {
+    let (format, machine, warm_start) = (Default::default(), Machine::default(), parent.map(Into::into));
+    let options = AuditOptions { sample, format, machine, warm_start };
+    audit(&bench.path(model), Source::Files(&bench.data), &options, &|_| Ok(()))
+}
+
+fn trained() -> Bench {
+    let bench = Bench::small();
+    bench.train(&epochs(3), &bench.saving("model")).unwrap();
+    bench
+}
+
+#[track_caller]
+fn assert_fails(bench: &Bench, model: &str, sample: Sample, because: &str) {
+    let error = run(bench, model, sample, None).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::AuditFailed, "{error}");
+    assert!(error.message.contains(because), "{error}");
+}
+
+enum Part<'a> {
+    Config(&'a mut Config),
+    Block(&'a mut ClassBlock),
+    Normalizers(u32, &'a mut [Normalizer]),
+}
+
+/// Writes a well-formed copy of the model as `forged`, with whatever `change` does to its parts.
+fn forge(bench: &Bench, change: impl Fn(Part)) {
+    let folder = Folder::open(&bench.path("model")).unwrap();
+    let manifest = folder.manifest();
+    let (mut config, data_hash) = (manifest.provenance.config.clone(), manifest.provenance.data_hash);
+    change(Part::Config(&mut config));
+    let writer = ModelWriter::create(&bench.path("forged"), &config, folder.catalogue(), data_hash).unwrap();
+    for index in 0..manifest.layout().class_blocks {
+        let mut block = folder.class_block(index, Buffer::zeroed(0)).unwrap();
+        change(Part::Block(&mut block));
+        writer.write_block(&block).unwrap();
+    }
+    for epoch in 1..=manifest.provenance.epoch {
+        let (saved, mut file) = (folder.normalizers(epoch).unwrap(), writer.normalizers(epoch).unwrap());
+        for example_block in 0..manifest.shape.example_blocks {
+            let mut normalizers = saved.read(example_block).unwrap();
+            change(Part::Normalizers(epoch, &mut normalizers));
+            file.push(&normalizers).unwrap();
+        }
+        file.finish().unwrap();
+    }
+    writer.commit(&manifest.losses).unwrap();
+}
+
+fn flip_last_bit(number: &mut f32) {
+    *number = f32::from_bits(number.to_bits() ^ 1);
+}
+
+#[test]
+fn an_honest_model_passes_at_any_epoch() {
+    let bench = Bench::small();
+    let options = Options { keep_epochs: Some(bench.path("kept")), ..bench.saving("model") };
+    bench.train(&epochs(3), &options).unwrap();
+    for model in ["model", "kept/epoch-1", "kept/epoch-2"] {
+        let some = run(&bench, model, Sample::Random { blocks: 2, seed: 5 }, None).unwrap();
+        assert_eq!((some.checked_blocks.len(), some.normalizers_checked), (2, false));
+        let all = run(&bench, model, Sample::All, None).unwrap();
+        assert_eq!((all.checked_blocks.len(), all.normalizers_checked), (7, true));
+    }
+}
+
+#[test]
+fn one_changed_bit_fails_if_its_block_is_checked() {
+    let bench = trained();
+    forge(&bench, |part| match part {
+        Part::Block(block) if block.index() == 4 => flip_last_bit(&mut block.row_mut(9)[2]),
+        _ => {}
+    });
+    assert_fails(&bench, "forged", Sample::These(vec![1, 4]), "class block 4");
+    assert_fails(&bench, "forged", Sample::All, "class block 4");
+    run(&bench, "forged", Sample::These(vec![1, 5]), None).unwrap();
+}
+
+#[test]
+fn a_bit_flipped_on_disk_fails_whichever_blocks_are_checked() {
+    let bench = trained();
+    let path = bench.path("model/weights/block-00004.safetensors");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[1000] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert_fails(&bench, "model", Sample::These(vec![0]), "block-00004");
+}
+
+#[test]
+fn one_changed_row_fails() {
+    let bench = trained();
+    let text = fs::read_to_string(&bench.data[0]).unwrap();
+    fs::write(&bench.data[0], text.replacen(":0.", ":1.", 1)).unwrap();
+    assert_fails(&bench, "model", Sample::These(vec![0]), "trained on data");
+}
+
+#[test]
+fn a_wrong_seed_fails_in_any_block() {
+    let bench = trained();
+    forge(&bench, |part| {
+        if let Part::Config(config) = part {
+            config.seed += 1;
+        }
+    });
+    (0..7).for_each(|block| assert_fails(&bench, "forged", Sample::These(vec![block]), "class block"));
+}
+
+#[test]
+fn only_a_whole_audit_checks_the_last_normalizers() {
+    let bench = trained();
+    forge(&bench, |part| {
+        if let Part::Normalizers(3, [first, ..]) = part {
+            flip_last_bit(&mut first.log_rest);
+        }
+    });
+    run(&bench, "forged", Sample::These(vec![0]), None).unwrap();
+    assert_fails(&bench, "forged", Sample::All, "epoch 3's normalizers");
+}

@@ -1,0 +1,7 @@
+//! The one-machine trainer, held to the reference.
+
+mod audit;
+mod resume;
+mod rows;
+mod same_bits;
+mod warm_start;

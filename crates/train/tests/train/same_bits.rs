@@ -1,0 +1,146 @@
+//! Threads, kernels and memory change nothing.
+
+use std::{collections::BTreeMap, fmt::Write, num::NonZero};
+
+use proptest::prelude::*;
+use rotamax_base::ErrorKind;
+use rotamax_schedule::{ClassWeight, Config, Kernel};
+use rotamax_train::{Machine, Options};
+
+use crate::rows::{Bench, contents, epochs, synth_text};
+
+const LEAST_MEMORY_BYTES: u64 = 32 << 20;
+
+fn machines() -> Vec<Machine> {
+    let threads = [1, 3, 32].map(|n| Machine { threads: NonZero::new(n), ..Machine::default() });
+    let few = Machine { threads: NonZero::new(2), ..Machine::default() };
+    let kernels = Kernel::available().map(|kernel| Machine { kernel: Some(kernel), ..few });
+    let capped = Machine { memory_bytes: Some(LEAST_MEMORY_BYTES), ..few };
+    threads.into_iter().chain(kernels).chain([capped]).collect()
+}
+
+/// Returns the fingerprint, which every machine must share with the reference, as it must the losses.
+fn train_every_way(bench: &Bench, config: &Config) -> String {
+    // A model with a NaN or an infinity in it cannot be saved.
+    let reference = bench.train(config, &Options { reference: true, ..bench.saving("model") }).unwrap();
+    assert!(reference.epochs.iter().all(|epoch| epoch.loss.is_finite()));
+    for machine in machines() {
+        let report = bench.train(config, &Options { machine, ..Options::default() }).unwrap();
+        assert_eq!(report.fingerprint, reference.fingerprint, "{machine:?}");
+        let same_loss = report.epochs.iter().zip(&reference.epochs).all(|(a, b)| a.loss == b.loss);
+        assert!(same_loss, "{machine:?}");
+    }
+    reference.fingerprint.short()
+}
+
+/// Two rows or more, of two classes or more, with values of any size that a reader accepts.
+fn awkward_text() -> impl Strategy<Value = String> {
+    let ordinary = -2.0..2.0_f32;
+    let extreme = prop::sample::select(vec![3e38, -3e38, 1e19, 1e3, 1e-19, 1e-44, 0.0]);
+    let values = prop_oneof![
+        Just(Just(1.0).boxed()),
+        Just(ordinary.clone().boxed()),
+        Just(prop_oneof![20 => ordinary, 1 => extreme.clone()].boxed()),
+        Just(extreme.boxed()),
+    ];
+    let classes = prop::sample::select(vec![2_u32, 3, 17, 67, 131]);
+    let rows = prop::sample::select(vec![2_usize, 3, 13, 97, 331]);
+    (values, classes, rows).prop_flat_map(|(value, classes, rows)| {
+        let row = (0..classes, prop::collection::btree_map(1..90_u32, value, 0..20));
+        prop::collection::vec(row, rows).prop_map(|rows| libsvm(&rows))
+    })
+}
+
+fn libsvm(rows: &[(u32, BTreeMap<u32, f32>)]) -> String {
+    let mut text = String::new();
+    for (number, (class, nonzeros)) in (0..).zip(rows) {
+        write!(text, "{}", if number < 2 { number } else { *class }).unwrap();
+        // The first row is never empty, or the file's format could not be told.
+        let marker = (number == 0).then_some((&100, &1.0));
+        for (feature, value) in nonzeros.iter().chain(marker) {
+            write!(text, " {feature}:{value:e}").unwrap();
+        }
+        text.push('\n');
+    }
+    text
+}
+
+fn awkward_config() -> impl Strategy<Value = Config> {
+    let c = prop::sample::select(vec![None, Some(1.0), Some(1e-300), Some(1e-6), Some(1e300)]);
+    let step = prop::sample::select(vec![4.0, 4.0, 1e-300, 1000.0]);
+    let first_weight = prop::sample::select(vec![1.0, 1.0, 0.0, 1e-30, 1e12]);
+    (1..4_u32, any::<u64>(), c, step, any::<bool>(), first_weight, 0..7_u32).prop_map(
+        |(epochs, seed, c, step, balanced, first_weight, log_width)| Config {
+            epochs,
+            seed,
+            c,
+            step,
+            class_weight: if balanced { ClassWeight::Balanced } else { ClassWeight::Uniform },
+            label_weights: [("0".to_owned(), first_weight)].into(),
+            block_width: Some(1 << log_width),
+            ..Config::default()
+        },
+    )
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { max_shrink_time: 20_000, ..ProptestConfig::default() })]
+
+    #[test]
+    fn awkward_jobs_give_the_same_finite_bits(text in awkward_text(), config in awkward_config()) {
+        train_every_way(&Bench::of(&text), &config);
+    }
+}
+
+/// If these change, so must `RECIPE`.
+#[test]
+fn fingerprints_are_pinned() {
+    let narrow = Bench::of(&synth_text(3001, 900, 101));
+    let tuned = Config { seed: 7, c: Some(0.5), class_weight: ClassWeight::Balanced, ..epochs(2) };
+    // Over 65,536 features, so feature numbers take four bytes.
+    let wide = Bench::of(&synth_text(30_000, 3_000_000, 2000));
+    let found = [
+        train_every_way(&narrow, &epochs(3)),
+        train_every_way(&narrow, &Config { block_width: Some(32), ..tuned }),
+        wide.train(&epochs(1), &Options::default()).unwrap().fingerprint.short(),
+    ];
+    assert_eq!(found, ["", "", ""]);
+}
+
+#[test]
+fn a_job_that_streams_everything_writes_the_references_files() {
+    // 19 MB of example blocks, 5 MB of normalizers and tallies, and 26 MB of weights.
+    let bench = Bench::of(&synth_text(320_000, 100_000, 64));
+    let machine = Machine { memory_bytes: Some(LEAST_MEMORY_BYTES), ..Machine::default() };
+    bench.train(&epochs(2), &Options { machine, ..bench.saving("capped") }).unwrap();
+    bench.train(&epochs(2), &Options { reference: true, ..bench.saving("reference") }).unwrap();
+    assert_eq!(contents(&bench.path("capped")), contents(&bench.path("reference")));
+
+    let too_wide = Config { block_width: Some(64), ..epochs(2) };
+    let refusal = bench.train(&too_wide, &Options { machine, ..bench.saving("wide") }).unwrap_err();
+    assert_eq!(refusal.kind, ErrorKind::NoRoom);
+    assert_eq!(bench.entries(), ["capped", "reference", "rows.svm"]);
+}
+
+#[test]
+fn every_kept_epoch_is_the_references() {
+    let bench = Bench::small();
+    let keeping = |name| Options { keep_epochs: Some(bench.path(name)), ..Options::default() };
+    let report = bench.train(&epochs(3), &keeping("fast")).unwrap();
+    bench.train(&epochs(3), &Options { reference: true, ..keeping("plain") }).unwrap();
+    assert_eq!(contents(&bench.path("fast")), contents(&bench.path("plain")));
+    for epoch in report.epochs {
+        let kept = rotamax_model::Folder::open(&bench.path(&format!("fast/epoch-{}", epoch.epoch)));
+        assert_eq!(Some(kept.unwrap().manifest().provenance.fingerprint), epoch.fingerprint);
+    }
+}
+
+#[test]
+fn validation_says_what_evaluate_says() {
+    let bench = Bench::small();
+    let options = Options { validation: bench.data.to_vec(), ..bench.saving("model") };
+    let report = bench.train(&epochs(2), &options).unwrap();
+    let model = rotamax_model::LocalModel::open(&bench.path("model"), None).unwrap();
+    let metrics = rotamax_model::evaluate(&model, &bench.data, Default::default()).unwrap();
+    assert_eq!(report.epochs[1].validation, Some(metrics));
+}
