@@ -108,12 +108,21 @@ fn a_failed_write_leaves_the_old_model_and_nothing_else() {
     let folder = Folder::with_data("--rows 3000 --features 5000 --classes 40");
     let old = folder.json("train data/train --epochs 1 --out model");
     for epochs in [1, 3] {
-        let limited = format!("trap '' XFSZ; ulimit -f 40; exec \"$0\" train data/train --epochs {epochs} --seed 1 --out model");
+        let limited = format!(
+            "trap '' XFSZ; ulimit -f 40; exec \"$0\" train data/train --epochs {epochs} --seed 1 --out model"
+        );
         let mut shell = Command::new("sh");
         shell.args(["-c", &limited, env!("CARGO_BIN_EXE_rotamax")]).current_dir(folder.0.path());
         assert_refused(shell.output().unwrap(), 1, "File too large");
         assert_eq!(folder.entries(), 2);
     }
-    assert_eq!(folder.json("audit model data/train --blocks all")["fingerprint"], old["fingerprint"]);
-    assert_refused(folder.command("audit model data/test.svm").output().unwrap(), 4, "trained on data");
+    assert_eq!(
+        folder.json("audit model data/train --blocks all")["fingerprint"],
+        old["fingerprint"]
+    );
+    assert_refused(
+        folder.command("audit model data/test.svm").output().unwrap(),
+        4,
+        "trained on data",
+    );
 }

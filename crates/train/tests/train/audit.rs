@@ -9,8 +9,14 @@ use rotamax_train::{AuditOptions, AuditReport, Machine, Options, Sample, Source,
 
 use crate::rows::{Bench, epochs};
 
-pub fn run(bench: &Bench, model: &str, sample: Sample, parent: Option<&Path>) -> Result<AuditReport> {
-    let (format, machine, warm_start) = (Default::default(), Machine::default(), parent.map(Into::into));
+pub fn run(
+    bench: &Bench,
+    model: &str,
+    sample: Sample,
+    parent: Option<&Path>,
+) -> Result<AuditReport> {
+    let (format, machine, warm_start) =
+        (Default::default(), Machine::default(), parent.map(Into::into));
     let options = AuditOptions { sample, format, machine, warm_start };
     audit(&bench.path(model), Source::Files(&bench.data), &options, &|_| Ok(()))
 }
@@ -38,16 +44,19 @@ enum Part<'a> {
 fn forge(bench: &Bench, change: impl Fn(Part)) {
     let folder = Folder::open(&bench.path("model")).unwrap();
     let manifest = folder.manifest();
-    let (mut config, data_hash) = (manifest.provenance.config.clone(), manifest.provenance.data_hash);
+    let (mut config, data_hash) =
+        (manifest.provenance.config.clone(), manifest.provenance.data_hash);
     change(Part::Config(&mut config));
-    let writer = ModelWriter::create(&bench.path("forged"), &config, folder.catalogue(), data_hash).unwrap();
+    let writer =
+        ModelWriter::create(&bench.path("forged"), &config, folder.catalogue(), data_hash).unwrap();
     for index in 0..manifest.layout().class_blocks {
         let mut block = folder.class_block(index, Buffer::zeroed(0)).unwrap();
         change(Part::Block(&mut block));
         writer.write_block(&block).unwrap();
     }
     for epoch in 1..=manifest.provenance.epoch {
-        let (saved, mut file) = (folder.normalizers(epoch).unwrap(), writer.normalizers(epoch).unwrap());
+        let (saved, mut file) =
+            (folder.normalizers(epoch).unwrap(), writer.normalizers(epoch).unwrap());
         for example_block in 0..manifest.shape.example_blocks {
             let mut normalizers = saved.read(example_block).unwrap();
             change(Part::Normalizers(epoch, &mut normalizers));
@@ -113,7 +122,9 @@ fn a_wrong_seed_fails_in_any_block() {
             config.seed += 1;
         }
     });
-    (0..7).for_each(|block| assert_fails(&bench, "forged", Sample::These(vec![block]), "class block"));
+    (0..7).for_each(|block| {
+        assert_fails(&bench, "forged", Sample::These(vec![block]), "class block")
+    });
 }
 
 #[test]

@@ -11,7 +11,9 @@ use crate::rows::{Bench, contents, epochs};
 /// Stops a job half way through an epoch.
 fn interrupt(bench: &Bench, config: &Config, during: u32) {
     let stop = |event: Event| match event {
-        Event::Tiles { epoch, share } if epoch == during && share > 0.5 => Err(Error::cancelled("")),
+        Event::Tiles { epoch, share } if epoch == during && share > 0.5 => {
+            Err(Error::cancelled(""))
+        }
         _ => Ok(()),
     };
     let stopped = train(Source::Files(&bench.data), config, &bench.saving("model"), &stop);

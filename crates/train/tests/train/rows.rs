@@ -1,6 +1,10 @@
 //! Made-up data, and short ways to train on it.
 
-use std::{collections::BTreeMap, fs, path::{Path, PathBuf}};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
 
 use rotamax_base::{Digest, Result};
 use rotamax_data::synth::{Spec, Synth};
@@ -53,7 +57,8 @@ impl Bench {
     /// The names at the top of the folder.
     pub fn entries(&self) -> Vec<String> {
         let entries = fs::read_dir(self.folder.path()).unwrap();
-        let mut names: Vec<_> = entries.map(|e| e.unwrap().file_name().into_string().unwrap()).collect();
+        let mut names: Vec<_> =
+            entries.map(|e| e.unwrap().file_name().into_string().unwrap()).collect();
         names.sort();
         names
     }

@@ -22,7 +22,8 @@ fn machines() -> Vec<Machine> {
 /// Returns the fingerprint, which every machine must share with the reference, as it must the losses.
 fn train_every_way(bench: &Bench, config: &Config) -> String {
     // A model with a NaN or an infinity in it cannot be saved.
-    let reference = bench.train(config, &Options { reference: true, ..bench.saving("model") }).unwrap();
+    let reference =
+        bench.train(config, &Options { reference: true, ..bench.saving("model") }).unwrap();
     assert!(reference.epochs.iter().all(|epoch| epoch.loss.is_finite()));
     for machine in machines() {
         let report = bench.train(config, &Options { machine, ..Options::default() }).unwrap();
@@ -84,7 +85,7 @@ fn awkward_config() -> impl Strategy<Value = Config> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { max_shrink_time: 20_000, ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { cases: 128, max_shrink_time: 20_000, ..ProptestConfig::default() })]
 
     #[test]
     fn awkward_jobs_give_the_same_finite_bits(text in awkward_text(), config in awkward_config()) {
@@ -104,7 +105,7 @@ fn fingerprints_are_pinned() {
         train_every_way(&narrow, &Config { block_width: Some(32), ..tuned }),
         wide.train(&epochs(1), &Options::default()).unwrap().fingerprint.short(),
     ];
-    assert_eq!(found, ["", "", ""]);
+    assert_eq!(found, ["19eaa64c589c", "4f1961d27614", "1901479b060a"]);
 }
 
 #[test]

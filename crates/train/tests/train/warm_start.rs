@@ -5,7 +5,10 @@ use rotamax_model::Folder;
 use rotamax_schedule::Config;
 use rotamax_train::{Options, Sample};
 
-use crate::{audit, rows::{Bench, contents, epochs, synth_text}};
+use crate::{
+    audit,
+    rows::{Bench, contents, epochs, synth_text},
+};
 
 /// Last week lacks the last quarter of the rows, and every seventh class.
 fn two_weeks() -> (Bench, Bench) {
@@ -13,7 +16,9 @@ fn two_weeks() -> (Bench, Bench) {
     let is_old = |line: &&str| line.split(' ').next().unwrap().parse::<u32>().unwrap() % 7 != 3;
     let old: Vec<_> = text.lines().take(9000).filter(is_old).collect();
     let last_week = Bench::of(&old.join("\n"));
-    last_week.train(&Config { block_width: Some(32), ..epochs(8) }, &last_week.saving("model")).unwrap();
+    last_week
+        .train(&Config { block_width: Some(32), ..epochs(8) }, &last_week.saving("model"))
+        .unwrap();
     (last_week, Bench::of(&text))
 }
 
@@ -21,7 +26,8 @@ fn two_weeks() -> (Bench, Bench) {
 fn it_starts_from_the_parents_weights_matched_by_name() {
     let (last_week, bench) = two_weeks();
     let warm_start = Some(last_week.path("model"));
-    let options = Options { warm_start, keep_epochs: Some(bench.path("kept")), ..Options::default() };
+    let options =
+        Options { warm_start, keep_epochs: Some(bench.path("kept")), ..Options::default() };
     bench.train(&epochs(1), &options).unwrap();
 
     let parent = Folder::open(&last_week.path("model")).unwrap();
@@ -30,7 +36,9 @@ fn it_starts_from_the_parents_weights_matched_by_name() {
     assert_eq!(named, Some(parent.manifest().provenance.fingerprint));
     let [old, new] = [&parent, &child].map(|model| {
         let blocks = 0..model.manifest().layout().class_blocks;
-        Vec::from_iter(blocks.map(|i| model.class_block(i, rotamax_base::Buffer::zeroed(0)).unwrap()))
+        Vec::from_iter(
+            blocks.map(|i| model.class_block(i, rotamax_base::Buffer::zeroed(0)).unwrap()),
+        )
     });
     let mut largest = 0.0_f32;
     for (class, label) in child.catalogue().labels().iter().enumerate() {
