@@ -8,7 +8,7 @@ use std::{
 };
 
 use rotamax_base::{Error, Hasher, Result};
-use rotamax_data::{Piece, cut_pieces, list_parts};
+use rotamax_data::{Format, Piece, cut_pieces, list_parts};
 use rotamax_host::PIECE_BYTES;
 use rotamax_protocol::Object;
 use tempfile::NamedTempFile;
@@ -23,10 +23,14 @@ const PIECE_BYTES_RANGE: (u64, u64) = (1 << 20, 12 << 20);
 
 /// A piece up to this size is read once and held while it is sent.
 const HELD_BYTES: u64 = 16 << 20;
+/// Higher levels are slower, and make rows of numbers no smaller.
+const ZSTD_LEVEL: i32 = 1;
 
 #[derive(Clone)]
 enum Content {
     Stored,
+    /// Stored as plain text, which is worth compressing.
+    Text,
     Memory(Arc<Vec<u8>>),
     /// What came from a pipe, which cannot be read twice.
     Spooled(Arc<NamedTempFile>),
@@ -60,12 +64,22 @@ impl Input {
         let piece_bytes = (total_bytes / FEWEST_PIECES)
             .clamp(PIECE_BYTES_RANGE.0, PIECE_BYTES_RANGE.1)
             .max(total_bytes.div_ceil((most_pieces - parts.len()) as u64));
-        cut_pieces(&parts, piece_bytes).into_iter().map(Self::of_piece).collect()
+        let mut inputs = Vec::new();
+        for part in parts {
+            let is_text = part.cuttable.is_some_and(|format| format != Format::Parquet);
+            for piece in cut_pieces(&[part], piece_bytes) {
+                inputs.push(Self::of_piece(piece, is_text)?);
+            }
+        }
+        Ok(inputs)
     }
 
-    fn of_piece(mut piece: Piece) -> Result<Self> {
+    fn of_piece(mut piece: Piece, is_text: bool) -> Result<Self> {
         if piece.bytes > 0 {
-            return Ok(Self { piece, content: Content::Stored });
+            return Ok(Self {
+                piece,
+                content: if is_text { Content::Text } else { Content::Stored },
+            });
         }
         let mut spool = NamedTempFile::new()?;
         piece.bytes =
@@ -77,8 +91,12 @@ impl Input {
     pub(crate) fn measure(mut self) -> Result<(Self, Object)> {
         let mut reader = self.open()?;
         if self.piece.bytes <= HELD_BYTES {
-            let mut bytes = Vec::with_capacity(self.piece.bytes as usize + PIECE_BYTES);
-            reader.read_to_end(&mut bytes).map_err(|error| piece_error(&self.piece, error))?;
+            let mut bytes = Vec::new();
+            let read = match self.content {
+                Content::Text => zstd::stream::copy_encode(reader, &mut bytes, ZSTD_LEVEL),
+                _ => reader.read_to_end(&mut bytes).map(drop),
+            };
+            read.map_err(|error| piece_error(&self.piece, error))?;
             let object = Object::of(&bytes);
             self.content = Content::Memory(Arc::new(bytes));
             return Ok((self, object));
@@ -96,7 +114,7 @@ impl Input {
 
     pub(crate) fn open(&self) -> Result<Box<dyn Read + Send>> {
         Ok(match &self.content {
-            Content::Stored => self.piece.open()?,
+            Content::Stored | Content::Text => self.piece.open()?,
             Content::Memory(bytes) => Box::new(Cursor::new(Shared(bytes.clone()))),
             Content::Spooled(spool) => Box::new(File::open(spool.path())?),
         })

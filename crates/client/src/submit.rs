@@ -3,7 +3,7 @@
 use std::{sync::Mutex, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use rotamax_base::{Digest, Error, ErrorKind, Result};
+use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
 use rotamax_data::{ReadOptions, locate_error};
 use rotamax_protocol::{
     Answer, Destination, JobView, Object, Peer, Pin, Question, Request, Source, Submission,
@@ -18,9 +18,12 @@ use crate::{
     lease::Lease,
 };
 
-const PARALLEL_PIECES: usize = 12;
+const PARALLEL_PIECES: usize = 24;
 /// A piece is offered to fresh candidates for this long after its first failure.
 const PIECE_LIMIT: Duration = Duration::from_secs(20);
+/// Disk that a deleted job has freed takes a moment to be collected.
+const NO_ROOM_LIMIT: Duration = Duration::from_secs(2);
+const ABANDON_LIMIT: Duration = Duration::from_secs(2);
 /// Uploads that go missing are sent again, but not for ever.
 const MOST_ROUNDS: u32 = 10;
 const PIN_RENEWAL: Duration = Duration::from_secs(2);
@@ -122,11 +125,16 @@ impl Client {
             },
             Data::Streamed(inputs) => {
                 let upload = Upload { client: self, job: &job, key };
-                tokio::select! {
+                let submitted = tokio::select! {
                     biased;
                     submitted = upload.submit(inputs, sent) => submitted,
                     never = upload.keep_pinned() => match never {},
+                };
+                if submitted.is_err() {
+                    // If this is not heard, the pin soon lapses by itself.
+                    let _ = self.ask_within(ABANDON_LIMIT, Question::Abandon(key)).await;
                 }
+                submitted
             }
         }
     }
@@ -140,7 +148,8 @@ struct Upload<'a> {
 
 impl Upload<'_> {
     async fn submit(&self, inputs: &[Input], sent: &(dyn Fn(u64) + Sync)) -> Result<JobView> {
-        let objects = self.store_all(inputs.to_vec(), sent).await?;
+        let objects = self.store_all(inputs.to_vec(), sent).await;
+        let objects = objects.map_err(|error| self.explain(error, inputs))?;
         let pieces = inputs.iter().map(|input| input.piece.clone()).zip(objects.iter().copied());
         let question = self.job.question(self.key, Source::Uploaded(pieces.collect()));
         for round in 0..MOST_ROUNDS {
@@ -159,6 +168,20 @@ impl Upload<'_> {
             self.store_all(again, &|_| {}).await?;
         }
         Err(Error::unavailable("the cluster keeps losing the uploaded data; is a disk failing?"))
+    }
+
+    /// One full disk says little to a user. The refusal should speak of the whole job.
+    fn explain(&self, error: Error, inputs: &[Input]) -> Error {
+        if error.kind != ErrorKind::NoRoom {
+            return error;
+        }
+        let replicas = u64::from(self.job.replicas);
+        let bytes = ByteSize(replicas * inputs.iter().map(|input| input.piece.bytes).sum::<u64>());
+        Error::no_room(format!(
+            "the job cannot fit: {replicas} copies of its files need up to {bytes} of disk, and \
+             there is less ({error}). `rotamax plan` says how much would fit: add disk or nodes, \
+             delete jobs, or use --shared"
+        ))
     }
 
     async fn keep_pinned(&self) -> std::convert::Infallible {
@@ -200,17 +223,26 @@ impl Upload<'_> {
         Ok(stored.into_iter().map(|(_, object)| object).collect())
     }
 
-    async fn store(&self, input: &Input, object: Object, mut place: Destination) -> Result<()> {
+    async fn store(&self, input: &Input, object: Object, place: Destination) -> Result<()> {
         let runtime = &*self.client.runtime;
-        let (mut backoff, mut deadline) = (Backoff::new(), None);
+        let Err(mut error) = self.store_at(input, object, &place).await else { return Ok(()) };
+        let (mut backoff, first_failure) = (Backoff::new(), runtime.now());
         loop {
-            let Err(error) = self.store_at(input, object, &place).await else { return Ok(()) };
-            let too_late = runtime.now() > *deadline.get_or_insert(runtime.now() + PIECE_LIMIT);
-            if too_late || matches!(error.kind, ErrorKind::BadInput | ErrorKind::NoRoom) {
+            let limit = match error.kind {
+                ErrorKind::BadInput => return Err(error),
+                ErrorKind::NoRoom => NO_ROOM_LIMIT,
+                _ => PIECE_LIMIT,
+            };
+            if runtime.now() > first_failure + limit {
                 return Err(error.at(format!("sending {}", input.piece.name)));
             }
             backoff.pause(runtime).await;
-            place = self.places(1, object.bytes).await?.swap_remove(0);
+            let again = async {
+                let place = self.places(1, object.bytes).await?.swap_remove(0);
+                self.store_at(input, object, &place).await
+            };
+            let Err(next) = again.await else { return Ok(()) };
+            error = next;
         }
     }
 
@@ -253,7 +285,9 @@ impl Upload<'_> {
             (chunk, reader) = runtime.blocking(move || (next_chunk(&mut reader), reader)).await;
             let chunk = chunk.map_err(|error| piece_error(&input.piece, error))?;
             if chunk.is_empty() || chunk.len() as u64 > left_bytes {
-                return Err(Error::bad_input("the file changed while it was being sent"));
+                return Err(
+                    Error::bad_input("it changed while it was being sent").at(&input.piece.name)
+                );
             }
             left_bytes -= chunk.len() as u64;
             conversation.sender.send_bytes(&chunk).await?;

@@ -21,6 +21,8 @@ pub enum Question {
         bytes: u64,
         replicas: u8,
     },
+    /// The upload with this key will not be submitted, so its pieces can go.
+    Abandon(u64),
     /// Answered with the job. It is `loading` and not yet `admitted` until its data has been sized.
     Submit(Box<Submission>),
     Job(JobId),

@@ -18,7 +18,7 @@ use crate::{Global, job_args::JobArgs};
 /// Say whether a job would fit on a cluster, how it would be placed, and how long it would take
 ///
 /// It needs no cluster and no data. The verdict is the one that `submit` would give on an idle
-/// cluster: a refusal has the same words, and exit status 3. Times assume dense weights.
+/// cluster: a refusal has the same words, and exit status 3.
 #[derive(clap::Args)]
 pub struct Args {
     /// Training rows
@@ -33,6 +33,12 @@ pub struct Args {
     /// The mean number of non-zeros in a row
     #[arg(long, default_value_t = 40.0)]
     nnz: f64,
+    /// The size of the files to be streamed in, as sent: plain text shrinks to about 40%
+    #[arg(long, value_name = "SIZE")]
+    upload: Option<ByteSize>,
+    /// The share of a dense class block that is left once it is packed. It affects only the times
+    #[arg(long, default_value_t = 0.26, value_name = "SHARE")]
+    packed: f64,
     #[command(flatten)]
     cluster: ClusterArgs,
     #[command(flatten)]
@@ -93,17 +99,20 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     if !(args.nnz >= 0.0 && args.nnz <= args.features.into()) {
         return Err(Error::bad_input("--nnz must be from 0 to the number of features"));
     }
+    if !(args.packed > 0.0 && args.packed <= 1.0) {
+        return Err(Error::bad_input("--packed must be above 0 and at most 1"));
+    }
     let nonzeros = (args.rows as f64 * args.nnz).round() as u64;
     let layout = Layout::new(&config, Shape::new(args.rows, nonzeros, args.features, args.classes));
     let RoomArgs { rings, replicas, keep_epochs } = args.room;
     let footprint = Footprint::estimated(layout);
     let needs = Needs {
         footprint,
+        upload_bytes: args.upload.map_or(0, |size| size.0),
         epochs: config.last_epoch(),
         replicas,
         keep_epochs,
         rings,
-        upload_bytes: 0,
     };
 
     let nodes = args.cluster.nodes();
@@ -112,7 +121,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     }
     let problem = Problem {
         footprint: &needs.footprint,
-        block_bytes: layout.block_buffer_bytes,
+        block_bytes: (layout.block_buffer_bytes as f64 * args.packed) as u64,
         replicas,
         epochs_left: needs.epochs,
         rings,
@@ -162,7 +171,7 @@ impl Report {
         };
         let fullest = rings.iter().flatten().max_by_key(memory).expect("a ring has a member");
         let longest_ring = rings.iter().map(Vec::len).max().unwrap_or(0);
-        let handed_on_bytes = if longest_ring > 1 { needs.weights_bytes() } else { 0 };
+        let handed_on = if longest_ring > 1 { layout.class_blocks.into() } else { 0 };
         Self {
             shape: layout.shape,
             class_blocks: layout.class_blocks,
@@ -177,7 +186,7 @@ impl Report {
             node_memory_bytes: memory(&fullest),
             slice_bytes: footprint.slice_bytes(&fullest.slice),
             buffers: fullest.buffers,
-            bytes_per_link: handed_on_bytes / rings.len() as u64,
+            bytes_per_link: problem.block_bytes * handed_on / rings.len() as u64,
             load_seconds: placement.load_seconds,
             epoch_seconds: placement.epoch_seconds,
             planned_epochs: needs.epochs,

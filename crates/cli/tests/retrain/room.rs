@@ -1,10 +1,13 @@
 //! Promise 5, and the nodes' budgets as the operating system sees them.
 
-use std::{fs, thread, time::Duration};
+use std::{
+    fs, thread,
+    time::{Duration, Instant},
+};
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, MEDIUM, Scratch};
+use crate::harness::{Cluster, MEDIUM, Scratch, eventually};
 
 /// The options of `plan` for the data that this job was given.
 fn shape_of(status: &Value) -> String {
@@ -29,6 +32,19 @@ fn a_refusal_says_what_would_fit_and_plan_agrees() {
         assert!(refusal.ends_with(&planned), "{refusal}\n{planned}");
     }
     cluster.error(3, "submit data/train --replicas 4");
+}
+
+#[test]
+fn files_that_overflow_the_disks_are_refused_and_dropped_at_once() {
+    let cluster = Cluster::start(MEDIUM, 2, "--memory 96MiB --disk 3MiB");
+    let refusal = cluster.error(3, "submit data/train");
+    assert!(refusal.contains("of disk") && refusal.contains("would fit"), "{refusal}");
+    let refused = Instant::now();
+    eventually(|| {
+        cluster.disk_bytes().iter().all(|&bytes| bytes < 4096).then_some(()).ok_or("".into())
+    });
+    assert!(refused.elapsed() < Duration::from_secs(30), "they were left to lapse");
+    assert_eq!(cluster.json("jobs")["jobs"], Value::Array(Vec::new()));
 }
 
 #[test]
@@ -85,7 +101,7 @@ fn no_node_passes_its_budgets_with_data_and_weights_that_fit_none() {
 #[test]
 fn plan_cuts_a_roomy_cluster_into_rings_that_share_the_traffic() {
     let job = "plan --rows 400000000 --nnz 60 --features 3000000 --classes 80000 \
-               --nodes 1000 --memory 64GB --threads 16 --link-rate 10Gbit";
+               --nodes 1000 --memory 64GB --threads 16 --link-rate 10Gbit --packed 1";
     let scratch = Scratch::new();
     let (many, one) = (scratch.json(job), scratch.json(&format!("{job} --rings 1")));
     let rings = many["rings"].as_u64().unwrap();

@@ -75,6 +75,10 @@ impl<'a> PieceReader<'a> {
         options: &ReadOptions,
         purpose: Purpose,
     ) -> Result<Self> {
+        let stream = match piece.range.is_some() && piece.format != Format::Parquet {
+            true => sniff::unwrap_lines(stream).map_err(|e| read_error(e).at(&piece.name))?,
+            false => stream,
+        };
         Self::new(piece, options, decoder(piece, stream, options, purpose))
     }
 

@@ -66,6 +66,14 @@ pub fn decompressor_bytes(stored: impl Read) -> u64 {
     }
 }
 
+/// Lines from the middle of a part, which their sender may have compressed.
+pub fn unwrap_lines(mut stream: Stream) -> io::Result<Stream> {
+    let head = read_head(&mut stream)?;
+    let is_compressed = matches!(compression("", &head), Some(Compression::Zstd));
+    let stream = Box::new(Cursor::new(head).chain(stream));
+    if is_compressed { decompress(Compression::Zstd, stream) } else { Ok(stream) }
+}
+
 fn read_head(stream: &mut Stream) -> io::Result<Vec<u8>> {
     let mut head = Vec::new();
     stream.take(HEAD_BYTES).read_to_end(&mut head)?;

@@ -28,7 +28,7 @@ pub(super) struct Cluster {
     pub copying: BTreeMap<Digest, BTreeMap<NodeName, Claim>>,
     /// Since when each wanted object has had too few copies.
     pub short_since: BTreeMap<Digest, Duration>,
-    /// When each upload was last heard of.
+    /// Until when each upload is pinned.
     pub uploads: BTreeMap<u64, Duration>,
     pub tickets: Tickets,
     pub log: Log,
@@ -140,7 +140,7 @@ impl Cluster {
 
     pub fn add_copy(&mut self, node: &NodeName, copy: StoredCopy) {
         if let Pin::Upload(upload) = copy.pin {
-            self.uploads.insert(upload, self.now);
+            self.uploads.entry(upload).or_insert(self.now + super::upkeep::UPLOAD_LEASE);
         }
         self.member_mut(node).stored_bytes += copy.object.file_bytes();
         self.copies.entry(copy.object.digest).or_default().push((node.clone(), copy));

@@ -3,7 +3,7 @@
 use rotamax_base::{ByteSize, Digest, Error, Result};
 use rotamax_schedule::Layout;
 
-use super::{Leader, history::Committed, job::Job, log::put};
+use super::{Leader, history::Committed, job::Job, log::put, upkeep::UPLOAD_LEASE};
 use crate::{
     Answer, Durability, JobId, NodeName, Question, Source, Submission,
     record::{DataRecord, JobKey, Key, ParentRecord, Progress},
@@ -33,6 +33,10 @@ impl Leader {
         match question {
             Question::Place { upload, count, bytes, replicas } => {
                 self.place(upload, count, bytes, replicas)
+            }
+            Question::Abandon(upload) => {
+                cluster.uploads.insert(upload, cluster.now);
+                Ok(Answer::Done)
             }
             Question::Submit(submission) => self.submit(*submission),
             Question::Job(id) => self.jobs.get(&id).map(view).ok_or_else(|| no_such_job(id)),
@@ -77,7 +81,7 @@ impl Leader {
 
     fn place(&mut self, upload: u64, count: u32, bytes: u64, replicas: u8) -> Result<Answer> {
         let cluster = &mut self.cluster;
-        cluster.uploads.insert(upload, cluster.now);
+        cluster.uploads.insert(upload, cluster.now + UPLOAD_LEASE);
         let mut places = Vec::new();
         let first = rotamax_math::mix(cluster.next_turn() as u64) as u32 as usize;
         for index in 0..count.min(MAX_PLACES) as usize {
@@ -91,8 +95,7 @@ impl Leader {
                 }
                 None => {
                     return Err(Error::no_room(format!(
-                        "the job cannot fit: its files need {replicas} machines that each have {} of disk free. \
-                         Add disk or nodes, or delete jobs",
+                        "fewer than {replicas} machines have {} of disk free",
                         ByteSize(bytes)
                     )));
                 }
@@ -103,7 +106,6 @@ impl Leader {
 
     fn submit(&mut self, submission: Submission) -> Result<Answer> {
         if let Some(job) = self.jobs.values().find(|job| job.submission.key == submission.key) {
-            self.cluster.uploads.remove(&submission.key);
             return Ok(Answer::Job(Box::new(job.view())));
         }
         let data = self.check(&submission)?;
@@ -134,7 +136,6 @@ impl Leader {
         self.cluster
             .log
             .announce(format!("job {} was submitted by {}", job.id, job.submission.user));
-        self.cluster.uploads.remove(&job.submission.key);
         let view = job.view();
         self.jobs.insert(job.id, job);
         Ok(Answer::Job(Box::new(view)))

@@ -13,7 +13,7 @@ use super::{Action, cluster::Cluster, members::Member};
 use crate::{Durability, NodeName, Object, Order, Pin, StoredCopy};
 
 /// An upload that has not been heard of for this long has been abandoned.
-const UPLOAD_LEASE: Duration = Duration::from_secs(600);
+pub(super) const UPLOAD_LEASE: Duration = Duration::from_secs(60);
 const MAX_REPAIRS_PER_NODE: usize = 4;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -75,7 +75,8 @@ impl Cluster {
 
     pub fn keep_up(&mut self, wanted: &Wanted) {
         self.collect_copies(true);
-        self.uploads.retain(|_, &mut heard| self.now < heard + UPLOAD_LEASE);
+        // A pin that has ended is remembered for a while, or a late piece would begin it again.
+        self.uploads.retain(|_, &mut until| self.now < until + UPLOAD_LEASE);
         self.repair(wanted);
         self.relieve(wanted);
         self.remove_unwanted(wanted);
@@ -201,7 +202,7 @@ impl Cluster {
         surplus.retain(|(_, copy)| match copy.pin {
             Pin::None => true,
             Pin::Ticket(ticket) => !self.tickets.is_live(ticket),
-            Pin::Upload(upload) => !self.uploads.contains_key(&upload),
+            Pin::Upload(upload) => self.uploads.get(&upload).is_none_or(|&until| until <= self.now),
         });
         surplus
     }
