@@ -34,7 +34,7 @@ fn answers_equal_one_machines_bit_for_bit() {
 
 #[test]
 fn answers_during_training_come_from_the_epoch_that_they_name() {
-    let cluster = Cluster::start(MEDIUM, 3, "--memory 96MiB --link-rate 200Mbit");
+    let cluster = Cluster::start(MEDIUM, 3, "--memory 96MiB --link-rate 50Mbit");
     // The second job keeps every epoch, to check against. The first collects them under the reader.
     let job = cluster.submit("data/train --epochs 12");
     cluster.committed(job, 1);

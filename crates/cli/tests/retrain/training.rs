@@ -70,7 +70,7 @@ fn members(status: &Value) -> BTreeSet<&str> {
 #[test]
 fn nodes_come_and_go_during_a_job() {
     // Slow links make the job last, however fast the machine is.
-    let cluster = Cluster::start(MEDIUM, 3, "--memory 96MiB --link-rate 200Mbit");
+    let cluster = Cluster::start(MEDIUM, 3, "--memory 96MiB --link-rate 50Mbit");
     let job = "data/train --epochs 30";
     let number = cluster.submit(job);
     cluster.committed(number, 1);
@@ -86,7 +86,7 @@ fn nodes_come_and_go_during_a_job() {
 
 #[test]
 fn a_job_waits_for_a_second_machine_and_says_so() {
-    let cluster = Cluster::start(MEDIUM, 2, "--memory 96MiB --link-rate 200Mbit");
+    let cluster = Cluster::start(MEDIUM, 2, "--memory 96MiB --link-rate 50Mbit");
     let job = "data/train --epochs 8";
     let number = cluster.submit(job);
     cluster.committed(number, 1);
