@@ -12,7 +12,7 @@ use crate::{
     world::{
         disk::{self, Folder},
         etcd::{self, Session},
-        executor::Process,
+        executor::{self, Process},
         network::{self, CLIENTS, Interface},
     },
 };
@@ -98,6 +98,7 @@ impl Cluster {
         let client =
             Client::new(&addresses, Arc::new(Interface(CLIENTS)), Arc::new(Process::WORLD));
         plans.iter().for_each(|plan| disk::install(plan.host));
+        executor::set_tick(Duration::from_micros(25) * plans.len() as u32);
         let processes = Rc::new(RefCell::new(vec![None; plans.len()]));
         let cluster = Self { plans: plans.into(), processes, client };
         cluster.nodes().into_iter().for_each(|node| cluster.boot(node));

@@ -11,7 +11,7 @@ use crate::{
     diary::{self, require},
     job::TOP,
     promises::{self, records},
-    world::executor::{now, sleep},
+    world::executor::{self, now, sleep},
 };
 
 /// With no fault in its way, anything that a tiny job needs is done well within this.
@@ -103,16 +103,25 @@ impl Cluster {
             10..40 => "at rest: jobs ended within 40 s",
             _ => "at rest: jobs took longer",
         });
+        self.hear_from_every_job().await;
+        until_no(PATIENCE, async || promises::untidy_copy(false).or_else(promises::untidy_record))
+            .await;
+    }
+
+    pub(crate) async fn hear_from_every_job(&self) {
         for job in promises::job_ids() {
             until_no(PATIENCE, async || self.failure_to_answer(job).await).await;
         }
-        until_no(PATIENCE, async || promises::untidy_copy(false)).await;
     }
 
     /// Waits out the lease on abandoned uploads too.
     pub async fn come_to_a_long_rest(&self) {
         self.come_to_rest().await;
         until_no(UPLOAD_PATIENCE, async || promises::untidy_copy(true)).await;
+        // An idle node follows and scrubs, and its leader serves its session.
+        let most = 3 * self.nodes().len() + 8;
+        let tasks = async || Some(executor::tasks()).filter(|&count| count > most);
+        until_no(PATIENCE, async || Some(format!("{} tasks still run", tasks().await?))).await;
     }
 
     async fn failure_to_answer(&self, job: JobId) -> Option<String> {

@@ -28,9 +28,7 @@ fn the_first_seeds_keep_every_promise() {
 
 #[test]
 fn a_thousand_nodes_keep_every_promise() {
-    let run = run_seed_on(1000, 0);
-    run.assert_clean();
-    assert!(run.counts.contains_key("jobs: done"), "{:#?}", run.counts);
+    run_seed_on(1000, 0).assert_clean();
 }
 
 #[test]

@@ -134,14 +134,14 @@ impl Cluster {
     /// new holder serves the next few, so that a thousand nodes do not all ask the same two.
     pub fn spread(&mut self, object: Object, node: &NodeName) -> bool {
         // A suspect's disk may never take it, so it reads from the holders instead.
-        if self.holders(&object).any(|holder| holder == node)
-            || self.is_benched(&self.members[node])
-        {
+        let copies = self.copies.get(&object.digest).map_or(&[][..], Vec::as_slice);
+        if copies.iter().any(|(holder, _)| holder == node) || self.is_benched(&self.members[node]) {
             return true;
         }
         let copying = self.copying.get(&object.digest);
         if !copying.is_some_and(|copying| copying.contains_key(node))
-            && copying.map_or(0, |copying| copying.len()) < FAN_OUT * self.holders(&object).count()
+            && copying.map_or(0, |copying| copying.len()) < FAN_OUT * copies.len()
+            && self.has(&object)
         {
             self.start_copy(object, node, Durability::Scratch);
         }

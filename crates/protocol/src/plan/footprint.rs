@@ -32,6 +32,7 @@ pub struct Footprint {
     pub layout: Layout,
     /// The memory for example blocks `0..i`, with their normalizers and tallies.
     before: Vec<u64>,
+    largest_block_bytes: u64,
 }
 
 impl Footprint {
@@ -48,7 +49,12 @@ impl Footprint {
         for bytes in example_block_bytes {
             before.push(before[before.len() - 1] + bytes + Self::state_bytes(rows));
         }
-        Self { layout, before }
+        Self::of(layout, before)
+    }
+
+    fn of(layout: Layout, before: Vec<u64>) -> Self {
+        let largest = before.windows(2).map(|pair| pair[1] - pair[0]).max();
+        Self { layout, before, largest_block_bytes: largest.unwrap_or(0) }
     }
 
     /// As if the example blocks were all of one size, which admission had to assume. A slice may
@@ -58,11 +64,7 @@ impl Footprint {
         let mean = self.all_slices_bytes() / u64::from(self.example_blocks());
         let before: Vec<u64> = (0..self.before.len() as u64).map(|blocks| blocks * mean).collect();
         let is_close = |(even, real): (&u64, &u64)| even.abs_diff(*real) <= side_bytes(0) / 4;
-        before
-            .iter()
-            .zip(&self.before)
-            .all(is_close)
-            .then_some(Self { layout: self.layout, before })
+        before.iter().zip(&self.before).all(is_close).then(|| Self::of(self.layout, before))
     }
 
     /// The normalizers and tallies of this many rows.
@@ -114,7 +116,6 @@ impl Footprint {
 
     /// The least memory with which a node can hold any one example block.
     pub fn least_seat_bytes(&self) -> u64 {
-        let largest = self.before.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0);
-        largest + self.overhead_bytes(MIN_BUFFERS)
+        self.largest_block_bytes + self.overhead_bytes(MIN_BUFFERS)
     }
 }

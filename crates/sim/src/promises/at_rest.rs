@@ -3,10 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::Digest;
-use rotamax_protocol::{JobId, Pin};
+use rotamax_protocol::{
+    JobId, Pin,
+    record::{JobKey, Key},
+};
 
 use super::{LEDGER, Ledger};
-use crate::world::disk;
+use crate::world::{disk, etcd};
 
 pub(crate) fn unfinished_job() -> Option<JobId> {
     LEDGER.with_borrow(|ledger| Some(*ledger.jobs.iter().find(|(_, job)| job.is_active())?.0))
@@ -16,6 +19,15 @@ pub(crate) fn unfinished_job() -> Option<JobId> {
 /// might come back, so those count only `with_uploads`.
 pub(crate) fn untidy_copy(with_uploads: bool) -> Option<String> {
     LEDGER.with_borrow(|ledger| ledger.missing_copy().or_else(|| ledger.leaked_copy(with_uploads)))
+}
+
+pub(crate) fn untidy_record() -> Option<String> {
+    let is_stale = |key: &Key| match key {
+        Key::Job(_, JobKey::Ring(_) | JobKey::Batch(_)) => true,
+        Key::Job(id, _) => LEDGER.with_borrow(|ledger| !ledger.jobs.contains_key(id)),
+        _ => false,
+    };
+    Some(format!("etcd still has {}", etcd::record_keys().into_iter().find(is_stale)?))
 }
 
 impl Ledger {

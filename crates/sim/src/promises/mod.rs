@@ -12,7 +12,7 @@ use std::{
 };
 
 pub(crate) use answers::{check_answers, check_view, highest_epoch_shown};
-pub(crate) use at_rest::{unfinished_job, untidy_copy};
+pub(crate) use at_rest::{unfinished_job, untidy_copy, untidy_record};
 use rotamax_base::Digest;
 use rotamax_protocol::{
     JobId, Object, SavedBlock, Span, Ticket,

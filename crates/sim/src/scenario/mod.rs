@@ -55,7 +55,7 @@ async fn play(nodes: usize) {
     };
     let has_tight_disks = matches!(plot, Plot::Calm | Plot::Storm) && chance(0.05);
     let mut jobs = shapes::draw_jobs(nodes, hosts, has_tight_disks);
-    let mut plans = shapes::draw_nodes(nodes, hosts);
+    let mut plans = shapes::draw_nodes(nodes, hosts, has_tight_disks);
     if plot == Plot::TooSmall {
         jobs.truncate(1);
         shapes::starve(&mut plans, &jobs[0]);

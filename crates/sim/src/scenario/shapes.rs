@@ -49,10 +49,11 @@ pub fn draw_jobs(nodes: usize, hosts: usize, many_classes: bool) -> Vec<Rc<TinyJ
     jobs
 }
 
-pub fn draw_nodes(count: usize, hosts: usize) -> Vec<NodePlan> {
+pub fn draw_nodes(count: usize, hosts: usize, many_classes: bool) -> Vec<NodePlan> {
     let (zones, threads) = (pick(&[0, 0, 2, 3]), pick(&[1, 1, 2, 4]));
     let (is_uneven, skew) = (chance(0.3), pick(&[0.0, 0.01, 0.3]));
-    let longest_work = Duration::from_millis(pick(&[2, 30, 30, 150]));
+    let longest_work =
+        Duration::from_millis(pick(&[2, 30, 30, if many_classes { 30 } else { 150 }]));
     let mut plans = NodePlan::roomy(count);
     for (index, plan) in plans.iter_mut().enumerate() {
         plan.host = index % hosts;

@@ -6,7 +6,7 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 
 use crate::{
     Cluster, Weather, diary,
-    faults::{FAULTS, LASTING, any_duration, take_aim},
+    faults::{FAULTS, Fault, LASTING, any_duration, take_aim},
     promises,
     random::{self, chance, pick, within},
     sleep,
@@ -17,8 +17,17 @@ pub async fn outlast(cluster: &Cluster, users: impl Future<Output = ()>) {
     let fault = async {
         let node = take_aim(cluster).await;
         diary::count("faults that lasted until the jobs were done");
-        let finish = users.clone().then(|()| cluster.finish_jobs());
-        pick(&LASTING).strike(cluster, node, Duration::ZERO, finish).await;
+        let fault = pick(&LASTING);
+        let finish = async {
+            users.clone().await;
+            cluster.finish_jobs().await;
+            cluster.hear_from_every_job().await;
+            if fault == Fault::EmptyDisk {
+                // The machine is gone for good, and its copies must be made again without it.
+                cluster.come_to_rest().await;
+            }
+        };
+        fault.strike(cluster, node, Duration::ZERO, finish).await;
     };
     futures::join!(users.clone(), fault);
 }

@@ -69,6 +69,10 @@ pub fn leader() -> Option<(usize, Term)> {
     })
 }
 
+pub(crate) fn record_keys() -> Vec<Key> {
+    STORE.with_borrow(|store| store.keys.keys().filter_map(|key| record_key(key)).collect())
+}
+
 /// Delays the next transaction that is on its way, whatever becomes of its sender.
 pub fn hold_next(delay: Duration) {
     STORE.with_borrow_mut(|store| store.hold = Some(delay));

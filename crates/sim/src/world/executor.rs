@@ -75,6 +75,8 @@ struct Executor {
     ready: Vec<Arc<Signal>>,
     timers: BTreeMap<(Duration, u64), Waker>,
     timers_made: u64,
+    /// Timers fire on multiples of this.
+    tick_nanos: u64,
     running: usize,
     /// When the blocking work that is now running is taken to have begun.
     work_began: Option<Duration>,
@@ -166,6 +168,16 @@ pub fn now() -> Duration {
     with(|executor| executor.now)
 }
 
+/// Steps take no simulated time, so without a tick a leader would wake for each report alone. A
+/// real one finds many waiting, and the more so the larger its cluster.
+pub fn set_tick(tick: Duration) {
+    with(|executor| executor.tick_nanos = tick.as_nanos() as u64);
+}
+
+pub fn tasks() -> usize {
+    with(|executor| executor.tasks.len())
+}
+
 pub fn running_name() -> String {
     with(|executor| executor.lives.get(executor.running).map(|life| life.name.clone()))
         .unwrap_or_default()
@@ -190,6 +202,8 @@ pub struct Sleep {
 
 impl Sleep {
     pub fn until(until: Duration) -> Self {
+        let tick = with(|executor| executor.tick_nanos).max(1);
+        let until = Duration::from_nanos((until.as_nanos() as u64).next_multiple_of(tick));
         Self { until, timer: None }
     }
 }

@@ -1,7 +1,8 @@
 //! Every copy of something is destroyed.
 
 use rotamax_base::ErrorKind;
-use rotamax_sim::{count_of, sleep};
+use rotamax_protocol::Question;
+use rotamax_sim::{Moment, count_of, sleep};
 
 use crate::*;
 
@@ -64,5 +65,26 @@ fn a_job_that_fails_halfway_through_a_rebuild_frees_the_old_epochs() {
         cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
         cluster.eventually("it fails", async || count_of("jobs: failed, data destroyed") > 0).await;
         cluster.come_to_rest().await;
+    });
+}
+
+#[test]
+fn a_job_waits_for_the_machines_that_had_its_data_until_they_are_forgotten() {
+    tell(|| async {
+        let (cluster, job) = start_job(small_nodes(6), JobPlan::default()).await;
+        Moment::AfterCommit.comes().await;
+        let holders = disk::saved_copies(an_example_block_of(job));
+        cluster.nodes().into_iter().for_each(|node| cluster.lose_power(node));
+        let gone: Vec<usize> = holders.iter().map(|copy| copy.node).collect();
+        gone.iter().for_each(|&node| disk::replace(node, disk::Image::default()));
+        cluster.others(&gone).into_iter().for_each(|node| cluster.boot(node));
+        sleep(seconds(60)).await;
+        let view = cluster.look(job).await.unwrap();
+        assert!(view.error.is_none() && view.waiting_for.unwrap().contains("node that is down"));
+        for node in gone {
+            cluster.client.ask(Question::Forget(format!("node{node}").into())).await.unwrap();
+        }
+        cluster.come_to_rest().await;
+        assert_eq!(cluster.look(job).await.unwrap().error.unwrap().kind, ErrorKind::NotFound);
     });
 }

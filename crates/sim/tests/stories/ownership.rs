@@ -93,3 +93,30 @@ fn a_deposed_leader_s_clean_up_spares_an_identical_job() {
         cluster.come_to_rest().await;
     });
 }
+
+#[test]
+fn a_thousand_nodes_lose_their_leader_and_a_rack_in_mid_epoch() {
+    let story = async {
+        let nodes = NodePlan::roomy(1000).into_iter().map(|plan| NodePlan {
+            zone: Some(plan.host / 20),
+            seat_bytes: 80_000,
+            ..plan
+        });
+        let plan = JobPlan {
+            rows: 1000,
+            classes: 1000,
+            block_width: 1,
+            parts: 50,
+            epochs: 2,
+            ..JobPlan::default()
+        };
+        let (cluster, job) = start_job(nodes.collect(), plan).await;
+        Moment::AfterCommit.comes().await;
+        assert!(records(job).unwrap().rings.values().flatten().count() > 500);
+        let leader = Moment::BeforeAccept.comes().await;
+        (leader / 20 * 20..).take(20).for_each(|node| cluster.lose_power(node));
+        assert_finishes(&cluster, job).await;
+        assert_eq!(query(&cluster, job).await, Ok(2));
+    };
+    rotamax_sim::simulate(0, story).assert_clean();
+}

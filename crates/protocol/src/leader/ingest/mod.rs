@@ -329,7 +329,8 @@ impl Foreman {
                 return Err(error.clone().at("the job cannot fit"));
             }
             self.least_memory_bytes = self.least_memory_bytes.max(wanted_bytes + wanted_bytes / 2);
-        } else if error.kind != ErrorKind::Unavailable {
+        } else if !matches!(error.kind, ErrorKind::Unavailable | ErrorKind::NotFound) {
+            // A peer that is down, or a copy that has just been moved, is not the job's fault.
             self.own_faults += 1;
         }
         self.last_fault = Some(format!("another try, after a fault on {}: {error}", fault.node));
