@@ -132,7 +132,17 @@ impl Store {
         found.into_iter().filter_map(key_value).collect()
     }
 
-    fn transact(&mut self, from: Session, transaction: Transaction) -> Result<Verdict> {
+    fn term_of(&self, session: Session) -> Option<Term> {
+        self.keys.get(LEADER_KEY).filter(|key| key.creator == session).map(|key| key.created_at)
+    }
+
+    /// `sent_in` is the term that `from` held when it sent this. It may have won another since.
+    fn transact(
+        &mut self,
+        from: Session,
+        sent_in: Option<Term>,
+        transaction: Transaction,
+    ) -> Result<Verdict> {
         if !transaction.when.iter().all(|compare| self.holds(compare)) {
             return Ok(Verdict { applied: false, revision: self.revision, read: Vec::new() });
         }
@@ -140,8 +150,7 @@ impl Store {
         if transaction.then.iter().any(has_expired) {
             return Err(Error::unavailable("requested lease not found"));
         }
-        let leader = self.keys.get(LEADER_KEY);
-        let term = leader.filter(|key| key.creator == from).map(|key| key.created_at);
+        let term = self.term_of(from).filter(|&term| Some(term) == sent_in);
         let mut changes = Vec::new();
         let mut read = Vec::new();
         self.revision += 1;
@@ -251,8 +260,8 @@ impl Etcd for Session {
                 _ => {}
             }
         }
-        let from = *self;
-        self.call(true, move |store| store.transact(from, transaction)).await
+        let (from, sent_in) = (*self, STORE.with_borrow(|store| store.term_of(*self)));
+        self.call(true, move |store| store.transact(from, sent_in, transaction)).await
     }
 
     async fn peek(&self, prefix: &str) -> Result<Vec<KeyValue>> {
