@@ -12,6 +12,10 @@ use crate::{
     record::ParentRecord,
 };
 
+/// From this many nodes up, the leader is given a seat only if no ring can do without it. It is
+/// busy enough to hold its ring back, and its own memory has outgrown what a seat leaves.
+const NODES_FOR_A_FULL_TIME_LEADER: usize = 100;
+
 struct Share {
     job: JobId,
     /// The nodes in its shortest ring, and the most that it has laps for.
@@ -180,7 +184,7 @@ impl Leader {
             let busy: BTreeSet<&NodeName> = self.trainings().flat_map(Training::nodes).collect();
             let room = share.nodes.saturating_sub(held[&share.job]);
             let training = self.jobs[&share.job].training.as_ref().expect("it has a share");
-            let (sound, benched) = free_nodes(&self.cluster, &busy, training);
+            let (sound, benched) = free_nodes(&self.cluster, &self.name, &busy, training);
             let job = self.jobs.get_mut(&share.job).expect("it exists");
             let (training, cluster) =
                 (job.training.as_mut().expect("it has a share"), &mut self.cluster);
@@ -211,19 +215,21 @@ impl Leader {
 /// The nodes in no ring, those that hold some of this job's data first: the sound, and the benched.
 fn free_nodes(
     cluster: &Cluster,
+    leader: &NodeName,
     busy: &BTreeSet<&NodeName>,
     training: &Training,
 ) -> (Vec<NodeName>, Vec<NodeName>) {
     let mut free: Vec<_> = cluster.up().filter(|member| !busy.contains(member.name())).collect();
-    free.sort_by_key(|member| {
-        let too_small = crate::plan::seat_budget_bytes(member.spec.memory_bytes)
-            < training.footprint.least_seat_bytes();
+    let least_seat_bytes = training.footprint.least_seat_bytes();
+    free.sort_by_cached_key(|member| {
+        let too_small = crate::plan::seat_budget_bytes(member.spec.memory_bytes) < least_seat_bytes;
         let holds_data =
             member.slice.as_ref().is_some_and(|(data, _)| *data == training.data.stats.digest);
         (too_small, !holds_data, std::cmp::Reverse(member.spec.memory_bytes))
     });
     let names = free.into_iter().map(|member| member.name().clone());
-    names.partition(|name| !cluster.is_benched(&cluster.members[name]))
+    let spared = (cluster.circle.len() >= NODES_FOR_A_FULL_TIME_LEADER).then_some(leader);
+    names.partition(|name| Some(name) != spared && !cluster.is_benched(&cluster.members[name]))
 }
 
 fn retire_down_to(training: &mut Training, mut nodes: usize) {

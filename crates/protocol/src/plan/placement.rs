@@ -50,9 +50,9 @@ pub struct Placement {
 impl Problem<'_> {
     /// The placement that should finish the job soonest, if there is any.
     pub fn place(&self, candidates: &[Candidate]) -> Option<Placement> {
-        let usable = |&index: &usize| {
-            seat_budget_bytes(candidates[index].memory_bytes) >= self.footprint.least_seat_bytes()
-        };
+        let least_bytes = self.footprint.least_seat_bytes();
+        let usable =
+            |&index: &usize| seat_budget_bytes(candidates[index].memory_bytes) >= least_bytes;
         let all: Vec<usize> = (0..candidates.len()).filter(usable).collect();
         let mut crews = vec![all.clone()];
         if all.iter().any(|&index| candidates[index].straggler) {
@@ -110,6 +110,7 @@ impl Problem<'_> {
     }
 
     /// The most rings of each length, leaving out counts for which memory is plainly too small.
+    /// Past the first few, counts within a quarter of the one before are not worth the leader's time.
     fn ring_counts(&self, crew: &[usize], candidates: &[Candidate]) -> Vec<usize> {
         let room = crew.iter().map(|&index| seat_budget_bytes(candidates[index].memory_bytes));
         let copies = room.sum::<u64>() / self.footprint.all_slices_bytes();
@@ -117,6 +118,9 @@ impl Problem<'_> {
         let mut counts: Vec<usize> =
             (1..=crew.len()).map(|length| (crew.len() / length).min(most)).collect();
         counts.dedup();
+        let mut long = counts.split_off(counts.len().min(4));
+        long.dedup_by(|fewer, kept| 4 * *fewer > 3 * *kept);
+        counts.extend(long);
         counts
     }
 

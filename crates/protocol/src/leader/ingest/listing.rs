@@ -45,8 +45,12 @@ impl Ingest {
         // Several pieces for each node, so that a slow one takes fewer.
         let total_bytes: u64 = parts.iter().map(|(part, _)| part.bytes).sum();
         let even_bytes = total_bytes / (4 * cluster.circle.len().max(1) as u64);
-        let piece_bytes = even_bytes.clamp(2 << 20, 4 * self.foreman.chunk_bytes);
         for (part, node) in parts {
+            // No other node can take over a local part, and each piece costs a summary and a run.
+            let owner = node.as_ref().and_then(|node| cluster.members.get(node));
+            let piece_bytes = owner
+                .map_or(even_bytes, |owner| part.bytes.div_ceil(owner.spec.threads.into()))
+                .clamp(2 << 20, 4 * self.foreman.chunk_bytes);
             let origin = || node.clone().map_or(Origin::Anywhere, Origin::Node);
             self.pieces.extend(
                 cut_pieces(&[part], piece_bytes).into_iter().map(|piece| state(piece, origin())),

@@ -128,7 +128,10 @@ impl Ingest {
         let mut crew: Vec<NodeName> = cluster.circle.clone();
         crew.sort_by_key(|node| std::cmp::Reverse(cluster.members[node].spec.memory_bytes));
         crew.truncate(MAX_ASSEMBLERS);
-        let even = wanted.len().div_ceil(4 * crew.len().max(1));
+        // Every task calls every node. Several each let a slow assembler take fewer, but in a large
+        // cluster the calls cost more than that saves.
+        let tasks_each = if cluster.circle.len() > MAX_ASSEMBLERS { 1 } else { 4 };
+        let even = wanted.len().div_ceil(tasks_each * crew.len().max(1));
         let (mut runs_at, mut start) = (None, 0);
         while let Some(first) = (start..wanted.len()).find(|&block| wanted[block]) {
             let Some(node) = self.foreman.pick(cluster, &crew, fixed_bytes + section_bytes) else {
