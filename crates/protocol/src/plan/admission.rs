@@ -5,7 +5,11 @@ use std::collections::BTreeMap;
 use rotamax_base::{ByteSize, Error};
 use rotamax_schedule::{Normalizer, Tally};
 
-use super::{Footprint, PROCESS_BYTES, footprint::MIN_BUFFERS, seat_budget_bytes};
+use super::{
+    Footprint,
+    footprint::{MIN_BUFFERS, memory_for_seat},
+    seat_budget_bytes,
+};
 use crate::NodeSpec;
 
 /// Each copy carries a checksum for every page, and a disk cannot be filled to its last byte.
@@ -81,7 +85,7 @@ impl Needs {
         let usable = ByteSize(memories.iter().copied().map(seat_budget_bytes).sum());
         let each = footprint.least_seat_bytes()
             + footprint.all_slices_bytes() / (nodes.len() / rings).max(1) as u64;
-        let each = ByteSize((each + PROCESS_BYTES + (8 << 20)) / 15 * 16);
+        let each = ByteSize(memory_for_seat(each));
         let enough = std::iter::repeat_n(largest, footprint.example_blocks() as usize);
         let remedy = match footprint.ring_length(enough) {
             Some(length) => format!("{} nodes of {}", length * rings, ByteSize(largest)),

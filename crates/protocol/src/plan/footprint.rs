@@ -13,9 +13,12 @@ pub(crate) const OPEN_BATCHES: usize = 2;
 /// One class block being worked on, and one arriving.
 pub(crate) const MIN_BUFFERS: u32 = 2;
 
+/// A larger node is given larger jobs, whose tables of labels and features leave more in its heap.
+const PROCESS_SHARE: u64 = 24;
+
 /// All that a node's tasks and queries may hold together.
 pub fn task_budget_bytes(memory_bytes: u64) -> u64 {
-    memory_bytes.saturating_sub(PROCESS_BYTES)
+    memory_bytes.saturating_sub(PROCESS_BYTES.max(memory_bytes / PROCESS_SHARE))
 }
 
 /// A seat leaves this much, so that queries, repairs and other jobs' ingest go on beside it.
@@ -25,6 +28,12 @@ pub fn side_bytes(memory_bytes: u64) -> u64 {
 
 pub fn seat_budget_bytes(memory_bytes: u64) -> u64 {
     task_budget_bytes(memory_bytes).saturating_sub(side_bytes(memory_bytes))
+}
+
+/// A node with this much memory has a seat budget of at least `seat_bytes`.
+pub(crate) fn memory_for_seat(seat_bytes: u64) -> u64 {
+    let small = (seat_bytes + PROCESS_BYTES + (8 << 20)) / 15 * 16;
+    small.max(seat_bytes + seat_bytes / 8)
 }
 
 #[derive(Clone, Debug)]
