@@ -22,10 +22,16 @@ with and without a whole seal, are in `crates/cli/tests/etcd.rs`.
 etcd answers no client until it has a quorum, so it cannot be asked how long its log is. The launcher
 reads the write-ahead log itself, and answers a roll call on a port of its own.
 
-Rejoining at *every* restart sounded slow. It took 0.27 and 0.28 s, from the start of the launcher to a
-vote, on a nearly empty store. etcd's strict reconfiguration check is off, because it refuses to add a
+At first a member rejoined as a learner at *every* restart. That sounded slow, but took 0.27 and 0.28 s,
+from the start of the launcher to a vote, on a nearly empty store. etcd's strict reconfiguration check is off, because it refuses to add a
 member until the others have been connected for 5 s. The price of rejoining is that for that moment
 there are two voters, and both are needed.
+
+We took that price too lightly. In two of four soaks, B lost its disk while A, merely restarted, was
+still a learner: C alone was no quorum, and **one lost disk stopped the cluster for good**, which stock etcd
+survives. Now a member whose disk looks like its own stays a voter. First it has the other two commit a
+write, which puts the whole log on both of them, so even an unnoticed roll-back of its own can lose nothing.
+If it is behind what it told the leader, etcd itself ends, and the launcher then takes the learner's way.
 
 ## A silent member
 

@@ -218,6 +218,26 @@ async fn an_empty_or_old_disk_comes_back_as_a_new_member() {
     assert_eq!(write(&etcd, put("/later", None)).await, ["/kept", "/later"]);
 }
 
+/// As a learner, it would leave the third member alone and without a quorum for good.
+#[tokio::test]
+async fn a_restarted_member_keeps_its_vote_so_another_can_lose_its_disk() {
+    let mut members = Members::found().await;
+    let etcd = members.client(2);
+    write(&etcd, put("/kept", None)).await;
+    let (id, _) = members.identify(0).await;
+    members.kill(0);
+    write(&etcd, put("/missed", None)).await;
+    members.start(0);
+    members.all_vote().await;
+    assert_eq!(members.identify(0).await.0, id);
+
+    members.kill(1);
+    fs::remove_dir_all(members.data(1)).unwrap();
+    members.start(1);
+    members.all_vote().await;
+    assert_eq!(write(&etcd, put("/then", None)).await, ["/kept", "/missed", "/then"]);
+}
+
 /// Left to itself, etcd loses the write: the old disk and the lagging member are a majority.
 #[tokio::test]
 async fn a_write_survives_an_old_disk_beside_a_lagging_member() {

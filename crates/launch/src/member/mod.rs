@@ -1,9 +1,15 @@
 //! Runs one etcd member.
 //!
 //! Raft is safe only if no member forgets what it has acknowledged, and a member cannot be sure that
-//! its disk is the one that it last wrote. So whenever the others have a quorum without it, it
-//! trusts nothing: it is removed, added again as a learner with an empty disk, and promoted once it
-//! has caught up. Only when they have none does it use its disk, as `roll_call` decides.
+//! its disk is the one that it last wrote. If the others have a quorum without it:
+//!
+//! - With a disk that looks like its own, it has them commit a write and then resumes. That write
+//!   puts the whole log on a majority that does not include it, so nothing rests on its memory.
+//! - With a disk that is empty, is a copy, or that etcd gives up on, it is removed, added again as a
+//!   learner, and promoted once it has caught up. This leaves only two voters for a while, so it is
+//!   not done without need.
+//!
+//! If they have none, `roll_call` decides, and a member that it passes over becomes a learner.
 
 mod roll_call;
 mod server;
@@ -43,6 +49,8 @@ pub const PORTS: u16 = 3;
 const PEER_PORT_OFFSET: u16 = 1;
 const ROLL_CALL_PORT_OFFSET: u16 = 2;
 
+const BARRIER_KEY: &str = "rotamax-member-restarted";
+
 const CALL_TIME: Duration = Duration::from_secs(1);
 const CHANGE_TIME: Duration = Duration::from_secs(5);
 /// How long a member with a sealed disk waits for one that is missing.
@@ -70,8 +78,9 @@ pub async fn run(mut settings: Settings) -> Result<()> {
     let launcher = Launcher::new(settings)?;
     launcher.answer_roll_calls()?;
     let mut false_starts = 0;
+    let mut has_given_up = false;
     loop {
-        let mut etcd = launcher.start().await?;
+        let mut etcd = launcher.start(has_given_up).await?;
         launcher.running.store(true, Relaxed);
         let started = Instant::now();
         let status = tokio::select! {
@@ -79,7 +88,9 @@ pub async fn run(mut settings: Settings) -> Result<()> {
             () = launcher.get_promoted() => etcd.wait().await?,
         };
         launcher.running.store(false, Relaxed);
-        // etcd ends by itself when it learns that it was removed, and the cure is to rejoin.
+        // etcd ends by itself when it learns that it was removed, or that its log is shorter than
+        // it had told the leader. The cure for both is to rejoin.
+        has_given_up = true;
         false_starts = if started.elapsed() < 2 * CHANGE_TIME { false_starts + 1 } else { 0 };
         if status.signal().is_some() || false_starts == MAX_FALSE_STARTS {
             return Err(Error::unavailable(format!("etcd has ended ({status})")));
@@ -162,7 +173,7 @@ impl Launcher {
     }
 
     /// Waits until it is safe to start etcd, and starts it.
-    async fn start(&self) -> Result<Child> {
+    async fn start(&self, mut is_suspect: bool) -> Result<Child> {
         let settings = &self.settings;
         let founders: Vec<_> = settings.members.iter().map(|m| settings.peer_url(m)).collect();
         let began = Instant::now();
@@ -174,12 +185,22 @@ impl Launcher {
             if 2 * (roll.len() - stopped) >= roll.len()
                 && let Some(client) = find_quorum(&self.others, self.etcd_tls.as_ref()).await
             {
-                match timeout(CHANGE_TIME, self.become_learner(client)).await {
+                let is_own = !is_suspect && self.store.inspect().is_some_and(|disk| disk.sealed);
+                let rejoin = async {
+                    if is_own {
+                        self.pass_barrier(client).await.map(|()| founders.clone())
+                    } else {
+                        self.become_learner(client).await
+                    }
+                };
+                match timeout(CHANGE_TIME, rejoin).await {
                     Ok(Ok(cluster)) => return settings.spawn("existing", &cluster),
                     Ok(Err(error)) => tracing::warn!("cannot rejoin yet: {error}"),
                     Err(_) => tracing::warn!("cannot rejoin yet: the others do not answer"),
                 }
             } else {
+                // If the others go ahead without it, that may be because its log is the shortest.
+                is_suspect = true;
                 match roll_call::decide(self.me, &roll, began.elapsed() > ROLL_CALL_TIME) {
                     Decision::Found => {
                         tracing::info!("no member has any history: founding the cluster");
@@ -198,6 +219,13 @@ impl Launcher {
             }
             sleep((began.elapsed() / 10).clamp(Duration::from_millis(20), CALL_TIME)).await;
         }
+    }
+
+    async fn pass_barrier(&self, mut client: Client) -> Result<()> {
+        let name = self.settings.advertise.to_string();
+        client.put(BARRIER_KEY, name, None).await.map_err(Error::unavailable)?;
+        tracing::info!("the others hold the whole log without this member: resuming from its disk");
+        Ok(())
     }
 
     /// Returns the peer URLs of the cluster that it has joined.
