@@ -160,7 +160,7 @@ impl Cluster {
 
     /// Its peers hear nothing, and it keeps only what it fsynced.
     pub fn lose_power(&self, node: usize) {
-        network::reset_connections(node, Duration::from_secs(20));
+        network::go_dark(node);
         self.crash(node);
         disk::lose_power(node);
     }

@@ -3,13 +3,15 @@
 #![cfg(debug_assertions)]
 
 use rotamax_base::Sabotage;
-use rotamax_sim::run_seed;
+use rotamax_sim::{Run, run_seed};
 
 fn assert_caught(sabotage: Sabotage, promise: &str) {
     let run = |seed| sabotage.during(|| run_seed(seed));
-    let caught = (0..200).map(|seed| (seed, run(seed))).find(|(_, run)| run.violation.is_some());
+    // It may break others too: an unfenced transaction that comes late can turn the counter back.
+    let breaks_it = |run: &Run| run.violation.as_ref().is_some_and(|it| it.starts_with(promise));
+    let caught = (0..200).map(|seed| (seed, run(seed))).find(|(_, run)| breaks_it(run));
     let (seed, caught) = caught.expect("no seed noticed");
-    assert!(caught.violation.as_ref().unwrap().starts_with(promise), "{:?}", caught.violation);
+
     assert_eq!(run(seed), caught, "a failing seed replays exactly");
     run_seed(seed).assert_clean();
 }

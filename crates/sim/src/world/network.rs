@@ -4,7 +4,7 @@
 
 use std::{
     cell::RefCell,
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     pin::Pin,
     sync::Arc,
@@ -61,6 +61,8 @@ struct Cut {
 #[derive(Default)]
 struct Net {
     listeners: BTreeMap<usize, (Process, Arc<Node>)>,
+    /// Machines with no power, which do not even refuse a connection.
+    dark: BTreeSet<usize>,
     connections: Slab<Connection>,
     cuts: BTreeMap<u64, Cut>,
     cuts_made: u64,
@@ -162,7 +164,15 @@ pub(crate) fn address(node: usize) -> String {
 }
 
 pub(crate) fn listen(index: usize, process: Process, node: Arc<Node>) {
-    NET.with_borrow_mut(|net| net.listeners.insert(index, (process, node)));
+    NET.with_borrow_mut(|net| {
+        net.dark.remove(&index);
+        net.listeners.insert(index, (process, node))
+    });
+}
+
+pub(crate) fn go_dark(index: usize) {
+    reset_connections(index, Duration::from_secs(20));
+    NET.with_borrow_mut(|net| net.dark.insert(index));
 }
 
 pub(crate) fn stop_listening(index: usize) {
@@ -182,7 +192,12 @@ impl Network for Interface {
         let number = address.strip_prefix("node").and_then(|rest| rest.strip_suffix(":1"));
         let server = number.and_then(|number| number.parse().ok()).expect("it is a node's address");
         sleep(latency()).await;
-        while !(carries(self.0, server) && carries(server, self.0)) {
+        let answers = |net: &Net| {
+            net.carries(self.0, server)
+                && net.carries(server, self.0)
+                && !net.dark.contains(&server)
+        };
+        while !NET.with_borrow(answers) {
             sleep(Duration::from_secs(1)).await;
         }
         let recording = random::chance(Weather::now().replay).then(Vec::new);
