@@ -24,7 +24,7 @@ macro_rules! lane_by_lane {
 impl<V: Vector, const N: usize> Lanes<V, N> {
     pub const WIDTH: usize = N * V::LANES;
 
-    lane_by_lane!(add(other), mul(other), min(other), mul_add(factor, term), exp());
+    lane_by_lane!(add(other), mul(other), min(other), mul_add(factor, term), abs(), exp());
 
     #[inline(always)]
     pub fn splat(value: f32) -> Self {
@@ -44,6 +44,22 @@ impl<V: Vector, const N: usize> Lanes<V, N> {
     pub fn store(self, to: &mut [f32]) {
         for i in 0..N {
             self.0[i].store(&mut to[i * V::LANES..]);
+        }
+    }
+
+    #[inline(always)]
+    pub fn load_counts(from: &[i16]) -> Self {
+        let mut lanes = Self::splat(0.0);
+        for i in 0..N {
+            lanes.0[i] = V::load_counts(&from[i * V::LANES..]);
+        }
+        lanes
+    }
+
+    #[inline(always)]
+    pub fn store_counts(self, to: &mut [i16]) {
+        for i in 0..N {
+            self.0[i].store_counts(&mut to[i * V::LANES..]);
         }
     }
 

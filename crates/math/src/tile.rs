@@ -12,10 +12,11 @@
 //! probability `g / τ` and is scaled by `τ / g`.
 
 use crate::{
-    FeatureNumber, Normalizer, Rows, Tally,
+    FeatureNumber, Form, Normalizer, Rows, Tally,
     grid::Rounding,
     lanes::Lanes,
     mix,
+    storage::{Counts, Floats, Storage, narrow},
     vector::Vector,
     weights::{Lookahead, gather, scatter},
 };
@@ -53,6 +54,7 @@ pub struct Tile<'a, F> {
     pub intercepts: &'a mut [f32],
     /// Feature by feature, one for each lane. The true weights are these times `scale`.
     pub weights: &'a mut [f32],
+    pub form: &'a mut Form,
     pub scale: &'a mut f64,
     /// The power of two that every change to `weights` is a multiple of.
     pub spacing: f32,
@@ -60,25 +62,55 @@ pub struct Tile<'a, F> {
 }
 
 #[inline(always)]
-pub(crate) fn run_at_width<V: Vector, const N: usize, F: FeatureNumber>(tile: Tile<F>) {
-    let Tile { rows, normalizers, rates, weights, tallies, .. } = tile;
-    assert!(rows.heads.len() == normalizers.len() && rows.heads.len() == tallies.len());
-    assert_eq!(weights.len(), rows.feature_count as usize * Lanes::<V, N>::WIDTH);
+pub(crate) fn run_at_width<V: Vector, const N: usize, F: FeatureNumber>(mut tile: Tile<F>) {
+    let (weights, rows) = (std::mem::take(&mut tile.weights), tile.rows.heads.len());
+    assert!(rows == tile.normalizers.len() && rows == tile.tallies.len());
+    assert_eq!(weights.len(), tile.rows.feature_count as usize * Lanes::<V, N>::WIDTH);
+    // The portable kernel keeps to floats, so that the others are held to the plainest form.
+    if *tile.form == Form::Fresh && V::LANES > 1 {
+        *tile.form = narrow(weights, tile.spacing);
+    }
+    let mut rows_done = 0;
+    if let Form::Counts { peak } = *tile.form {
+        let mut counts = Counts::new(weights, tile.spacing, peak);
+        rows_done = run_rows::<V, N, F>(&mut tile, &mut counts, 0);
+        *tile.form = Form::Counts { peak: counts.peak() };
+        if rows_done == rows {
+            return;
+        }
+        tile.form.restore(weights, tile.spacing);
+        *tile.form = Form::Floats;
+    }
+    run_rows::<V, N, F>(&mut tile, &mut Floats(weights), rows_done);
+}
+
+/// Runs from row `first` to the end, or to a row whose update `weights` has no room for. Returns
+/// where it stopped.
+#[inline(always)]
+fn run_rows<V: Vector, const N: usize, F: FeatureNumber>(
+    tile: &mut Tile<F>,
+    weights: &mut impl Storage<V, N>,
+    first: usize,
+) -> usize {
+    let Tile { mut rows, normalizers, class_weights, rates, first_class, spacing, .. } = *tile;
+    let (tile_key, tallies) = (tile.key, &mut *tile.tallies);
+    rows.by_ref().take(first).for_each(drop);
     let mut lookahead = Lookahead::new(rows.features);
     let mut intercepts = Lanes::<V, N>::load(tile.intercepts);
-    let mut scale = *tile.scale;
+    let (mut scale, mut stop) = (*tile.scale, tallies.len());
 
-    for (i, (head, features, values)) in rows.enumerate() {
+    for (i, (head, features, values)) in (first..).zip(rows) {
         let Normalizer { log_rest, rest_share } = normalizers[i];
-        let weight = head.weight * tile.class_weights[head.class as usize];
-        let key = tile.key.wrapping_add(i as u64);
+        let weight = head.weight * class_weights[head.class as usize];
+        let key = tile_key.wrapping_add(i as u64);
         let (draw, dither) = uniform_pair(key);
+        let scale_before = scale;
         scale *= rates.decay;
 
         // SAFETY: `Rows` keeps its features under `feature_count`, and each of those has weights.
         let dot: Lanes<V, N> = unsafe { gather(weights, features, values, &mut lookahead) };
         let mut scores = dot.mul_add(Lanes::splat(scale as f32), intercepts);
-        let true_lane = head.class.wrapping_sub(tile.first_class) as usize;
+        let true_lane = head.class.wrapping_sub(first_class) as usize;
         let true_score = if true_lane < Lanes::<V, N>::WIDTH {
             Some(scores.replace(true_lane, f32::MIN))
         } else {
@@ -103,11 +135,16 @@ pub(crate) fn run_at_width<V: Vector, const N: usize, F: FeatureNumber>(tile: Ti
         // The share of the step that the cap leaves to this row.
         let share = (rates.step_cap / (rates.step * head.squared_norm)).min(weight) * boost;
         let change = gradient.mul(Lanes::splat(-share * rates.step / scale as f32));
-        scatter(weights, features, values, change, Rounding::new(tile.spacing, !key));
+        if !weights.has_room(change, head.squared_norm) {
+            (scale, stop) = (scale_before, i);
+            break;
+        }
+        scatter(weights, features, values, change, Rounding::new(spacing, !key));
         intercepts = gradient.mul_add(Lanes::splat(-share * rates.intercept_step), intercepts);
     }
     intercepts.store(tile.intercepts);
     *tile.scale = scale;
+    stop
 }
 
 /// Two independent numbers, uniform in (0, 1).

@@ -17,6 +17,10 @@ pub(crate) trait Vector: Copy {
     fn splat(value: f32) -> Self;
     fn load(from: &[f32]) -> Self;
     fn store(self, to: &mut [f32]);
+    fn load_counts(from: &[i16]) -> Self;
+    /// Every lane must be a whole number that fits.
+    fn store_counts(self, to: &mut [i16]);
+    fn abs(self) -> Self;
     fn add(self, other: Self) -> Self;
     fn mul(self, other: Self) -> Self;
     /// `self · factor + term`, rounded once.
@@ -64,6 +68,18 @@ impl Vector for f32 {
     #[inline(always)]
     fn store(self, to: &mut [f32]) {
         to[0] = self;
+    }
+    #[inline(always)]
+    fn load_counts(from: &[i16]) -> Self {
+        from[0].into()
+    }
+    #[inline(always)]
+    fn store_counts(self, to: &mut [i16]) {
+        to[0] = self as i16;
+    }
+    #[inline(always)]
+    fn abs(self) -> Self {
+        f32::abs(self)
     }
     #[inline(always)]
     fn add(self, other: Self) -> Self {

@@ -3,13 +3,13 @@
 //! A class block seldom fits a core's cache, so the time goes on waiting for memory. The loads of
 //! one row are too few to hide that wait: the weights of later rows must be on their way already.
 
-use crate::{FeatureNumber, grid::Rounding, lanes::Lanes, vector::Vector};
+use crate::{FeatureNumber, grid::Rounding, lanes::Lanes, storage::Storage, vector::Vector};
 
 /// How many non-zeros ahead weights are prefetched. See journal/kernel.md.
 const LOOKAHEAD_NONZEROS: usize = 128;
 
 /// How many weights share a cache line.
-pub const LINE_FLOATS: usize = 16;
+pub const CACHE_LINE_BYTES: usize = 64;
 
 /// Follows the rows' features from a little way in front.
 pub(crate) struct Lookahead<'a, F>(&'a [F]);
@@ -36,7 +36,7 @@ impl<'a, F> Lookahead<'a, F> {
 /// `weights` must have a row for each of `features`.
 #[inline(always)]
 pub(crate) unsafe fn gather<'a, V: Vector, const N: usize, F: FeatureNumber>(
-    weights: &[f32],
+    weights: &impl Storage<V, N>,
     features: &'a [F],
     values: &[f32],
     lookahead: &mut Lookahead<'a, F>,
@@ -61,22 +61,20 @@ pub(crate) unsafe fn gather<'a, V: Vector, const N: usize, F: FeatureNumber>(
 /// As for [`gather`]. `value` is called only with indices of `features`.
 #[inline(always)]
 unsafe fn gather_with<V: Vector, const N: usize, F: FeatureNumber>(
-    weights: &[f32],
+    weights: &impl Storage<V, N>,
     features: &[F],
     ahead: &[F],
     value: impl Fn(usize) -> f32,
 ) -> Lanes<V, N> {
-    let width = Lanes::<V, N>::WIDTH;
+    let (elements, width) = (weights.elements(), Lanes::<V, N>::WIDTH);
     let (mut even, mut odd) = (Lanes::splat(0.0), Lanes::splat(0.0));
     macro_rules! add_nonzero {
         ($i:expr, $sum:ident) => {
-            for line in (0..width).step_by(LINE_FLOATS) {
-                prefetch(weights.as_ptr().wrapping_add(ahead[$i].index() * width + line));
-            }
+            prefetch(elements.as_ptr().wrapping_add(ahead[$i].index() * width), width);
             let start = features[$i].index() * width;
             // SAFETY: the caller promises that this row exists.
-            let row = unsafe { weights.get_unchecked(start..start + width) };
-            $sum = Lanes::load(row).mul_add(Lanes::splat(value($i)), $sum);
+            let row = unsafe { elements.get_unchecked(start..start + width) };
+            $sum = weights.decode(row).mul_add(Lanes::splat(value($i)), $sum);
         };
     }
     assert_eq!(ahead.len(), features.len());
@@ -95,29 +93,28 @@ unsafe fn gather_with<V: Vector, const N: usize, F: FeatureNumber>(
 /// `W += change · x`. The row has just been gathered, so its weights are in the cache.
 #[inline(always)]
 pub(crate) fn scatter<V: Vector, const N: usize, F: FeatureNumber>(
-    weights: &mut [f32],
+    weights: &mut impl Storage<V, N>,
     features: &[F],
     values: &[f32],
     change: Lanes<V, N>,
     mut rounding: Rounding<V, N>,
 ) {
-    let width = Lanes::<V, N>::WIDTH;
     let value_stride = usize::from(values.len() > 1);
     for (i, feature) in features.iter().enumerate() {
-        let row = &mut weights[feature.index() * width..][..width];
-        rounding.product(change, values[i * value_stride]).add(Lanes::load(row)).store(row);
+        weights.add(feature.index(), rounding.product(change, values[i * value_stride]));
     }
 }
 
-/// Asks for a cache line that will soon be read.
+/// Asks for the `width` elements from `row` on to be brought into the cache.
 #[inline(always)]
-pub fn prefetch(address: *const f32) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch is a hint, which reads nothing and cannot fault.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(address.cast());
+pub fn prefetch<T>(row: *const T, width: usize) {
+    for offset in (0..width * size_of::<T>()).step_by(CACHE_LINE_BYTES) {
+        let _line = row.cast::<i8>().wrapping_add(offset);
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: a prefetch is a hint, which reads nothing and cannot fault.
+        unsafe {
+            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+            _mm_prefetch::<_MM_HINT_T0>(_line);
+        }
     }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = address;
 }

@@ -50,6 +50,16 @@ impl Vector for Avx2 {
         fn splat(value: f32) -> Self { Self(_mm256_set1_ps(value)) }
         fn load(from: &[f32]) -> Self { Self(_mm256_loadu_ps(from[..8].as_ptr())) }
         fn store(self, to: &mut [f32]) { _mm256_storeu_ps(to[..8].as_mut_ptr(), self.0) }
+        fn load_counts(from: &[i16]) -> Self {
+            let counts = _mm_loadu_si128(from[..8].as_ptr().cast());
+            Self(_mm256_cvtepi32_ps(_mm256_cvtepi16_epi32(counts)))
+        }
+        fn store_counts(self, to: &mut [i16]) {
+            let whole = _mm256_cvtps_epi32(self.0);
+            let halves = (_mm256_castsi256_si128(whole), _mm256_extracti128_si256::<1>(whole));
+            _mm_storeu_si128(to[..8].as_mut_ptr().cast(), _mm_packs_epi32(halves.0, halves.1))
+        }
+        fn abs(self) -> Self { Self(_mm256_andnot_ps(_mm256_set1_ps(-0.0), self.0)) }
         fn add(self, other: Self) -> Self { Self(_mm256_add_ps(self.0, other.0)) }
         fn mul(self, other: Self) -> Self { Self(_mm256_mul_ps(self.0, other.0)) }
         fn min(self, other: Self) -> Self { Self(_mm256_min_ps(self.0, other.0)) }
@@ -99,6 +109,15 @@ impl Vector for Avx512 {
         fn splat(value: f32) -> Self { Self(_mm512_set1_ps(value)) }
         fn load(from: &[f32]) -> Self { Self(_mm512_loadu_ps(from[..16].as_ptr())) }
         fn store(self, to: &mut [f32]) { _mm512_storeu_ps(to[..16].as_mut_ptr(), self.0) }
+        fn load_counts(from: &[i16]) -> Self {
+            let counts = _mm256_loadu_si256(from[..16].as_ptr().cast());
+            Self(_mm512_cvtepi32_ps(_mm512_cvtepi16_epi32(counts)))
+        }
+        fn store_counts(self, to: &mut [i16]) {
+            let counts = _mm512_cvtepi32_epi16(_mm512_cvtps_epi32(self.0));
+            _mm256_storeu_si256(to[..16].as_mut_ptr().cast(), counts)
+        }
+        fn abs(self) -> Self { Self(_mm512_abs_ps(self.0)) }
         fn add(self, other: Self) -> Self { Self(_mm512_add_ps(self.0, other.0)) }
         fn mul(self, other: Self) -> Self { Self(_mm512_mul_ps(self.0, other.0)) }
         fn min(self, other: Self) -> Self { Self(_mm512_min_ps(self.0, other.0)) }

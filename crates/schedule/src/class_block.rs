@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytemuck::{cast_slice, cast_slice_mut};
 use multiversion::multiversion;
 use rotamax_base::{Buffer, Digest, Hasher};
-use rotamax_math::rescale;
+use rotamax_math::{Form, rescale};
 
 use crate::{
     Layout,
@@ -21,6 +21,16 @@ const UNUSED_LANE: f32 = -1e30;
 pub struct ClassBlock {
     pub(crate) header: Header,
     pub(crate) buffer: Buffer,
+    pub(crate) form: Form,
+}
+
+/// What a tile changes.
+pub(crate) struct Parts<'a> {
+    /// For every lane, used or not.
+    pub intercepts: &'a mut [f32],
+    pub weights: &'a mut [f32],
+    pub form: &'a mut Form,
+    pub scale: &'a mut f64,
 }
 
 impl ClassBlock {
@@ -45,8 +55,8 @@ impl ClassBlock {
             spacing: 1.0,
             scale: 1.0,
         };
-        let mut block = Self { header, buffer };
-        block.parts_mut().0[header.classes as usize..].fill(UNUSED_LANE);
+        let mut block = Self { header, buffer, form: Form::Fresh };
+        block.parts_mut().intercepts[header.classes as usize..].fill(UNUSED_LANE);
         block
     }
 
@@ -74,11 +84,12 @@ impl ClassBlock {
 
     pub fn intercepts_mut(&mut self) -> &mut [f32] {
         let classes = self.header.classes as usize;
-        &mut self.parts_mut().0[..classes]
+        &mut self.parts_mut().intercepts[..classes]
     }
 
-    /// `features × width` numbers. In the middle of a lap they still lack the L2 factor.
+    /// `features × width` numbers. They can be read only between laps, or after unpacking.
     pub fn weights(&self) -> &[f32] {
+        assert!(!matches!(self.form, Form::Counts { .. }), "the block is in the middle of a lap");
         cast_slice(&self.buffer[self.regions().rows..])
     }
 
@@ -89,7 +100,7 @@ impl ClassBlock {
 
     pub fn row_mut(&mut self, feature: u32) -> &mut [f32] {
         let (width, classes) = (self.width(), self.header.classes as usize);
-        &mut self.parts_mut().1[feature as usize * width..][..classes]
+        &mut self.floats_mut()[feature as usize * width..][..classes]
     }
 
     /// The hash of the intercepts and then each feature's row, as little-endian `f32`, with −0 as
@@ -121,17 +132,27 @@ impl ClassBlock {
     /// Multiplies the L2 factor into the weights, which are rounded by draws that `key` seeds.
     pub(crate) fn fold_scale(&mut self, key: u64) {
         let (width, spacing) = (self.width(), self.header.spacing);
-        let (_, weights, scale) = self.parts_mut();
-        let scale = std::mem::replace(scale, 1.0) as f32;
-        rescale_rows(weights, width, scale, spacing, key);
+        let scale = std::mem::replace(&mut self.header.scale, 1.0) as f32;
+        rescale_rows(self.floats_mut(), width, scale, spacing, key);
     }
 
-    /// Every lane's intercept, the weights, and the L2 factor.
-    pub(crate) fn parts_mut(&mut self) -> (&mut [f32], &mut [f32], &mut f64) {
+    /// The weights as `f32`s, whatever form the last tile left them in.
+    pub(crate) fn floats_mut(&mut self) -> &mut [f32] {
+        let spacing = self.header.spacing;
+        let Parts { weights, form, .. } = self.parts_mut();
+        form.restore(weights, spacing);
+        weights
+    }
+
+    pub(crate) fn parts_mut(&mut self) -> Parts<'_> {
         let regions = self.regions();
         let (front, rows) = self.buffer.split_at_mut(regions.rows);
-        let intercepts = cast_slice_mut(&mut front[regions.intercepts()]);
-        (intercepts, cast_slice_mut(rows), &mut self.header.scale)
+        Parts {
+            intercepts: cast_slice_mut(&mut front[regions.intercepts()]),
+            weights: cast_slice_mut(rows),
+            form: &mut self.form,
+            scale: &mut self.header.scale,
+        }
     }
 
     fn regions(&self) -> Regions {

@@ -12,7 +12,7 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut, pod_read_unaligned};
 use multiversion::multiversion;
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_math::MAX_WIDTH;
+use rotamax_math::{Form, MAX_WIDTH};
 
 use crate::{
     ClassBlock,
@@ -196,8 +196,9 @@ impl PackedHeader {
 
 impl ClassBlock {
     /// Packs the block in place, without loss. The buffer keeps its capacity.
-    pub fn pack(self) -> Buffer {
-        let Self { mut header, mut buffer } = self;
+    pub fn pack(mut self) -> Buffer {
+        self.floats_mut();
+        let Self { mut header, mut buffer, .. } = self;
         let regions = header.regions();
         let (front, rows) = buffer.split_at_mut(regions.rows);
         let (directory, rows) =
@@ -220,7 +221,7 @@ impl ClassBlock {
         }
         buffer.set_len(header.unpacked_bytes());
         unpack_groups(&header, &mut buffer)?;
-        Ok(Self { header: header.0, buffer })
+        Ok(Self { header: header.0, buffer, form: Form::Fresh })
     }
 
     /// Unpacks a copy, in a buffer of its own.

@@ -1,12 +1,12 @@
 //! The recipe: where training starts, how fast each tile learns, and what ends an epoch.
 
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_math::{FeatureNumber, Rates, Rows, Tile, hash_words, ln};
+use rotamax_math::{FeatureNumber, Form, Rates, Rows, Tile, hash_words, ln};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     ClassBlock, ClassWeight, Config, DataStats, ExampleBlock, Kernel, Layout, Normalizer, Shape,
-    Tally, example_block::AnyRows, packed::MAX_BLOCK_BYTES, shape::label_key,
+    Tally, class_block::Parts, example_block::AnyRows, packed::MAX_BLOCK_BYTES, shape::label_key,
 };
 
 /// The default `C` for rows of unit length.
@@ -32,6 +32,9 @@ const UNMEASURED: Normalizer = Normalizer { log_rest: 6.0, rest_share: 0.0 };
 
 /// Spacings of the weights' grid in a typical change, for each epoch of the job.
 const GRID_FINENESS: f64 = 8.0;
+
+/// This changes the speed alone.
+const COUNTS_PAY_FROM_READS: u64 = 200;
 
 /// The prior of a class that has no weight.
 const MIN_PRIOR: f64 = 1e-12;
@@ -187,7 +190,11 @@ impl Schedule {
         tallies: &mut [Tally],
     ) {
         let (class_block, first_class) = (block.index(), block.classes().start);
-        let (intercepts, weights, scale) = block.parts_mut();
+        let spacing = block.header.spacing;
+        let Parts { intercepts, weights, form, scale } = block.parts_mut();
+        if *form == Form::Fresh && !self.counts_pay() {
+            *form = Form::Floats;
+        }
         self.kernel.run(Tile {
             rows,
             normalizers,
@@ -197,10 +204,17 @@ impl Schedule {
             first_class,
             intercepts,
             weights,
+            form,
             scale,
-            spacing: self.spacing,
+            spacing,
             tallies,
         });
+    }
+
+    /// Whether a lap reads each weight often enough to be worth turning it into a count and back.
+    fn counts_pay(&self) -> bool {
+        let shape = self.layout.shape;
+        shape.nonzeros / u64::from(shape.features.max(1)) >= COUNTS_PAY_FROM_READS
     }
 
     /// The step falls linearly to zero over the job, a little with each tile.

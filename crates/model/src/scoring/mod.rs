@@ -9,7 +9,7 @@ mod partial;
 mod weights;
 
 use pulp::{Simd, WithSimd};
-use rotamax_math::{LINE_FLOATS, MAX_WIDTH, fast_exp, prefetch};
+use rotamax_math::{MAX_WIDTH, fast_exp, prefetch};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
@@ -98,7 +98,7 @@ impl<W: Weights, F: FnMut(usize, &[f32])> EachScore<'_, W, F> {
             for &(feature, value) in self.queries.get(next).map_or(&[][..], |q| &q.nonzeros) {
                 // Readers give finite values. Any other would tell a stored zero from a missing one.
                 if let Some(weights) = row_of(feature).filter(|_| value.is_finite()) {
-                    weights[..width].iter().step_by(LINE_FLOATS).for_each(|line| prefetch(line));
+                    prefetch(weights.as_ptr(), width);
                     next_terms.push((weights, value));
                 }
             }

@@ -45,9 +45,13 @@ fn awkward_text() -> impl Strategy<Value = String> {
         Just(extreme.boxed()),
     ];
     let classes = prop::sample::select(vec![2_u32, 3, 17, 67, 131]);
-    let rows = prop::sample::select(vec![2_usize, 3, 13, 97, 331]);
-    (values, classes, rows).prop_flat_map(|(value, classes, rows)| {
-        let row = (0..classes, prop::collection::btree_map(1..90_u32, value, 0..20));
+    let rows = prop::sample::select(vec![2_usize, 3, 13, 97, 1009]);
+    let features = prop::sample::select(vec![8, 90_u32]);
+    (values, classes, rows, features).prop_flat_map(|(value, classes, rows, features)| {
+        let row = (
+            0..classes,
+            prop::collection::btree_map(1..features, value, 0..20.min(features as usize - 1)),
+        );
         prop::collection::vec(row, rows).prop_map(|rows| libsvm(&rows))
     })
 }
@@ -106,6 +110,22 @@ fn fingerprints_are_pinned() {
         wide.train(&epochs(1), &Options::default()).unwrap().fingerprint.short(),
     ];
     assert_eq!(found, ["19eaa64c589c", "4f1961d27614", "1901479b060a"]);
+}
+
+/// Few features and many rows, so that the faster kernels hold weights as 16-bit counts.
+#[test]
+fn weights_that_outgrow_their_counts_keep_their_bits() {
+    let bench = Bench::of(&synth_text(3000, 100, 70));
+    // The first job's counts always fit. The others overflow: one has a fine grid, and in the
+    // other the L2 factor falls a long way in each lap.
+    for (epochs, c, width) in
+        [(3, None, 32), (150, None, 16), (10, Some(0.1), 8), (10, Some(0.1), 64)]
+    {
+        train_every_way(
+            &bench,
+            &Config { epochs, c, block_width: Some(width), ..Config::default() },
+        );
+    }
 }
 
 #[test]
