@@ -24,7 +24,7 @@ pub struct JobArgs {
     /// squared length]
     #[arg(short = 'C', long = "C", alias = "c", allow_negative_numbers = true)]
     c: Option<f64>,
-    /// The first step, for a row of typical length [default: 4]
+    /// The first step, for a row of typical length [default: 4, and more for under five epochs]
     #[arg(long, allow_negative_numbers = true)]
     step: Option<f64>,
     /// `balanced` gives every class the same total weight [default: uniform]
@@ -46,7 +46,7 @@ impl JobArgs {
             epochs: self.epochs.unwrap_or(file.epochs),
             seed: self.seed.unwrap_or(file.seed),
             c: self.c.or(file.c),
-            step: self.step.unwrap_or(file.step),
+            step: self.step.or(file.step),
             class_weight: self.class_weight.unwrap_or(file.class_weight),
             block_width: self.block_width.or(file.block_width),
             ..file

@@ -27,8 +27,9 @@ pub struct Config {
     /// typical row's `‖x‖²`, so that the units of the features do not matter.
     #[serde(rename = "C", alias = "c")]
     pub c: Option<f64>,
-    /// The first step, over a typical row's `‖x‖²`. It falls linearly to zero.
-    pub step: f64,
+    /// The first step, over a typical row's `‖x‖²`. It falls linearly to zero. By default it is 4,
+    /// and more for a job of under five epochs.
+    pub step: Option<f64>,
     pub class_weight: ClassWeight,
     /// Further factors on the weights of the classes that are named.
     pub label_weights: BTreeMap<String, f64>,
@@ -45,7 +46,7 @@ impl Default for Config {
             epochs: 10,
             seed: 0,
             c: None,
-            step: 4.0,
+            step: None,
             class_weight: ClassWeight::Uniform,
             label_weights: BTreeMap::new(),
             block_width: None,
@@ -74,10 +75,10 @@ impl Config {
         if let Some(c) = c {
             check(c > 0.0 && c.is_finite(), format!("C is {c}; it must be positive and finite"))?;
         }
-        check(
-            step > 0.0 && step <= 1000.0,
-            format!("step is {step}; it must be above 0 and at most 1000"),
-        )?;
+        if let Some(step) = step {
+            let holds = step > 0.0 && step <= 1000.0;
+            check(holds, format!("step is {step}; it must be above 0 and at most 1000"))?;
+        }
         if let Some(width) = self.block_width {
             check(
                 width.is_power_of_two() && width as usize <= MAX_WIDTH,

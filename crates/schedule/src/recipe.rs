@@ -96,7 +96,8 @@ impl Schedule {
         let typical_norm =
             if stats.typical_norm > 0.0 { stats.typical_norm.clamp(1e-20, 1e20) } else { 1.0 };
         let c = config.c.unwrap_or(DEFAULT_C / typical_norm).clamp(1e-100, 1e100);
-        let first_step = (config.step / typical_norm).min(MAX_LAP_DECAY * c * mean_weight);
+        let step = config.step.unwrap_or_else(|| default_step(config));
+        let first_step = (step / typical_norm).min(MAX_LAP_DECAY * c * mean_weight);
         let measuring_epochs = u32::from(config.parent.is_some());
         Ok(Self {
             layout,
@@ -104,7 +105,7 @@ impl Schedule {
             measuring_epochs,
             seed: config.seed,
             first_step,
-            step_cap: (STEP_CAP * config.step) as f32,
+            step_cap: (STEP_CAP * step) as f32,
             spacing: spacing(first_step, typical_norm, stats.shape, config.epochs),
             typical_norm,
             c,
@@ -268,12 +269,21 @@ impl Schedule {
     }
 }
 
+/// A short job has little time to get anywhere, unless its parent has done that for it.
+fn default_step(config: &Config) -> f64 {
+    match config.parent {
+        None => (20.0 / f64::from(config.epochs)).clamp(4.0, 16.0),
+        Some(_) => 4.0,
+    }
+}
+
 /// The grid follows the largest change that a typical non-zero can make. A longer job ends closer
 /// to the optimum, so its grid is finer.
 fn spacing(first_step: f64, typical_norm: f64, shape: Shape, epochs: u32) -> f32 {
     let nonzeros = (shape.nonzeros as f64 / shape.rows as f64).max(1.0);
     let largest_change = first_step * (typical_norm / nonzeros).sqrt();
-    let wanted = (largest_change / (GRID_FINENESS * f64::from(epochs))).clamp(1e-25, 1e25) as f32;
+    let wanted =
+        (largest_change / (GRID_FINENESS * f64::from(epochs.max(10)))).clamp(1e-25, 1e25) as f32;
     // Clearing the mantissa rounds down to a power of two.
     f32::from_bits(wanted.to_bits() & 0x7f80_0000)
 }

@@ -72,7 +72,7 @@ fn libsvm(rows: &[(u32, BTreeMap<u32, f32>)]) -> String {
 
 fn awkward_config() -> impl Strategy<Value = Config> {
     let c = prop::sample::select(vec![None, Some(1.0), Some(1e-300), Some(1e-6), Some(1e300)]);
-    let step = prop::sample::select(vec![4.0, 4.0, 1e-300, 1000.0]);
+    let step = prop::sample::select(vec![None, None, Some(1e-300), Some(1000.0)]);
     let first_weight = prop::sample::select(vec![1.0, 1.0, 0.0, 1e-30, 1e12]);
     (1..4_u32, any::<u64>(), c, step, any::<bool>(), first_weight, 0..7_u32).prop_map(
         |(epochs, seed, c, step, balanced, first_weight, log_width)| Config {
@@ -109,7 +109,7 @@ fn fingerprints_are_pinned() {
         train_every_way(&narrow, &Config { block_width: Some(32), ..tuned }),
         wide.train(&epochs(1), &Options::default()).unwrap().fingerprint.short(),
     ];
-    assert_eq!(found, ["19eaa64c589c", "4f1961d27614", "1901479b060a"]);
+    assert_eq!(found, ["c465c08c972d", "f679c611509d", "d443dd0e5bf0"]);
 }
 
 /// Few features and many rows, so that the faster kernels hold weights as 16-bit counts.
