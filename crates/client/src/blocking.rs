@@ -24,6 +24,8 @@ impl Blocking {
     /// `path` is the folder of `cluster up`, or a connection file.
     pub fn connect(path: &Path) -> Result<Self> {
         let file = ConnectionFile::load(path)?;
+        // A query has a socket for each node, and the usual soft limit is 1,024.
+        let _ = rlimit::increase_nofile_limit(16_384);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let tokio =
             Builder::new_multi_thread().worker_threads(cores.min(4)).enable_all().build()?;

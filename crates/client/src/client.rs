@@ -20,6 +20,8 @@ const SILENCE: Duration = Duration::from_secs(2);
 /// A question is put for this long: enough for several elections.
 const ASK_LIMIT: Duration = Duration::from_secs(20);
 const ASK_HEDGE: Duration = Duration::from_millis(400);
+/// A query goes to every node that holds a class block, and should not greet each afresh.
+const IDLE_CONNECTIONS: usize = 2048;
 const NODES_PER_ROUND: usize = 4;
 /// How long a node that let us down is tried last.
 const SUSPICION: Duration = Duration::from_secs(10);
@@ -41,7 +43,9 @@ impl Client {
     pub fn new(nodes: &[String], network: Arc<dyn Network>, runtime: Arc<dyn Runtime>) -> Self {
         assert!(!nodes.is_empty(), "a client needs a node to ask");
         Self {
-            dialer: Arc::new(Dialer::new(network, runtime.clone(), SILENCE)),
+            dialer: Arc::new(
+                Dialer::new(network, runtime.clone(), SILENCE).keeping_idle(IDLE_CONNECTIONS),
+            ),
             nodes: nodes.into(),
             favourite: Arc::new((runtime.random() as usize % nodes.len()).into()),
             suspects: Arc::default(),

@@ -37,11 +37,18 @@ pub struct Dialer {
     runtime: Arc<dyn Runtime>,
     patience: Duration,
     idle: Mutex<VecDeque<Idle>>,
+    most_idle: usize,
 }
 
 impl Dialer {
     pub fn new(network: Arc<dyn Network>, runtime: Arc<dyn Runtime>, patience: Duration) -> Self {
-        Self { network, runtime, patience, idle: Mutex::default() }
+        Self { network, runtime, patience, idle: Mutex::default(), most_idle: MAX_IDLE_CONNECTIONS }
+    }
+
+    /// For a caller that talks to many peers in turn, and has the memory.
+    #[must_use]
+    pub fn keeping_idle(self, most_idle: usize) -> Self {
+        Self { most_idle, ..self }
     }
 
     pub async fn connect(&self, address: &str) -> Result<Connection> {
@@ -115,7 +122,7 @@ impl Conversation<'_> {
     pub fn end(self) {
         let Self { dialer, address, connection } = self;
         let mut idle = dialer.idle.lock().unwrap();
-        if idle.len() == MAX_IDLE_CONNECTIONS {
+        if idle.len() == dialer.most_idle {
             idle.pop_front();
         }
         idle.push_back(Idle { address, connection, since: dialer.runtime.now() });
