@@ -24,7 +24,7 @@ pub struct JobArgs {
     /// squared length]
     #[arg(short = 'C', long = "C", alias = "c", allow_negative_numbers = true)]
     c: Option<f64>,
-    /// The first step, for a row of typical length [default: 4, and more for under five epochs]
+    /// The first step, for a row of typical length [default: 4, or more in a short, small job]
     #[arg(long, allow_negative_numbers = true)]
     step: Option<f64>,
     /// `balanced` gives every class the same total weight [default: uniform]

@@ -28,7 +28,7 @@ pub struct Config {
     #[serde(rename = "C", alias = "c")]
     pub c: Option<f64>,
     /// The first step, over a typical row's `‖x‖²`. It falls linearly to zero. By default it is 4,
-    /// and more for a job of under five epochs.
+    /// and up to 16 for a job of under five epochs with few rows in each class.
     pub step: Option<f64>,
     pub class_weight: ClassWeight,
     /// Further factors on the weights of the classes that are named.

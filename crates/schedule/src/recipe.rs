@@ -12,6 +12,8 @@ use crate::{
 /// The default `C` for rows of unit length.
 const DEFAULT_C: f64 = 30.0;
 
+const DEFAULT_STEP: f64 = 4.0;
+
 /// No row moves its own scores more than this many times as far as a typical row does at first, so
 /// that a few huge or heavy rows cannot wreck a model.
 const STEP_CAP: f64 = 2.0;
@@ -96,7 +98,7 @@ impl Schedule {
         let typical_norm =
             if stats.typical_norm > 0.0 { stats.typical_norm.clamp(1e-20, 1e20) } else { 1.0 };
         let c = config.c.unwrap_or(DEFAULT_C / typical_norm).clamp(1e-100, 1e100);
-        let step = config.step.unwrap_or_else(|| default_step(config));
+        let step = config.step.unwrap_or_else(|| default_step(config, stats.shape));
         let first_step = (step / typical_norm).min(MAX_LAP_DECAY * c * mean_weight);
         let measuring_epochs = u32::from(config.parent.is_some());
         Ok(Self {
@@ -269,12 +271,11 @@ impl Schedule {
     }
 }
 
-/// A short job has little time to get anywhere, unless its parent has done that for it.
-fn default_step(config: &Config) -> f64 {
-    match config.parent {
-        None => (20.0 / f64::from(config.epochs)).clamp(4.0, 16.0),
-        Some(_) => 4.0,
-    }
+/// A short job must hurry, if it sees each class only a few times and has no parent to start from.
+fn default_step(config: &Config, shape: Shape) -> f64 {
+    let rows_per_class = shape.rows as f64 / f64::from(shape.classes);
+    let hurry = (5.0 / f64::from(config.epochs)).min((500.0 / rows_per_class).sqrt());
+    DEFAULT_STEP * if config.parent.is_some() { 1.0 } else { hurry.clamp(1.0, 4.0) }
 }
 
 /// The grid follows the largest change that a typical non-zero can make. A longer job ends closer
