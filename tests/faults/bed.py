@@ -36,6 +36,7 @@ class Bed:
         logs.mkdir()
         run("mount", "-t", "tmpfs", "scratch", self._scratch)
         self.faults = 0
+        self.rollbacks: list[Host] = []
         self.network = Network()
         where = (self.network, self._scratch, logs, self.recorder)
         self.nodes = [Host(f"node-{n}", *where) for n in range(6)]
@@ -88,8 +89,13 @@ class Bed:
             node.signal(signal.SIGSTOP)
         for host in self.hosts:
             host.kill()
-            text = host.log.read_text(errors="replace")
-            self.expect(f"{host} does not panic", not re.search(r"panicked at|^panic:", text, re.M))
+            panics = re.findall(
+                r"panicked at.*|^panic:.*", host.log.read_text(errors="replace"), re.M
+            )
+            # This is how etcd says that its disk is behind what it acknowledged: once for each.
+            behind = [each for each in panics if each.startswith("panic: tocommit(")]
+            allowed = behind[: self.rollbacks.count(host)]
+            self.expect(f"{host} does not panic: {panics[:3]}", panics == allowed)
         for watcher in self.watchers.values():
             watcher.scan()
 

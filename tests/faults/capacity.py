@@ -1,10 +1,12 @@
-"""Promise 5. One job, and budgets 2% either side of the least that `rotamax plan` accepts."""
+"""Promise 5, and the budgets."""
 
 import json
 import os
 import subprocess
 import threading
+import time
 
+from . import harm
 from .bed import MIB, Bed
 from .catalogue import Spec
 from .hosts import run
@@ -48,6 +50,7 @@ def _stored_bytes(bed: Bed, node) -> int:
 
 
 def just_over_and_just_under(bed: Bed):
+    """One job, and budgets 2% either side of the least that `rotamax plan` accepts."""
     least = _least_budgets(bed)
     memory, disk = (int(budget * (1 + MARGIN)) for budget in least)
     short_memory, short_disk = (int(budget * (1 - MARGIN)) for budget in least)
@@ -85,3 +88,18 @@ def just_over_and_just_under(bed: Bed):
     bed.expect(
         f"no disk held more than {disk} bytes; the most was {max(peaks)}", max(peaks) <= disk
     )
+
+
+def memory_under_churn(bed: Bed):
+    """Rings that fill the nodes, with ingest, queries, exports and repair on top."""
+    bed.start(memory_bytes=96 * MIB, link_rate="2Gbit")
+    big = Spec(rows=250_000, features=20_000, classes=1000, epochs=2, block_width=32, nnz=40)
+    others = [Spec(100_000, 10_000, 500, 3, 1, 16, 40), Spec(20_000, 5000, 300, 4, 2, 8, 20)]
+    bed.traffic.start([big, *others], users=3, observers=[bed.client] * 4)
+    # Pauses, not crashes: a restart would give the node a fresh heap.
+    for victim in (bed.worker, bed.leader, bed.worker):
+        bed.expect_progress("with the nodes full")
+        with harm.pause(bed, [victim()]):
+            time.sleep(4)
+            bed.expect_progress("with one node fewer")
+        time.sleep(10)

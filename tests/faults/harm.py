@@ -123,6 +123,7 @@ def old_disk(bed: Bed, victim: Host):
     snapshot = victim.disk.snapshot()
     yield
     bed.note("old disk", [victim])
+    bed.rollbacks.append(victim)
     with _down([victim]), bed.changing_disks([victim]):
         before = bed.watchers[victim].copies() if victim in bed.nodes else set()
         victim.disk.restore(snapshot)

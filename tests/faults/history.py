@@ -94,7 +94,7 @@ class History:
 
     def _follow(self, member: str):
         while True:
-            keys = _field(1, b"rotamax/") + _field(2, b"rotamax0")
+            keys = _field(1, b"\0") + _field(2, b"\0")  # Every key.
             request = _field(1, keys + _field(3, self.seen[member] + 1))
             try:
                 with self._connect(member) as channel:

@@ -338,3 +338,4 @@ def _frozen_in_training(bed: Bed, spec, key: str) -> Job:
 
 
 scenario(capacity.just_over_and_just_under)
+scenario(capacity.memory_under_churn)

@@ -58,7 +58,8 @@ def one_key_gives_one_job(run: Run):
 def jobs_finish_and_can_be_read(run: Run):
     deleting, cancelling = _first_asked(run, "delete"), _first_asked(run, "cancel")
     doomed = {event.get("doomed_job") for event in run.of("fault")}
-    final, reported = {}, set()
+    refused = {job.number for job in run.jobs.values() if job.submit and job.submit["exit"] == 3}
+    final, reported = {}, refused - _accepted(run).keys()
     for call, job, view in run.views():
         if call["t"] > run.settled_at:
             final[job] = view
