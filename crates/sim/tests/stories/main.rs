@@ -24,7 +24,7 @@ fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
-/// Nodes of which each can hold about a third of the default job's data.
+/// Nodes of which each can hold half of the default job's data.
 fn small_nodes(count: usize) -> Vec<NodePlan> {
     NodePlan::roomy(count).into_iter().map(|plan| NodePlan { seat_bytes: 3600, ..plan }).collect()
 }

@@ -1,8 +1,10 @@
 //! Disks and memory that are full, or only just enough.
 
+use std::collections::BTreeSet;
+
 use rotamax_base::ErrorKind;
 use rotamax_protocol::{
-    Pin, Source,
+    Durability, Pin, Source,
     plan::{Needs, Verdict, admit},
 };
 use rotamax_sim::{Moment, sleep};
@@ -20,8 +22,21 @@ fn least_nodes(needs: &Needs, mut nodes: Vec<NodePlan>, grow: fn(&mut NodePlan))
     }
 }
 
+fn least_memory(needs: &Needs, count: usize) -> Vec<NodePlan> {
+    let empty = NodePlan::roomy(count).into_iter().map(|plan| NodePlan { seat_bytes: 0, ..plan });
+    least_nodes(needs, empty.collect(), |node| node.seat_bytes += 8)
+}
+
 fn with_disks(count: usize, disk_bytes: u64) -> Vec<NodePlan> {
     NodePlan::roomy(count).into_iter().map(|plan| NodePlan { disk_bytes, ..plan }).collect()
+}
+
+fn scratch_objects() -> BTreeSet<Digest> {
+    let copies = disk::all_copies().into_iter().map(|(_, copy)| copy);
+    copies
+        .filter(|copy| copy.durability == Durability::Scratch)
+        .map(|copy| copy.object.digest)
+        .collect()
 }
 
 async fn assert_refused(cluster: &Cluster, job: JobId) {
@@ -34,8 +49,7 @@ async fn assert_refused(cluster: &Cluster, job: JobId) {
 fn a_job_that_just_fits_in_memory_runs_though_its_example_blocks_are_uneven() {
     tell(|| async {
         let job = JobPlan::default().prepare();
-        let empty = NodePlan::roomy(6).into_iter().map(|plan| NodePlan { seat_bytes: 0, ..plan });
-        let nodes = least_nodes(&job.needs, empty.collect(), |node| node.seat_bytes += 8);
+        let nodes = least_memory(&job.needs, 6);
         let cluster = Cluster::start(nodes).await;
         let first = cluster.submit(&job).await.unwrap();
         assert_finishes(&cluster, first).await;
@@ -48,8 +62,7 @@ fn a_job_that_just_fits_in_memory_runs_though_its_example_blocks_are_uneven() {
 fn a_job_that_just_does_not_fit_in_memory_is_refused() {
     tell(|| async {
         let job = JobPlan::default().prepare();
-        let empty = NodePlan::roomy(6).into_iter().map(|plan| NodePlan { seat_bytes: 0, ..plan });
-        let mut nodes = least_nodes(&job.needs, empty.collect(), |node| node.seat_bytes += 8);
+        let mut nodes = least_memory(&job.needs, 6);
         nodes.iter_mut().for_each(|node| node.seat_bytes -= 8);
         let cluster = Cluster::start(nodes).await;
         assert_refused(&cluster, cluster.submit(&job).await.unwrap()).await;
@@ -71,10 +84,10 @@ fn a_job_with_no_room_for_its_files_beside_its_rows_is_refused() {
 #[test]
 fn a_ring_can_seat_a_node_whose_disk_is_full() {
     tell(|| async {
-        let cluster = Cluster::start(small_nodes(4)).await;
-        disk::fail_writes(3, Some(ErrorKind::NoRoom));
-        let job = cluster.submit(&JobPlan::default().prepare()).await.unwrap();
-        assert_finishes(&cluster, job).await;
+        let job = JobPlan::default().prepare();
+        let cluster = Cluster::start(least_memory(&job.needs, 3)).await;
+        disk::fail_writes(2, Some(ErrorKind::NoRoom));
+        assert_finishes(&cluster, cluster.submit(&job).await.unwrap()).await;
     });
 }
 
@@ -115,5 +128,41 @@ fn disks_that_filled_up_while_a_node_was_away_share_their_copies_with_it() {
         assert!(counter(job) < 3, "two disks are too few");
         cluster.boot(2);
         assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
+fn nodes_too_small_for_the_largest_example_block_are_not_counted_on() {
+    for data_seed in 0..20 {
+        let story = async move {
+            let job = JobPlan { data_seed, rows: 25, classes: 10, ..JobPlan::default() }.prepare();
+            let mut nodes = least_memory(&job.needs, 4);
+            nodes[0].seat_bytes = nodes[0].seat_bytes * 3 / 2;
+            let cluster = Cluster::start(nodes).await;
+            assert_finishes(&cluster, cluster.submit(&job).await.unwrap()).await;
+        };
+        simulate(0, story).assert_clean();
+    }
+}
+
+#[test]
+fn a_job_that_waits_for_disk_keeps_no_parsed_rows_on_it() {
+    tell(|| async {
+        let plan = JobPlan { classes: 48, block_width: 1, parts: 3, ..JobPlan::default() };
+        let first = JobPlan { epochs: 12, ..plan.clone() }.prepare();
+        let second = JobPlan { data_seed: 1, ..plan }.prepare();
+        let mut nodes = least_nodes(&first.needs, with_disks(3, 0), |node| node.disk_bytes += 100);
+        nodes.iter_mut().for_each(|node| node.disk_bytes += second.needs.final_disk_bytes() / 3);
+        let cluster = Cluster::start(nodes).await;
+        cluster.submit(&first).await.unwrap();
+        Moment::AfterCommit.comes().await;
+        let second = cluster.submit(&second).await.unwrap();
+        sleep(seconds(1)).await;
+        let before = scratch_objects();
+        sleep(seconds(2)).await;
+        assert!(!records(second).unwrap().progress.started);
+        let lasting = scratch_objects().intersection(&before).count();
+        assert!(lasting <= 1, "only the first job's stats should stay, but {lasting} objects do");
+        assert_finishes(&cluster, second).await;
     });
 }
