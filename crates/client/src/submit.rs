@@ -79,11 +79,12 @@ impl NewJob {
         bytemuck::pod_read_unaligned(&Digest::of(format!("{user}\0{words}").as_bytes()).0[..8])
     }
 
-    fn question(&self, key: u64, source: Source) -> Question {
+    fn question(&self, key: u64, nonce: u64, source: Source) -> Question {
         let Self { user, name, config, options, rings, replicas, keep_epochs, parent, key: _ } =
             self.clone();
         Question::Submit(Box::new(Submission {
             key,
+            nonce,
             user,
             name,
             config,
@@ -119,10 +120,11 @@ impl Client {
         }
         let key = job.key.unwrap_or_else(|| self.runtime.random());
         match data {
-            Data::InPlace(source) => match self.ask(job.question(key, source.clone())).await? {
-                Answer::Job(view) => Ok(*view),
-                _ => unexpected(),
-            },
+            Data::InPlace(source) => {
+                let question = job.question(key, self.runtime.random(), source.clone());
+                let Answer::Job(view) = self.ask(question).await? else { return unexpected() };
+                Ok(*view)
+            }
             Data::Streamed(inputs) => {
                 let upload = Upload { client: self, job: &job, key };
                 let submitted = tokio::select! {
@@ -151,7 +153,8 @@ impl Upload<'_> {
         let objects = self.store_all(inputs.to_vec(), sent).await;
         let objects = objects.map_err(|error| self.explain(error, inputs))?;
         let pieces = inputs.iter().map(|input| input.piece.clone()).zip(objects.iter().copied());
-        let question = self.job.question(self.key, Source::Uploaded(pieces.collect()));
+        let nonce = self.client.runtime.random();
+        let question = self.job.question(self.key, nonce, Source::Uploaded(pieces.collect()));
         for round in 0..MOST_ROUNDS {
             let missing = match self.client.ask(question.clone()).await? {
                 Answer::Job(view) => return Ok(*view),

@@ -55,6 +55,9 @@ pub enum Answer {
 pub struct Submission {
     /// Chosen by the client. Submitting the same key again gives the same job.
     pub key: u64,
+    /// Random, and the same in every copy of one request. A copy that comes after its job has been
+    /// deleted is known by it from a new submission under the same key.
+    pub nonce: u64,
     pub user: String,
     pub name: Option<String>,
     pub config: Config,

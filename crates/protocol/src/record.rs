@@ -2,7 +2,7 @@
 //!
 //! Where copies are is not recorded. A new leader learns that from the nodes themselves.
 
-use std::{fmt, ops::Range, str::FromStr};
+use std::{collections::VecDeque, fmt, ops::Range, str::FromStr};
 
 use rotamax_base::{Digest, Error};
 use rotamax_schedule::{Layout, Shape};
@@ -43,11 +43,13 @@ pub enum JobKey {
     Batch(Ticket),
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterRecord {
     /// A node refuses any other cluster's leader, which would collect all its copies as garbage.
     pub id: u64,
     pub next_job: JobId,
+    /// The nonces of the jobs deleted most recently, oldest first.
+    pub deleted: VecDeque<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

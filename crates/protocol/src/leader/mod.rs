@@ -92,7 +92,7 @@ impl Leader {
             name,
             term,
             elected_at: now,
-            record: ClusterRecord { id: random, next_job: 1 },
+            record: ClusterRecord { id: random, next_job: 1, deleted: Default::default() },
             cluster: Cluster::new(term, timeouts, now),
             sessions: BTreeMap::new(),
             jobs: BTreeMap::new(),

@@ -13,6 +13,8 @@ use crate::{
 const MAX_SUBMISSION_BYTES: usize = 1 << 20;
 /// Their list goes in the same request.
 const MAX_PARENT_BLOCKS: usize = 4096;
+/// A copy of a submission may lie in a paused node for as long as it is paused.
+const DELETIONS_REMEMBERED: usize = 256;
 const MAX_PLACES: u32 = 4096;
 
 fn no_such_job(id: JobId) -> Error {
@@ -52,7 +54,7 @@ impl Leader {
             }
             Question::Delete(id) => {
                 match self.jobs.remove(&id) {
-                    Some(job) => job.delete(cluster),
+                    Some(job) => self.delete(job),
                     // The answer to an earlier try may have been lost.
                     None if (1..self.record.next_job).contains(&id) => {}
                     None => return Err(no_such_job(id)),
@@ -66,6 +68,15 @@ impl Leader {
             Question::Cluster => Ok(Answer::Cluster(Box::new(self.cluster_view()))),
             Question::Forget(node) => self.forget(&node).map(|()| Answer::Done),
         }
+    }
+
+    fn delete(&mut self, job: Job) {
+        if self.record.deleted.len() == DELETIONS_REMEMBERED {
+            self.record.deleted.pop_front();
+        }
+        self.record.deleted.push_back(job.submission.nonce);
+        self.cluster.log.put(Key::Cluster, &self.record);
+        job.delete(&mut self.cluster);
     }
 
     pub(super) fn forget(&mut self, node: &NodeName) -> Result<()> {
@@ -107,6 +118,9 @@ impl Leader {
     fn submit(&mut self, submission: Submission) -> Result<Answer> {
         if let Some(job) = self.jobs.values().find(|job| job.submission.key == submission.key) {
             return Ok(Answer::Job(Box::new(job.view())));
+        }
+        if self.record.deleted.contains(&submission.nonce) {
+            return Err(Error::not_found("the job was submitted, and has been deleted since"));
         }
         let data = self.check(&submission)?;
         let parent = submission.parent.zip(submission.config.parent);

@@ -1,6 +1,9 @@
 //! The checks that are made as etcd applies each transaction.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use rotamax_base::ErrorKind;
 use rotamax_protocol::{
@@ -89,6 +92,12 @@ impl Step {
         let is_new = !ledger.jobs.contains_key(&id) && !ledger.deleted.contains_key(&id);
         require!(is_new, "the number {id} was given to a second job");
         let index: usize = submission.name.and_then(|name| name.parse().ok()).expect("it is ours");
+        let mut earlier = ledger.jobs.iter().chain(&ledger.deleted);
+        if let Some((other, _)) =
+            earlier.find(|(_, it)| Rc::ptr_eq(&it.job, &ledger.expected[index]))
+        {
+            diary::violate(format_args!("one submission made job {other}, and then job {id}"));
+        }
         let uploads = match submission.source {
             Source::Uploaded(pieces) => pieces.into_iter().map(|(_, object)| object).collect(),
             _ => Vec::new(),

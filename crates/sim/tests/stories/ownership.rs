@@ -1,5 +1,6 @@
 //! Nodes that die, sleep or are cut off while they own something.
 
+use rotamax_protocol::Source;
 use rotamax_sim::{JobPlan, Moment, count_of, etcd, network, records, sleep};
 
 use crate::*;
@@ -119,4 +120,25 @@ fn a_thousand_nodes_lose_their_leader_and_a_rack_in_mid_epoch() {
         assert_eq!(query(&cluster, job).await, Ok(2));
     };
     rotamax_sim::simulate(0, story).assert_clean();
+}
+
+#[test]
+fn a_submission_that_slept_in_a_paused_node_does_not_bring_its_deleted_job_back() {
+    tell(|| async {
+        let (cluster, first) = finished_job(4).await;
+        let leader = cluster.leader().await;
+        // The client asks whichever node answered last, and then another if that one is slow.
+        let followers = cluster.others(&[leader]);
+        let deaf = network::cut(&[network::CLIENTS], &cluster.others(&[followers[0]]));
+        cluster.look(first).await.unwrap();
+        drop(deaf);
+        let submit_and_delete = async {
+            let (job, source) = (JobPlan::default().prepare(), Source::SameAs(first));
+            let second = cluster.submit_with(&job, Some(source), None).await.unwrap();
+            cluster.delete(second).await.unwrap();
+        };
+        cluster.pause(followers[0], submit_and_delete).await;
+        sleep(seconds(5)).await;
+        assert_eq!(cluster.client.jobs().await.unwrap().len(), 1);
+    });
 }

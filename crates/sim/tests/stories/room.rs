@@ -53,7 +53,8 @@ fn a_job_that_just_fits_in_memory_runs_though_its_example_blocks_are_uneven() {
         let cluster = Cluster::start(nodes).await;
         let first = cluster.submit(&job).await.unwrap();
         assert_finishes(&cluster, first).await;
-        let again = cluster.submit_with(&job, Some(Source::SameAs(first)), None).await.unwrap();
+        let job = JobPlan::default().prepare();
+let again = cluster.submit_with(&job, Some(Source::SameAs(first)), None).await.unwrap();
         assert_finishes(&cluster, again).await;
     });
 }
