@@ -125,10 +125,7 @@ impl Leader {
             job.training.iter_mut().for_each(|training| training.squeeze_into(&memories));
             let training = job.training.as_ref().expect("it was filtered for");
             let footprint = &training.footprint;
-            // Counted from the smallest nodes up, so that any nodes will do.
-            let unit = footprint.ring_length(memories.iter().copied()).or_else(|| {
-                footprint.ring_length(memories.iter().rev().copied()).map(|_| memories.len())
-            });
+            let unit = footprint.length_from_any_of(&memories);
             let all_used = training.ring_limit.map(|_| memories.len());
             let useful =
                 all_used.unwrap_or(footprint.layout.class_blocks.div_ceil(threads) as usize);

@@ -123,6 +123,18 @@ impl Footprint {
         None
     }
 
+    /// How many nodes make a ring, whichever are picked from those with these ascending memories.
+    /// Uneven example blocks may fit in one order and not in another, so it tries the one that
+    /// placement falls back on: largest first.
+    pub(crate) fn length_from_any_of(&self, memories: &[u64]) -> Option<usize> {
+        let is_too_small = |&memory: &u64| seat_budget_bytes(memory) < self.least_seat_bytes();
+        let usable = &memories[memories.partition_point(is_too_small)..];
+        let too_few =
+            |&count: &usize| self.ring_length(usable[..count].iter().rev().copied()).is_none();
+        let counts: Vec<usize> = (1..=usable.len()).collect();
+        counts.get(counts.partition_point(too_few)).copied()
+    }
+
     /// The least memory with which a node can hold any one example block.
     pub fn least_seat_bytes(&self) -> u64 {
         self.largest_block_bytes + self.overhead_bytes(MIN_BUFFERS)

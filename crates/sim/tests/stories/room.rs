@@ -54,7 +54,7 @@ fn a_job_that_just_fits_in_memory_runs_though_its_example_blocks_are_uneven() {
         let first = cluster.submit(&job).await.unwrap();
         assert_finishes(&cluster, first).await;
         let job = JobPlan::default().prepare();
-let again = cluster.submit_with(&job, Some(Source::SameAs(first)), None).await.unwrap();
+        let again = cluster.submit_with(&job, Some(Source::SameAs(first)), None).await.unwrap();
         assert_finishes(&cluster, again).await;
     });
 }
@@ -165,5 +165,30 @@ fn a_job_that_waits_for_disk_keeps_no_parsed_rows_on_it() {
         let lasting = scratch_objects().intersection(&before).count();
         assert!(lasting <= 1, "only the first job's stats should stay, but {lasting} objects do");
         assert_finishes(&cluster, second).await;
+    });
+}
+
+#[test]
+fn a_job_is_given_enough_nodes_in_whatever_order_they_are_seated() {
+    tell(|| async {
+        // Its example blocks fit on the four smaller nodes, but not with the largest of them first.
+        let plan = JobPlan {
+            data_seed: 5683729124538818292,
+            rows: 74,
+            classes: 3,
+            block_width: 4,
+            ..JobPlan::default()
+        };
+        let sized = NodePlan::roomy(5).into_iter().zip([1952, 1952, 1952, 2928, 5856]);
+        let cluster =
+            Cluster::start(sized.map(|(it, seat_bytes)| NodePlan { seat_bytes, ..it }).collect())
+                .await;
+        let first = cluster.submit(&plan.clone().prepare()).await.unwrap();
+        assert_finishes(&cluster, first).await;
+        // Having restarted, the largest node holds none of the data, so it is picked last.
+        cluster.crash(4);
+        cluster.boot(4);
+        sleep(seconds(5)).await;
+        assert_finishes(&cluster, cluster.submit(&plan.prepare()).await.unwrap()).await;
     });
 }
