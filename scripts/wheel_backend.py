@@ -23,7 +23,9 @@ PROGRAM = "python/rotamax/rotamax"
 def _build_program(settings):
     arguments = maturin.get_maturin_pep517_args(settings)
     profile = arguments[arguments.index("--profile") + 1] if "--profile" in arguments else "release"
-    cargo = ["cargo", "build", "--package=rotamax", f"--profile={profile}"]
+    cargo = ["cargo", "build", "--package=rotamax", "--bin=rotamax", f"--profile={profile}"]
+    # With the features that maturin will ask for next, nothing is compiled twice.
+    cargo += ["--package=rotamax-python", "--features=rotamax-python/extension"]
     printed = subprocess.check_output([*cargo, "--message-format=json-render-diagnostics"])
     [built] = filter(None, (json.loads(line).get("executable") for line in printed.splitlines()))
     subprocess.check_call(["strip", "-S", "-o", PROGRAM, built])
