@@ -5,8 +5,8 @@ use rotamax_net::BitRate;
 use rotamax_protocol::{
     NodeSpec, Peer,
     plan::{
-        Candidate, Footprint, Needs, PROCESS_BYTES, Pace, Placement, Problem, SeatPlan, Verdict,
-        admit,
+        Candidate, Footprint, Needs, PROCESS_BYTES, Pace, Placement, Problem, SeatPlan,
+        USUAL_PACKED_SHARE, Verdict, admit,
     },
 };
 use rotamax_schedule::{Layout, Shape};
@@ -37,7 +37,7 @@ pub struct Args {
     #[arg(long, value_name = "SIZE")]
     upload: Option<ByteSize>,
     /// The share of a dense class block that is left once it is packed. It affects only the times
-    #[arg(long, default_value_t = 0.26, value_name = "SHARE")]
+    #[arg(long, default_value_t = USUAL_PACKED_SHARE, value_name = "SHARE")]
     packed: f64,
     #[command(flatten)]
     cluster: ClusterArgs,

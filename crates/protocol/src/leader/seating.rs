@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     NodeName, Seat, Task,
-    plan::{Candidate, Footprint, Placement, Problem, RingPlan, SeatPlan},
+    plan::{Candidate, Footprint, Placement, Problem, RingPlan, SeatPlan, USUAL_PACKED_SHARE},
     record::{JobKey, Key, RingRecord},
 };
 
@@ -38,7 +38,8 @@ impl Training {
 
     fn problem<'a>(&'a self, history: &History, rings: Option<u32>) -> Problem<'a> {
         let layout = self.footprint.layout;
-        let block_bytes = history.epochs.last().map_or(layout.block_buffer_bytes, |last| {
+        let usual_bytes = (layout.block_buffer_bytes as f64 * USUAL_PACKED_SHARE) as u64;
+        let block_bytes = history.epochs.last().map_or(usual_bytes, |last| {
             last.blocks.iter().map(|block| block.object.bytes).sum::<u64>()
                 / last.blocks.len() as u64
         });

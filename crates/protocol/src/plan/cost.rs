@@ -2,8 +2,22 @@
 
 use super::{Problem, SeatPlan};
 
-/// What it costs a core to encrypt, check and copy a byte, in or out.
-const CORE_SECONDS_PER_BYTE: f64 = 0.7e-9;
+/// What it costs a core to encrypt, check and copy a byte, in or out, on a virtual machine.
+const CORE_SECONDS_PER_BYTE: f64 = 2.5e-9;
+/// What it costs to unpack a class block and pack it again, for each byte of its dense size.
+const REPACK_SECONDS_PER_BYTE: f64 = 0.4e-9;
+/// Between epochs a member calls its counterpart in each ring twice, and the leader has to tell
+/// every member where they all are.
+const CALLS_SECONDS_PER_RING: f64 = 4e-3;
+const LEADER_SECONDS_PER_RING_AND_NODE: f64 = 6e-6;
+
+/// The share of a class block that is left once it is packed, until some have been.
+pub const USUAL_PACKED_SHARE: f64 = 0.26;
+
+/// The part of an epoch's end that grows with the number of rings, whatever the size of the data.
+pub(super) fn meeting_seconds(rings: usize, nodes: usize) -> f64 {
+    rings as f64 * (CALLS_SECONDS_PER_RING + nodes as f64 * LEADER_SECONDS_PER_RING_AND_NODE)
+}
 
 /// How fast a node is.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -46,7 +60,8 @@ impl RingCost {
             let share = seat.slice.len() as f64 / f64::from(layout.shape.example_blocks);
             let link_bytes = problem.block_bytes as f64 * (hops + share * saved_copies);
             let link = link_bytes / pace.link_bytes_per_second;
-            let arithmetic = share * lap_weights / pace.weights_per_second;
+            let arithmetic = share * lap_weights / pace.weights_per_second
+                + (hops + share) * layout.block_buffer_bytes as f64 * REPACK_SECONDS_PER_BYTE;
             let cores =
                 (arithmetic + 2.0 * link_bytes * CORE_SECONDS_PER_BYTE) / f64::from(threads);
             // A block takes up a buffer while it arrives, is worked on and leaves.

@@ -6,6 +6,7 @@ use rotamax_schedule::{Normalizer, Tally};
 
 use super::{
     Footprint, Pace, RingCost,
+    cost::meeting_seconds,
     footprint::{MIN_BUFFERS, seat_budget_bytes},
 };
 
@@ -97,6 +98,7 @@ impl Problem<'_> {
             load_seconds = load_seconds.max(seconds(missing * layout.shape.data_bytes() as f64));
             exchange = exchange.max(seconds(seat.slice.len() as f64 / blocks * state_bytes));
         }
+        exchange += meeting_seconds(rings.len(), rings.iter().map(Vec::len).sum());
         // A ring is partly idle while it fills and drains, which together cost about half a lap.
         Placement { rings, epoch_seconds: laps + latency / 2.0 + exchange, load_seconds }
     }
