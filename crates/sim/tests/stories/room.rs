@@ -183,10 +183,10 @@ fn a_job_is_given_enough_nodes_in_whatever_order_they_are_seated() {
         let cluster =
             Cluster::start(sized.map(|(it, seat_bytes)| NodePlan { seat_bytes, ..it }).collect())
                 .await;
+        cluster.crash(4);
         let first = cluster.submit(&plan.clone().prepare()).await.unwrap();
         assert_finishes(&cluster, first).await;
-        // Having restarted, the largest node holds none of the data, so it is picked last.
-        cluster.crash(4);
+        // The largest node holds none of the data, so it is picked last.
         cluster.boot(4);
         sleep(seconds(5)).await;
         assert_finishes(&cluster, cluster.submit(&plan.prepare()).await.unwrap()).await;

@@ -1,0 +1,27 @@
+# Bugs that the simulator found
+
+None gave a wrong answer or lost a committed epoch. One brought a deleted job back, and most were
+jobs that waited for ever. A seed replays only at the commit that ran it, so each bug is kept as a
+story in `crates/sim/tests/stories/`. Every story was seen to fail with its fix taken out.
+
+| | Symptom | Seed | Cause | Fix | Story |
+|---|---|---|---|---|---|
+| 1 | A failed job kept old epochs' blocks for ever | 352 | They were held for a rebuild that a failed job never runs | bf21def | `a_job_that_fails_halfway_through_a_rebuild_frees_the_old_epochs` |
+| 2 | One full disk hung a job, with no reason shown | 326 | A member was seated only once it had stored the data's stats. A full disk was not held against its node | 8e4ccae: it is, and a suspect reads them from a peer | `a_ring_can_seat_a_node_whose_disk_is_full` |
+| 3 | Ingest tried one failing disk for ever | 1087 | Chunks are scattered where they were parsed | 8e4ccae: after a failure they are parsed again elsewhere | `a_piece_is_parsed_again_elsewhere_when_its_disk_stops_taking_writes` |
+| 4 | An admitted job ran out of disk in ingest | 10 | Admission did not count the files streamed in | 280bf3a | `a_job_with_no_room_for_its_files_beside_its_rows_is_refused` |
+| 5 | After an election, a job's uploads took disk for ten more minutes | 3171 | Each inventory pinned them afresh | 280bf3a: a job ends its upload's pin | `a_new_leader_frees_the_uploads_of_a_job_that_has_stored_its_data` |
+| 6 | A job that fits could not commit once a node had been away | 812 | The other disks had filled, and room on one machine cannot take two copies | 280bf3a: crowded disks pass copies to roomy ones | `disks_that_filled_up_while_a_node_was_away_share_their_copies_with_it` |
+| 7 | A job queued for disk took disk from the job that it waited for | – | It kept its parsed rows. Found by reading, while following 4 to 6 | 280bf3a: it parses again when it starts | `a_job_that_waits_for_disk_keeps_no_parsed_rows_on_it` |
+| 8 | A job that only just fitted in memory was admitted, and waited for ever. On stored data, the same job was refused | 64 | Admission assumes even example blocks, and placement used their real sizes | 280bf3a: a slice may run a little into the memory beside its seat | `a_job_that_just_fits_in_memory_runs_though_its_example_blocks_are_uneven` |
+| 9 | No ring was ever formed on unequal nodes | 837 | The count of nodes included some that placement leaves out as too small | 280bf3a | `nodes_too_small_for_the_largest_example_block_are_not_counted_on` |
+| 10 | The same again | 955 | Nodes were counted smallest first and seated largest first, and uneven blocks fitted only the first way | 1a8cb95 | `a_job_is_given_enough_nodes_in_whatever_order_they_are_seated` |
+| 11 | A job too large for the disks failed as "not found" instead of being refused | 23610 | A copy that had just been moved counted as the job's own fault | 5768d22 | None: the race could not be scripted. Every seed checks the kind of each failure |
+| 12 | A deleted job came back under a new number | – | A client asks a second node when the first is slow. A paused node passed its copy on after the delete | 3f90675: the leader remembers deleted submissions | `a_submission_that_slept_in_a_paused_node_does_not_bring_its_deleted_job_back` |
+
+Seeds are the first that showed the symptom. 4 to 6 were fixed together, so which of them stopped
+a given seed was not established.
+
+12 is a lesson about the checker. It went through tens of thousands of seeds without looking for one submission
+that makes two jobs, because that was on nobody's list. It was found by comparing the list with
+[guarantees.md](../docs/guarantees.md).

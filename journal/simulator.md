@@ -1,0 +1,56 @@
+# The simulator
+
+**The problem.** A test on real processes takes up to a minute, and cannot replay a race. The
+promises are about rare orders of events, so they need millions of faults, and an exact replay.
+
+    cargo run -p rotamax-sim -- --count 100000       # seeds 0 to 99,999
+    ROTAMAX_SIM_LOG=1 cargo run -p rotamax-sim -- 955   # all that happens in one
+    cargo run -p rotamax-sim -- 7 --nodes 1000
+
+## Choices
+
+**It runs whole nodes and the real client, not only the leader's state machine.** Elections, the
+store, framing and hedged queries are where a model of a worker would have been wrong. The price is
+that all of that code reaches the world through the traits of `host`.
+
+**Its executor is its own, about 300 lines.** tokio with paused time was the alternative, and was
+not built: it cannot pause one node's tasks, skew one node's clock, or shuffle the ready tasks.
+
+**The checker sees etcd, the disks and the answers, and nothing inside a node.** It checks as each
+transaction is applied, each file removed and each answer received, which are the only steps that
+can break a promise. A copy that a fault destroyed counts towards a commit only if that leader was
+elected before the fault, because a later one has had a fresh inventory.
+
+**Each seed uses a few kinds of fault**, and tries to aim 70% of them at a moment: an election, a
+first copy, a hand-off, either side of a commit. Time alone misses, since a tiny job is over in a second.
+
+**Some faults are never mended.** The first version healed everything before it demanded progress,
+and found one [bug](bugs.md) in 5,000 seeds. The wrong guess was that the rest were in fencing and
+commits. They were in liveness, and came out with two additions: a fault that lasts until the jobs
+have finished in spite of it, and clusters cut to the least memory or disk that admission accepts.
+
+**Timers fire on a tick of 25 µs for each node.** Steps take no simulated time, so without one the
+leader went through its state once for every report. The story of 1,000 nodes took 144 s, of which
+the leader had 75%. With the tick, and a quadratic search taken out of the seating of members
+(5768d22), it took 61 s. Both were single runs, the first under a profiler, at a load of about 100 on 32 cores.
+
+**The switches that break the promises depend on debug assertions, not on a cargo feature.**
+Features are unified across a workspace, so one could leak into a release build. Of 500 seeds at b8cbf4a:
+
+| Switch | Seeds that caught it | Mostly as |
+|---|---|---|
+| `fencing-off` | 104 | promise 3: a deposed leader changed a record |
+| `one-copy` | 496 | promise 1 |
+| `fsync-off` | 497 | promise 1 |
+| `mass-twice` | 455 | promise 2 |
+
+## What it does not show
+
+- Blocking work runs in one step, so it has no races inside it, and a disk cannot hang halfway.
+- Sockets have no back pressure, and objects fit in one piece. Nothing takes real memory or CPU time.
+- etcd is one correct store behind a faulty network. Its members' own disks are tested on real processes.
+- `--local-parts` and `export` need real folders for each node, and are not run.
+- Admission reserves no disk for a rebuild, which may need two more epochs of weights, nor for the
+  uploads of a job that is queued, nor for one very large piece being parsed on one node. On disks
+  that only just fit, any of these makes a job wait, and it says that it waits for room. Seeds with
+  such disks leave room for the last two, and are spared the faults that destroy copies.
