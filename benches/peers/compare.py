@@ -4,7 +4,6 @@ import argparse
 import json
 import os
 import sys
-import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from importlib import metadata
 from pathlib import Path
@@ -14,6 +13,7 @@ from typing import NamedTuple
 import datasets
 import harness
 import report
+import tomllib
 from learners import CORES, LEARNERS
 
 HERE = Path(__file__).parent

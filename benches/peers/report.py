@@ -9,7 +9,7 @@ from statistics import median
 
 import matplotlib.pyplot as plt
 from learners import LEARNERS
-from matplotlib.ticker import NullFormatter, PercentFormatter, StrMethodFormatter
+from matplotlib.ticker import LogLocator, NullFormatter, PercentFormatter, StrMethodFormatter
 
 OURS = "rotamax"
 TITLES = {
@@ -17,6 +17,9 @@ TITLES = {
     "catalogue": "Catalogue: 1,000,000 rows, 4,000 classes",
     "long-tail": "Long tail: 300,000 rows, 30,000 classes",
 }
+PREFACE = """Written by `benches/peers/report.py` from `results.jsonl`. Every run has 4 cores.
+`benches/peers/README.md` says what is timed, and `journal/peers.md` what the figures mean.
+The last column is the time of the quickest rotamax setting whose top-1 is at least as good."""
 COLOURS = ["#d62728", "#0072b2", "#009e73", "#e69f00", "#cc79a7", "#56b4e9", "#555555"]
 STYLES = dict(zip(LEARNERS, zip(COLOURS, "os^DvPX", strict=True), strict=True))
 
@@ -97,7 +100,9 @@ def best_table(settings: list[Setting]) -> str:
         else:
             failures = "; ".join(sorted({failure for s in own for failure in s.failures()}))
             rows.append([learner, *[""] * 5, f"no model to compare: {failures}"])
-    header = "Learner, Best top-1, Its log-loss, Seconds, Peak MiB, Repeatable, rotamax gets there in"
+    header = (
+        "Learner, Best top-1, Its log-loss, Seconds, Peak MiB, Repeatable, rotamax gets there in"
+    )
     return table(header, rows)
 
 
@@ -108,7 +113,9 @@ def full_table(settings: list[Setting]) -> str:
         spread = f"{times[0]:.1f} to {times[-1]:.1f} ({len(times)})" if len(times) > 1 else ""
         serving = [s.show("predict_seconds", ".1f"), s.show("model_mib", ",.0f")]
         last = "; ".join(filter(None, [verdict(s, settings), *s.failures()]))
-        rows.append([s.learner, f"`{s.options or '(defaults)'}`", *figures(s), spread, *serving, last])
+        rows.append(
+            [s.learner, f"`{s.options or '(defaults)'}`", *figures(s), spread, *serving, last]
+        )
     header = "Learner, Options, Top-1, Log-loss, Seconds, Peak MiB, Range (runs), Predict s, "
     return table(header + "Model MiB, rotamax gets there in", rows)
 
@@ -125,6 +132,7 @@ def draw(axes, settings: list[Setting]) -> None:
         best = [max(s["top1"] for s in own[: at + 1]) for at in range(len(own))]
         axes.step([s["seconds"] for s in own], best, where="post", color=colour, linewidth=1)
     axes.set_xscale("log")
+    axes.xaxis.set_major_locator(LogLocator(subs=(1, 2, 5)))
     axes.xaxis.set(major_formatter=StrMethodFormatter("{x:g}"), minor_formatter=NullFormatter())
     axes.yaxis.set_major_formatter(PercentFormatter(1))
     axes.grid(alpha=0.25, which="both")
@@ -132,7 +140,7 @@ def draw(axes, settings: list[Setting]) -> None:
 
 
 def plot(by_dataset: dict[str, list[Setting]], path: Path) -> None:
-    plt.rcParams.update({"font.size": 9, "svg.hashsalt": OURS})
+    plt.rcParams.update({"font.size": 9, "xtick.labelsize": 8, "svg.hashsalt": OURS})
     size = (3.8 * len(by_dataset), 6)
     figure, grid = plt.subplots(
         2, len(by_dataset), figsize=size, sharex="col", squeeze=False, layout="constrained"
@@ -154,7 +162,8 @@ def write(folder: Path) -> None:
     by_dataset = {name: settings for name in TITLES if (settings := settings_of(results, name))}
     if not by_dataset:
         return
-    parts = ["# Against the peers", "Written by `benches/peers/report.py` from `results.jsonl`."]
+    versions = {f"{run['learner']} {run['version']}" for run in results if run.get("version")}
+    parts = ["# Against the peers", f"{PREFACE}\n\nVersions: {', '.join(sorted(versions))}."]
     for name, settings in by_dataset.items():
         parts += [f"## {TITLES[name]}", best_table(settings)]
     print("\n\n".join(parts[2:]))
