@@ -73,7 +73,8 @@ class Rotamax(Learner):
         top = str(self.data.classes)
         lines = self.command("predict", self.model, self.data.path("loss"), "--top", top)
         rows = (line.split("\t") for line in lines.splitlines())
-        return self.table(zip(map(int, row[::2]), map(float, row[1::2])) for row in rows), True
+        pairs = (zip(map(int, row[::2]), map(float, row[1::2]), strict=True) for row in rows)
+        return self.table(pairs), True
 
 
 class NapkinXC(Learner):
