@@ -33,6 +33,11 @@ survives. Now a member whose disk looks like its own stays a voter. First it has
 write, which puts the whole log on both of them, so even an unnoticed roll-back of its own can lose nothing.
 If it is behind what it told the leader, etcd itself ends, and the launcher then takes the learner's way.
 
+The first version of that (dc46f1f) still made a learner of any member that had found no quorum for a moment,
+and the aimed scenario failed again: the restarted member had been etcd's leader, so the others were holding
+an election. Now only a member that lost a roll call does. What is left is a disk lost within about a second
+of a blackout's end.
+
 ## A silent member
 
 A paused member gives no error, and a client that balances over all three keeps sending it a third of

@@ -49,7 +49,7 @@ pub const PORTS: u16 = 3;
 const PEER_PORT_OFFSET: u16 = 1;
 const ROLL_CALL_PORT_OFFSET: u16 = 2;
 
-const BARRIER_KEY: &str = "rotamax-member-restarted";
+const BARRIER_KEY: &str = "rotamax/restarted";
 
 const CALL_TIME: Duration = Duration::from_secs(1);
 const CHANGE_TIME: Duration = Duration::from_secs(5);
@@ -120,6 +120,9 @@ struct Launcher {
     others: Vec<Address>,
     store: Store,
     running: Arc<AtomicBool>,
+    /// It answered a roll call while stopped. If the others then go ahead without it, that may be
+    /// because its log is the shortest.
+    was_compared: Arc<AtomicBool>,
     etcd_tls: Option<EtcdTls>,
     dialer: Dialer,
 }
@@ -142,6 +145,7 @@ impl Launcher {
             others: members.iter().filter(|member| *member != advertise).cloned().collect(),
             store: Store(settings.folder.clone()),
             running: Arc::default(),
+            was_compared: Arc::default(),
             etcd_tls,
             dialer: Dialer::new(Arc::new(network), TokioRuntime::current(), CALL_TIME),
             settings,
@@ -153,8 +157,10 @@ impl Launcher {
         let address = SocketAddr::new(*listen, advertise.port + ROLL_CALL_PORT_OFFSET);
         let tls = credentials.as_ref().map(ServerTls::new).transpose()?;
         let (store, running) = (self.store.clone(), self.running.clone());
+        let was_compared = self.was_compared.clone();
         let answer = move |stream, _| {
             let standing = Standing { running: running.load(Relaxed), disk: store.inspect() };
+            was_compared.fetch_or(!standing.running, Relaxed);
             let mut connection = Connection::new(stream, TokioRuntime::current(), CALL_TIME);
             async move { drop(connection.sender.send(&standing).await) }
         };
@@ -173,7 +179,7 @@ impl Launcher {
     }
 
     /// Waits until it is safe to start etcd, and starts it.
-    async fn start(&self, mut is_suspect: bool) -> Result<Child> {
+    async fn start(&self, has_given_up: bool) -> Result<Child> {
         let settings = &self.settings;
         let founders: Vec<_> = settings.members.iter().map(|m| settings.peer_url(m)).collect();
         let began = Instant::now();
@@ -185,7 +191,9 @@ impl Launcher {
             if 2 * (roll.len() - stopped) >= roll.len()
                 && let Some(client) = find_quorum(&self.others, self.etcd_tls.as_ref()).await
             {
-                let is_own = !is_suspect && self.store.inspect().is_some_and(|disk| disk.sealed);
+                let is_own = !has_given_up
+                    && !self.was_compared.load(Relaxed)
+                    && self.store.inspect().is_some_and(|disk| disk.sealed);
                 let rejoin = async {
                     if is_own {
                         self.pass_barrier(client).await.map(|()| founders.clone())
@@ -199,8 +207,6 @@ impl Launcher {
                     Err(_) => tracing::warn!("cannot rejoin yet: the others do not answer"),
                 }
             } else {
-                // If the others go ahead without it, that may be because its log is the shortest.
-                is_suspect = true;
                 match roll_call::decide(self.me, &roll, began.elapsed() > ROLL_CALL_TIME) {
                     Decision::Found => {
                         tracing::info!("no member has any history: founding the cluster");
