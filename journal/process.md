@@ -39,3 +39,11 @@ time, and keeps the disk busy for two seconds. Reusing files would save 40% of t
 second, but a removed file must stay readable by those who have it open, so it would need reference
 counts. We kept the plain way. Unfinished files have temporary names rather than `O_TMPFILE`, which
 some file systems lack; a node removes them when it starts.
+
+## 24 MiB was not enough
+
+On 16 separate machines of 96 MiB, with three users' jobs, queries and exports at once, four nodes peaked
+over their budget, the leader by 3.2 MiB. Example blocks that were kept for reuse filled the budget to the
+last byte, so a node was always as full as it could be, and the mapped program left 9 MiB for all the rest.
+Now unused blocks never take the reserve for queries, the heap is trimmed twice a second, and a node of
+86 MiB or more keeps 32 MiB for the process.

@@ -51,6 +51,19 @@ fn allow_many_sockets() {
     }
 }
 
+/// The holes that a burst of small allocations leaves in the heap would otherwise stay resident,
+/// and count against the budget beside whatever is leased next.
+pub async fn trim_heap() {
+    loop {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        // SAFETY: `malloc_trim` takes no pointer, and locks the heap itself.
+        #[cfg(target_env = "gnu")]
+        unsafe {
+            libc::malloc_trim(0);
+        }
+    }
+}
+
 /// Resident bytes, mapped files included: now, and at their peak.
 pub fn resident_bytes(pid: u32) -> io::Result<(u64, u64)> {
     let status = fs::read_to_string(format!("/proc/{pid}/status"))?;

@@ -77,6 +77,7 @@ async fn serve(mut settings: Settings) -> Result<Infallible> {
     let host = real_host(&settings, link)?;
     let node = Node::start(settings.spec(&host)?, settings.timeouts, host).await?;
     tracing::info!("{} is listening as {}", settings.name, settings.advertise);
+    tokio::spawn(process::trim_heap());
     if let Some(web) = web {
         tokio::spawn(web::serve(web, node.clone()));
     }

@@ -6,7 +6,10 @@ use std::{
 };
 
 use rotamax_base::{ByteSize, Digest, Error};
-use rotamax_protocol::Failure;
+use rotamax_protocol::{
+    Failure,
+    plan::{seat_budget_bytes, task_budget_bytes},
+};
 use rotamax_schedule::ExampleBlock;
 use tokio::sync::Notify;
 
@@ -19,6 +22,8 @@ pub(crate) struct Resident {
 
 pub(crate) struct Memory {
     budget_bytes: u64,
+    /// Unused example blocks are kept only below this, so that a node is seldom quite full.
+    comfortable_bytes: u64,
     leased_bytes: Mutex<u64>,
     freed: Notify,
     residents: Mutex<BTreeMap<Digest, Arc<Resident>>>,
@@ -30,9 +35,10 @@ pub(crate) struct Lease {
 }
 
 impl Memory {
-    pub fn new(budget_bytes: u64) -> Self {
+    pub fn new(memory_bytes: u64) -> Self {
         Self {
-            budget_bytes,
+            budget_bytes: task_budget_bytes(memory_bytes),
+            comfortable_bytes: seat_budget_bytes(memory_bytes),
             leased_bytes: Mutex::new(0),
             freed: Notify::new(),
             residents: Mutex::default(),
@@ -54,22 +60,19 @@ impl Memory {
     }
 
     fn take(&self, bytes: u64) -> bool {
-        loop {
-            let mut leased = self.leased_bytes.lock().unwrap();
-            if *leased + bytes <= self.budget_bytes {
-                *leased += bytes;
-                return true;
-            }
-            drop(leased);
-            let mut residents = self.residents.lock().unwrap();
-            if residents
-                .extract_if(.., |_, resident| Arc::strong_count(resident) == 1)
-                .next()
-                .is_none()
-            {
-                return false;
-            }
+        let is_crowded = || *self.leased_bytes.lock().unwrap() + bytes > self.comfortable_bytes;
+        while is_crowded() && self.evict_one() {}
+        let mut leased = self.leased_bytes.lock().unwrap();
+        let fits = *leased + bytes <= self.budget_bytes;
+        if fits {
+            *leased += bytes;
         }
+        fits
+    }
+
+    fn evict_one(&self) -> bool {
+        let mut residents = self.residents.lock().unwrap();
+        residents.extract_if(.., |_, resident| Arc::strong_count(resident) == 1).next().is_some()
     }
 
     fn shortage(&self, bytes: u64) -> Failure {

@@ -7,9 +7,7 @@ use std::{
 
 use rotamax_base::{Error, Result};
 use rotamax_host::{Connection, Dialer, Disk, Etcd, Network, Runtime, Stream};
-use rotamax_protocol::{
-    Answer, NodeSpec, Pin, Question, Request, Timeouts, plan::task_budget_bytes,
-};
+use rotamax_protocol::{Answer, NodeSpec, Pin, Question, Request, Timeouts};
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -83,7 +81,7 @@ impl Node {
             dialer: Dialer::new(network, runtime.clone(), timeouts.silence),
             store: Arc::new(store),
             watchdog,
-            memory: Arc::new(Memory::new(task_budget_bytes(spec.memory_bytes))),
+            memory: Arc::new(Memory::new(spec.memory_bytes)),
             cores: Arc::new(Semaphore::new(spec.threads as usize)),
             scorers: Arc::new(Semaphore::new(spec.threads.div_ceil(2) as usize)),
             reads: Semaphore::new(READS_AT_ONCE),

@@ -5,8 +5,8 @@ use rotamax_net::BitRate;
 use rotamax_protocol::{
     NodeSpec, Peer,
     plan::{
-        Candidate, Footprint, Needs, PROCESS_BYTES, Pace, Placement, Problem, SeatPlan,
-        USUAL_PACKED_SHARE, Verdict, admit,
+        Candidate, Footprint, Needs, Pace, Placement, Problem, SeatPlan, USUAL_PACKED_SHARE,
+        Verdict, admit, process_bytes,
     },
 };
 use rotamax_schedule::{Layout, Shape};
@@ -128,7 +128,10 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     };
     let placement = problem.place(&vec![args.cluster.candidate()?; nodes.len()]);
     let placement = placement.ok_or_else(|| Error::no_room("the job fits, but in no ring"))?;
-    global.report(&Report::new(&needs, &problem, &placement), Report::to_string)
+    global.report(
+        &Report::new(&needs, args.cluster.memory.0, &problem, &placement),
+        Report::to_string,
+    )
 }
 
 impl ClusterArgs {
@@ -161,11 +164,11 @@ impl ClusterArgs {
 }
 
 impl Report {
-    fn new(needs: &Needs, problem: &Problem, placement: &Placement) -> Self {
+    fn new(needs: &Needs, memory_bytes: u64, problem: &Problem, placement: &Placement) -> Self {
         let (footprint, rings) = (&needs.footprint, &placement.rings);
         let layout = footprint.layout;
         let memory = |seat: &&SeatPlan| {
-            PROCESS_BYTES
+            process_bytes(memory_bytes)
                 + footprint.slice_bytes(&seat.slice)
                 + footprint.overhead_bytes(seat.buffers)
         };

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use rotamax_schedule::{Layout, Normalizer, Tally};
 
-/// The program, its threads' stacks, its connections and the pieces that they are moving.
-pub const PROCESS_BYTES: u64 = 24 << 20;
+/// What a node keeps for the process itself, unless it is very small or very large.
+const PROCESS_BYTES: u64 = 32 << 20;
 
 /// A ring has two batches open at most: one finishing and one starting.
 pub(crate) const OPEN_BATCHES: usize = 2;
@@ -13,12 +13,15 @@ pub(crate) const OPEN_BATCHES: usize = 2;
 /// One class block being worked on, and one arriving.
 pub(crate) const MIN_BUFFERS: u32 = 2;
 
-/// A larger node is given larger jobs, whose tables of labels and features leave more in its heap.
-const PROCESS_SHARE: u64 = 24;
+/// The program, its threads' stacks, its connections, the pieces that they are moving, and a
+/// leader's state. A larger node is given larger jobs, which leave more in its heap.
+pub fn process_bytes(memory_bytes: u64) -> u64 {
+    (memory_bytes / 8 * 3).clamp(24 << 20, PROCESS_BYTES).max(memory_bytes / 24)
+}
 
 /// All that a node's tasks and queries may hold together.
 pub fn task_budget_bytes(memory_bytes: u64) -> u64 {
-    memory_bytes.saturating_sub(PROCESS_BYTES.max(memory_bytes / PROCESS_SHARE))
+    memory_bytes.saturating_sub(process_bytes(memory_bytes))
 }
 
 /// A seat leaves this much, so that queries, repairs and other jobs' ingest go on beside it.

@@ -8,6 +8,6 @@ mod placement;
 
 pub use admission::{Needs, Verdict, admit};
 pub use cost::{Pace, RingCost, USUAL_PACKED_SHARE};
-pub use footprint::{Footprint, PROCESS_BYTES, seat_budget_bytes, side_bytes, task_budget_bytes};
+pub use footprint::{Footprint, process_bytes, seat_budget_bytes, side_bytes, task_budget_bytes};
 pub use placement::{Candidate, Placement, Problem, RingPlan, SeatPlan};
 pub(crate) use {admission::BATCHES_PER_EPOCH, footprint::OPEN_BATCHES};
