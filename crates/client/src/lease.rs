@@ -112,15 +112,26 @@ impl Lease {
         capacity: u64,
         find: impl Fn(&ModelView) -> &Located,
     ) -> Result<Buffer> {
+        Ok(self.fetch_described(what, capacity, |view| (find(view), ())).await?.0)
+    }
+
+    /// Each try may pick another object, so `find` also says what it is that it has picked.
+    pub async fn fetch_described<T>(
+        &self,
+        what: &str,
+        capacity: u64,
+        find: impl Fn(&ModelView) -> (&Located, T),
+    ) -> Result<(Buffer, T)> {
         let client = self.client();
         let attempt = |view: Arc<ModelView>| {
-            let Located { object, holders } = find(&view).clone();
+            let (located, description) = find(&view);
+            let Located { object, holders } = located.clone();
             async move {
                 let holders = client.best_first(&holders);
                 let reads = holders.into_iter().map(|peer| client.read(peer, object, capacity));
                 let hedge = Duration::from_millis(300 + object.bytes / 2_000);
                 let read = first_answer(&*client.runtime, hedge, reads.collect()).await;
-                read.map_err(|why| {
+                read.map(|bytes| (bytes, description)).map_err(|why| {
                     Error::unavailable(format!("no copy of {what} can be reached; {why}"))
                 })
             }
