@@ -1,12 +1,20 @@
-//! The examples in `docs/cluster.md` work as they are written.
+//! The examples in the README and `docs/cluster.md` work as they are written.
 
 use std::{env, iter, path::Path, process::Command};
 
 use crate::harness::Scratch;
 
 #[test]
-fn every_example_runs() {
-    let guide = include_str!("../../../../docs/cluster.md");
+fn every_example_in_the_readme_runs() {
+    run_examples(include_str!("../../../../README.md"));
+}
+
+#[test]
+fn every_example_in_the_guide_runs() {
+    run_examples(include_str!("../../../../docs/cluster.md"));
+}
+
+fn run_examples(guide: &str) {
     let examples = guide.split("```sh\n").skip(1).filter_map(|rest| rest.split("```").next());
     let script: String = examples.collect();
     assert!(script.contains("rotamax submit"));
