@@ -12,6 +12,7 @@ yardstick for the cluster's. It needs only Python's standard library.
 import argparse
 import json
 import shlex
+import signal
 import statistics
 import sys
 from pathlib import Path
@@ -58,6 +59,8 @@ def describe(name: str, run: Run, calm_seconds: float | None) -> str:
 
 def main() -> None:
     args = options()
+    # Unwind, so that the cluster and any busy loops are ended too.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     workload = Workload(args.binary, args.scratch, args.rows, args.features, args.classes, args.nnz, args.data_seed, shlex.split(args.job))
     yardstick = workload.trained(threads=args.nodes)
     print(f"train: epochs {' '.join(format(epoch['seconds'], '.1f') for epoch in yardstick['epochs'])}", flush=True)

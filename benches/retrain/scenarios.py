@@ -13,6 +13,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from pathlib import Path
 
 from cluster import CORES, Cluster
 
@@ -84,6 +85,13 @@ def crowded_core(cluster: Cluster) -> Iterator[list[int]]:
             loop.wait()
 
 
+def share_of_core(pid: int) -> float:
+    """Of the time that its busiest thread has wanted to run, the part in which it did."""
+    threads = Path(f"/proc/{pid}/task").glob("*/schedstat")
+    ran, waited = max([int(field) for field in thread.read_text().split()[:2]] for thread in threads)
+    return ran / (ran + waited)
+
+
 def calm(cluster: Cluster) -> Run:
     cluster.up()
     return timed(cluster)
@@ -91,9 +99,15 @@ def calm(cluster: Cluster) -> Run:
 
 def slow_cpu(cluster: Cluster) -> Run:
     cluster.up()
+    pid = cluster.pid(cluster.workers()[0])
+
+    def measure(watch: Watch) -> str | None:
+        if watch.until(0.9):
+            return f"; the slow node got {share_of_core(pid):.2f} of a core"
+
     with crowded_core(cluster) as core:
-        pin(cluster.pid(cluster.workers()[0]), core)
-        return timed(cluster)
+        pin(pid, core)
+        return timed(cluster, measure)
 
 
 def slow_link(cluster: Cluster) -> Run:
