@@ -18,9 +18,7 @@ pub enum Request {
     /// Reply `()`, then the sender's bytes, then reply `()` once they are stored.
     Write { object: Object, durability: Durability, pin: Pin },
     /// Reply `()` when there is room, then the sender's bytes, then reply `()`.
-    HandOff { stamp: Stamp, bytes: u64, home: crate::Peer },
-    /// Reply with how many class blocks are at this generation's seat.
-    Backlog(Ticket),
+    HandOff { stamp: Stamp, bytes: u64 },
     /// Reply `()` when there is room, then the sender's queries, then reply `Scores`.
     Score(ScoreRequest),
 }

@@ -35,11 +35,3 @@ impl Default for Timeouts {
         }
     }
 }
-
-/// An experiment: `ROTAMAX_STRAGGLERS=queue` never cuts slices again, and `hop` also joins all the
-/// rings into one in which a block goes to the least busy holder of the next slice.
-pub fn straggler_experiment(name: &str) -> bool {
-    static CHOSEN: std::sync::LazyLock<Option<String>> =
-        std::sync::LazyLock::new(|| std::env::var("ROTAMAX_STRAGGLERS").ok());
-    CHOSEN.as_deref() == Some(name)
-}

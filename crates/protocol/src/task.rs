@@ -95,8 +95,8 @@ pub struct Seat {
     pub example_blocks: Vec<Located>,
     /// How many class blocks may be here at once.
     pub buffers: u32,
-    /// The members that hold the next slice.
-    pub next: Vec<Peer>,
+    /// The member that holds the next slice.
+    pub next: Peer,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc};
 
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_host::Connection;
-use rotamax_protocol::{Failure, Lap, Peer, Report, Request, SavedBlock, Stamp, Ticket};
+use rotamax_protocol::{Failure, Lap, Report, Request, SavedBlock, Stamp, Ticket};
 use rotamax_schedule::ClassBlock;
 use tokio::sync::oneshot;
 
@@ -43,10 +43,10 @@ impl Node {
         let mut buffer = self
             .visit(&batch, class_block, arrival, start..seat.slice.end, ClassBlock::pack)
             .await?;
-        if !seat.next.contains(&self.spec.peer) {
+        if seat.next != self.spec.peer {
             let (home, homecoming) = oneshot::channel();
             batch.homecomings.lock().unwrap().insert(class_block, home);
-            self.hand_on(&batch, class_block, berth, buffer, self.spec.peer.clone()).await?;
+            self.hand_on(&batch, class_block, berth, buffer).await?;
             (berth, buffer) = homecoming.await.map_err(|_| Error::fenced("the batch is over"))?;
         }
         let (finishing, epoch) = (seat.clone(), batch.epoch);
@@ -119,32 +119,15 @@ impl Node {
         class_block: u32,
         berth: Berth,
         packed: Buffer,
-        home: Peer,
     ) -> Result<(), Failure> {
         let seat = &batch.seat;
-        let next = &match &seat.next[..] {
-            [only] => only.clone(),
-            holders if holders.contains(&home) => home.clone(),
-            holders => {
-                let request = Request::Backlog(seat.generation);
-                let asks =
-                    holders.iter().map(|peer| self.dialer.call::<usize>(&peer.address, &request));
-                let backlogs = futures::future::join_all(asks).await;
-                let turn = self.runtime.random() as usize % holders.len();
-                let load = |&index: &usize| {
-                    (backlogs[index].clone().unwrap_or(usize::MAX), (index + turn) % holders.len())
-                };
-                holders[(0..holders.len()).min_by_key(load).expect("there is a holder")].clone()
-            }
-        };
         let request = Request::HandOff {
             stamp: Self::stamp(batch, class_block, seat.slice.end),
             bytes: packed.len() as u64,
-            home,
         };
         let send = async {
             let link = seat.link.lock().await;
-            let (mut conversation, ()) = self.dialer.open(&next.address, &request).await?;
+            let (mut conversation, ()) = self.dialer.open(&seat.next.address, &request).await?;
             let began = self.runtime.now();
             conversation.sender.send_bytes(&packed).await?;
             // The next block may follow while the end of this one is still on the wire.
@@ -154,7 +137,7 @@ impl Node {
             conversation.end();
             Ok(())
         };
-        send.await.map_err(|error| blame(next, error))?;
+        send.await.map_err(|error| blame(&seat.next, error))?;
         batch.spend(|spent| spent.handed_on_bytes += packed.len() as u64);
         seat.give_back(berth, packed);
         Ok(())
@@ -185,7 +168,6 @@ impl Node {
         connection: &mut Connection,
         stamp: Stamp,
         bytes: u64,
-        home: Peer,
     ) -> Result<()> {
         let make_room = async { self.expecting(stamp, bytes)?.seat.berth().await };
         let (berth, mut buffer) = match connection.keep_waiting(make_room).await? {
@@ -200,7 +182,7 @@ impl Node {
         // Checked again: it may have been fenced off, or have come by another way, in the meantime.
         let taken = self
             .expecting(stamp, bytes)
-            .map(|batch| self.take_in(batch, stamp.class_block, berth, buffer, home));
+            .map(|batch| self.take_in(batch, stamp.class_block, berth, buffer));
         connection.reply(taken).await
     }
 
@@ -210,7 +192,6 @@ impl Node {
         class_block: u32,
         berth: Berth,
         buffer: Buffer,
-        home: Peer,
     ) {
         if let Some(home) = batch.homecomings.lock().unwrap().remove(&class_block) {
             return drop(home.send((berth, buffer)));
@@ -222,7 +203,7 @@ impl Node {
                 .visit(&batch, class_block, Arrival::Packed(buffer), slice, ClassBlock::pack)
                 .await
             {
-                Ok(packed) => node.hand_on(&batch, class_block, berth, packed, home).await,
+                Ok(packed) => node.hand_on(&batch, class_block, berth, packed).await,
                 Err(error) => Err(error.into()),
             };
             if let Err(failure) = passed {

@@ -140,11 +140,8 @@ impl Node {
                 Box::pin(self.watchdog.guard(self.serve_write(connection, object, durability, pin)))
                     .await
             }
-            Request::Backlog(generation) => {
-                connection.reply(self.tasks.seats.get(generation).map(|seat| seat.backlog())).await
-            }
-            Request::HandOff { stamp, bytes, home } => {
-                Box::pin(self.serve_hand_off(connection, stamp, bytes, home)).await
+            Request::HandOff { stamp, bytes } => {
+                Box::pin(self.serve_hand_off(connection, stamp, bytes)).await
             }
             Request::Score(request) => {
                 Box::pin(self.watchdog.guard(self.serve_score(connection, request))).await

@@ -35,8 +35,7 @@ pub(crate) struct Seat {
     pub generation: Ticket,
     pub schedule: Schedule,
     pub slice: Range<u32>,
-    pub next: Vec<Peer>,
-    pub buffers: usize,
+    pub next: Peer,
     /// Class blocks leave one at a time, so that the first to be ready is the first to arrive.
     pub link: tokio::sync::Mutex<()>,
     residents: Vec<Arc<Resident>>,
@@ -87,10 +86,6 @@ impl Seat {
                 Buffer::zeroed(self.schedule.layout().block_buffer_bytes as usize)
             }),
         ))
-    }
-
-    pub fn backlog(&self) -> usize {
-        self.buffers - self.free_buffers.available_permits()
     }
 
     pub fn give_back(&self, berth: Berth, buffer: Buffer) {
@@ -170,11 +165,7 @@ impl Batch {
     pub fn seal(&self, class_blocks: &[u32]) -> Result<(Buffer, Spent)> {
         let mut ledger = self.ledger.lock().unwrap();
         let whole = ledger.tiles.values().all(|&tiles| tiles == self.seat.slice.len());
-        let tally = ledger.tally.take().filter(|_| {
-            whole
-                && (rotamax_protocol::straggler_experiment("hop")
-                    || ledger.tiles.keys().eq(class_blocks))
-        });
+        let tally = ledger.tally.take().filter(|_| whole && ledger.tiles.keys().eq(class_blocks));
         let tally = tally.ok_or_else(|| {
             Error::damaged(format!("batch {} has other mass than its laps'", self.ticket))
         })?;
@@ -218,7 +209,6 @@ impl Node {
             schedule,
             slice: order.slice,
             next: order.next,
-            buffers: order.buffers as usize,
             link: tokio::sync::Mutex::new(()),
             residents,
             starts,

@@ -289,9 +289,8 @@ impl Pass {
             while start < next.start {
                 turn += 1;
                 let ring = rings[turn % rings.len()];
-                let holders = ring.places_of(start);
-                let place = holders[turn % holders.len()];
-                let length = place.plan.slice.len().div_ceil(rings.len() * holders.len()) as u32;
+                let place = ring.place_of(start);
+                let length = place.plan.slice.len().div_ceil(rings.len()) as u32;
                 let blocks = start..(start + length).min(place.plan.slice.end).min(next.start);
                 start = blocks.end;
                 let rows = shape.rows.div_ceil(shape.example_blocks.into()) * blocks.len() as u64;

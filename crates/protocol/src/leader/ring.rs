@@ -80,8 +80,8 @@ impl Ring {
         (!self.retiring && self.batches[newest].seals.is_empty()).then_some(newest)
     }
 
-    pub fn places_of(&self, example_block: u32) -> Vec<&Place> {
-        self.places.iter().filter(|place| place.plan.slice.contains(&example_block)).collect()
+    pub fn place_of(&self, example_block: u32) -> &Place {
+        &self.places[self.places.partition_point(|place| place.plan.slice.end <= example_block)]
     }
 
     pub fn poll(&mut self, cluster: &Cluster, news: &mut News) -> Result<(), Fault> {

@@ -117,9 +117,6 @@ impl Training {
     /// Between epochs: replaces the rings if their nodes and `free` would do clearly better cut
     /// another way. This is where a straggler gets a smaller slice, or none.
     pub fn recut(&mut self, cluster: &mut Cluster, history: &History, free: &[NodeName]) {
-        if crate::straggler_experiment("queue") || crate::straggler_experiment("hop") {
-            return;
-        }
         let nodes: Vec<NodeName> = self.nodes().chain(free).cloned().collect();
         let candidates = self.candidates(cluster, &nodes, Horizon::Lasting);
         let problem = self.problem(history, self.ring_limit);
@@ -134,22 +131,7 @@ impl Training {
     }
 
     fn form(&mut self, cluster: &mut Cluster, placement: Placement, nodes: &[NodeName]) {
-        let mut rings = placement.rings;
-        if crate::straggler_experiment("hop") {
-            // Every holder of a slice holds just what the first of the shortest rings would.
-            let first =
-                rings.iter().min_by_key(|ring| ring.len()).expect("there is a ring").clone();
-            let seats = rings.iter().flat_map(|ring| ring.iter().enumerate());
-            let mut joined: RingPlan = seats
-                .map(|(place, seat)| SeatPlan {
-                    candidate: seat.candidate,
-                    ..first[place % first.len()].clone()
-                })
-                .collect();
-            joined.sort_by_key(|seat| seat.slice.start);
-            rings = vec![joined];
-        }
-        for plan in rings {
+        for plan in placement.rings {
             let place = |plan: SeatPlan| {
                 let member = &cluster.members[&nodes[plan.candidate]];
                 let session = member.session.expect("only nodes that are up are seated");
@@ -176,9 +158,7 @@ impl Training {
     pub fn seat_members(&mut self, cluster: &mut Cluster) {
         for ring in self.rings.iter_mut().filter(|ring| !ring.seated) {
             for index in 0..ring.places.len() {
-                let end = ring.places[index].plan.slice.end % self.footprint.example_blocks();
-                let next = ring.places.iter().filter(|place| place.plan.slice.start == end);
-                let next = next.map(|place| place.peer.clone()).collect();
+                let next = ring.places[(index + 1) % ring.places.len()].peer.clone();
                 let place = &mut ring.places[index];
                 if place.seat.is_some() || !cluster.spread(self.data.stats, place.node()) {
                     continue;
