@@ -89,15 +89,19 @@ class Bed:
             node.signal(signal.SIGSTOP)
         for host in self.hosts:
             host.kill()
-            panics = re.findall(
-                r"panicked at.*|^panic:.*", host.log.read_text(errors="replace"), re.M
-            )
-            # This is how etcd says that its disk is behind what it acknowledged: once for each.
-            behind = [each for each in panics if each.startswith("panic: tocommit(")]
-            allowed = behind[: self.rollbacks.count(host)]
-            self.expect(f"{host} does not panic: {panics[:3]}", panics == allowed)
+            panics = self._unexplained_panics(host)
+            self.expect(f"{host} does not panic: {panics[:3]}", not panics)
         for watcher in self.watchers.values():
             watcher.scan()
+
+    def _unexplained_panics(self, host: Host) -> list[str]:
+        """A panic is how etcd refuses a full disk, and one that is behind what it acknowledged."""
+        log = host.log.read_text(errors="replace")
+        ours = re.findall(r"panicked at.*\n.*", log)
+        etcd = re.findall(r"^.*\npanic:.*", log, re.M)
+        behind = [each for each in etcd if "panic: tocommit(" in each]
+        others = [each for each in etcd if each not in behind and "no space left" not in each]
+        return ours + others + behind[self.rollbacks.count(host) :]
 
     def record_references(self):
         for watcher in self.watchers.values():

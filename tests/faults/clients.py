@@ -56,7 +56,7 @@ class Client:
             done = subprocess.run(
                 command, env=environment, capture_output=True, text=True, timeout=CALL_LIMIT_SECONDS
             )
-            status, output, error = done.returncode, done.stdout, done.stderr[-600:]
+            status, output, error = done.returncode, done.stdout, done.stderr
         except subprocess.TimeoutExpired:
             status, output, error = None, "", "hung"
         end = time.time()

@@ -21,6 +21,10 @@ def only_the_leader_writes(run: Run):
                 used.add(rest[0])
 
 
+def _laps(batch: dict) -> set[tuple[int, int]]:
+    return {(batch["epoch"], block) for block, _ in batch["laps"]}
+
+
 class _Ledger:
     """One job's live generations and batches."""
 
@@ -36,6 +40,10 @@ class _Ledger:
             yield f"{key} was accepted at {revision.number}, after {term}.{serial} was fenced off"
         if batch["epoch"] != self.committed + 1:
             yield f"{key} is of epoch {batch['epoch']}, and the counter was {self.committed}"
+        # A transaction may revoke a batch, and accept the laps that were run in its place.
+        for other in [k for k in self.batches if revision.changes.get(k, True) is None]:
+            if _laps(self.batches[other]) & _laps(batch):
+                del self.batches[other]
         self.batches[key] = batch
         blocks = [block for block, _ in self.accepted(batch["epoch"])]
         if len(blocks) != len(set(blocks)):
