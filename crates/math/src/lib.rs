@@ -23,6 +23,6 @@ pub use hash::{hash_words, mix};
 pub use kernel::{Kernel, MAX_WIDTH};
 pub use mass::{Normalizer, Tally};
 pub use rows::{FeatureNumber, RowHead, Rows};
-pub use storage::Form;
+pub use storage::{Form, suit_counts};
 pub use tile::{Rates, Tile};
 pub use weights::prefetch;

@@ -17,10 +17,19 @@ const MAX_COUNT: f32 = 32_000.0;
 /// Weights are converted in place, through a buffer of this many.
 const CHUNK: usize = 1024;
 
+/// Whether counts may be used with these values and spacings.
+///
+/// A row's sum is taken in counts, and only then multiplied by the spacing. That gives the bits of
+/// the sum in floats unless either underflows or overflows, which these bounds rule out.
+pub fn suit_counts(numbers: &[f32]) -> bool {
+    let suits = |size: f32| (size == 0.0) | ((size >= 1e-12) & (size <= 1e12));
+    numbers.iter().fold(true, |all, number| all & suits(number.abs()))
+}
+
 /// What a slice of weights holds at the moment.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Form {
-    /// `f32`s, which the next tile may turn into counts.
+    /// `f32`s, which the next tile may turn into counts. See [`suit_counts`].
     Fresh,
     /// `f32`s, for good.
     Floats,
@@ -75,7 +84,9 @@ pub(crate) trait Storage<V: Vector, const N: usize> {
     type Element;
 
     fn elements(&self) -> &[Self::Element];
+    /// The weights are these times [`Self::unit`].
     fn decode(&self, row: &[Self::Element]) -> Lanes<V, N>;
+    fn unit(&self) -> f32;
     /// Whether `change · x` can be added, for any `x` with this `‖x‖²`.
     fn has_room(&self, change: Lanes<V, N>, squared_norm: f32) -> bool;
     fn add(&mut self, feature: usize, change: Lanes<V, N>);
@@ -94,6 +105,11 @@ impl<V: Vector, const N: usize> Storage<V, N> for Floats<'_> {
     #[inline(always)]
     fn decode(&self, row: &[f32]) -> Lanes<V, N> {
         Lanes::load(row)
+    }
+
+    #[inline(always)]
+    fn unit(&self) -> f32 {
+        1.0
     }
 
     #[inline(always)]
@@ -139,22 +155,26 @@ impl<V: Vector, const N: usize> Storage<V, N> for Counts<'_, V> {
 
     #[inline(always)]
     fn decode(&self, row: &[i16]) -> Lanes<V, N> {
-        Lanes::load_counts(row).mul(Lanes::splat(self.spacing))
+        Lanes::load_counts(row)
+    }
+
+    #[inline(always)]
+    fn unit(&self) -> f32 {
+        self.spacing
     }
 
     #[inline(always)]
     fn has_room(&self, change: Lanes<V, N>, squared_norm: f32) -> bool {
-        // The floor covers values whose squares are too small for an `f32`.
-        let largest = change.abs().largest().max_lane() * squared_norm.max(1e-36).sqrt();
+        let largest = change.abs().largest().max_lane() * squared_norm.sqrt();
         self.peak() + largest <= MAX_COUNT * self.spacing
     }
 
     #[inline(always)]
     fn add(&mut self, feature: usize, change: Lanes<V, N>) {
         let width = Lanes::<V, N>::WIDTH;
-        let sum = change.add(self.decode(&self.counts[feature * width..][..width]));
+        let row = &mut self.counts[feature * width..][..width];
+        let sum = Lanes::load_counts(row).mul_add(Lanes::splat(self.spacing), change);
         self.peaks = self.peaks.max(sum.abs().largest());
-        let counts = sum.mul(Lanes::splat(self.per_spacing));
-        counts.store_counts(&mut self.counts[feature * width..][..width]);
+        sum.mul(Lanes::splat(self.per_spacing)).store_counts(row);
     }
 }

@@ -87,7 +87,7 @@ unsafe fn gather_with<V: Vector, const N: usize, F: FeatureNumber>(
     if i == features.len() {
         add_nonzero!(i - 1, even);
     }
-    even.add(odd)
+    even.add(odd).mul(Lanes::splat(weights.unit()))
 }
 
 /// `W += change · x`. The row has just been gathered, so its weights are in the cache.

@@ -6,7 +6,7 @@
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_math::{FeatureNumber, RowHead, Rows};
+use rotamax_math::{FeatureNumber, RowHead, Rows, suit_counts};
 
 const MAGIC: [u8; 8] = *b"rmxrows1";
 pub(crate) const HEADER_BYTES: usize = size_of::<Header>();
@@ -39,6 +39,8 @@ impl Header {
 pub struct ExampleBlock {
     header: Header,
     buffer: Buffer,
+    /// Whether its values allow the kernel to hold weights as counts.
+    pub(crate) suits_counts: bool,
 }
 
 pub(crate) enum AnyRows<'a> {
@@ -53,12 +55,13 @@ impl ExampleBlock {
         if header.magic != MAGIC || header.block_bytes() != buffer.len() as u128 {
             return Err(damaged());
         }
-        let block = Self { header, buffer };
+        let mut block = Self { header, buffer, suits_counts: false };
         let (heads, values, numbers) = block.sections();
         let sound = match feature_bytes(header.features) {
             2 => is_sound::<u16>(heads, values, cast_slice(numbers), header.features),
             _ => is_sound::<u32>(heads, values, cast_slice(numbers), header.features),
         };
+        block.suits_counts = suit_counts(values);
         if sound { Ok(block) } else { Err(damaged()) }
     }
 
@@ -208,7 +211,8 @@ impl ExampleBlockBuilder {
             buffer[end..][..section.len()].copy_from_slice(section);
             end += section.len();
         }
+        let suits_counts = suit_counts(&self.values);
         *self = Self::new(self.features);
-        ExampleBlock { header, buffer }
+        ExampleBlock { header, buffer, suits_counts }
     }
 }

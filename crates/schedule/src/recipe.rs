@@ -1,7 +1,7 @@
 //! The recipe: where training starts, how fast each tile learns, and what ends an epoch.
 
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_math::{FeatureNumber, Form, Rates, Rows, Tile, hash_words, ln};
+use rotamax_math::{FeatureNumber, Form, Rates, Rows, Tile, hash_words, ln, suit_counts};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -177,6 +177,10 @@ impl Schedule {
         normalizers: &[Normalizer],
         tallies: &mut [Tally],
     ) {
+        if !(self.counts_pay() && examples.suits_counts && suit_counts(&[block.header.spacing])) {
+            block.floats_mut();
+            block.form = Form::Floats;
+        }
         let at = (epoch, example_block);
         match examples.any_rows() {
             AnyRows::Narrow(rows) => self.run_rows(at, block, rows, normalizers, tallies),
@@ -195,9 +199,6 @@ impl Schedule {
         let (class_block, first_class) = (block.index(), block.classes().start);
         let spacing = block.header.spacing;
         let Parts { intercepts, weights, form, scale } = block.parts_mut();
-        if *form == Form::Fresh && !self.counts_pay() {
-            *form = Form::Floats;
-        }
         self.kernel.run(Tile {
             rows,
             normalizers,
