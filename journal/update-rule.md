@@ -85,3 +85,9 @@ The last two are ill-conditioned. The third gets worse with more epochs, and its
 penalty pulls it back, and stale normalizers hold it wherever noise has pushed it. Removing it would take
 a sum across class blocks. A smaller step helps: with `balanced` and 1,000 epochs, step 4 gave 1.9922 and
 step 1 gave 1.9205, where L-BFGS gives 1.9189.
+
+## Warm start
+
+A parent has weights but no normalizers for this week's rows. So a warm start's first epoch runs with a
+step of zero, and only measures them. It is an ordinary epoch, and a cluster needs no special phase for it.
+From a parent trained on 90% of WordNet's rows (top-1 51.83), two further epochs reached 52.96.
