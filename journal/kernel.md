@@ -17,10 +17,10 @@ itself. So each non-zero prefetches the weights of one further on. CPU nanosecon
 
 | Non-zeros ahead | none | 16 | 32 | 80 | **128** | 200 | 320 | Bare loop |
 |---|---|---|---|---|---|---|---|---|
-| 50,000 features, 40 a row | 302 | 274 | 194 | 130, 136 | 127, 116 | 122 | 167 | 145 to 186 |
+| 50,000 features, 40 a row | 302 | 274 | 194 | 130, 136 | 127, 116 | 122 | 167 | 145 to 224 |
 | 2 million features, 13 a row | 334 | | 161 | | 138 | 136 | | 101 to 111 |
 
-Prefetching only a row's first cache line was no better than not prefetching. Prefetching into L2
+Prefetching only a row's first cache line lost most of the gain. Prefetching into L2
 alone, and prefetching the example block (with or without the non-temporal hint), gained nothing.
 
 ## Weights as 16-bit counts

@@ -22,7 +22,7 @@ const CHUNK: usize = 1024;
 /// A row's sum is taken in counts, and only then multiplied by the spacing. That gives the bits of
 /// the sum in floats unless either underflows or overflows, which these bounds rule out.
 pub fn suit_counts(numbers: &[f32]) -> bool {
-    let suits = |size: f32| (size == 0.0) | ((size >= 1e-12) & (size <= 1e12));
+    let suits = |size: f32| (size == 0.0) | (1e-12..=1e12).contains(&size);
     numbers.iter().fold(true, |all, number| all & suits(number.abs()))
 }
 

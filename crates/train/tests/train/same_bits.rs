@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, fmt::Write, num::NonZero};
 
 use proptest::prelude::*;
-use rotamax_base::ErrorKind;
-use rotamax_schedule::{ClassWeight, Config, Kernel};
+use rotamax_base::{Buffer, Digest, ErrorKind};
+use rotamax_schedule::{ClassBlock, ClassWeight, Config, Kernel, Schedule, Tally};
 use rotamax_train::{Machine, Options};
 
 use crate::rows::{Bench, contents, epochs, synth_text};
@@ -125,6 +125,29 @@ fn weights_that_outgrow_their_counts_keep_their_bits() {
             &bench,
             &Config { epochs, c, block_width: Some(width), ..Config::default() },
         );
+    }
+}
+
+#[test]
+fn handing_a_block_on_after_every_tile_changes_nothing() {
+    let bench = Bench::of(&synth_text(3000, 100, 70));
+    let data = rotamax_data::ingest(&bench.data, &Default::default()).unwrap();
+    for c in [None, Some(0.1)] {
+        let config = Config { c, block_width: Some(32), ..Config::default() };
+        let schedule = Schedule::new(&config, data.catalogue().stats()).unwrap();
+        let lap = |hand_on: fn(ClassBlock) -> ClassBlock| {
+            let mut block = schedule.initial_block(0, Buffer::zeroed(0));
+            for index in schedule.layout().lap(0) {
+                let examples = data.block(index).unwrap();
+                let normalizers = schedule.initial_normalizers(&examples);
+                let mut found = vec![Tally::default(); examples.rows()];
+                schedule.run_tile(1, &mut block, index, &examples, &normalizers, &mut found);
+                block = hand_on(block);
+            }
+            schedule.finish_lap(1, &mut block);
+            Digest::of(&block.pack())
+        };
+        assert_eq!(lap(|block| ClassBlock::unpack(block.pack()).unwrap()), lap(|block| block));
     }
 }
 
