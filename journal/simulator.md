@@ -44,6 +44,30 @@ Features are unified across a workspace, so one could leak into a release build.
 | `fsync-off` | 497 | promise 1 |
 | `mass-twice` | 455 | promise 2 |
 
+## 100,000 seeds
+
+Seeds 0 to 99,999 at 1a8cb95, with debug assertions on: **no violation and no hang**, in one run.
+It took 15 minutes on 10 threads at a load of about 115 on 32 cores, which was 48 ms of CPU a seed,
+and covered 594 simulated hours. Those seeds have 2 to 60 nodes. The tests run the first 5,000, and
+one seed and one story with 1,000 nodes.
+
+| What happened | Count |
+|---|---|
+| Jobs submitted, and done | 177,276 and 147,656 |
+| Jobs refused, and failed because their data was destroyed | 1,472 and 9,458 |
+| Epochs committed, and batches accepted | 381,691 and 828,037 |
+| Queries, and views of a job, checked against the reference | 250,200 and 607,437 |
+| Large faults, of 22 kinds, each over 17,000 times | 406,839 |
+| Of those, while a job was running, and on an aimed moment | 233,347 and 82,640 |
+| Faults that lasted until the jobs were done | 5,625 |
+| Messages stalled, connections reset, bits flipped on the wire, connections replayed | 85,707, 80,799, 78,378 and 120,239 |
+| etcd requests with an unknown outcome, stale reads, failed fsyncs | 190,535, 72,309 and 115,156 |
+| Elections | 198,986 |
+| Rejected: a deposed leader's transactions, hand-offs, writes, results | 20,206, 45,181, 12,569 and 173,832 |
+| Damaged copies found, batches revoked, epochs whose rebuild began | 48,363, 44,051 and 28,415 |
+
+Only about a fifth of the faults met their moment. The others were not aimed, or none came within two seconds.
+
 ## What it does not show
 
 - Blocking work runs in one step, so it has no races inside it, and a disk cannot hang halfway.
