@@ -29,3 +29,13 @@ includes the larger τ of the [update rule](update-rule.md).
 **A wrong guess.** We expected the byte conversion to be the cost of packing. It was the scan for rows
 of zeros, which the compiler had vectorised across rows, with gathers: packing and the L2 fold took 31%
 of a WordNet job. Comparing a row's bytes with zeros instead brought them to 14%.
+
+## What admission may assume
+
+Admission counted every epoch's blocks as dense. A job of a million rows, 2,400 classes and an index of two
+million features was refused for want of 45.3 GiB of disk; let in, it stored 0.8 GiB. Rows of zeros cannot be
+counted beforehand, but large weights can be bounded: all the updates of a job together move the weights by at
+most about `16 × epochs²` spacings for each non-zero. That assumes that a row's gradients add up to 2 at most,
+which stale normalizers can break, so it is an argument and not a proof. The floor is therefore half the dense
+size, where a block with no zero rows and no large weights takes a quarter. Were it ever wrong, the job would
+wait for room and say so.

@@ -116,6 +116,7 @@ impl JobPlan {
             submission: NewJob { name, rings, replicas, keep_epochs, ..defaults },
             example_blocks: examples.iter().map(|block| Digest::of(block.as_bytes())).collect(),
             needs: Needs {
+                warm_start: parent.is_some(),
                 footprint: Footprint::estimated(layout),
                 epochs,
                 replicas,

@@ -107,6 +107,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let RoomArgs { rings, replicas, keep_epochs } = args.room;
     let footprint = Footprint::estimated(layout);
     let needs = Needs {
+        warm_start: config.parent.is_some(),
         footprint,
         upload_bytes: args.upload.map_or(0, |size| size.0),
         epochs: config.last_epoch(),

@@ -103,6 +103,7 @@ impl Job {
         };
         let upload_bytes = self.uploads().map(|object| object.bytes).sum();
         Needs {
+            warm_start: config.parent.is_some(),
             footprint,
             epochs: self.planned_epochs(),
             replicas,

@@ -24,6 +24,7 @@ pub struct Needs {
     pub epochs: u32,
     pub replicas: u8,
     pub keep_epochs: bool,
+    pub warm_start: bool,
     pub rings: Option<u32>,
     /// The files that the client streamed in. They are kept until the example blocks are saved.
     pub upload_bytes: u64,
@@ -44,13 +45,26 @@ impl Needs {
         u64::from(layout.class_blocks).saturating_mul(layout.block_buffer_bytes)
     }
 
+    /// The most that one epoch's packed blocks are taken to need.
+    ///
+    /// A weight packs into a byte unless it has moved by more than 127 spacings of the grid. Each
+    /// visit to a non-zero moves its feature's weights by `16 × epochs` spacings in all, at most, on
+    /// average over the job. So where weights far outnumber non-zeros, few of them can be large.
+    /// A parent's weights may be anything.
+    pub fn stored_weights_bytes(&self) -> u64 {
+        let (dense, epochs) = (self.weights_bytes(), u64::from(self.epochs.max(10)));
+        let large = self.footprint.layout.shape.nonzeros.saturating_mul(epochs * epochs / 8);
+        let packed = (dense / 3).saturating_add(large.saturating_mul(size_of::<f32>() as u64));
+        if self.warm_start { dense } else { packed.clamp(dense / 2, dense) }
+    }
+
     /// Every copy of what stays on disk once the job is done.
     pub fn final_disk_bytes(&self) -> u64 {
         let shape = self.footprint.layout.shape;
         let models = if self.keep_epochs { u64::from(self.epochs) } else { 1 };
         let normalizers = shape.rows * size_of::<Normalizer>() as u64 * u64::from(self.epochs);
         let catalogue = u64::from(shape.features) * 16 + u64::from(shape.classes) * 64;
-        let weights = self.weights_bytes().saturating_mul(models);
+        let weights = self.stored_weights_bytes().saturating_mul(models);
         self.on_disk(weights.saturating_add(shape.data_bytes() + catalogue + normalizers))
     }
 
@@ -60,7 +74,7 @@ impl Needs {
         let layout = self.footprint.layout;
         let batches = u64::from(BATCHES_PER_EPOCH.min(layout.class_blocks));
         let mass = layout.shape.rows * size_of::<Tally>() as u64 * batches;
-        let next_epoch = if self.keep_epochs { 0 } else { self.weights_bytes() };
+        let next_epoch = if self.keep_epochs { 0 } else { self.stored_weights_bytes() };
         let training = self.final_disk_bytes().saturating_add(self.on_disk(next_epoch + mass));
         training.max(self.on_disk(self.upload_bytes + 2 * layout.shape.data_bytes()))
     }
@@ -156,4 +170,36 @@ fn replicated_room_bytes(mut hosts: Vec<u64>, replicas: usize) -> u64 {
         .map(|largest| hosts[largest..].iter().sum::<u64>() / (replicas - largest) as u64)
         .min();
     one_copy.unwrap_or(0) * replicas as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_schedule::{Config, Layout, Shape};
+
+    use super::*;
+
+    fn needs(shape: Shape, warm_start: bool) -> Needs {
+        let footprint = Footprint::estimated(Layout::new(&Config::default(), shape));
+        Needs {
+            footprint,
+            epochs: 10,
+            replicas: 2,
+            keep_epochs: false,
+            warm_start,
+            rings: None,
+            upload_bytes: 0,
+        }
+    }
+
+    #[test]
+    fn only_weights_that_far_outnumber_the_nonzeros_count_as_less_than_dense() {
+        let titles = Shape::new(2_500_000, 32_500_000, 2_000_000, 2_400);
+        let (cold, warm) = (needs(titles, false), needs(titles, true));
+        assert_eq!(cold.stored_weights_bytes(), cold.weights_bytes() / 2);
+        assert!(cold.peak_disk_bytes() > 2 * cold.weights_bytes());
+        assert_eq!(warm.stored_weights_bytes(), warm.weights_bytes());
+
+        let small = needs(Shape::new(4_000_000, 160_000_000, 50_000, 8_000), false);
+        assert_eq!(small.stored_weights_bytes(), small.weights_bytes());
+    }
 }
