@@ -69,10 +69,6 @@ impl Link {
     pub fn sent_bytes(&self) -> u64 {
         self.outgoing.carried_bytes.load(Relaxed)
     }
-
-    pub fn received_bytes(&self) -> u64 {
-        self.incoming.carried_bytes.load(Relaxed)
-    }
 }
 
 /// One direction of a link.

@@ -223,18 +223,6 @@ impl ClassBlock {
         unpack_groups(&header, &mut buffer)?;
         Ok(Self { header: header.0, buffer, form: Form::Fresh })
     }
-
-    /// Unpacks a copy, in a buffer of its own.
-    pub fn from_packed(bytes: &[u8]) -> Result<Self> {
-        let header = PackedHeader::parse(bytes)?;
-        if bytes.len() != header.packed_bytes() {
-            return Err(damaged());
-        }
-        let mut buffer = Buffer::zeroed(header.unpacked_bytes());
-        buffer.set_len(bytes.len());
-        buffer.copy_from_slice(bytes);
-        Self::unpack(buffer)
-    }
 }
 
 /// Returns how many words at the start of `rows` now hold the groups.

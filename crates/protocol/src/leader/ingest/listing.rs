@@ -78,12 +78,8 @@ impl Ingest {
         Ok(None)
     }
 
-    fn list_local(
-        &mut self,
-        cluster: &mut Cluster,
-        paths: &[String],
-        expected: usize,
-    ) -> Result<Option<Parts>> {
+    /// True once every node that is up has said which parts it has.
+    fn ask_every_node(&mut self, cluster: &mut Cluster, paths: &[String]) -> Result<bool> {
         let mut all_answered = true;
         for node in cluster.circle.clone() {
             let slot = self.listing.local.entry(node.clone()).or_default();
@@ -105,7 +101,16 @@ impl Ingest {
             }
             all_answered &= slot.output.is_some();
         }
-        if !all_answered {
+        Ok(all_answered)
+    }
+
+    fn list_local(
+        &mut self,
+        cluster: &mut Cluster,
+        paths: &[String],
+        expected: usize,
+    ) -> Result<Option<Parts>> {
+        if !self.ask_every_node(cluster, paths)? {
             return Ok(None);
         }
         let answers = || {
