@@ -37,6 +37,7 @@ class Bed:
         run("mount", "-t", "tmpfs", "scratch", self._scratch)
         self.faults = 0
         self.rollbacks: list[Host] = []
+        self.filled: set[Host] = set()
         self.network = Network()
         where = (self.network, self._scratch, logs, self.recorder)
         self.nodes = [Host(f"node-{n}", *where) for n in range(6)]
@@ -51,7 +52,7 @@ class Bed:
             node: DiskWatcher(self.recorder, node.name, self.objects(node)) for node in self.nodes
         }
         self.history = History(self.recorder, self._etcd.split(","), self._credentials)
-        self.catalogue = Catalogue(binary, self._scratch)
+        self.catalogue = Catalogue(binary, self._scratch, seed)
         connection = self._credentials / "connection.toml"
         self.client = Client(binary, connection, self.catalogue, self.recorder)
         self.traffic = Traffic(self.client, seed)
@@ -100,7 +101,8 @@ class Bed:
         ours = re.findall(r"panicked at.*\n.*", log)
         etcd = re.findall(r"^.*\npanic:.*", log, re.M)
         behind = [each for each in etcd if "panic: tocommit(" in each]
-        others = [each for each in etcd if each not in behind and "no space left" not in each]
+        full = [each for each in etcd if "no space left" in each and host in self.filled]
+        others = [each for each in etcd if each not in behind + full]
         return ours + others + behind[self.rollbacks.count(host) :]
 
     def record_references(self):

@@ -56,7 +56,7 @@ def just_over_and_just_under(bed: Bed):
     short_memory, short_disk = (int(budget * (1 - MARGIN)) for budget in least)
     for lacking, budgets in (("memory", (short_memory, 600 * MIB)), ("disk", (memory, short_disk))):
         bed.start(*budgets, link_rate="1Gbit")
-        call = bed.client.submit(SPEC, f"over/{lacking}")
+        call = bed.client.submit(SPEC, f"over/{lacking}", too_large=True)
         refused = call["exit"] == 3 and lacking in call["error"] and "would fit" in call["error"]
         bed.expect(f"with 2% too little {lacking} it is refused: {call['error']}", refused)
 

@@ -49,8 +49,9 @@ def summarise_folder(model: Path) -> dict:
 
 
 class Catalogue:
-    def __init__(self, binary: Path, folder: Path):
+    def __init__(self, binary: Path, folder: Path, seed: int):
         self._binary, self._folder = binary, folder
+        self._data_seed = seed - 1  # Runs count from 1, and `synth` from 0.
 
     def _run(self, *args) -> str:
         done = subprocess.run(map(str, [self._binary, *args]), capture_output=True, text=True)
@@ -62,7 +63,8 @@ class Catalogue:
         folder = self._folder / f"data-{spec.rows}-{spec.features}-{spec.classes}-{spec.nnz}"
         if not folder.exists():
             shape = ["--rows", spec.rows, "--features", spec.features, "--classes", spec.classes]
-            self._run("synth", *shape, "--nnz", spec.nnz, "--parts", 6, "--out", folder)
+            shape += ["--nnz", spec.nnz, "--seed", self._data_seed]
+            self._run("synth", *shape, "--parts", 6, "--out", folder)
             lines = (folder / "test.svm").read_text().splitlines(keepends=True)
             for query, rows in enumerate(QUERY_ROWS):
                 (folder / f"query-{query}.svm").write_text("".join(lines[query : query + rows]))

@@ -48,7 +48,7 @@ class Client:
         path.write_text(re.sub(r"nodes = \[[^\]]*\]", f'nodes = ["{address}"]', text))
         return Client(self.binary, path, self.catalogue, self.recorder)
 
-    def _call(self, op: str, args: list, digest=_view, **context) -> dict:
+    def _call(self, op: str, args: list, digest=_view, out=None, **context) -> dict:
         command = [*map(str, [self.binary, *op.split(), *args]), "--json"]
         environment = os.environ | {"ROTAMAX_CLUSTER": str(self.connection)}
         start = time.time()
@@ -62,13 +62,15 @@ class Client:
         end = time.time()
         answer = digest(json.loads(output)) if status == 0 else None
         outcome = {"end": end, "exit": status, "answer": answer, "error": error if status else ""}
+        if out:
+            outcome["left"] = os.listdir(out)
         return self.recorder.add("call", t=start, op=op, args=command[1:], **outcome, **context)
 
-    def submit(self, spec: Spec, key: str, *options) -> dict:
+    def submit(self, spec: Spec, key: str, *options, too_large=False) -> dict:
         data = self.catalogue.data(spec) / "train"
         user = key.split("/")[0]
         args = [data, *spec.options(), "--user", user, "--key", key, "--name", key, *options]
-        return self._call("submit", args, spec=spec.name, key=key)
+        return self._call("submit", args, spec=spec.name, key=key, too_large=too_large)
 
     def status(self, job: Job) -> dict:
         call = self._call("status", [job.number], job=job.number)
@@ -91,8 +93,8 @@ class Client:
     def export(self, job: Job) -> dict:
         folder = Path(tempfile.mkdtemp())
         about = {"job": job.number, "spec": job.spec.name, "asked_epoch": None}
-        args = [job.number, "--out", folder / "model"]
-        call = self._call("export", args, lambda _: summarise_folder(folder / "model"), **about)
+        args = [job.number, "--out", model := folder / "model"]
+        call = self._call("export", args, lambda _: summarise_folder(model), folder, **about)
         shutil.rmtree(folder)
         return call
 

@@ -49,6 +49,18 @@ def the_counter_goes_back_in_etcd(events):
     _writes(events, "/progress")[-1][1][1]["committed_epoch"] = -1
 
 
+@caught_by("commits_are_final")
+def a_committed_page_is_replaced(events):
+    _, (key, page) = _writes(events, "/blocks/")[0]
+    _writes(events, "/epochs/")[-1][0]["changes"].append([key, page[::-1]])
+
+
+@caught_by("commits_are_final")
+def a_cancelled_job_goes_on(events):
+    call = _calls(events, "status", lambda view: view["committed_epoch"])[0]
+    events.append(call | {"op": "cancel", "answer": call["answer"] | {"committed_epoch": 0}})
+
+
 @caught_by("counter_never_goes_back_for_observers")
 def a_client_sees_an_old_counter(events):
     _calls(events, "status", lambda view: view["committed_epoch"])[-1]["answer"][
@@ -99,6 +111,14 @@ def a_destroyed_disk_is_not_made_up_for(events):
 def a_deposed_leader_writes(events):
     _, (key, ring) = _writes(events, "/rings/")[0]
     _writes(events, "/rings/")[-1][0]["changes"].append([key + "000", ring])
+
+
+@caught_by("only_the_leader_writes")
+def a_deposed_leader_repeats_itself(events):
+    _, (key, ring) = _writes(events, "/rings/")[0]
+    for event in (event for event in events if event["kind"] == "revision"):
+        event["changes"] = [each for each in event["changes"] if each != [key, None]]
+    _writes(events, "/rings/")[-1][0]["changes"].append([key, ring])
 
 
 @caught_by("one_writer_and_none_after_its_fence")
@@ -153,6 +173,26 @@ def a_job_never_ends(events):
 @caught_by("nothing_hangs_or_crashes")
 def a_command_hangs(events):
     _calls(events, "predict")[0].update(exit=None, answer=None)
+
+
+@caught_by("nothing_hangs_or_crashes")
+def a_command_gives_up_late(events):
+    _calls(events, "status")[-1]["end"] += 40
+
+
+@caught_by("nothing_hangs_or_crashes")
+def a_node_gives_up_for_no_reason(events):
+    events.append({"kind": "exit", "t": events[0]["t"], "host": "node-0", "status": 1})
+
+
+@caught_by("failures_are_as_documented")
+def a_job_that_fits_is_refused(events):
+    events.append(_calls(events, "submit")[0] | {"exit": 3, "answer": None})
+
+
+@caught_by("failures_are_as_documented")
+def a_failed_export_leaves_its_files(events):
+    _calls(events, "export")[0].update(exit=1, answer=None, left=[".model.partial"])
 
 
 @caught_by("memory_stays_within_budget")

@@ -136,6 +136,7 @@ def old_disk(bed: Bed, victim: Host):
 @contextmanager
 def full_disk(bed: Bed, victim: Host):
     bed.note("full disk", [victim])
+    bed.filled.add(victim)
     over = threading.Event()
 
     def keep_full():

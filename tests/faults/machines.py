@@ -32,7 +32,7 @@ def traffic(args):
     recorder = Recorder(args.out, "clients")
     History(recorder, args.etcd.split(","), args.credentials)
     scratch = Path(tempfile.mkdtemp())
-    catalogue = Catalogue(args.binary, scratch)
+    catalogue = Catalogue(args.binary, scratch, args.seed)
     client = Client(args.binary, args.credentials / "connection.toml", catalogue, recorder)
     lone = [client.through(address, scratch) for address in args.through]
     users = Traffic(client, args.seed)

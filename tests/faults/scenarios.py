@@ -312,6 +312,19 @@ def both_copies_lost(bed: Bed):
 
 
 @scenario
+def three_copies(bed: Bed):
+    """With `--replicas 3` the checker demands three machines, and any two disks may go at once."""
+    bed.start()
+    job = _frozen_in_training(bed, replace(SPECS[0], epochs=30), "three/0", "--replicas", 3)
+    copies = bed.copies_of(bed.job_state(job.number, "data")["example_blocks"][0]["digest"])
+    first, second, *_ = dict.fromkeys(node for node, _ in copies)
+    with harm.empty_disk(bed, first), harm.empty_disk(bed, second):
+        harm.thaw(bed.nodes)
+        bed.expect_progress("with two disks gone")
+    bed.expect_soon("the job ends", lambda: bed.client.status(job) and job.state == "done", 0.3)
+
+
+@scenario
 def lost_beyond_rebuilding(bed: Bed):
     bed.start_with_traffic()
     job = _frozen_in_training(bed, replace(SPECS[0], rows=11_000, epochs=30), "doomed/0")
@@ -327,8 +340,8 @@ def lost_beyond_rebuilding(bed: Bed):
     bed.client.delete(job)
 
 
-def _frozen_in_training(bed: Bed, spec, key: str) -> Job:
-    job = bed.traffic.submit(spec, key)
+def _frozen_in_training(bed: Bed, spec, key: str, *options) -> Job:
+    job = bed.traffic.submit(spec, key, *options)
     bed.expect_soon("it trains", lambda: bed.job_state(job.number, "epochs/2"), every=0.005)
     harm.freeze(bed.nodes)
     time.sleep(0.5)  # For a commit that was on its way.

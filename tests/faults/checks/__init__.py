@@ -8,6 +8,7 @@ from .run import Run
 CHECKS = [
     counter.etcd_has_one_history,
     counter.counter_rises_by_whole_commits,
+    counter.commits_are_final,
     counter.counter_never_goes_back_for_observers,
     saved.saved_means_two_machines,
     saved.lost_copies_are_made_again,
@@ -18,6 +19,7 @@ CHECKS = [
     jobs.accepted_jobs_are_never_lost,
     jobs.one_key_gives_one_job,
     jobs.jobs_finish_and_can_be_read,
+    jobs.failures_are_as_documented,
     jobs.nothing_hangs_or_crashes,
     jobs.memory_stays_within_budget,
     jobs.expectations_were_met,

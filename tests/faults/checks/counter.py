@@ -38,6 +38,22 @@ def counter_rises_by_whole_commits(run: Run):
                 yield f"job {job}'s counter rose to {new} without a commit at {revision.number}"
 
 
+def commits_are_final(run: Run):
+    """Nothing replaces a committed epoch's blocks or summary, and none follows a `cancel`."""
+    for revision in run.revisions:
+        for key, value in revision.changes.items():
+            job, kind, rest = job_key(key)
+            if kind in ("blocks", "epochs") and value is not None:
+                commit = run.jobs[job].commits.get(int(rest[0]))
+                if commit and commit.revision < revision.number:
+                    yield f"{key} was replaced at revision {revision.number}, after its commit"
+    for call in run.calls("cancel"):
+        if (view := call["answer"]) and view["committed_epoch"] + 1 in run.jobs[
+            view["job"]
+        ].commits:
+            yield f"job {view['job']} went on after cancel showed epoch {view['committed_epoch']}"
+
+
 def _sightings(run: Run):
     """(job, start, end, epoch, whether it claims to be the latest, by whom)."""
     for call, job, view in run.views():

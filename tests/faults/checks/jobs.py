@@ -6,6 +6,11 @@ from collections import defaultdict
 from ..catalogue import Spec
 from .run import Run
 
+# These give up after 20 s without an answer. The rest of the limit is for a busy machine.
+_SHORT_CALLS, _SHORT_CALL_SECONDS = ("status", "jobs", "cancel", "delete", "cluster status"), 30
+_DISK_FAULTS = ("full disk", "old disk", "hung disk", "failed fsync")
+_LONGEST_DISK_FAULT_SECONDS = 100
+
 
 def _first_asked(run: Run, op: str) -> dict[int, float]:
     """A request that got no answer may still have been carried out, at any time after it began."""
@@ -81,13 +86,33 @@ def jobs_finish_and_can_be_read(run: Run):
             yield f"{call['args']} failed after everything was healed: {call['error']}"
 
 
+def failures_are_as_documented(run: Run):
+    """No fault makes good input bad, or a job too large. A failed export leaves nothing."""
+    for call in run.of("call"):
+        if call["exit"] == 2 or (call["exit"] == 3 and not call.get("too_large")):
+            yield f"{call['args']} at {call['t']:.3f} ended with {call['exit']}: {call['error']}"
+        if left := call["exit"] and call.get("left"):
+            yield f"{call['args']} at {call['t']:.3f} failed, and left {left}"
+
+
+def _had_a_bad_disk(run: Run, host: str, at: float) -> bool:
+    return any(
+        fault["fault"] in _DISK_FAULTS and 0 < at - fault["t"] < _LONGEST_DISK_FAULT_SECONDS
+        for fault in run.of("fault")
+        if host in fault["victims"]
+    )
+
+
 def nothing_hangs_or_crashes(run: Run):
     for call in run.of("call"):
         if call["exit"] not in (0, 1, 2, 3):
             yield f"{call['args']} at {call['t']:.3f} ended with {call['exit']}: {call['error']}"
+        if call["op"] in _SHORT_CALLS and call["end"] - call["t"] > _SHORT_CALL_SECONDS:
+            yield f"{call['args']} at {call['t']:.3f} took {call['end'] - call['t']:.0f} s"
     for event in run.of("exit"):
-        # Giving up with an error, as on a full disk, is allowed. A panic or a signal is not.
-        if event["status"] not in (None, 0, 1, 3):
+        # A process may give up on a disk that we spoiled. It may not end for any other reason.
+        gave_up = event["status"] in (1, 3) and _had_a_bad_disk(run, event["host"], event["t"])
+        if event["status"] is not None and not gave_up:
             yield f"{event['host']} ended with status {event['status']} before {event['t']:.3f}"
 
 

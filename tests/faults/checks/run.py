@@ -14,6 +14,7 @@ class Revision:
     number: int
     term: int | None  # Of the leader whose key existed when the transaction began.
     changes: dict[str, object]  # Keys are below rotamax/state/. A deletion is None.
+    written: dict[str, object]  # The changes, and also the puts that changed nothing.
 
 
 @dataclass
@@ -97,7 +98,8 @@ class Run:
             changes = dict(event["changes"])
             state = {k.removeprefix(STATE): v for k, v in changes.items() if k.startswith(STATE)}
             # A transaction whose answer was lost is sent again, and then changes nothing.
-            yield Revision(number, term, {k: v for k, v in state.items() if v != values.get(k)})
+            changed = {key: value for key, value in state.items() if value != values.get(key)}
+            yield Revision(number, term, changed, state)
             values |= state
             if LEADER in changes:
                 term = None if changes[LEADER] is None else term or number

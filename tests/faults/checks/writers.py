@@ -6,17 +6,17 @@ from .run import Job, Revision, Run, job_key
 
 
 def only_the_leader_writes(run: Run):
-    """Every write falls in a term, and the tickets in it are of that term and new."""
+    """Every write, even a repeated one, falls in a term. Its tickets are of that term, and new."""
     used = set()
     for revision in run.revisions:
-        if revision.changes and revision.term is None:
+        if revision.written and revision.term is None:
             yield f"revision {revision.number} was written while there was no leader"
-        for key, value in revision.changes.items():
+        for key, value in revision.written.items():
             _, kind, rest = job_key(key)
             if kind in ("rings", "batches") and value is not None:
                 if int(rest[0].split(".")[0]) != revision.term:
                     yield f"{key} was written in term {revision.term}, at {revision.number}"
-                if rest[0] in used:
+                if rest[0] in used and key in revision.changes:
                     yield f"the ticket of {key} was used again at revision {revision.number}"
                 used.add(rest[0])
 
