@@ -114,11 +114,6 @@ pub fn any_duration() -> Duration {
 }
 
 impl Fault {
-    pub fn destroys(self) -> bool {
-        use Fault::*;
-        matches!(self, EmptyDisk | OldDisk | FlippedBit | LostBlock | LostNormalizers | LostData)
-    }
-
     /// It lasts until `mended` is done. `duration` sets the pace of its smaller parts.
     pub async fn strike(
         self,

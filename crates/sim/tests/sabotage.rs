@@ -7,8 +7,13 @@ use rotamax_sim::{Run, run_seed};
 
 fn assert_caught(sabotage: Sabotage, promise: &str) {
     let run = |seed| sabotage.during(|| run_seed(seed));
-    // It may break others too: an unfenced transaction that comes late can turn the counter back.
-    let breaks_it = |run: &Run| run.violation.as_ref().is_some_and(|it| it.starts_with(promise));
+    let breaks_it = |run: &Run| {
+        let Some(violation) = &run.violation else { return false };
+        // Only this one breaks others too: a late transaction can turn the counter back.
+        let is_it = violation.starts_with(promise);
+        assert!(is_it || sabotage == Sabotage::FencingOff, "{violation}");
+        is_it
+    };
     let caught = (0..200).map(|seed| (seed, run(seed))).find(|(_, run)| breaks_it(run));
     let (seed, caught) = caught.expect("no seed noticed");
 

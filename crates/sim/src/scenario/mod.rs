@@ -55,7 +55,7 @@ async fn play(nodes: usize) {
     };
     let has_tight_disks = matches!(plot, Plot::Calm | Plot::Storm) && chance(0.05);
     let mut jobs = shapes::draw_jobs(nodes, hosts, has_tight_disks);
-    let mut plans = shapes::draw_nodes(nodes, hosts, has_tight_disks);
+    let mut plans = shapes::draw_nodes(nodes, hosts);
     if plot == Plot::TooSmall {
         jobs.truncate(1);
         shapes::starve(&mut plans, &jobs[0]);
@@ -73,7 +73,7 @@ async fn play(nodes: usize) {
     match plot {
         Plot::Calm | Plot::TooSmall => workload.run().await,
         Plot::Lasting => trouble::outlast(&cluster, workload.run()).await,
-        Plot::Storm => futures::join!(workload.run(), trouble::storm(&cluster, !has_tight_disks)).0,
+        Plot::Storm => futures::join!(workload.run(), trouble::storm(&cluster)).0,
     }
     if chance(0.005) {
         cluster.come_to_a_long_rest().await

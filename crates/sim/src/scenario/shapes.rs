@@ -49,11 +49,10 @@ pub fn draw_jobs(nodes: usize, hosts: usize, many_classes: bool) -> Vec<Rc<TinyJ
     jobs
 }
 
-pub fn draw_nodes(count: usize, hosts: usize, many_classes: bool) -> Vec<NodePlan> {
+pub fn draw_nodes(count: usize, hosts: usize) -> Vec<NodePlan> {
     let (zones, threads) = (pick(&[0, 0, 2, 3]), pick(&[1, 1, 2, 4]));
     let (is_uneven, skew) = (chance(0.3), pick(&[0.0, 0.01, 0.3]));
-    let longest_work =
-        Duration::from_millis(pick(&[2, 30, 30, if many_classes { 30 } else { 150 }]));
+    let longest_work = Duration::from_millis(pick(&[2, 30, 30, 150]));
     let mut plans = NodePlan::roomy(count);
     for (index, plan) in plans.iter_mut().enumerate() {
         plan.host = index % hosts;
@@ -86,10 +85,7 @@ pub fn squeeze_memory(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], spare: usize
 
 /// Gives the nodes the least disk on which each job is admitted beside what the others leave.
 pub fn squeeze_disks(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>]) {
-    let left = |job: &Rc<TinyJob>| {
-        job.needs.final_disk_bytes() + u64::from(job.plan.replicas) * job.needs.upload_bytes
-    };
-    let all_left: u64 = jobs.iter().map(left).sum();
+    let all_left: u64 = jobs.iter().map(|job| job.needs.final_disk_bytes()).sum();
     let mut specs: Vec<NodeSpec> = plans.iter().enumerate().map(|(i, plan)| plan.spec(i)).collect();
     // A piece is parsed and scattered on one disk. Real pieces are a sliver of it, and these are not.
     let piece_rows = jobs.iter().map(|job| job.plan.rows.div_ceil(job.plan.parts));
@@ -98,7 +94,7 @@ pub fn squeeze_disks(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>]) {
     let mut all_fit = |disk_bytes| {
         specs.iter_mut().for_each(|spec| spec.disk_bytes = disk_bytes);
         jobs.iter().all(|job| {
-            let taken = all_left - left(job);
+            let taken = all_left - job.needs.final_disk_bytes();
             admit(&job.needs, &Vec::from_iter(&specs), taken, taken) == Verdict::Fits
         })
     };

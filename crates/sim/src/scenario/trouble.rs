@@ -32,9 +32,7 @@ pub async fn outlast(cluster: &Cluster, users: impl Future<Output = ()>) {
     futures::join!(users.clone(), fault);
 }
 
-/// A rebuild needs room that admission does not reserve, so tight disks are spared the faults that
-/// `destroy` copies.
-pub async fn storm(cluster: &Cluster, destroy: bool) {
+pub async fn storm(cluster: &Cluster) {
     let sometimes = |most: f64| if chance(0.25) { most * random::fraction() } else { 0.0 };
     // A ring is dropped whole after any fault, so a large one can bear few per message.
     let per_message = 0.02 / cluster.nodes().len() as f64;
@@ -49,8 +47,7 @@ pub async fn storm(cluster: &Cluster, destroy: bool) {
     };
     diary::note(format_args!("{weather:?}"));
     weather.begin();
-    let allowed = Vec::from_iter(FAULTS.into_iter().filter(|(it, _)| destroy || !it.destroys()));
-    let kinds: Vec<_> = (0..pick(&[1, 2, 3, 8])).map(|_| pick(&allowed)).collect();
+    let kinds: Vec<_> = (0..pick(&[1, 2, 3, 8])).map(|_| pick(&FAULTS)).collect();
     let mut striking = FuturesUnordered::new();
     for _ in 0..within(1..=8) {
         let node = while_driving(&mut striking, take_aim(cluster)).await;
