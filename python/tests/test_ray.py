@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 import ray
-from conftest import eventually, examples, files
+from conftest import command, eventually, examples, files
 from ray.cluster_utils import Cluster
 
 import rotamax.ray
@@ -55,6 +55,12 @@ def nodes_up(client):
     return {node["host"]: node["pid"] for node in client.nodes() if node["up"]}
 
 
+def hosts_at_work(client, job):
+    rings = command("status", job.id, "--cluster", client.path)["rings"]
+    names = {name for ring in rings for name, _ in ring["members"]}
+    return {node["host"] for node in client.nodes() if node["name"] in names}
+
+
 def test_a_raylet_dies_in_the_middle_of_a_job(raylets, catalogue, tmp_path):
     job_keys = {"epochs": 150}
     expected = rotamax.train(catalogue.train, threads=2, **job_keys).fingerprint
@@ -68,6 +74,7 @@ def test_a_raylet_dies_in_the_middle_of_a_job(raylets, catalogue, tmp_path):
 
         # This machine has a node and an etcd member.
         [victim] = (node for node in raylets.worker_nodes if node.node_ip_address == WORKERS[0])
+        eventually(lambda: WORKERS[0] in hosts_at_work(client, job))
         victim.kill_raylet()
         eventually(lambda: before[WORKERS[0]] not in processes_under(tmp_path))
         assert client.status(job).state == "training", "the job ended before the node did"

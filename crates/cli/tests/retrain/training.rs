@@ -1,6 +1,6 @@
 //! Promise 2: the reference's bits, whatever the cluster.
 
-use std::{collections::BTreeSet, fs, path::PathBuf};
+use std::{collections::BTreeSet, fs, path::PathBuf, thread, time::Duration};
 
 use rotamax_schedule::PackedHeader;
 use serde_json::Value;
@@ -75,7 +75,7 @@ fn nodes_come_and_go_during_a_job() {
     let number = cluster.submit(job);
     cluster.committed(number, 1);
     cluster.up(5);
-    cluster.status_when(number, |status| members(status).contains("node-4"));
+    cluster.status_when(number, |status| members(status).is_superset(&["node-0", "node-4"].into()));
     cluster.signal("KILL", 0);
     cluster.status_when(number, |status| {
         !members(status).is_empty() && !members(status).contains("node-0")
@@ -92,8 +92,12 @@ fn a_job_waits_for_a_second_machine_and_says_so() {
     cluster.committed(number, 1);
     cluster.signal("KILL", 1);
     let names_the_lack = |why: &str| why.contains("machine") || why.contains("node");
-    cluster
+    let waiting = cluster
         .status_when(number, |status| status["waiting_for"].as_str().is_some_and(names_the_lack));
+    // Several epochs' time, in which one machine must commit nothing.
+    thread::sleep(Duration::from_secs(3));
+    let later = cluster.json(&format!("status {number}"));
+    assert_eq!(later["committed_epoch"], waiting["committed_epoch"]);
     cluster.up(2);
     let done = cluster.json(&format!("wait {number}"));
     assert_eq!(done["fingerprint"], cluster.reference(job, "reference"));
