@@ -77,4 +77,4 @@ Only about a fifth of the faults met their moment. The others were not aimed, or
 - Admission reserves no disk for a rebuild, which may need two more epochs of weights, nor for the
   uploads of a job that is queued, nor for one very large piece being parsed on one node. On disks
   that only just fit, any of these makes a job wait, and it says that it waits for room. Seeds with
-  such disks leave room for the last two, and are spared the faults that destroy copies.
+  such disks leave room for the last. Two more allowances [proved needless](fault-checks.md#a-second-look).
