@@ -9,6 +9,7 @@ import subprocess
 import tempfile
 import threading
 import time
+import uuid
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -45,7 +46,10 @@ class Client:
         """A client that knows only one node, and so may hear from a deposed leader."""
         path = folder / f"connection-{address}.toml"
         text = self.connection.read_text()
-        path.write_text(re.sub(r"nodes = \[[^\]]*\]", f'nodes = ["{address}"]', text))
+        # Another thread's command may be reading the file at this moment.
+        draft = path.with_suffix(f".{uuid.uuid4().hex}")
+        draft.write_text(re.sub(r"nodes = \[[^\]]*\]", f'nodes = ["{address}"]', text))
+        draft.replace(path)
         return Client(self.binary, path, self.catalogue, self.recorder)
 
     def _call(self, op: str, args: list, digest=_view, out=None, **context) -> dict:
