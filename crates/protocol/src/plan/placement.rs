@@ -30,6 +30,12 @@ pub struct Candidate {
     pub held: Option<Range<u32>>,
 }
 
+impl Candidate {
+    fn speed(&self) -> f64 {
+        self.pace.weights_per_second * f64::from(self.threads)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SeatPlan {
     /// An index into the candidates.
@@ -143,7 +149,8 @@ impl Problem<'_> {
         Some(self.assess(rings, candidates))
     }
 
-    /// Seats each node as near as it can be to the slice that it holds already.
+    /// Seats each node as near as it can be to the slice that it holds already. The fastest choose
+    /// first, so that a ring, which goes at its slowest member's pace, has members that are alike.
     fn deal_by_slice_held(
         &self,
         rings: usize,
@@ -158,6 +165,7 @@ impl Problem<'_> {
             .collect();
         let mut dealt: Vec<Vec<usize>> = (0..rings).map(|ring| vec![0; length(ring)]).collect();
         let mut crew = crew.to_vec();
+        crew.sort_by(|&a, &b| candidates[b].speed().total_cmp(&candidates[a].speed()));
         crew.sort_by_key(|&index| candidates[index].held.is_none());
         for index in crew {
             let nearest = candidates[index].held.as_ref().and_then(|held| {
@@ -205,9 +213,7 @@ impl Problem<'_> {
         level: f64,
     ) -> Option<RingPlan> {
         let footprint = self.footprint;
-        let speed = |index: usize| {
-            candidates[index].pace.weights_per_second * f64::from(candidates[index].threads)
-        };
+        let speed = |index: usize| candidates[index].speed();
         let fastest = members.iter().map(|&index| speed(index)).fold(0.0, f64::max);
         let mut plan = Vec::with_capacity(members.len());
         let mut start = 0;
