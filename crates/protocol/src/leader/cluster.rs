@@ -170,7 +170,11 @@ impl Cluster {
                 *self.member_mut(peer).quarrels.entry(node.clone()).or_default() += 1;
                 *self.member_mut(node).quarrels.entry(peer.clone()).or_default() += 1;
                 let quarrels = |name| self.members[name].quarrels.len();
-                let worse = if quarrels(node) > quarrels(peer) { node } else { peer };
+                // If working round the peer has not helped, it may have been the wrong one.
+                let peer_was_tried =
+                    quarrels(node) == quarrels(peer) && self.is_benched(&self.members[peer]);
+                let worse =
+                    if quarrels(node) > quarrels(peer) || peer_was_tried { node } else { peer };
                 (self.members[node].quarrels[peer] > 1).then_some(worse)
             }
             None if failure.error.kind == ErrorKind::Io => Some(node),

@@ -162,14 +162,25 @@ impl Training {
         let passes = self.forward.iter_mut().chain(&mut self.replay);
         let faults: Vec<Fault> =
             passes.flat_map(|pass| pass.poll_merges(cluster, &self.rings)).collect();
-        for fault in faults {
-            self.note_fault(cluster, &fault);
-            // Mass behind a cut link is as good as lost.
-            self.revoke(cluster, |_, object| fault.failure.input == Some(object.digest));
-        }
+        faults.iter().for_each(|fault| self.answer_merge_fault(cluster, fault));
         self.revoke(cluster, |cluster, object| !cluster.has(object));
         self.finish_replay(cluster, history);
         Ok(())
+    }
+
+    /// A merge reads from every ring, so it can meet a cut link that no ring crosses. A suspect
+    /// must lose its seat, or its ring would run the same laps and the same merge would fail again.
+    fn answer_merge_fault(&mut self, cluster: &mut Cluster, fault: &Fault) {
+        let why = self.note_fault(cluster, fault);
+        for node in fault.failure.peer.iter().flat_map(|peer| [peer, &fault.node]) {
+            let is_suspect = cluster.members.get(node).is_some_and(|it| cluster.is_benched(it));
+            let seats = |ring: &Ring| ring.places.iter().any(|place| place.node() == node);
+            if let Some(index) = self.rings.iter().position(seats).filter(|_| is_suspect) {
+                self.dissolve(cluster, index, &why);
+            }
+        }
+        // Mass behind a cut link is as good as lost.
+        self.revoke(cluster, |_, object| fault.failure.input == Some(object.digest));
     }
 
     fn take_news(&mut self, cluster: &mut Cluster, news: News, history: &History) -> Result<()> {

@@ -79,6 +79,21 @@ fn a_ring_is_formed_again_round_a_link_that_stays_cut() {
 }
 
 #[test]
+fn a_node_that_stays_cut_off_from_half_the_others_is_worked_round() {
+    tell(|| async {
+        let plan =
+            JobPlan { rows: 400, classes: 48, epochs: 40, rings: Some(6), ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::roomy(6), plan).await;
+        while records(job).unwrap().rings.is_empty() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let followers = cluster.others(&[cluster.leader().await]);
+        let _cut = network::cut(&followers[..1], &followers[2..]);
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
 fn a_deposed_leader_s_clean_up_spares_an_identical_job() {
     tell(|| async {
         let (cluster, first) = finished_job(4).await;
