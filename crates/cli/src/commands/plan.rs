@@ -65,7 +65,7 @@ struct ClusterArgs {
     /// Each node's link, such as 10Gbit [default: 625Mbit for each thread]
     #[arg(long, value_name = "RATE")]
     link_rate: Option<BitRate>,
-    /// How many weights one thread reads in a second
+    /// How many weights one thread reads in a second. With millions of features, expect 3e9
     #[arg(long, default_value_t = Pace::assumed(1).weights_per_second, value_name = "N")]
     weights_per_second: f64,
 }

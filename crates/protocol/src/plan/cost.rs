@@ -28,9 +28,10 @@ pub struct Pace {
 }
 
 impl Pace {
-    /// Assumed until a node has been measured: 625 Mbit/s for each core.
+    /// Assumed until a node has been measured: 625 Mbit/s for each core, and the pace of a ring
+    /// of unequal machines whose class blocks fit in their caches (journal/scale.md).
     pub fn assumed(threads: u32) -> Self {
-        Self { weights_per_second: 1.2e10, link_bytes_per_second: 78e6 * f64::from(threads) }
+        Self { weights_per_second: 1e10, link_bytes_per_second: 78e6 * f64::from(threads) }
     }
 }
 
