@@ -69,13 +69,14 @@ def plot(runs: list[Run], path: Path) -> None:
         points = [(run.nodes, statistics.mean(run.epochs)) for run in runs if run.label == label]
         times.plot(*zip(*points), "o", label=label, alpha=0.85)
     times.set(xlabel="one-core machines", ylabel="seconds", title="An epoch of `fleet`, commit included")
-    times.set_xticks(sizes, map(str, sizes))
-    ticks = [tick for tick in (2, 5, 10, 20, 50, 100, 200) if 0.7 * perfect[-1] < tick < 1.5 * perfect[0]]
+    marks = [mark for mark in (10, 20, 50, 100, 200, 500, 1000) if 0.9 * sizes[0] < mark < 1.1 * sizes[-1]]
+    times.set_xticks(marks, map(str, marks))
+    ticks = [tick for tick in (2, 5, 10, 20, 40, 60, 100, 150) if 0.7 * perfect[-1] < tick < 1.5 * perfect[0]]
     times.set_yticks(ticks, map(str, ticks))
     times.minorticks_off()
     times.legend(frameon=False)
 
-    names, left = [f"{run.nodes}, {run.label}" for run in runs], [0.0] * len(runs)
+    names, left = [f"{run.nodes}: {run.label}" for run in runs], [0.0] * len(runs)
     for part, colour in PARTS.items():
         widths = [run.mean(part) * run.nodes for run in runs]
         shares.barh(range(len(runs)), widths, left=left, color=colour, label=part)

@@ -1,0 +1,118 @@
+# Scale: 1,000 processes, 200 machines, and a projection
+
+Every figure is from one run. The scripts are in `benches/fleet`.
+
+| Target | Measured | |
+|---|---|---|
+| 1,000 processes on one machine give the reference's fingerprint | They do | met |
+| `fleet` on 50 and 200 machines gives `train`'s | `ee9aa88b65dd` in all five runs | met |
+| Work per node-second at 200, at least 85% of that at 50 | 86% over the epochs, on 197. From submission, 73% | met only for the epochs |
+| 1% of them 3× slow and two destroyed, at most 1.3× | 1.07× from submission, 1.10× over the epochs | met |
+| `fleet` on 1,000 machines, at least 70% | **Not run** | |
+| `plan` within 25% | 14% and 22% under, before it was fitted to these runs | met, at 50 and 197 |
+
+We could not get 1,000 machines in the time that we had. A request for 53 was refused, and of the 208
+workers that we got later, 11 had dead links. That is also why the clean runs have 197 nodes.
+
+## 1,000 processes on one machine
+
+`crowd.py` at 3d804d3: 200,000 rows, 8,000 classes in 1,000 class blocks, 3 epochs, rings of 10, TLS, and
+time-outs of 15 s. The 32 cores had a load of over 100 from other work, so wall times mean nothing.
+
+| Nodes | A node's descriptors, median (most) | Its peak MiB | The leader: descriptors, MiB, CPU s | An etcd member: descriptors, MiB, CPU s, I/O MB | Transactions |
+|---|---|---|---|---|---|
+| 100 | 80 (136) | 18.8 (21.0) | 136, 19.5, 1.2 | 57, 46, 0.4, 7.1 | 40 |
+| 300 | 73 (144) | 18.3 (21.2) | 334, 22.4, 1.8 | 126, 55, 0.3, 4.7 | 40 |
+| 1,000 | 60 (298) | 17.9 (21.3) | 1,127, 36.1, 4.2 | 355, 69, 0.5, 5.8 | 34 |
+
+A node's memory and etcd's traffic stay flat. The leader and etcd hold one connection for each node. One
+thing does grow as nodes × rings: at the end of an epoch each member reads mass from its counterpart in
+every ring, and the leader has to name them all. The planner now charges for it, so it chooses 49 rings
+for `fleet` on 1,000 nodes, where memory would allow over 100.
+
+## `fleet` on separate machines
+
+One-core virtual machines (AMD EPYC), 1 GiB a node under an rlimit, TLS, default time-outs, and three more
+machines for etcd. Their traffic goes through tunnels that use the same core, and their speeds vary.
+Each node made and read its own part. The first four runs are at 54e3cd2. So is `train --no-save`, which
+took 25 minutes on one machine of 8 cores.
+
+| Run | Nodes | First tile, s | Epochs, s | arithmetic + waiting + tail + commit | Work per node-second: epochs | from submission |
+|---|---|---|---|---|---|---|
+| calm | 50 | 28.4 | 136.0, 139.6, 151.2 | 101.5 + 35.2 + 4.5 + 1.0 | 100% | 100% |
+| calm | 197 | 32.2 | 46.5, 40.2, 39.7 | 25.1 + 11.7 + 4.6 + 0.8 | 86% | 73% |
+| 2 slow, 2 destroyed | 197 | 30.0 | 47.5, 55.4, 36.6 | 25.8 + 14.9 + 5.0 + 0.7 | 78% | 68% |
+| 3 with dead links, destroyed later | 200 | 54.9 | 47.9, 77.7, 48.2 | 26.5 + 24.1 + 5.5 + 1.8 | 61% | 50% |
+| calm, rings by speed (BYSPEED) | 195 | 29.8 | 41.1, 38.3, 34.6 | 23.9 + 9.2 + 4.1 + 0.8 | 96% | 81% |
+
+![Scaling](../docs/images/scaling.png)
+
+**Where the rest goes.** Arithmetic is about 5,000 node-seconds an epoch at both sizes. Three things do
+not shrink with more nodes:
+
+- Loading a slice. Every node takes in about 650 MB at any size, which was 13 to 18 s of the time to the
+  first tile. It is why three epochs reach only 73% from submission.
+- The tail, 4 to 5 s, which is the time that a full ring takes to drain.
+- Cutting the slices again, which the calm 197 did after both epochs. Once, no lap ended for 10 s.
+
+The yardstick is not perfect either: at 50, a quarter of the time is waiting. A ring goes at its slowest
+member's pace, and the data leaves little memory with which to give a fast member more.
+
+**Rings by speed.** So the fastest holder of each slice now goes to the first ring, the next to the second,
+and so on. The epochs took 0.90× as long, on two nodes fewer. That is weak evidence: the first epoch, which
+the change cannot affect, also took 0.88×. The third is the best sign, where waiting fell from 9.6 s to 5.7.
+We did not run 50 again, so the 96% compares two commits.
+
+**The faulty run.** Two nodes shared their cores with two busy loops each, all along. One other was
+destroyed in the first epoch and one in the second. Each loss fenced one ring of 19.
+
+**Load.** On 197, the leader used 35 s of CPU in 159 s and 95 MiB, with 267 transactions. No etcd member
+used over 7 s or 82 MiB. The largest peak of any node was 1,013 MiB of 1,024, by its own report and by
+the kernel's. The hosts' own meters gave a median CPU use of 79% on 50 machines, where we counted 70%
+for arithmetic alone, and 61% on 197 around the first commit, where we counted 54%. Their memory figure
+includes the page cache, so it is only a bound: a median of 44% of 4 GiB.
+
+## What the runs found
+
+| | Fix |
+|---|---|
+| A node of 1 GiB peaked 6 MB over, with an old job's slice cached. The rlimit does not count the program's own pages | The process's reserve grows with the node (22d5d46) |
+| A leader takes 17 KB for each node, and nothing budgeted for that or for its CPU | From 100 nodes up it gets no seat (31e29c2). Not measured alone |
+| The planner took hand-offs to be nearly free, and would have made rings of 37 on 1,000 nodes | It counts repacking, and a virtual machine's cost for a byte (54e3cd2) |
+| A dead link between members of *different* rings failed the merge. The batch was revoked and run again, and the merge failed again, three times before we destroyed the machines | MERGEFIX |
+
+## `plan`
+
+The costs of a byte, of repacking and of the calls between rings were estimated beforehand, roughly, from
+13 machines and from the 1,000 processes. Then one number was fitted to the two calm runs: the pace of a
+thread, from 1.2 to 1.0 × 10¹⁰ weights a second. So the first prediction is the test, and the second is a fit.
+
+| | Mean epoch, s | Before | After |
+|---|---|---|---|
+| 50 | 142.2 | 121.7 (−14%) | 143.9 (+1%) |
+| 197 | 42.1 | 33.0 (−22%) | 38.8 (−8%) |
+| 1,000 | not run | 9.0 | 10.3, which would be 69% of the work per node-second |
+
+That pace holds only while a class block fits in the cache. For other shapes, give `--weights-per-second`.
+
+## A projection of the full job
+
+400M rows × 60 non-zeros, 3M features and 80,000 classes, on 1,000 machines of 16 cores, 64 GB and 10 Gbit/s.
+**Nothing of this size was run.** The pace is that of `train` on one core of the same machines, with 2M rows × 60
+non-zeros, 3M features and 1,024 classes.
+
+| Width | Measured ns a non-zero | Laps | One lap, s | Cores in use | `plan`: an epoch, s | 10 epochs, after ingest |
+|---|---|---|---|---|---|---|
+| 32, the default | 9.5 | 2,500 | 230 | 16% | 350 | 59 min |
+| 16 | 5.8 | 5,000 | 140 | 31% | 213 | 36 min |
+| 8 | 6.3 | 10,000 | 150 | 63% | 228 | 38 min |
+
+**The sequential lap is what binds.** There are fewer laps than cores, so an epoch takes one lap's time
+however many machines there are, and `plan` adds half as much again for filling and draining. Links carry
+2 to 5 GiB an epoch, which is nothing. `--block-width 16` lifts the limit enough for the aim of an hour.
+Narrower blocks gain no more, because each non-zero still costs a cache line. Beyond that a lap would have to be
+split among threads, which is not built.
+
+The projection could be wrong either way. With so few classes, more of the measured rows were updated and
+more time went on packing than in the full job. But one core had the memory to itself, where 3 to 10 would share it.
+Ingest is not counted.
