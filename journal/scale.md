@@ -12,7 +12,7 @@ Every figure is from one run. The scripts are in `benches/fleet`.
 | `plan` within 25% | 14% and 22% under, before it was fitted to these runs | met, at 50 and 197 |
 
 We could not get 1,000 machines in the time that we had. A request for 53 was refused, and of the 208
-workers that we got later, 11 had dead links. That is also why the clean runs have 197 nodes.
+workers that we got later, 11 had dead links or could not be set up. That is also why the clean runs have 197 nodes.
 
 ## 1,000 processes on one machine
 
@@ -43,7 +43,7 @@ took 25 minutes on one machine of 8 cores.
 | calm | 197 | 32.2 | 46.5, 40.2, 39.7 | 25.1 + 11.7 + 4.6 + 0.8 | 86% | 73% |
 | 2 slow, 2 destroyed | 197 | 30.0 | 47.5, 55.4, 36.6 | 25.8 + 14.9 + 5.0 + 0.7 | 78% | 68% |
 | 3 with dead links, destroyed later | 200 | 54.9 | 47.9, 77.7, 48.2 | 26.5 + 24.1 + 5.5 + 1.8 | 61% | 50% |
-| calm, rings by speed (BYSPEED) | 195 | 29.8 | 41.1, 38.3, 34.6 | 23.9 + 9.2 + 4.1 + 0.8 | 96% | 81% |
+| calm, rings by speed | 195 | 29.8 | 41.1, 38.3, 34.6 | 23.9 + 9.2 + 4.1 + 0.8 | 96% | 81% |
 
 ![Scaling](../docs/images/scaling.png)
 
@@ -59,7 +59,7 @@ The yardstick is not perfect either: at 50, a quarter of the time is waiting. A 
 member's pace, and the data leaves little memory with which to give a fast member more.
 
 **Rings by speed.** So the fastest holder of each slice now goes to the first ring, the next to the second,
-and so on. The epochs took 0.90× as long, on two nodes fewer. That is weak evidence: the first epoch, which
+and so on (9bb972f; the run was of a working tree a little before it). The epochs took 0.90× as long, on two nodes fewer. That is weak evidence: the first epoch, which
 the change cannot affect, also took 0.88×. The third is the best sign, where waiting fell from 9.6 s to 5.7.
 We did not run 50 again, so the 96% compares two commits.
 
@@ -79,7 +79,8 @@ includes the page cache, so it is only a bound: a median of 44% of 4 GiB.
 | A node of 1 GiB peaked 6 MB over, with an old job's slice cached. The rlimit does not count the program's own pages | The process's reserve grows with the node (22d5d46) |
 | A leader takes 17 KB for each node, and nothing budgeted for that or for its CPU | From 100 nodes up it gets no seat (31e29c2). Not measured alone |
 | The planner took hand-offs to be nearly free, and would have made rings of 37 on 1,000 nodes | It counts repacking, and a virtual machine's cost for a byte (54e3cd2) |
-| A dead link between members of *different* rings failed the merge. The batch was revoked and run again, and the merge failed again, three times before we destroyed the machines | MERGEFIX |
+| A dead link between members of *different* rings failed the merge. The batch was revoked and run again, and the merge failed again, three times before we destroyed the machines | A suspect whose merge fails loses its seat (c79b6f1). No test isolates this, and it was not tried on those machines |
+| The story written for that showed another fault: of two nodes that cannot reach each other, the same one was suspected every time, even when it was the sound one. A job of 28 s took 120 s to over 330 | If working round one has not helped, the other is suspected too (c79b6f1). The job takes at most 40 s on the seeds timed |
 
 ## `plan`
 
