@@ -47,7 +47,7 @@ Each was traced in the record before it was changed. The doctored records and th
 ## A second look
 
 Every fault test that its author had changed was then reviewed by someone who had written neither it nor
-the system. The stricter checks pass the 13 soak records of 467e24d to 9e9abb2 that had passed before.
+the system. The stricter checks pass the 12 soak records of 467e24d to 9e9abb2 that had passed before.
 
 | The change | Was the original wrong? | Is the new one as strict? |
 |---|---|---|
@@ -65,8 +65,9 @@ the system. The stricter checks pass the 13 soak records of 467e24d to 9e9abb2 t
 | Simulator: dark machines, late transactions, the timers' tick | They were less like real machines | Yes: no check or time limit changed |
 | Simulator, on tight disks: no copies destroyed, no slow nodes, room for uploads | **No** | **No.** All three are taken back. 8,000 seeds, with tight disks wherever the plot allows, pass without them |
 | Simulator, on tight disks: room for a piece and the catalogue | **No: admission does not count them** | **No, and it stays so.** Without it, 6 of 7,000 such seeds fail: 5 jobs were refused on a calm cluster, and one waited for ever, on disks of 1 to 9 KB in the two that were read. It is listed in `guarantees.md` |
+| The harness replaces a connection file atomically (f30f61f) | Yes: a command read it half written, once, and the new check of exit status 2 said so | Yes: no check changed |
 
-Comparing the documents with the checks afresh found that nothing held these: that `--replicas 3` makes
+Comparing the documents with the checks afresh found that no test on real processes held these: that `--replicas 3` makes
 three copies, that `cancel` stops a job under faults, that a failed `export` leaves nothing, and that
 commands give up in time. They are checked now. Every run had also used the same data, which now follows its seed.
 
@@ -81,6 +82,7 @@ The machine had 32 cores and was busy with other work, at a load of 50 to 130 wh
 | Soak, 4 clusters | aaa0a63 | 202 | 247 | 1,845 | 1,459 | No violation, though that bug was still there |
 | Aimed: 25 scenarios and 4 sabotages, six at once | aaa0a63 | 125 | 254 | 1,760 | 1,668 | All pass, in about 4 minutes |
 | Soak, 6 clusters | 9e9abb2 | 206 | 260 | 1,987 | 1,425 | No violation |
+| Soak, 1 cluster, meant for 200 | 9e9abb2 | 70 | 61 | 455 | 442 | **No result:** it was killed from outside. Nothing was wrong until then |
 | Four of the aimed, `memory_under_churn` among them | 9e9abb2 | 11 | | | | Pass. Its peak fell from 91.5 to 76.0 MiB |
 | 16 real machines | 3eb29b3 | 16 | 73 | 572 | 1,582 | Every check passes **but memory** |
 
@@ -94,4 +96,28 @@ clients. The largest job had 400,000 rows of 40 non-zeros, 20,000 features and 2
 - four pauses, two of them of the leader, and a leader killed;
 - one machine destroyed. Its copies were all made again.
 
-The nodes logged 121 rejections. That run has not been repeated since the fix for memory.
+The nodes logged 121 rejections.
+
+## The final check
+
+With the stricter checks, and seeds and data that had not been used. Each was run once. The program changed
+after 80f0fd1, so the check was made again at ee4cbb7, whose Rust is that of 3fea377.
+
+| Run | Commit | Seeds | Faults | Jobs | Commits | Answers | Result |
+|---|---|---|---|---|---|---|---|
+| Aimed: 26 scenarios and 4 sabotages | 80f0fd1 | 41 | 127 | 243 | 1,728 | 1,713 | All pass |
+| Soak, 1 cluster, 13 minutes | 80f0fd1 | 501 | 201 | 290 | 2,220 | 1,767 | No violation |
+| Soak, 3 clusters, 8 minutes | 80f0fd1 | 601 to 603 | 361 | 417 | 3,351 | 3,024 | No violation |
+| 16 real machines | 80f0fd1 | 977 | 16 | 80 | 675 | 1,523 | No violation. The highest peak was 79.6 MiB of 96 |
+| Aimed: 14 of the scenarios | ee4cbb7 | 71 | 53 | 155 | 1,204 | 1,188 | All pass |
+| Soak, 3 clusters, 7 minutes | ee4cbb7 | 701 to 703 | 301 | 390 | 2,938 | 2,460 | No violation |
+| 16 real machines | ee4cbb7 | 1313 | 16 | 83 | 580 | 1,430 | No violation. The highest peak was 81.3 MiB of 96 |
+| Simulator, 20,000 seeds | ee4cbb7 | from 2,000,000 | | | | | No violation |
+
+The real machines had the same shapes of job and the same 16 faults as before, with the single victims drawn
+afresh. Their nodes logged 132 and 146 rejections, and none panicked. Their peaks were read once, at the end, so
+they cover only the time since each node last started: about one to two minutes. `RLIMIT_DATA` held throughout.
+The sabotages ran on a debug build from a few commits earlier.
+
+Another run of `late_clean_up` at 80f0fd1 failed, by the harness's own fault with the connection file, above.
+The simulator's 100,000 seeds were run before its three allowances were taken back.
