@@ -12,7 +12,9 @@ use super::{
 };
 use crate::{
     NodeName, Seat, Task,
-    plan::{Candidate, Footprint, Placement, Problem, RingPlan, SeatPlan, USUAL_PACKED_SHARE},
+    plan::{
+        Candidate, Footprint, Pace, Placement, Problem, RingPlan, SeatPlan, USUAL_PACKED_SHARE,
+    },
     record::{JobKey, Key, RingRecord},
 };
 
@@ -103,12 +105,18 @@ impl Training {
             return;
         }
         let mut nodes = free.to_vec();
-        if nodes.iter().any(|node| cluster.is_benched(&cluster.members[node])) {
+        let has_suspect = nodes.iter().any(|node| cluster.is_benched(&cluster.members[node]));
+        if has_suspect {
             // A ring that needs a suspect node tries a new order each time, to avoid the bad link.
             let salt = cluster.next_turn();
             nodes.sort_by_cached_key(|node| Digest::of(format!("{salt}{node}").as_bytes()));
         }
-        let candidates = self.candidates(cluster, &nodes, Horizon::Lasting);
+        let mut candidates = self.candidates(cluster, &nodes, Horizon::Lasting);
+        if has_suspect {
+            // If the others kept their seats, the two ends of the link might always be neighbours.
+            let unknown = |threads| (None, Pace::assumed(threads));
+            candidates.iter_mut().for_each(|it| (it.held, it.pace) = unknown(it.threads));
+        }
         if let Some(placement) = self.problem(history, room).place(&candidates) {
             self.form(cluster, placement, &nodes);
         }
