@@ -25,3 +25,13 @@ a given seed was not established.
 12 is a lesson about the checker. It went through tens of thousands of seeds without looking for one submission
 that makes two jobs, because that was on nobody's list. It was found by comparing the list with
 [guarantees.md](../docs/guarantees.md).
+
+## A last sweep
+
+Seeds 200,000 to 219,999 at ee4cbb7 gave two hangs and no wrong answer.
+
+- **213650, fixed.** A ring needed all five nodes, and one link stayed cut. Only the two suspects were
+  reshuffled, while the rest kept their seats, so the two were neighbours every time. Now all are reseated.
+  The seed is the regression test, and the same 20,000 seeds then left only the next one.
+- **203636, open.** Both copies of an object were destroyed on two disks of 13 KB that only just fitted the job, and
+  the rebuild waits for room for ever. Admission reserves none for a rebuild.

@@ -26,6 +26,12 @@ fn the_first_seeds_keep_every_promise() {
     }
 }
 
+/// Its ring needs all five nodes, and the link between two of them stays cut.
+#[test]
+fn the_ends_of_a_cut_link_do_not_stay_neighbours() {
+    run_seed(213_650).assert_clean();
+}
+
 #[test]
 fn a_thousand_nodes_keep_every_promise() {
     run_seed_on(1000, 0).assert_clean();
