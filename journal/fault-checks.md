@@ -121,3 +121,9 @@ The sabotages ran on a debug build from a few commits earlier.
 
 Another run of `late_clean_up` at 80f0fd1 failed, by the harness's own fault with the connection file, above.
 The simulator's 100,000 seeds were run before its three allowances were taken back.
+
+## After the last fix
+
+7b05b04, which changes only the order of a ring's members round a suspect, came after the check above. With it,
+the 30 aimed scenarios and sabotages pass, and so do two soaks of 40 faults with new seeds (9101 and 9102). The
+run on separate machines was not repeated.
