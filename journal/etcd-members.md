@@ -35,8 +35,19 @@ If it is behind what it told the leader, etcd itself ends, and the launcher then
 
 The first version of that (dc46f1f) still made a learner of any member that had found no quorum for a moment,
 and the aimed scenario failed again: the restarted member had been etcd's leader, so the others were holding
-an election. Now only a member that lost a roll call does. What is left is a disk lost within about a second
+an election. After that only a member that lost a roll call did, which left a disk lost within about a second
 of a blackout's end.
+
+That last learner was never needed. The roll call only has to keep the shortest log out of the *first*
+election. Once the other two have committed a write, each has the whole log and refuses any candidate with
+less, so the third can resume as after any restart. Reading for other needless learners found a wider
+window: etcd also ends by itself on a full disk or a port in use, and the launcher then removed a good
+member for as long as that lasted. It now checks for both, and ends with the reason instead. Each story is
+a test that hung before (`a_disk_can_be_lost_just_after_a_blackout`, `a_member_that_cannot_run_keeps_its_vote`).
+
+So a learner now always means that a disk has gone, and what is left takes two lost disks. The third member
+does then hold every commit, since two voters must both acknowledge each. We don't restart it with
+`--force-new-cluster`: that drops the entries past its own commit index, which may lag the leader's.
 
 ## A silent member
 

@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    net::{Ipv4Addr, TcpListener},
     path::PathBuf,
     process::{Child, Command},
     time::{Duration, Instant},
@@ -84,6 +85,21 @@ impl Members {
     fn restore(&self, member: usize, copy: PathBuf) {
         fs::remove_dir_all(self.data(member)).unwrap();
         fs::rename(copy, self.data(member)).unwrap();
+    }
+
+    /// Kills it, and starts it again with nothing.
+    fn lose_disk(&mut self, member: usize) {
+        self.kill(member);
+        fs::remove_dir_all(self.data(member)).unwrap();
+        self.start(member);
+    }
+
+    async fn until_logged(&self, member: usize, words: &str) {
+        let began = Instant::now();
+        while !self.has_logged(member, words) {
+            assert!(began.elapsed() < Duration::from_secs(60), "{member} never says `{words}`");
+            sleep(Duration::from_millis(2)).await;
+        }
     }
 
     async fn all_vote(&self) {
@@ -231,9 +247,7 @@ async fn a_restarted_member_keeps_its_vote_so_another_can_lose_its_disk() {
     members.all_vote().await;
     assert_eq!(members.identify(0).await.0, id);
 
-    members.kill(1);
-    fs::remove_dir_all(members.data(1)).unwrap();
-    members.start(1);
+    members.lose_disk(1);
     members.all_vote().await;
     assert_eq!(write(&etcd, put("/then", None)).await, ["/kept", "/missed", "/then"]);
 }
@@ -272,6 +286,43 @@ async fn after_a_blackout_the_shortest_log_does_not_vote() {
     members.kill(2);
     (0..3).for_each(|member| members.start(member));
     members.all_vote().await;
-    assert!(members.has_logged(0, "rejoining as a learner"));
+    assert!(members.has_logged(0, "the others hold the whole log without this member"));
+    assert!(!members.has_logged(0, "the others need this member"));
+    assert_eq!(write(&etcd, put("/later", None)).await, ["/kept", "/later"]);
+}
+
+/// Member 0 is passed over at the roll call. Had it given up its vote, member 2 would be alone.
+#[tokio::test]
+async fn a_disk_can_be_lost_just_after_a_blackout() {
+    let mut members = Members::found().await;
+    let etcd = members.client(0);
+    members.kill(0);
+    write(&etcd, put("/kept", None)).await;
+    members.kill(1);
+    members.kill(2);
+    (0..3).for_each(|member| members.start(member));
+    members.until_logged(0, "the others h").await;
+    members.lose_disk(1);
+    members.all_vote().await;
+    members.kill(2);
+    assert_eq!(write(&etcd, put("/later", None)).await, ["/kept", "/later"]);
+}
+
+/// etcd ends by itself, as it does on a bad disk. But this disk is good, and will be needed.
+#[tokio::test]
+async fn a_member_that_cannot_run_keeps_its_vote() {
+    let mut members = Members::found().await;
+    let etcd = members.client(2);
+    write(&etcd, put("/kept", None)).await;
+    members.kill(0);
+    let port = members.cluster.etcd_addresses()[0].port;
+    let squatter = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).unwrap();
+    members.start(0);
+    members.launchers[0].take().unwrap().wait().unwrap();
+
+    members.lose_disk(1);
+    drop(squatter);
+    members.start(0);
+    members.all_vote().await;
     assert_eq!(write(&etcd, put("/later", None)).await, ["/kept", "/later"]);
 }

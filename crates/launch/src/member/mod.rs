@@ -6,10 +6,10 @@
 //! - With a disk that looks like its own, it has them commit a write and then resumes. That write
 //!   puts the whole log on a majority that does not include it, so nothing rests on its memory.
 //! - With a disk that is empty, is a copy, or that etcd gives up on, it is removed, added again as a
-//!   learner, and promoted once it has caught up. This leaves only two voters for a while, so it is
-//!   not done without need.
+//!   learner, and promoted once it has caught up. That leaves two voters for a while, neither of
+//!   which may lose its disk. So a member never gives up its vote while its own disk is good.
 //!
-//! If they have none, `roll_call` decides, and a member that it passes over becomes a learner.
+//! If they have none, `roll_call` decides who starts first, and the rest then find a quorum.
 
 mod roll_call;
 mod server;
@@ -88,13 +88,14 @@ pub async fn run(mut settings: Settings) -> Result<()> {
             () = launcher.get_promoted() => etcd.wait().await?,
         };
         launcher.running.store(false, Relaxed);
-        // etcd ends by itself when it learns that it was removed, or that its log is shorter than
-        // it had told the leader. The cure for both is to rejoin.
-        has_given_up = true;
         false_starts = if started.elapsed() < 2 * CHANGE_TIME { false_starts + 1 } else { 0 };
         if status.signal().is_some() || false_starts == MAX_FALSE_STARTS {
             return Err(Error::unavailable(format!("etcd has ended ({status})")));
         }
+        launcher.settings.check_machine().map_err(|error| error.at("etcd cannot run"))?;
+        // So it has learned that it was removed, or that its log is damaged or shorter than it had
+        // told the leader. The cure for each is to rejoin.
+        has_given_up = true;
         tracing::warn!("etcd has ended ({status}); starting it again");
         sleep(Duration::from_millis(200)).await;
     }
@@ -120,9 +121,6 @@ struct Launcher {
     others: Vec<Address>,
     store: Store,
     running: Arc<AtomicBool>,
-    /// It answered a roll call while stopped. If the others then go ahead without it, that may be
-    /// because its log is the shortest.
-    was_compared: Arc<AtomicBool>,
     etcd_tls: Option<EtcdTls>,
     dialer: Dialer,
 }
@@ -145,7 +143,6 @@ impl Launcher {
             others: members.iter().filter(|member| *member != advertise).cloned().collect(),
             store: Store(settings.folder.clone()),
             running: Arc::default(),
-            was_compared: Arc::default(),
             etcd_tls,
             dialer: Dialer::new(Arc::new(network), TokioRuntime::current(), CALL_TIME),
             settings,
@@ -157,10 +154,8 @@ impl Launcher {
         let address = SocketAddr::new(*listen, advertise.port + ROLL_CALL_PORT_OFFSET);
         let tls = credentials.as_ref().map(ServerTls::new).transpose()?;
         let (store, running) = (self.store.clone(), self.running.clone());
-        let was_compared = self.was_compared.clone();
         let answer = move |stream, _| {
             let standing = Standing { running: running.load(Relaxed), disk: store.inspect() };
-            was_compared.fetch_or(!standing.running, Relaxed);
             let mut connection = Connection::new(stream, TokioRuntime::current(), CALL_TIME);
             async move { drop(connection.sender.send(&standing).await) }
         };
@@ -180,29 +175,13 @@ impl Launcher {
 
     /// Waits until it is safe to start etcd, and starts it.
     async fn start(&self, has_given_up: bool) -> Result<Child> {
-        let settings = &self.settings;
-        let founders: Vec<_> = settings.members.iter().map(|m| settings.peer_url(m)).collect();
         let began = Instant::now();
         let mut last_reason = "";
         loop {
             let roll = self.call_roll().await;
-            // Looking for a quorum can take a second, so look only where there may be one.
-            let stopped = roll.iter().flatten().filter(|member| !member.running).count();
-            if 2 * (roll.len() - stopped) >= roll.len()
-                && let Some(client) = find_quorum(&self.others, self.etcd_tls.as_ref()).await
-            {
-                let is_own = !has_given_up
-                    && !self.was_compared.load(Relaxed)
-                    && self.store.inspect().is_some_and(|disk| disk.sealed);
-                let rejoin = async {
-                    if is_own {
-                        self.pass_barrier(client).await.map(|()| founders.clone())
-                    } else {
-                        self.become_learner(client).await
-                    }
-                };
-                match timeout(CHANGE_TIME, rejoin).await {
-                    Ok(Ok(cluster)) => return settings.spawn("existing", &cluster),
+            if let Some(client) = self.quorum_of_others(&roll).await {
+                match timeout(CHANGE_TIME, self.rejoin(client, has_given_up)).await {
+                    Ok(Ok(cluster)) => return self.settings.spawn("existing", &cluster),
                     Ok(Err(error)) => tracing::warn!("cannot rejoin yet: {error}"),
                     Err(_) => tracing::warn!("cannot rejoin yet: the others do not answer"),
                 }
@@ -210,11 +189,11 @@ impl Launcher {
                 match roll_call::decide(self.me, &roll, began.elapsed() > ROLL_CALL_TIME) {
                     Decision::Found => {
                         tracing::info!("no member has any history: founding the cluster");
-                        return settings.spawn("new", &founders);
+                        return self.settings.spawn("new", &self.founders());
                     }
                     Decision::Resume => {
                         tracing::info!("the others need this member: resuming from its disk");
-                        return settings.spawn("existing", &founders);
+                        return self.settings.spawn("existing", &self.founders());
                     }
                     Decision::Wait(reason) if reason != last_reason => {
                         tracing::info!("this member waits: {reason}");
@@ -227,6 +206,31 @@ impl Launcher {
         }
     }
 
+    fn founders(&self) -> Vec<String> {
+        self.settings.members.iter().map(|member| self.settings.peer_url(member)).collect()
+    }
+
+    /// Looking for a quorum can take a second, so this looks only where there may be one.
+    async fn quorum_of_others(&self, roll: &[Option<Standing>]) -> Option<Client> {
+        let stopped = roll.iter().flatten().filter(|member| !member.running).count();
+        if 2 * stopped > roll.len() {
+            return None;
+        }
+        find_quorum(&self.others, self.etcd_tls.as_ref()).await
+    }
+
+    /// Returns the peer URLs of the cluster that it has joined.
+    async fn rejoin(&self, client: Client, has_given_up: bool) -> Result<Vec<String>> {
+        if has_given_up || !self.store.inspect().is_some_and(|disk| disk.sealed) {
+            return self.become_learner(client).await;
+        }
+        self.pass_barrier(client).await?;
+        Ok(self.founders())
+    }
+
+    /// Afterwards both others have all that was ever committed, and each refuses its vote to a
+    /// candidate that lacks any of it. So this member's vote, however old its log, elects nobody
+    /// who does.
     async fn pass_barrier(&self, mut client: Client) -> Result<()> {
         let name = self.settings.advertise.to_string();
         client.put(BARRIER_KEY, name, None).await.map_err(Error::unavailable)?;
@@ -234,7 +238,6 @@ impl Launcher {
         Ok(())
     }
 
-    /// Returns the peer URLs of the cluster that it has joined.
     async fn become_learner(&self, mut client: Client) -> Result<Vec<String>> {
         if let Some(former) = self.find_myself(&mut client).await? {
             client.member_remove(former.id()).await.map_err(Error::unavailable)?;

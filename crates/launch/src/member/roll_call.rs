@@ -3,7 +3,7 @@
 //! Every committed entry is on a majority of disks. If one disk has been rolled back, the entry is
 //! still on another, and so in the most advanced log of all. So the members compare logs, and only
 //! the best majority starts: it can elect nobody who lacks the entry. The rest then find a quorum,
-//! and rejoin as learners.
+//! and rejoin as after any other stop.
 
 use std::cmp::Reverse;
 

@@ -1,16 +1,23 @@
 //! The etcd process itself.
 
-use std::{env, net::SocketAddr, process::Stdio};
+use std::{
+    env,
+    net::{SocketAddr, TcpListener},
+    process::Stdio,
+};
 
 use rotamax_base::{Error, Result};
 use rotamax_net::Holder;
-use rotamax_node::Address;
+use rotamax_node::{Address, usable_bytes};
 use tokio::process::{Child, Command};
 
 use super::{PEER_PORT_OFFSET, Settings, store::Store};
 
 /// They can lose acknowledged writes in a crash.
 const UNSAFE_VERSIONS: [&str; 3] = ["3.5.0", "3.5.1", "3.5.2"];
+
+/// etcd allocates its write-ahead log in files of this size.
+const SEGMENT_BYTES: u64 = 64_000_000;
 
 const FIXED_FLAGS: [&str; 11] = [
     // A member that was cut off must not depose a working leader when it returns.
@@ -49,6 +56,18 @@ impl Settings {
 
     pub(super) fn peer_url(&self, member: &Address) -> String {
         self.url(Address { port: member.port + PEER_PORT_OFFSET, ..member.clone() })
+    }
+
+    /// The reasons for etcd to end that say nothing against the member's log.
+    pub(super) fn check_machine(&self) -> Result<()> {
+        for port in [self.advertise.port, self.advertise.port + PEER_PORT_OFFSET] {
+            let address = SocketAddr::new(self.listen, port);
+            TcpListener::bind(address).map_err(|error| Error::unavailable(error).at(address))?;
+        }
+        if usable_bytes(&self.folder)? < SEGMENT_BYTES {
+            return Err(Error::unavailable("the disk is full").at(self.folder.display()));
+        }
+        Ok(())
     }
 
     /// `cluster` has every member's peer URL. etcd heeds it, and `state`, only on an empty disk.
