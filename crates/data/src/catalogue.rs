@@ -46,7 +46,7 @@ struct Vocabulary {
 impl Catalogue {
     /// `summary` must cover every row of the data set exactly once.
     pub fn from_summary(summary: Summary, options: &ReadOptions) -> Result<Self> {
-        check_trainable(&summary)?;
+        check_trainable(&summary, options)?;
         let (rows, is_text) = (summary.rows(), summary.text_rows > 0);
         let min_count = options.min_count.unwrap_or(if is_text { TEXT_MIN_COUNT } else { 1 });
         let count = |seen: u32| summary.features[seen as usize].1;
@@ -54,6 +54,11 @@ impl Catalogue {
         // Frequent features come first, so that the weights which most rows touch share pages.
         let mut kept: Vec<_> = (0..summary.features.len() as u32).collect();
         kept.retain(|&seen| count(seen) >= min_count);
+        if kept.is_empty() && !summary.features.is_empty() {
+            return Err(Error::bad_input(format!(
+                "no feature is in {min_count} rows or more, so none is left; lower --min-count"
+            )));
+        }
         kept.sort_by_cached_key(|&seen| Reverse(u32::try_from(count(seen)).unwrap_or(u32::MAX)));
         let mut labels: Vec<_> = summary.labels.iter().collect();
         labels.sort_by_cached_key(|(label, _)| label_order(label));
@@ -214,7 +219,9 @@ impl Contents {
     }
 }
 
-fn check_trainable(summary: &Summary) -> Result<()> {
+fn check_trainable(summary: &Summary, options: &ReadOptions) -> Result<()> {
+    // A line of CSV has no spaces, so it reads as one label, or as a list of them.
+    let only_labels = summary.features.is_empty() && summary.text_rows == 0;
     let problem = match summary.labels.keys().next() {
         None => "the data has no rows".to_owned(),
         Some(_) if summary.text_rows > 0 && summary.numeric_rows > 0 => {
@@ -223,9 +230,11 @@ fn check_trainable(summary: &Summary) -> Result<()> {
         Some(only) if summary.labels.len() == 1 => {
             format!("every row has the label `{only}`, and a classifier needs at least two classes")
         }
-        Some(first)
-            if summary.features.is_empty() && summary.text_rows == 0 && first.contains(',') =>
-        {
+        Some(_) if only_labels && options.first_label => {
+            "no row has a feature, so the file may be CSV; convert it to LIBSVM or Parquet"
+                .to_owned()
+        }
+        Some(first) if only_labels && first.contains([',', ';']) => {
             format!(
                 "no row has a feature, and `{first}` looks like CSV; convert it to LIBSVM or Parquet"
             )

@@ -52,6 +52,7 @@ vectors = [
 ]
 write("sparse-spark", {"label": [float(label) for label in labels], "features": vectors})
 write("weighted", {**sparse, "weight": weights, "text": texts})
+write("shipping", {**sparse, "weight": ["2 kg"] * ROWS})
 write("binary", {"label": labels, "indices": indices})
 write("text", {"label": labels, "text": [text or None for text in texts]}, row_group_size=700)
 write("renamed", {"category": labels, "title": texts, "indices": indices})

@@ -20,14 +20,13 @@ impl Decoder for Libsvm<'_> {
     fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool> {
         row.text = None;
         loop {
-            let is_first = self.lines.next_is_first_of_file();
+            let is_first = self.lines.next_number_in_file() == Some(1);
             let Some(line) = self.lines.next(longest_line)? else { return Ok(false) };
             let line = line.trim_ascii();
             if line.is_empty() || line[0] == b'#' || (is_first && is_size_header(line)) {
                 continue;
             }
-            let first = word_at(line, 0);
-            let label = if number::any_pair(first).is_some() { &[][..] } else { first };
+            let label = label_at_start(line);
             read_label(label, self.first_label, &mut row.label)?;
             read_pairs(line, if label.is_empty() { 0 } else { label.len() + 1 }, row)?;
             return Ok(true);
@@ -58,10 +57,28 @@ fn word_at(line: &[u8], at: usize) -> &[u8] {
     &rest[..rest.iter().position(u8::is_ascii_whitespace).unwrap_or(rest.len())]
 }
 
+/// Empty if the line starts with a pair. LSHTC's files put spaces in a list of labels: `4, 17`.
+fn label_at_start(line: &[u8]) -> &[u8] {
+    let first = word_at(line, 0);
+    if first.ends_with(b",") {
+        let words = line.split_inclusive(|&byte| byte == b' ');
+        let length = words.take_while(|word| !word.contains(&b':')).map(<[u8]>::len).sum();
+        let list = line[..length].trim_ascii_end();
+        if is_list_of_numbers(list) {
+            return list;
+        }
+    }
+    if number::any_pair(first).is_some() { &[] } else { first }
+}
+
+fn is_list_of_numbers(text: &[u8]) -> bool {
+    text.split(|&byte| byte == b',').map(<[u8]>::trim_ascii).all(is_digits)
+}
+
 fn read_label(word: &[u8], first_label: bool, label: &mut String) -> Result<()> {
     let mut text = super::text::label(word)?;
     if let Some((first, _)) = text.split_once(',')
-        && word.split(|&byte| byte == b',').all(is_digits)
+        && is_list_of_numbers(word)
     {
         if !first_label {
             return Err(super::text::several_labels());

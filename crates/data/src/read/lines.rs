@@ -35,8 +35,9 @@ impl<'a> Lines<'a> {
         self.number
     }
 
-    pub fn next_is_first_of_file(&self) -> bool {
-        self.from_top && self.number == 0
+    /// The next line's number in its file, from 1, unless the stream begins in the middle.
+    pub fn next_number_in_file(&self) -> Option<u64> {
+        self.from_top.then_some(self.number + 1)
     }
 
     /// The next line, without its ending.

@@ -202,6 +202,13 @@ impl<'a> RowReader<'a> {
             if let Some(reader) = &mut self.current
                 && reader.next_row(&mut self.row)?
             {
+                // `monitor 16:9` is both, and only whoever wrote it knows which.
+                if self.catalogue.is_text() && !self.row.is_text() {
+                    return Err(reader.blame(Error::bad_input(
+                        "the model reads text, but this looks like LIBSVM; if it is text, use \
+                         --format tsv",
+                    )));
+                }
                 return self.catalogue.encode(&self.row).map(Some).map_err(|e| reader.blame(e));
             }
             let Some(piece) = self.waiting.next() else { return Ok(None) };

@@ -174,7 +174,13 @@ impl<R: Read> Read for Decoded<R> {
     fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
         self.0.read(out).map_err(|error| {
             error.downcast::<io::Error>().unwrap_or_else(|error| {
-                let message = format!("the {} data is cut short or damaged ({error})", self.1);
+                // The library gives no code for it, only these words.
+                let message = match error.to_string().contains("too much memory") {
+                    true => {
+                        "its zstd window is over 128 MiB; unpack it with `zstd -d --long=31`".into()
+                    }
+                    false => format!("the {} data is cut short or damaged ({error})", self.1),
+                };
                 io::Error::new(io::ErrorKind::InvalidData, message)
             })
         })

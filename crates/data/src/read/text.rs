@@ -5,7 +5,7 @@ use std::ops::Range;
 use rotamax_base::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Decoder, Position, Purpose, excerpt, lines::Lines};
+use super::{Decoder, Position, Purpose, excerpt, lines::Lines, number::any_value};
 use crate::{Format, RawRow, ReadOptions};
 
 pub const LABEL_PREFIX: &[u8] = b"__label__";
@@ -15,6 +15,8 @@ pub(super) struct Text<'a> {
     format: Format,
     purpose: Purpose,
     first_label: bool,
+    /// Whether the format was only guessed, from tabs that a table of numbers has too.
+    may_be_table: bool,
     tokenizer: Tokenizer,
     unlabelled: Vec<u8>,
 }
@@ -22,16 +24,25 @@ pub(super) struct Text<'a> {
 impl<'a> Text<'a> {
     pub fn new(lines: Lines<'a>, format: Format, options: &ReadOptions, purpose: Purpose) -> Self {
         let (first_label, tokenizer) = (options.first_label, Tokenizer::new(options.ngrams));
-        Self { lines, format, purpose, first_label, tokenizer, unlabelled: Vec::new() }
+        let may_be_table = options.format == Format::Auto && purpose == Purpose::Training;
+        Self {
+            lines,
+            format,
+            purpose,
+            first_label,
+            may_be_table,
+            tokenizer,
+            unlabelled: Vec::new(),
+        }
     }
 }
 
 impl Decoder for Text<'_> {
     fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool> {
         loop {
-            let is_first = self.lines.next_is_first_of_file();
+            let number = self.lines.next_number_in_file();
             let Some(line) = self.lines.next(longest_line)? else { return Ok(false) };
-            if is_first && line.eq_ignore_ascii_case(b"label\ttext") {
+            if number == Some(1) && line.eq_ignore_ascii_case(b"label\ttext") {
                 continue;
             }
             // A model answers every line, so that its answers can be pasted beside them.
@@ -47,6 +58,13 @@ impl Decoder for Text<'_> {
             } else {
                 (&[][..], line)
             };
+            // Two lines, because the first may be a header.
+            if self.may_be_table && matches!(number, Some(1 | 2)) && is_numeric_table(text) {
+                return Err(Error::bad_input(
+                    "the row looks like a table of numbers, not text; convert it to LIBSVM or \
+                     Parquet, or insist with --format tsv",
+                ));
+            }
             row.label.push_str(label(name)?);
             self.tokenizer.fill(text, row);
             return Ok(true);
@@ -56,6 +74,12 @@ impl Decoder for Text<'_> {
     fn position(&self) -> Position {
         Position::LineOfPiece(self.lines.number())
     }
+}
+
+/// Read as words, `-0.5` would be `0` and `5`, and the model nonsense.
+fn is_numeric_table(text: &[u8]) -> bool {
+    let mut fields = text.split(|&byte| byte == b'\t');
+    text.contains(&b'\t') && fields.all(|field| any_value(field).is_some_and(f32::is_finite))
 }
 
 /// Returns the line's label, which may be anywhere in it, and leaves the other words in `text`.

@@ -1,10 +1,12 @@
+use std::io::Write;
+
 use rotamax_base::ErrorKind;
 use rotamax_data::{
-    CsrRows, IngestOptions, Parser, Piece, ReadOptions, Spill, assemble, ingest, ingest_rows,
-    scatter,
+    CsrRows, Format, IngestOptions, Parser, Piece, ReadOptions, Spill, assemble, ingest,
+    ingest_rows, scatter,
 };
 
-use crate::{Folder, bzip2, gzip, load, load_bytes, synthetic, upload, zstd};
+use crate::{Folder, bzip2, gzip, load, load_bytes, load_with, synthetic, upload, zstd};
 
 #[test]
 fn a_bad_line_is_named_with_its_fix() {
@@ -94,17 +96,50 @@ fn data_that_cannot_be_trained_on_is_refused() {
         folder.refusal(ingest(&twice, &IngestOptions::default())),
         "d/../b: the file is given twice"
     );
-    let table = folder.write("f", "a,0.5,1\nb,1.5,0\n");
-    assert!(
-        folder
-            .refusal(load(table))
-            .starts_with("f: no row has a feature, and `a,0.5,1` looks like CSV")
-    );
     folder.write("e/1", "x 1:1\n");
     folder.write("e/2", "y\tsome words\n");
     assert!(
         folder.refusal(load(folder.path().join("e"))).starts_with("e: some files hold raw text")
     );
+}
+
+#[test]
+fn a_table_is_not_taken_for_labels_or_for_words() {
+    let (folder, usual) = (Folder::new(), ReadOptions::default());
+    let first_label = ReadOptions { first_label: true, ..ReadOptions::default() };
+    let numeric = "the row looks like a table of numbers, not text";
+    for (table, options, complaint) in [
+        ("a,0.5,1\nb,1.5,0\n", &usual, "a: no row has a feature, and `a,0.5,1` looks like CSV"),
+        ("a;0.5;1\nb;1.5;0\n", &usual, "a: no row has a feature, and `a;0.5;1` looks like CSV"),
+        ("0,5,1\n1,7,0\n", &first_label, "a: no row has a feature, so the file may be CSV"),
+        ("a\t0.5\t-1\nb\t1.5\t0\n", &usual, &format!("a:1: {numeric}")),
+        ("class\tx\ty\na\t0.5\t-1\nb\t1.5\t0\n", &usual, &format!("a:2: {numeric}")),
+    ] {
+        let message = folder.refusal(load_with(folder.write("a", table), options));
+        assert!(message.starts_with(complaint), "{message}");
+    }
+    let words = "a\t1984\t9.5\nb\t1984\t7\n";
+    let insisting = ReadOptions { format: Format::Tsv, ..ReadOptions::default() };
+    assert!(load_with(folder.write("a", words), &insisting).is_ok());
+    assert!(load(folder.write("a", "a\t101 2023\nb\t101 55\n")).is_ok());
+}
+
+#[test]
+fn a_least_count_that_drops_every_feature_is_refused() {
+    let folder = Folder::new();
+    assert_eq!(
+        folder.refusal(load(folder.write("a", "x\tred cup\ny\tblue ball\n"))),
+        "a: no feature is in 2 rows or more, so none is left; lower --min-count"
+    );
+}
+
+#[test]
+fn a_huge_zstd_window_is_not_called_damage() {
+    let (folder, mut long) = (Folder::new(), zstd::Encoder::new(Vec::new(), 1).unwrap());
+    long.window_log(28).unwrap();
+    long.write_all(b"a 1:1\nb 2:1\n").unwrap();
+    let message = folder.refusal(load(folder.write("a", long.finish().unwrap())));
+    assert!(message.starts_with("a: its zstd window is over 128 MiB"), "{message}");
 }
 
 #[test]

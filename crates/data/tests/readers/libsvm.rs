@@ -69,6 +69,15 @@ fn the_first_of_several_labels_can_be_asked_for() {
 }
 
 #[test]
+fn several_labels_may_have_spaces_after_their_commas() {
+    let (folder, options) =
+        (Folder::new(), ReadOptions { first_label: true, ..Default::default() });
+    let path = folder.write("a", "5, 2, 14 1:1\n3 2:1\n7, 1\n");
+    assert_eq!(rows_of(&load_with(&path, &options).unwrap()), ["3 2:1", "5 1:1", "7"]);
+    assert!(folder.refusal(load(path)).starts_with("a:1: the row has several labels"));
+}
+
+#[test]
 fn folders_are_read_without_their_bookkeeping() {
     let folder = Folder::new();
     folder.write("day=1/part-2", "1 1:0.5 7:2\n");

@@ -68,6 +68,15 @@ fn columns_can_be_chosen_and_the_model_remembers_them() {
 }
 
 #[test]
+fn a_query_has_no_weight_whatever_its_columns_are_called() {
+    let folder = files();
+    let data = load(folder.path().join("sparse.svm")).unwrap();
+    let path = folder.path().join("shipping.parquet");
+    let mut reader = RowReader::open(&[path], data.catalogue()).unwrap();
+    assert_eq!(std::iter::from_fn(|| reader.next_row().unwrap()).count(), 3000);
+}
+
+#[test]
 fn a_bad_row_is_named() {
     let folder = files();
     for (name, complaint) in [

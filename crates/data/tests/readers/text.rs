@@ -72,7 +72,7 @@ fn text_and_numbers_are_not_mistaken_for_each_other() {
     let mut reader = RowReader::open(&[folder.write("n", "toys 1:1\n")], data.catalogue()).unwrap();
     assert_eq!(
         folder.refusal(reader.next_row()),
-        "n:1: the model reads text, but was given numbers"
+        "n:1: the model reads text, but this looks like LIBSVM; if it is text, use --format tsv"
     );
     assert!(data.catalogue().encode(&RawRow::from_pairs("", [(1, 1.0)]).unwrap()).is_err());
 }

@@ -51,8 +51,10 @@ impl Columns<usize> {
             (None, None) => text.find(schema, &options.text_column, true)?,
             _ => None,
         };
-        let weighted = training && options.weight_column.is_some();
-        let weight = weight.find(schema, &options.weight_column, weighted)?;
+        let weight = match &options.weight_column {
+            chosen if training => weight.find(schema, chosen, chosen.is_some())?,
+            _ => None,
+        };
         let label = label.find(schema, &options.label_column, training)?;
         Ok(Self { label, weight, text, indices, values })
     }
