@@ -8,7 +8,6 @@ use std::{
 
 use rotamax_base::{Buffer, Result};
 use rotamax_data::{CsrRows, Dataset, IngestOptions, ReadOptions, ingest, ingest_rows};
-use rotamax_model::ModelWriter;
 use rotamax_schedule::{Config, Kernel, Schedule};
 
 use crate::{
@@ -57,7 +56,7 @@ pub fn train(
     progress: Progress,
 ) -> Result<Report> {
     config.validate()?;
-    options.out.as_deref().map_or(Ok(()), ModelWriter::check_destination)?;
+    let options = &options.checked()?;
     let budget = Budget::new(options.machine.memory_bytes)?;
     let parent = open_parent(options.warm_start.as_deref(), config.parent)?;
     let parent_fingerprint = parent.as_ref().map(|folder| folder.manifest().provenance.fingerprint);
@@ -104,11 +103,8 @@ pub fn train(
 
 /// Beside the model, where there must be room, and not in `/tmp`, which may be memory.
 fn scratch_folder(options: &Options) -> Result<PathBuf> {
-    let Some(model) = options.out.as_ref().or(options.keep_epochs.as_ref()) else {
-        return Ok(std::env::temp_dir());
-    };
-    let model = std::path::absolute(model).map_err(at(model))?;
-    let folder = model.parent().unwrap_or(&model);
+    let Some(model) = options.home() else { return Ok(std::env::temp_dir()) };
+    let folder = model.parent().unwrap_or(model);
     fs::create_dir_all(folder).map_err(at(folder))?;
     Ok(folder.to_owned())
 }

@@ -1,10 +1,13 @@
 //! What a caller gives to [`train`](crate::train), hears while it runs, and gets back.
 
-use std::{num::NonZero, path::PathBuf};
+use std::{
+    num::NonZero,
+    path::{Path, PathBuf},
+};
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_data::{ReadOptions, Step};
-use rotamax_model::Metrics;
+use rotamax_model::{Metrics, ModelWriter};
 use rotamax_schedule::{Kernel, Layout};
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +45,31 @@ pub struct Options {
     pub warm_start: Option<PathBuf>,
     /// Run [`reference`](crate::reference) instead of the trainer.
     pub reference: bool,
+}
+
+impl Options {
+    /// The same options with their folders resolved. The model is saved last, so whatever would
+    /// stop that must be found now.
+    pub(crate) fn checked(&self) -> Result<Self> {
+        self.out.as_deref().map_or(Ok(()), ModelWriter::check_destination)?;
+        let resolve =
+            |path: &Option<PathBuf>| path.as_deref().map(ModelWriter::resolve).transpose();
+        let (out, keep_epochs) = (resolve(&self.out)?, resolve(&self.keep_epochs)?);
+        if let (Some(out), Some(kept)) = (&out, &keep_epochs) {
+            let within = out.strip_prefix(kept).ok().and_then(Path::to_str);
+            if kept.starts_with(out) || within.is_some_and(|name| name.starts_with("epoch-")) {
+                return Err(Error::bad_input(
+                    "--out and --keep-epochs would write over each other; give each its own folder",
+                ));
+            }
+        }
+        Ok(Self { out, keep_epochs, ..self.clone() })
+    }
+
+    /// The folder that the checkpoint and the scratch files go beside, if anything is saved.
+    pub(crate) fn home(&self) -> Option<&Path> {
+        self.out.as_deref().or(self.keep_epochs.as_deref())
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -61,7 +61,7 @@ impl<'a> Outputs<'a> {
             reference: options.reference,
         };
         let class_blocks = schedule.layout().class_blocks;
-        let (checkpoint, epochs) = match options.out.as_ref().or(options.keep_epochs.as_ref()) {
+        let (checkpoint, epochs) = match options.home() {
             Some(model) => {
                 let (checkpoint, epochs) = Checkpoint::open(model, data, identity, class_blocks)?;
                 (Some(checkpoint), epochs)

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use parking_lot::Mutex;
-use rotamax_base::Result;
+use rotamax_base::{Error, Result};
 use rotamax_data::{Catalogue, Format};
 use rotamax_model::{
     Answer, Batch, Batches, EVALUATED_TOP, Evaluation, Metrics, Partial, row_bytes, score,
@@ -24,6 +24,11 @@ impl Validation {
         while let Some(batch) = reader.next_batch(BATCH_BYTES, EVALUATED_TOP)? {
             let partials = Mutex::new(empty_partials(&batch));
             batches.push((batch, partials));
+        }
+        if batches.iter().flat_map(|(batch, _)| &batch.queries).all(|query| query.class.is_none()) {
+            return Err(
+                Error::bad_input("no row has a label of the training data").at("--validation")
+            );
         }
         Ok(Self { batches })
     }
@@ -49,7 +54,7 @@ impl Validation {
                 evaluation.add(Answer { label: label.clone(), class: query.class, partial });
             }
         }
-        evaluation.finish(penalty).map_err(|error| error.at("--validation"))
+        evaluation.finish(penalty)
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use rotamax_base::{Error, Hasher, Result};
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{AtFlags, CWD, RenameFlags, StatxAttributes, StatxFlags, renameat_with, statx};
 
 use super::{CHECKSUMS, ENTRIES, NORMALIZERS, WEIGHTS, at, checksums::Checksums};
 
@@ -99,9 +99,22 @@ impl Drop for Staging {
     }
 }
 
-/// Follows links, so that a link to a model stays a link and the model is replaced.
-fn resolve(path: &Path) -> Result<PathBuf> {
-    fs::canonicalize(path).or_else(|_| std::path::absolute(path)).map_err(at(path))
+/// Follows links as far as the path exists, so that a link to a model stays a link and the model
+/// is replaced.
+pub(super) fn resolve(path: &Path) -> Result<PathBuf> {
+    let path = std::path::absolute(path).map_err(at(path))?;
+    let resolved = path.ancestors().find_map(|existing| {
+        let mut resolved = fs::canonicalize(existing).ok()?;
+        resolved.extend(path.strip_prefix(existing).ok()?);
+        Some(resolved)
+    });
+    Ok(resolved.unwrap_or(path))
+}
+
+/// No rename can move one. It is what a container's `--volume` makes.
+fn is_mount_point(path: &Path) -> bool {
+    statx(CWD, path, AtFlags::empty(), StatxFlags::empty())
+        .is_ok_and(|about| about.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
 /// Replacing a folder deletes what it held, so that must be a model or nothing.
@@ -110,6 +123,12 @@ pub(super) fn check_replaceable(destination: &Path) -> Result<()> {
         Err(Error::bad_input(format!("{problem}; choose another folder")).at(destination.display()))
     };
     let entries = match fs::read_dir(destination) {
+        Ok(_) if is_mount_point(destination) => {
+            return refuse("it is a mount point, so a model can only go inside it".to_owned());
+        }
+        Err(_) if destination.is_symlink() && !destination.exists() => {
+            return refuse("it is a link to nothing".to_owned());
+        }
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         Err(error) if error.kind() == io::ErrorKind::NotADirectory => {
             return refuse("it is not a folder".to_owned());

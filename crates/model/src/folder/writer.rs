@@ -1,6 +1,9 @@
 //! Writes a model a block at a time, so that it need never be in memory whole.
 
-use std::{path::Path, sync::Mutex};
+use std::{
+    path::{Path, PathBuf},
+    sync::Mutex,
+};
 
 use bytemuck::cast_slice;
 use rotamax_base::{Digest, Error, Result};
@@ -13,7 +16,7 @@ use super::{
     WORDS,
     manifest::FORMAT,
     normalizers_name, shard, shard_name,
-    staging::{Staging, check_replaceable},
+    staging::{Staging, check_replaceable, resolve},
     tensors,
 };
 use crate::squared_norm;
@@ -33,6 +36,11 @@ impl ModelWriter {
     /// Fails if a model may not be put at `destination`. It is worth asking before a long job.
     pub fn check_destination(destination: &Path) -> Result<()> {
         check_replaceable(destination)
+    }
+
+    /// Where a model for `destination` really goes: an absolute path, with links followed.
+    pub fn resolve(destination: &Path) -> Result<PathBuf> {
+        resolve(destination)
     }
 
     /// `destination` must be missing, empty, or a model, which the commit replaces.

@@ -1,6 +1,7 @@
 //! The one-machine trainer, held to the reference.
 
 mod audit;
+mod destination;
 mod resume;
 mod rows;
 mod same_bits;
