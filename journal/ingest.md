@@ -46,7 +46,6 @@ With 1.7 million features (2.5 million rows of 13, 474 MB), it missed the target
 at load 16. Each piece grew its own hash table, sorted it and merged it. In c565545 a thread keeps
 one table across its pieces, counts in batches so that cache misses overlap, and moves to an array
 of 32-bit counts much sooner. That gave 147, 169 and 201 MB/s straight afterwards, and 93 to 106 at load 66.
-`Parser::continuing` offers the same to a node that parses several pieces.
 
 | Other inputs | Rate |
 |---|---|

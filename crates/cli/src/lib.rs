@@ -6,7 +6,7 @@ mod job_view;
 mod machine_args;
 mod models;
 mod output;
-pub mod read_args;
+mod read_args;
 mod security_args;
 mod training_view;
 
@@ -34,7 +34,7 @@ struct Cli {
 /// The options that every command takes.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Global options")]
-pub struct Global {
+struct Global {
     /// Print the result as one JSON object
     #[arg(long, global = true)]
     json: bool,
@@ -67,13 +67,12 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>) -> u8 {
 fn log_to_stderr() {
     let filter = EnvFilter::try_from_env("ROTAMAX_LOG")
         .unwrap_or_else(|_| EnvFilter::new("warn,rotamax=info"));
-    // This fails only when an earlier call in the same process has already done it.
-    let _ = tracing_subscriber::fmt()
+    tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)
         .with_ansi(io::stderr().is_terminal())
         .with_target(false)
-        .try_init();
+        .init();
 }
 
 #[cfg(test)]

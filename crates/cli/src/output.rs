@@ -26,7 +26,7 @@ impl Global {
     }
 }
 
-pub fn print_line(text: impl Display) -> Result<()> {
+fn print_line(text: impl Display) -> Result<()> {
     print_bytes(format!("{text}\n").as_bytes())
 }
 

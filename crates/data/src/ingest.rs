@@ -164,6 +164,8 @@ impl<'a> Ingest<'a> {
         }
     }
 
+    /// A finished piece leaves its census in `idle` for the next, since with millions of features
+    /// counting into a table that exists is much quicker than making and merging another.
     fn parse<'p>(
         &self,
         pieces: usize,
@@ -222,6 +224,7 @@ impl<'a> Ingest<'a> {
         if blocks.iter().map(|block| block.rows as u64).sum::<u64>() != shape.rows {
             return Err(Error::damaged("rows went missing from the scratch files"));
         }
+        // Giving gigabytes back to the system is slow enough to share among the threads.
         runs.into_par_iter().for_each(drop);
         let digests: Vec<_> = blocks.iter().map(|block| block.digest).collect();
         Ok(Dataset { hash: data_hash(catalogue.digest(), &digests), catalogue, blocks, shelf })

@@ -51,13 +51,6 @@ impl<'a> Parser<'a> {
         self
     }
 
-    /// Adds this piece to an earlier parser's summary. Where there are millions of features, that
-    /// is much quicker than making a summary of each piece and merging them.
-    #[must_use]
-    pub fn continuing(self, earlier: Parser) -> Self {
-        Self { census: earlier.census, ..self }
-    }
-
     /// The next rows: at least one, and no more once they reach `max_bytes`.
     pub fn next_chunk(&mut self, max_bytes: usize) -> Result<Option<Chunk>> {
         let (mut chunk, row) = (Chunk::default(), &mut self.row);

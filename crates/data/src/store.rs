@@ -12,7 +12,7 @@ use crate::s3;
 
 pub type Stream<'a> = Box<dyn Read + Send + 'a>;
 
-pub const STDIN: &str = "-";
+const STDIN: &str = "-";
 /// Folders nested deeper than this are taken for a loop of symbolic links.
 const DEEPEST: usize = 32;
 

@@ -95,7 +95,7 @@ impl Answer {
 
 impl Batch {
     /// Pairs the rows with what every class block together said of them.
-    pub fn answered(self, partials: Vec<Partial>) -> impl Iterator<Item = Answer> {
+    fn answered(self, partials: Vec<Partial>) -> impl Iterator<Item = Answer> {
         let rows = self.labels.into_iter().zip(self.queries).zip(partials);
         rows.map(|((label, query), partial)| Answer { label, class: query.class, partial })
     }
@@ -119,6 +119,7 @@ impl<'a> Answers<'a> {
         if let Some(answer) = self.ready.next() {
             return Ok(Some(answer));
         }
+        // Frees the last batch before the next is read.
         self.ready = Box::new(std::iter::empty());
         let Some(batch) = self.batches.next_batch(self.model.batch_bytes(), self.top)? else {
             return Ok(None);

@@ -101,24 +101,38 @@ fn check(
     check_stored_blocks(&folder, &engine, &checked_blocks)?;
 
     progress(Event::Started { layout, epochs: provenance.epoch, resumed_epoch: 0 })?;
-    let is_whole = checked_blocks.len() == layout.class_blocks as usize;
-    for epoch in 1..=provenance.epoch {
-        let comparison = Comparison { manifest, epoch, wrong: Mutex::default() };
-        engine.run_laps(epoch, &checked_blocks, &comparison, progress)?;
-        comparison.finish()?;
-        match is_whole {
-            true => check_normalizers(&folder, &engine, epoch)?,
-            false => adopt_normalizers(&folder, &data, &engine, epoch)?,
-        }
-    }
+    let normalizers_checked = train_again(&folder, &data, &engine, &checked_blocks, progress)?;
     Ok(AuditReport {
         fingerprint: provenance.fingerprint,
         data_hash: data.hash(),
         epoch: provenance.epoch,
         class_blocks: layout.class_blocks,
         checked_blocks,
-        normalizers_checked: is_whole,
+        normalizers_checked,
     })
+}
+
+/// Returns whether the normalizers were checked too, which takes every class block. Otherwise the
+/// saved ones are taken on trust.
+fn train_again(
+    folder: &Folder,
+    data: &Dataset,
+    engine: &Engine,
+    class_blocks: &[u32],
+    progress: Progress,
+) -> Result<bool> {
+    let manifest = folder.manifest();
+    let is_whole = class_blocks.len() == manifest.class_blocks.len();
+    for epoch in 1..=manifest.provenance.epoch {
+        let comparison = Comparison { manifest, epoch, wrong: Mutex::default() };
+        engine.run_laps(epoch, class_blocks, &comparison, progress)?;
+        comparison.finish()?;
+        match is_whole {
+            true => check_normalizers(folder, engine, epoch)?,
+            false => adopt_normalizers(folder, data, engine, epoch)?,
+        }
+    }
+    Ok(is_whole)
 }
 
 impl Sample {

@@ -66,7 +66,7 @@ impl Budget {
             + 2 * tile_rows * ROW_STATE_BYTES
             + parent.map_or(0, Parent::shard_bytes)
             + (1 << 20);
-        let mut spare = self.spare(Self::data_bytes(data) + held_bytes + worker_bytes)?;
+        let mut spare = self.spare(Self::base_bytes(data) + held_bytes + worker_bytes)?;
         // A large share is left alone, since the allocator does not return all that ingest freed.
         spare -= spare / 4;
         let mut take = |bytes: u64, wanted: usize| {
@@ -90,7 +90,8 @@ impl Budget {
         spare.map(drop).map_err(|error| error.at("the reference keeps everything in memory"))
     }
 
-    fn data_bytes(data: &Dataset) -> u64 {
+    /// What is in use once ingest has ended.
+    fn base_bytes(data: &Dataset) -> u64 {
         PROCESS_BYTES + data.catalogue().memory_bytes() as u64 + data.resident_bytes()
     }
 

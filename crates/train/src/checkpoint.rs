@@ -176,7 +176,7 @@ impl<'a> Checkpoint<'a> {
         Ok(())
     }
 
-    /// The job is done, and there is nothing to resume.
+    /// The job is done. With no saved epoch to keep, dropping it removes everything.
     pub fn discard(mut self) {
         self.saved_epoch = 0;
     }

@@ -11,8 +11,9 @@ use rotamax_data::{CsrRows, Dataset, IngestOptions, ReadOptions, ingest, ingest_
 use rotamax_schedule::{Config, Kernel, Schedule};
 
 use crate::{
-    Event, Options, Progress, Report, at,
+    EpochReport, Event, Options, Progress, Report, at,
     budget::Budget,
+    checkpoint::Checkpoint,
     engine::{Engine, LapEnd},
     outputs::Outputs,
     parent::{Parent, initial_block, open_parent},
@@ -81,23 +82,7 @@ pub fn train(
             true => job.run_reference(&mut outputs)?,
             false => job.run(&mut outputs, &scratch)?,
         }
-        let epochs = outputs.finish();
-        Ok(Report {
-            committed_epoch: schedule.epochs(),
-            fingerprint: epochs
-                .last()
-                .and_then(|last| last.fingerprint)
-                .expect("the last is hashed"),
-            data_hash: data.hash(),
-            rows: layout.shape.rows,
-            features: layout.shape.features,
-            classes: layout.shape.classes,
-            class_blocks: layout.class_blocks,
-            c: schedule.c(),
-            resumed_epoch,
-            ingest_seconds,
-            epochs,
-        })
+        Ok(job.report(outputs.finish(), resumed_epoch, ingest_seconds))
     })
 }
 
@@ -125,14 +110,7 @@ impl Job<'_> {
         tracing::debug!(?plan);
         let engine = Engine::new(self.schedule, self.data, self.parent, plan, scratch)?;
         if let Some(checkpoint) = outputs.checkpoint.as_ref().filter(|_| outputs.epoch() > 1) {
-            checkpoint
-                .read_normalizers(outputs.epoch() - 1, |i, n| engine.normalizers.write(i, n))?;
-            engine.each(layout.class_blocks, |class_block| {
-                engine.with_buffer(|mut packed| {
-                    checkpoint.read_block(class_block, &mut packed)?;
-                    engine.store.put(class_block, &packed).map(|()| packed)
-                })
-            })?;
+            self.resume(&engine, checkpoint, outputs.epoch() - 1)?;
         }
 
         let class_blocks = Vec::from_iter(0..layout.class_blocks);
@@ -144,6 +122,17 @@ impl Job<'_> {
             (self.progress)(Event::Epoch(report))?;
         }
         Ok(())
+    }
+
+    fn resume(&self, engine: &Engine, checkpoint: &Checkpoint, epoch: u32) -> Result<()> {
+        checkpoint
+            .read_normalizers(epoch, |index, saved| engine.normalizers.write(index, saved))?;
+        engine.each(self.schedule.layout().class_blocks, |class_block| {
+            engine.with_buffer(|mut packed| {
+                checkpoint.read_block(class_block, &mut packed)?;
+                engine.store.put(class_block, &packed).map(|()| packed)
+            })
+        })
     }
 
     fn run_reference(&self, outputs: &mut Outputs) -> Result<()> {
@@ -162,5 +151,23 @@ impl Job<'_> {
             if state.epoch < self.schedule.epochs() { outputs.begin_epoch() } else { Ok(()) }
         })?;
         Ok(())
+    }
+
+    fn report(&self, epochs: Vec<EpochReport>, resumed_epoch: u32, ingest_seconds: f64) -> Report {
+        let layout = self.schedule.layout();
+        let fingerprint = epochs.last().and_then(|last| last.fingerprint);
+        Report {
+            committed_epoch: self.schedule.epochs(),
+            fingerprint: fingerprint.expect("the last epoch is hashed"),
+            data_hash: self.data.hash(),
+            rows: layout.shape.rows,
+            features: layout.shape.features,
+            classes: layout.shape.classes,
+            class_blocks: layout.class_blocks,
+            c: self.schedule.c(),
+            resumed_epoch,
+            ingest_seconds,
+            epochs,
+        }
     }
 }

@@ -39,7 +39,8 @@ impl Validation {
     }
 
     pub fn score(&self, block: &ClassBlock) {
-        let first = rotamax_math::mix(block.index().into()) as usize % self.batches.len().max(1);
+        // Laps end together, so each starts at another batch, or they would queue for the first.
+        let first = rotamax_math::mix(block.index().into()) as usize % self.batches.len();
         for (batch, partials) in self.batches[first..].iter().chain(&self.batches[..first]) {
             score(block, &batch.queries, &mut partials.lock());
         }

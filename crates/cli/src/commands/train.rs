@@ -14,7 +14,7 @@ use crate::{
 /// If it is interrupted, the same command carries on from its last epoch, to the same bits.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Files or folders
+    /// Files or folders, or - for stdin
     #[arg(required = true)]
     data: Vec<PathBuf>,
     /// The model's folder. A model that is there already is replaced only at the very end

@@ -110,18 +110,16 @@ fn nor_do_threads_or_a_memory_budget() {
 
 #[test]
 fn one_summary_of_two_pieces_is_their_summaries_merged() {
-    let open = |text: &'static str| {
-        Parser::from_reader(&Piece::whole("a", 0), text.as_bytes(), &ReadOptions::default())
-            .unwrap()
-    };
-    let drained = |mut parser: Parser<'static>| {
+    let summary = |text: &str| {
+        let (piece, options) = (Piece::whole("a", 0), ReadOptions::default());
+        let mut parser = Parser::from_reader(&piece, text.as_bytes(), &options).unwrap();
         parser.next_chunk(usize::MAX).unwrap();
-        parser
+        parser.finish()
     };
     for (first, second) in [("a 1:1\nb 9:2\n", "b 9:3 4:1\n"), ("a\tred cup\n", "b\tblue cup\n")] {
-        let mut merged = drained(open(second)).finish();
-        merged.merge(drained(open(first)).finish());
-        assert_eq!(drained(open(second).continuing(drained(open(first)))).finish(), merged);
+        let mut merged = summary(second);
+        merged.merge(summary(first));
+        assert_eq!(summary(&[first, second].concat()), merged);
     }
 }
 

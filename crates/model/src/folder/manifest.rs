@@ -65,14 +65,11 @@ impl Manifest {
         Layout::new(&config, self.shape)
     }
 
-    pub fn block_digests(&self) -> Vec<Digest> {
-        self.class_blocks.iter().map(|block| block.digest).collect()
-    }
-
     fn is_sound(&self) -> bool {
+        let digests: Vec<_> = self.class_blocks.iter().map(|block| block.digest).collect();
         (1..=rotamax_math::MAX_WIDTH as u32).contains(&self.block_width)
             && self.class_blocks.len() == self.layout().class_blocks as usize
             && self.class_blocks.iter().all(|block| block.stored_rows <= self.shape.features)
-            && fingerprint(&self.block_digests()) == self.provenance.fingerprint
+            && fingerprint(&digests) == self.provenance.fingerprint
     }
 }
