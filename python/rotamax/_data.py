@@ -38,7 +38,7 @@ def matrix(X: Any, y: ArrayLike | None = None, sample_weight: ArrayLike | None =
         if column is not None and np.shape(column) != rows.shape[:1]:
             raise BadInputError(f"{name} must have one value for each of {rows.shape[0]} rows")
 
-    classes, row_labels = np.unique([] if y is None else y, return_inverse=True)
+    classes, row_labels = np.unique(_labels([] if y is None else y), return_inverse=True)
     indices = rows.indices.view(np.uint32) if rows.indices.dtype == np.int32 else rows.indices
     return Matrix(
         row_starts=_array(rows.indptr, np.uint64),
@@ -48,6 +48,27 @@ def matrix(X: Any, y: ArrayLike | None = None, sample_weight: ArrayLike | None =
         row_labels=_array(row_labels, np.uint32),
         weights=None if sample_weight is None else _array(sample_weight, np.float32),
     )
+
+
+def _labels(y: ArrayLike) -> NDArray[Any]:
+    """A missing label must not become a class called "nan"."""
+    labels = np.asarray(y)
+    # numpy would turn the NaN in a list of strings into a string.
+    given = np.asarray(y, object) if isinstance(y, list | tuple) else labels
+    if given.dtype.kind == "O":
+        missing = [_is_missing(label) for label in given]
+    else:
+        missing = given != given
+    if np.any(missing):
+        raise BadInputError(f"row {np.argmax(missing)}: the row has no label")
+    return labels
+
+
+def _is_missing(label: Any) -> bool:
+    try:
+        return label is None or bool(label != label)
+    except TypeError:  # pandas' NA is neither equal nor unequal to itself.
+        return True
 
 
 def label_name(label: Any) -> str:

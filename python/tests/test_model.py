@@ -2,6 +2,7 @@ import multiprocessing
 import shutil
 
 import numpy as np
+import pandas as pd
 import pytest
 from conftest import command, examples, files
 
@@ -59,6 +60,21 @@ def test_errors_keep_their_kinds(catalogue, tmp_path):
     (tmp_path / "model/weights/block-00002.safetensors").write_bytes(b"junk")
     with pytest.raises(errors.DamagedError, match="block-00002"):
         Model.load(tmp_path / "model").predict(catalogue.X_test)
+
+
+@pytest.mark.parametrize(
+    "y",
+    [
+        np.array([0, np.nan, 1]),
+        ["a", np.nan, "b"],
+        ["a", None, "b"],
+        pd.Series(["a", None, "b"], dtype="string"),
+        pd.Series(["a", None, "b"], dtype="category"),
+    ],
+)
+def test_a_missing_label_is_not_a_class(y):
+    with pytest.raises(errors.BadInputError, match="row 1: the row has no label"):
+        rotamax.train(np.eye(3), y)
 
 
 def test_a_model_works_after_a_fork(catalogue):
