@@ -61,7 +61,8 @@ pub enum IngestStep {
         blocks: Range<u32>,
         runs: Arc<[RunsAt]>,
         catalogue: Located,
-        to: Destination,
+        /// One for each example block.
+        to: Vec<Destination>,
     },
     Inherit(Box<Inherit>),
 }

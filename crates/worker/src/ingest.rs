@@ -13,9 +13,8 @@ use rotamax_protocol::{
     Pin, RunsAt, Table, Ticket,
 };
 
-use crate::{Node, memory::Lease, sections};
+use crate::{Node, memory::Lease, sections, transfer::staggered};
 
-const HOLDERS_AT_ONCE: usize = 4;
 /// A reader's own buffers.
 const READER_BYTES: u64 = 2 << 20;
 
@@ -234,15 +233,13 @@ impl Step {
         blocks: Range<u32>,
         runs: &[RunsAt],
         catalogue: Arc<Catalogue>,
-        to: &Destination,
+        to: &[Destination],
     ) -> Result<Outcome, Failure> {
         let node = self.node.clone();
-        // Each assembler starts at another holder, or they would all queue at the same one.
-        let (later, first) = runs.split_at(self.ticket.serial as usize % runs.len().max(1));
-        let holders: Vec<&RunsAt> = first.iter().chain(later).collect();
+        let holders = staggered(runs, self.ticket);
         let reads: Vec<_> = holders.iter().map(|at| read_indexes(&node, at, &blocks)).collect();
         let indexes: Vec<Vec<Vec<u64>>> =
-            stream::iter(reads).buffered(2 * HOLDERS_AT_ONCE).try_collect().await?;
+            stream::iter(reads).buffered(node.calls_at_once()).try_collect().await?;
         let bytes_of = |block: usize| {
             indexes.iter().flatten().map(|index| index[block + 1] - index[block]).sum::<u64>()
         };
@@ -253,10 +250,10 @@ impl Step {
         let reads: Vec<_> =
             holders.iter().zip(indexes).map(|(at, indexes)| gather(&node, at, indexes)).collect();
         let gathered: Vec<Gathered> =
-            stream::iter(reads).buffer_unordered(HOLDERS_AT_ONCE).try_collect().await?;
+            stream::iter(reads).buffer_unordered(node.calls_at_once() / 2).try_collect().await?;
 
         let (gathered, ticket) = (Arc::new((gathered, self.lease)), self.ticket);
-        let make = |block: usize| {
+        let make = |(block, to): (usize, _)| {
             let (node, gathered, catalogue) = (&node, gathered.clone(), catalogue.clone());
             async move {
                 let build = move || {
@@ -276,7 +273,7 @@ impl Step {
                 ))
             }
         };
-        let makes: Vec<_> = (0..blocks.len()).map(make).collect();
+        let makes: Vec<_> = to.iter().enumerate().map(make).collect();
         Ok(Outcome::Assembled(stream::iter(makes).buffered(2).try_collect().await?))
     }
 }

@@ -7,9 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_protocol::{Failure, Merge, Outcome, Ticket};
 use rotamax_schedule::{LossSum, Tally};
 
-use crate::{Node, sections};
-
-const MAX_READS_AT_ONCE: usize = 12;
+use crate::{Node, sections, transfer::staggered};
 
 impl Node {
     pub(crate) async fn merge(&self, ticket: Ticket, merge: Merge) -> Result<Outcome, Failure> {
@@ -19,11 +17,8 @@ impl Node {
 
         // The batches are sealed, so the room for their two tallies holds the total and the reads.
         let mut total = sections::zeroed(seat.starts(&blocks));
-        let reads_at_once = (seat.slice.len() / blocks.len()).clamp(1, MAX_READS_AT_ONCE);
-        // Each merger starts at another holder, or they would all queue at the same one.
-        let (later, first) = mass.split_at(ticket.serial as usize % mass.len().max(1));
-        let reads: Vec<_> =
-            first.iter().chain(later).map(|span| self.read_span(span, &seat, &blocks)).collect();
+        let reads_at_once = (seat.slice.len() / blocks.len()).clamp(1, self.calls_at_once());
+        let reads = staggered(mass.iter().map(|span| self.read_span(span, &seat, &blocks)), ticket);
         let mut reads = stream::iter(reads).buffer_unordered(reads_at_once);
         while let Some((part, place)) = reads.try_next().await? {
             Tally::add_all(

@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytemuck::{cast_slice, cast_slice_mut};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use rotamax_base::{Buffer, Error, Result, Sabotage};
 use rotamax_host::Spawned;
 use rotamax_protocol::{Failure, JobId, Located, Open, Peer, Span, Spent, Ticket, plan::Footprint};
@@ -22,6 +22,7 @@ use crate::{
     follow::Reports,
     memory::{Lease, Resident},
     sections,
+    transfer::staggered,
 };
 
 const FETCHES_AT_ONCE: usize = 4;
@@ -187,14 +188,7 @@ impl Node {
             postcard::from_bytes(&self.fetch(&order.stats).await?).map_err(Error::damaged)?;
         let schedule = Schedule::new(&order.config, &stats)?;
 
-        let loads: Vec<_> = order
-            .example_blocks
-            .iter()
-            .zip(present)
-            .map(|(block, present)| self.load(block, present))
-            .collect();
-        let residents: Vec<Arc<Resident>> =
-            stream::iter(loads).buffered(FETCHES_AT_ONCE).try_collect().await?;
+        let residents = self.load_slice(&order, present).await?;
         let mut starts = vec![0];
         for resident in &residents {
             starts.push(starts[starts.len() - 1] + resident.examples.rows() * ROW_BYTES);
@@ -216,6 +210,22 @@ impl Node {
             free_buffers: Arc::new(Semaphore::new(order.buffers as usize)),
             spare_buffers: Mutex::default(),
         })
+    }
+
+    /// Every ring has a member that loads the same example blocks at the same moment.
+    async fn load_slice(
+        &self,
+        order: &rotamax_protocol::Seat,
+        present: Vec<Option<Arc<Resident>>>,
+    ) -> Result<Vec<Arc<Resident>>, Failure> {
+        let blocks = order.example_blocks.iter().zip(present).enumerate();
+        let loads = blocks.map(|(index, (block, present))| {
+            self.load(block, present).map_ok(move |resident| (index, resident))
+        });
+        let loads = stream::iter(staggered(loads, order.generation));
+        let loaded: BTreeMap<usize, _> =
+            loads.buffer_unordered(FETCHES_AT_ONCE).try_collect().await?;
+        Ok(loaded.into_values().collect())
     }
 
     async fn load(
@@ -298,8 +308,9 @@ impl Node {
         let covered = spans.iter().flat_map(|span| sections::overlap(&span.blocks, blocks));
         assert!(covered.eq(blocks.clone()), "the spans cover each example block once");
         // The parts being read take the room of the tallies, of which an epoch has none yet.
-        let reads: Vec<_> = spans.iter().map(|span| self.read_span(span, seat, blocks)).collect();
-        let mut reads = stream::iter(reads).buffer_unordered(2 * FETCHES_AT_ONCE);
+        let reads = spans.iter().map(|span| self.read_span(span, seat, blocks));
+        let mut reads =
+            stream::iter(staggered(reads, seat.generation)).buffer_unordered(self.calls_at_once());
         while let Some((part, place)) = reads.try_next().await? {
             all[place].copy_from_slice(&part);
         }

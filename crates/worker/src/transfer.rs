@@ -26,7 +26,24 @@ pub(crate) fn blame(peer: &Peer, error: Error) -> Failure {
     Failure { peer: unreachable.then(|| peer.name.clone()), ..error.at(&peer.name).into() }
 }
 
+/// The same items, starting at a place that is far from that of the tickets issued just before.
+/// Tasks that read the same holders would otherwise all queue at the first, then at the second.
+pub(crate) fn staggered<T>(items: impl IntoIterator<Item = T>, ticket: Ticket) -> Vec<T> {
+    const GOLDEN_FRACTION: u64 = 0x9E37_79B9_7F4A_7C15;
+    let mut items: Vec<T> = items.into_iter().collect();
+    let fraction = ticket.serial.wrapping_mul(GOLDEN_FRACTION) >> 32;
+    let first = (fraction * items.len() as u64) >> 32;
+    items.rotate_left(first as usize);
+    items
+}
+
 impl Node {
+    /// How many peers one task may be calling, when it wants a little from each of very many.
+    /// Such calls are mostly waiting, but each connection has buffers.
+    pub(crate) fn calls_at_once(&self) -> usize {
+        (self.spec.memory_bytes / (32 << 20)).clamp(8, 32) as usize
+    }
+
     /// Fills `into` with these ranges, end to end. The buffer comes back either way.
     pub(crate) async fn read_ranges(
         &self,

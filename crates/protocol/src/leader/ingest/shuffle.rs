@@ -145,23 +145,23 @@ impl Ingest {
             let most = ((room / section_bytes.max(1)) as usize).clamp(1, even);
             start = first + wanted[first..].iter().take(most).take_while(|&&wanted| wanted).count();
             let bytes = section_bytes * (start - first) as u64;
-            // In a cluster with more nodes than assemblers, the copies are spread over all of them.
-            let elsewhere = &cluster.circle[first * cluster.circle.len() / wanted.len()];
-            let near = if cluster.circle.len() > MAX_ASSEMBLERS {
-                elsewhere.clone()
-            } else {
-                node.clone()
+            let destination = |block: usize| {
+                // Every ring loads every block, so all nodes must hold some, not just the crew.
+                let near = match cluster.circle.len() {
+                    nodes if nodes > MAX_ASSEMBLERS => {
+                        &cluster.circle[block * nodes / wanted.len()]
+                    }
+                    _ => &node,
+                };
+                let (near, replicas) = (near.clone(), submission.replicas);
+                cluster.destination(&near, section_bytes, replicas, Durability::Fsynced)
             };
+            let to = (first..start).map(destination).collect();
             let step = IngestStep::Assemble {
                 blocks: first as u32..start as u32,
                 runs: runs_at.get_or_insert_with(|| group_by_holder(cluster, runs())).clone(),
                 catalogue: cluster.locate(catalogue.object),
-                to: cluster.destination(
-                    &near,
-                    section_bytes,
-                    submission.replicas,
-                    Durability::Fsynced,
-                ),
+                to,
             };
             let claim = Some(self.foreman.start(cluster, &node, step, fixed_bytes + bytes));
             self.assembling.push(Assembling { blocks: first..start, claim });
