@@ -44,10 +44,14 @@ impl Gauge {
 
     /// The arithmetic's and the link's. A slow neighbour slows one direction; a slow link, both.
     fn speeds(&self, horizon: Horizon) -> [Option<f64>; 2] {
-        let [arithmetic, sending, receiving] = self.0[horizon as usize].map(|rate| {
+        let speed = |horizon: Horizon, kind: usize| {
+            let rate = self.0[horizon as usize][kind];
             (rate.seconds > LEAST_EVIDENCE_SECONDS && rate.amount > 0.0)
                 .then(|| rate.amount / rate.seconds)
-        });
+        };
+        // Recent evidence fades in the pause between two epochs.
+        let [arithmetic, sending, receiving] =
+            [0, 1, 2].map(|kind| speed(horizon, kind).or(speed(Horizon::Lasting, kind)));
         [arithmetic, sending.zip(receiving).map(|(a, b)| a.max(b))]
     }
 }

@@ -4,6 +4,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    time::Duration,
 };
 
 use rotamax_schedule::{Layout, LossSum, Normalizer, Tally};
@@ -50,6 +51,7 @@ pub(super) struct Pass {
     queue: BTreeSet<(u32, u32)>,
     /// The queued laps whose weights each node has on its own disk.
     homes: BTreeMap<NodeName, Vec<(u32, u32)>>,
+    first_lap_at: Option<Duration>,
     merging: Vec<Merging>,
     merged: Vec<(Span, LossSum)>,
     /// The queue must be worked out again, because laps were lost.
@@ -64,6 +66,7 @@ impl Pass {
             accepted: BTreeMap::new(),
             queue: BTreeSet::new(),
             homes: BTreeMap::new(),
+            first_lap_at: None,
             merging: Vec::new(),
             merged: Vec::new(),
             stale: true,
@@ -208,6 +211,7 @@ impl Pass {
         let laps_per_second: f64 = working().map(|ring| ring.cost.laps_per_second()).sum();
         let laps_left = self.queue.len() + working().map(Ring::laps_in_flight).sum::<usize>();
         let finish = |ring: &Ring| ring.cost.seconds_for(ring.laps_in_flight() as f64 + 1.0);
+        let elapsed = self.first_lap_at.map_or(0.0, |then| (cluster.now - then).as_secs_f64());
         let mut gave = true;
         while std::mem::take(&mut gave) && !self.queue.is_empty() {
             let soonest = rings.iter().filter(|ring| ring.feeding().is_some()).map(finish);
@@ -215,7 +219,8 @@ impl Pass {
             let deadline = 1.1 * soonest.max(laps_left as f64 / laps_per_second);
             for ring in rings.iter_mut() {
                 let share = ring.cost.laps_per_second() / laps_per_second;
-                let window = ring.cost.window_for(share * self.goal.class_blocks.len() as f64);
+                let window =
+                    ring.cost.window_for(share * self.goal.class_blocks.len() as f64, elapsed);
                 if ring.laps_in_flight() < window as usize && finish(ring) <= deadline {
                     gave |= self.start_lap(cluster, ring, inputs).is_some();
                 }
@@ -227,6 +232,7 @@ impl Pass {
         let batch = ring.feeding()?;
         let (place, lap) = self.choose_lap(cluster, ring, inputs)?;
         self.queue.remove(&lap);
+        self.first_lap_at.get_or_insert(cluster.now);
         let (node, class_block) = (ring.places[place].node(), lap.1);
         let bytes = self.layout.block_buffer_bytes;
         let task = Task::Lap(Lap {

@@ -43,6 +43,8 @@ pub struct RingCost {
     pub latency_seconds: f64,
     /// The most laps worth having in flight.
     pub window: u32,
+    /// The fewest that keep every thread at work.
+    pub least_window: u32,
 }
 
 impl RingCost {
@@ -56,7 +58,7 @@ impl RingCost {
             (layout.shape.nonzeros + layout.shape.rows) as f64 * f64::from(layout.block_width);
         let hops = if seats.len() > 1 { 1.0 } else { 0.0 };
         let saved_copies = f64::from(problem.replicas - 1);
-        let (mut cost, mut window) = (Self::default(), 0.0);
+        let (mut cost, mut window, mut all_threads) = (Self::default(), 0.0, 0);
         for (seat, threads, pace) in seats {
             let share = seat.slice.len() as f64 / f64::from(layout.shape.example_blocks);
             let link_bytes = problem.block_bytes as f64 * (hops + share * saved_copies);
@@ -71,8 +73,10 @@ impl RingCost {
             cost.latency_seconds += arithmetic + link;
             // Fewer laps than buffers: a ring in which every buffer is full cannot move.
             window += (f64::from(seat.buffers) - 0.5).min(1.5 * f64::from(threads) + 2.0);
+            all_threads += threads;
         }
-        Self { window: window as u32, ..cost }
+        let window = window as u32;
+        Self { window, least_window: (all_threads + all_threads.div_ceil(4)).min(window), ..cost }
     }
 
     pub fn laps_per_second(&self) -> f64 {
@@ -80,9 +84,14 @@ impl RingCost {
     }
 
     /// The window for `laps` laps, cut so that they go in even waves and none runs last alone.
-    pub fn window_for(&self, laps: f64) -> u32 {
+    ///
+    /// A ring that took its whole share at once could not give any back on turning out slow. So a
+    /// single wave starts thin, and is filled half a lap later, when the ring's pace is known.
+    pub fn window_for(&self, laps: f64, elapsed_seconds: f64) -> u32 {
         let waves = (laps / f64::from(self.window)).ceil().max(1.0);
-        ((laps / waves).ceil() as u32).clamp(1, self.window)
+        let is_on_trial = waves == 1.0 && elapsed_seconds < self.latency_seconds / 2.0;
+        let most = if is_on_trial { self.least_window } else { self.window };
+        ((laps / waves).ceil() as u32).clamp(1, most)
     }
 
     pub fn seconds_for(&self, laps: f64) -> f64 {
