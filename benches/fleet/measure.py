@@ -43,6 +43,16 @@ def progress(job: dict) -> dict:
     return {key: job.get(key) for key in keys} | {"rings": len(job["rings"])}
 
 
+def paces(earlier: dict, later: dict) -> dict[str, float]:
+    """The weights a second of each node that worked between two answers of `cluster status`."""
+    was = {node["name"]: node for node in earlier["nodes"]}
+    return {
+        node["name"]: (node["weights_read"] - was[node["name"]]["weights_read"]) / seconds
+        for node in later["nodes"]
+        if node["name"] in was and (seconds := node["arithmetic_seconds"] - was[node["name"]]["arithmetic_seconds"]) > 0
+    }
+
+
 def measure(
     rotamax: Rotamax, nodes: int, submit: list[str], seconds: float, each_second: Callable[[], None] = lambda: None
 ) -> dict:
@@ -53,20 +63,23 @@ def measure(
     if not job or "job" not in job:
         sys.exit(f"the job was not taken: {job}")
     timeline: list[dict] = []
-    rings, shown = [], None
+    rings, shown, at_commits = [], None, [before]
     while job["state"] not in ENDED and time.monotonic() < deadline:
         time.sleep(1)
         each_second()
         answer = rotamax("status", job["job"])
         job = answer if answer and "job" in answer else job
         rings = job["rings"] or rings
+        if job["committed_epoch"] >= len(at_commits):
+            at_commits.append(rotamax("cluster", "status") or at_commits[-1])
         if progress(job) != shown:
             shown = progress(job)
             timeline.append({"seconds": round(time.monotonic() - began, 1), **shown})
             print(*timeline[-1].values(), file=sys.stderr, flush=True)
     seconds = time.monotonic() - began
     after = rotamax("cluster", "status")
-    return dict(nodes=nodes, seconds=seconds, job=job, rings=rings, timeline=timeline, before=before, after=after)
+    record = dict(nodes=nodes, seconds=seconds, job=job, rings=rings, timeline=timeline, before=before, after=after)
+    return record | {"paces": list(map(paces, at_commits, at_commits[1:]))}
 
 
 def main() -> None:

@@ -50,15 +50,20 @@ pub struct Sender {
 
 impl Sender {
     pub async fn send<T: Serialize>(&mut self, message: &T) -> Result<()> {
-        let mut frame = postcard::to_extend(message, vec![0; 8]).map_err(Error::bad_input)?;
-        let (header, body) = frame.split_at_mut(8);
-        if body.len() > MAX_FRAME_BYTES {
-            return Err(Error::bad_input(format!("a message of {} bytes is too big", body.len())));
-        }
-        header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
-        header[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
-        for piece in frame.chunks(PIECE_BYTES) {
-            self.patience.allow(self.stream.write_all(piece)).await?;
+        self.send_all(std::slice::from_ref(message)).await
+    }
+
+    /// In as few writes as their size allows: a write costs far more than a short message does.
+    pub async fn send_all<T: Serialize>(&mut self, messages: &[T]) -> Result<()> {
+        let mut frames = Vec::new();
+        for (index, message) in messages.iter().enumerate() {
+            frames = append_frame(frames, message)?;
+            if frames.len() >= PIECE_BYTES || index + 1 == messages.len() {
+                for piece in frames.chunks(PIECE_BYTES) {
+                    self.patience.allow(self.stream.write_all(piece)).await?;
+                }
+                frames.clear();
+            }
         }
         self.patience.allow(self.stream.flush()).await
     }
@@ -73,6 +78,19 @@ impl Sender {
         }
         self.patience.allow(self.stream.flush()).await
     }
+}
+
+fn append_frame(mut frames: Vec<u8>, message: &impl Serialize) -> Result<Vec<u8>> {
+    let start = frames.len();
+    frames.extend([0; 8]);
+    let mut frames = postcard::to_extend(message, frames).map_err(Error::bad_input)?;
+    let (header, body) = frames[start..].split_at_mut(8);
+    if body.len() > MAX_FRAME_BYTES {
+        return Err(Error::bad_input(format!("a message of {} bytes is too big", body.len())));
+    }
+    header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
+    header[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+    Ok(frames)
 }
 
 pub struct Receiver {

@@ -9,6 +9,9 @@ use tokio::sync::mpsc;
 
 use crate::Node;
 
+/// How many waiting orders, or reports, are sent together.
+pub(crate) const MESSAGES_AT_ONCE: usize = 64;
+
 /// What a node remembers from one session to the next.
 #[derive(Default)]
 pub(crate) struct Allegiance {
@@ -177,8 +180,10 @@ async fn send_reports(
     mut sender: Sender,
     mut unsent: mpsc::UnboundedReceiver<Report>,
 ) -> Result<Infallible> {
-    while let Some(report) = unsent.recv().await {
-        sender.send(&report).await?;
+    let mut reports = Vec::new();
+    while unsent.recv_many(&mut reports, MESSAGES_AT_ONCE).await > 0 {
+        sender.send_all(&reports).await?;
+        reports.clear();
     }
     Err(Error::cancelled("the node is stopping"))
 }

@@ -18,7 +18,7 @@ use rotamax_protocol::{
 };
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Node, election::Mandate};
+use crate::{Node, election::Mandate, follow::MESSAGES_AT_ONCE};
 
 /// When this many events are waiting, their senders wait too.
 const MAX_EVENTS: usize = 4096;
@@ -234,12 +234,16 @@ impl Node {
         mut unsent: mpsc::UnboundedReceiver<Order>,
     ) -> Result<Infallible> {
         loop {
-            let order = tokio::select! {
+            let mut orders = Vec::new();
+            tokio::select! {
                 biased;
-                order = unsent.recv() => order.ok_or_else(|| out_of_office(()))?,
-                () = async { self.runtime.sleep(self.timeouts.beat()).await } => Order::Beat,
+                _ = unsent.recv_many(&mut orders, MESSAGES_AT_ONCE) => {}
+                () = async { self.runtime.sleep(self.timeouts.beat()).await } => orders.push(Order::Beat),
             };
-            sender.send(&order).await?;
+            if orders.is_empty() {
+                return Err(out_of_office(()));
+            }
+            sender.send_all(&orders).await?;
         }
     }
 }

@@ -53,6 +53,9 @@ struct Node {
     stored_bytes: u64,
     disk_budget_bytes: u64,
     sent_bytes: u64,
+    /// The weights that its tiles have read, and the thread-seconds that took: its pace.
+    weights_read: f64,
+    arithmetic_seconds: f64,
     rejections: u64,
     damaged_copies: u64,
 }
@@ -168,6 +171,8 @@ impl From<NodeView> for Node {
             stored_bytes,
             disk_budget_bytes: spec.disk_bytes,
             sent_bytes: meters.sent_bytes,
+            weights_read: meters.arithmetic.amount,
+            arithmetic_seconds: meters.arithmetic.seconds,
             rejections: meters.rejections,
             damaged_copies: meters.damaged_copies,
         }
