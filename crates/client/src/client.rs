@@ -18,7 +18,7 @@ use crate::hedge::{Backoff, first_answer, is_passing};
 /// A busy node says "wait" twice a second, so one that is silent for this long is down.
 const SILENCE: Duration = Duration::from_secs(2);
 /// A question is put for this long: enough for several elections.
-const ASK_LIMIT: Duration = Duration::from_secs(20);
+pub(crate) const ASK_LIMIT: Duration = Duration::from_secs(20);
 const ASK_HEDGE: Duration = Duration::from_millis(400);
 /// A query goes to every node that holds a class block, and should not greet each afresh.
 const IDLE_CONNECTIONS: usize = 2048;

@@ -1,14 +1,13 @@
 //! Bringing a model home, as the very files that `train` would have written.
 
-use std::{ops::Range, path::Path, sync::Arc};
+use std::{path::Path, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_base::{Error, Result};
 use rotamax_model::{Manifest, ModelWriter};
-use rotamax_protocol::Span;
-use rotamax_schedule::{ClassBlock, Layout, Normalizer, fingerprint};
+use rotamax_schedule::{ClassBlock, Layout, fingerprint};
 
-use crate::Model;
+use crate::{Model, normalizers::read_normalizers};
 
 /// The memory for class blocks on their way to the disk.
 const IN_FLIGHT_BYTES: u64 = 256 << 20;
@@ -35,7 +34,9 @@ impl Model {
         }
         drop(blocks);
         for epoch in 1..=view.epoch {
-            self.export_normalizers(&writer, epoch).await?;
+            let mut file = writer.normalizers(epoch)?;
+            read_normalizers(&self.lease, epoch, |normalizers| file.push(normalizers)).await?;
+            file.finish()?;
         }
         let epochs = view.epochs.iter().take(view.epoch as usize);
         let losses: Vec<f64> = epochs.map(|epoch| epoch.loss).collect();
@@ -57,57 +58,5 @@ impl Model {
             return Err(Error::damaged(format!("{what} does not match its hash")));
         }
         Ok(())
-    }
-
-    async fn export_normalizers(&self, writer: &ModelWriter, epoch: u32) -> Result<()> {
-        let what = format!("epoch {epoch}'s normalizers");
-        let mut file = writer.normalizers(epoch)?;
-        let mut next = 0;
-        while next < self.lease.view().shape.example_blocks {
-            let (bytes, sections) = (self.lease)
-                .fetch_described(&what, 0, |view| {
-                    sections_from(&view.normalizers[epoch as usize - 1], next)
-                })
-                .await?;
-            next += sections.len() as u32;
-            for section in sections {
-                let normalizers = normalizers_in(&bytes, section);
-                file.push(
-                    normalizers.ok_or_else(|| Error::damaged(format!("{what} are garbled")))?,
-                )?;
-            }
-        }
-        file.finish()
-    }
-}
-
-/// The span that has this example block, and its sections from there on. Normalizers that are
-/// rebuilt during an export may be cut into other spans, so none is ever found by its position.
-fn sections_from<T>(spans: &[Span<T>], example_block: u32) -> (&T, Range<usize>) {
-    let span = spans.iter().find(|span| span.blocks.contains(&example_block));
-    let span = span.expect("an epoch's spans cover every example block");
-    (&span.object, (example_block - span.blocks.start) as usize..span.blocks.len())
-}
-
-/// A span starts with the offset of each of its sections, and of its end.
-fn normalizers_in(span: &[u8], section: usize) -> Option<&[Normalizer]> {
-    let offset = |index: usize| {
-        Some(u64::from_le_bytes(*span.get(index * size_of::<u64>()..)?.first_chunk()?) as usize)
-    };
-    bytemuck::try_cast_slice(span.get(offset(section)?..offset(section + 1)?)?).ok()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_export_goes_on_from_where_it_was_when_the_spans_are_cut_again() {
-        let span = |blocks, object| Span { blocks, object };
-        assert_eq!(
-            sections_from(&[span(0..3, 'a'), span(3..5, 'b'), span(5..8, 'c')], 0),
-            (&'a', 0..3)
-        );
-        assert_eq!(sections_from(&[span(0..4, 'x'), span(4..8, 'y')], 3), (&'x', 3..4));
     }
 }

@@ -16,8 +16,11 @@ use crate::{
 };
 
 /// An object with no reachable copy is waited for this long: a node may be restarting.
-const FETCH_LIMIT: Duration = Duration::from_secs(3);
-const REFRESH_LIMIT: Duration = Duration::from_millis(500);
+pub const FETCH_LIMIT: Duration = Duration::from_secs(3);
+pub const REFRESH_LIMIT: Duration = Duration::from_millis(500);
+/// A second holder is asked after this long, and the time that a slow link would need.
+const FETCH_HEDGE: Duration = Duration::from_millis(300);
+const SLOW_BYTES_PER_MS: u64 = 2_000;
 
 /// The leader keeps the epoch's weights for as long as this lives.
 pub struct Lease {
@@ -112,29 +115,9 @@ impl Lease {
         capacity: u64,
         find: impl Fn(&ModelView) -> &Located,
     ) -> Result<Buffer> {
-        Ok(self.fetch_described(what, capacity, |view| (find(view), ())).await?.0)
-    }
-
-    /// Each try may pick another object, so `find` also says what it is that it has picked.
-    pub async fn fetch_described<T>(
-        &self,
-        what: &str,
-        capacity: u64,
-        find: impl Fn(&ModelView) -> (&Located, T),
-    ) -> Result<(Buffer, T)> {
-        let client = self.client();
         let attempt = |view: Arc<ModelView>| {
-            let (located, description) = find(&view);
-            let Located { object, holders } = located.clone();
-            async move {
-                let holders = client.best_first(&holders);
-                let reads = holders.into_iter().map(|peer| client.read(peer, object, capacity));
-                let hedge = Duration::from_millis(300 + object.bytes / 2_000);
-                let read = first_answer(&*client.runtime, hedge, reads.collect()).await;
-                read.map(|bytes| (bytes, description)).map_err(|why| {
-                    Error::unavailable(format!("no copy of {what} can be reached; {why}"))
-                })
-            }
+            let located = find(&view).clone();
+            async move { self.client().fetch(what, &located, capacity).await }
         };
         self.persist(FETCH_LIMIT, attempt).await
     }
@@ -146,11 +129,14 @@ pub fn blame(peer: &Peer, error: &Error) -> Error {
 }
 
 impl Client {
-    /// In the leader's order, except that nodes which have just failed come last.
-    pub(crate) fn best_first<'a>(&self, holders: &'a [Peer]) -> Vec<&'a Peer> {
-        let mut holders: Vec<&Peer> = holders.iter().collect();
+    /// One try of each holder: in the leader's order, but those that have just failed last.
+    pub(crate) async fn fetch(&self, what: &str, from: &Located, capacity: u64) -> Result<Buffer> {
+        let mut holders: Vec<&Peer> = from.holders.iter().collect();
         holders.sort_by_cached_key(|peer| self.is_suspect(&peer.address));
-        holders
+        let reads = holders.into_iter().map(|peer| self.read(peer, from.object, capacity));
+        let hedge = FETCH_HEDGE + Duration::from_millis(from.object.bytes / SLOW_BYTES_PER_MS);
+        let read = first_answer(&*self.runtime, hedge, reads.collect()).await;
+        read.map_err(|why| Error::unavailable(format!("no copy of {what} can be reached; {why}")))
     }
 
     async fn read(&self, peer: &Peer, object: Object, capacity: u64) -> Result<Buffer> {

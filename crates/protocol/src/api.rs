@@ -34,6 +34,11 @@ pub enum Question {
         job: JobId,
         epoch: Option<u32>,
     },
+    /// Apart from the model, because there is a span for each node and epoch, and no query needs any.
+    Normalizers {
+        job: JobId,
+        epoch: u32,
+    },
     Cluster,
     /// This node is gone for good: stop waiting for it.
     Forget(NodeName),
@@ -48,6 +53,7 @@ pub enum Answer {
     Job(Box<JobView>),
     Jobs(Vec<JobView>),
     Model(Box<ModelView>),
+    Normalizers(Vec<Span<Located>>),
     Cluster(Box<ClusterView>),
 }
 
@@ -163,8 +169,7 @@ pub struct ModelView {
     /// Packed class blocks, with their canonical digests. A block whose every copy is down or lost
     /// has no holders.
     pub blocks: Vec<(Located, Digest)>,
-    /// Of epochs 1 to `epoch`.
-    pub normalizers: Vec<Vec<Span<Located>>>,
+    /// From 1 to `epoch`.
     pub epochs: Vec<EpochView>,
 }
 

@@ -26,7 +26,10 @@ impl Leader {
         let cluster = &mut self.cluster;
         let depends_on_copies = matches!(
             question,
-            Question::Place { .. } | Question::Submit(_) | Question::Model { .. }
+            Question::Place { .. }
+                | Question::Submit(_)
+                | Question::Model { .. }
+                | Question::Normalizers { .. }
         );
         if depends_on_copies && !cluster.settled {
             return Err(Error::unavailable("a new leader is still hearing from the nodes"));
@@ -64,6 +67,10 @@ impl Leader {
             Question::Model { job: id, epoch } => {
                 let job = self.jobs.get_mut(&id).ok_or_else(|| no_such_job(id))?;
                 Ok(Answer::Model(Box::new(job.read_model(cluster, epoch)?)))
+            }
+            Question::Normalizers { job: id, epoch } => {
+                let job = self.jobs.get(&id).ok_or_else(|| no_such_job(id))?;
+                job.locate_normalizers(cluster, epoch).map(Answer::Normalizers)
             }
             Question::Cluster => Ok(Answer::Cluster(Box::new(self.cluster_view()))),
             Question::Forget(node) => self.forget(&node).map(|()| Answer::Done),

@@ -9,7 +9,9 @@ use super::{
     Leader, cluster::Cluster, history::History, job::Job, pace::Horizon, ring::Ring,
     training::Training,
 };
-use crate::{ClusterView, JobView, ModelView, NodeName, NodeView, READ_LEASE, RingView};
+use crate::{
+    ClusterView, JobView, Located, ModelView, NodeName, NodeView, READ_LEASE, RingView, Span,
+};
 
 impl Training {
     /// Why a job that has nodes is not getting on, if it is not.
@@ -80,20 +82,18 @@ impl Job {
     /// Promise 4: only the history is ever shown, and only a commit adds to it.
     pub fn read_model(&mut self, cluster: &mut Cluster, epoch: Option<u32>) -> Result<ModelView> {
         let (id, history) = (self.id, &mut self.history);
-        let (epoch, last) = (epoch.unwrap_or(history.last_epoch()), history.last_epoch());
+        let epoch = epoch.unwrap_or(history.last_epoch());
         let (Some(committed), Some(data)) = (history.epoch(epoch), &self.data) else {
-            return Err(Error::not_found(match last {
-                0 => format!("job {id} has not committed an epoch yet"),
-                _ => format!("job {id} has committed epochs 1 to {last}, not epoch {epoch}"),
-            }));
+            return Err(self.uncommitted(epoch));
         };
         let whole = || committed.blocks.iter().all(|block| cluster.has(&block.object));
         if !history.keeps(epoch) && !whole() {
             return Err(Error::not_found(format!(
-                "the weights of job {id} at epoch {epoch} have been collected; submit with --keep-epochs to keep them"
+                "the weights of job {id} at epoch {epoch} have been collected; submit with \
+                 --keep-epochs to keep them"
             )));
         }
-        let (all, past) = (0..data.shape.example_blocks, &history.epochs[..epoch as usize]);
+        let past = &history.epochs[..epoch as usize];
         let view = ModelView {
             job: id,
             epoch,
@@ -107,14 +107,28 @@ impl Job {
                 .iter()
                 .map(|block| (cluster.locate(block.object), block.digest))
                 .collect(),
-            normalizers: past
-                .iter()
-                .map(|past| cluster.locate_spans(&past.normalizers, &all))
-                .collect(),
+
             epochs: past.iter().map(|past| past.view.clone()).collect(),
         };
         history.read_leases.insert(epoch, cluster.now + READ_LEASE);
         Ok(view)
+    }
+
+    pub fn locate_normalizers(
+        &self,
+        cluster: &mut Cluster,
+        epoch: u32,
+    ) -> Result<Vec<Span<Located>>> {
+        let committed = self.history.epoch(epoch).ok_or_else(|| self.uncommitted(epoch))?;
+        Ok(cluster.locate_spans(&committed.normalizers, &(0..u32::MAX)))
+    }
+
+    fn uncommitted(&self, epoch: u32) -> Error {
+        let id = self.id;
+        Error::not_found(match self.history.last_epoch() {
+            0 => format!("job {id} has not committed an epoch yet"),
+            last => format!("job {id} has committed epochs 1 to {last}, not epoch {epoch}"),
+        })
     }
 }
 
