@@ -184,6 +184,28 @@ async fn transactions_compare_and_only_members_may_make_them() {
     }
 }
 
+/// An election reads every record at once, and nothing can be deleted until it has been won.
+#[tokio::test]
+async fn the_records_of_many_large_jobs_can_be_read_back() {
+    let members = Members::found().await;
+    let etcd = members.client(0);
+    let transact = async |operation: Operation| {
+        for _ in 0..5 {
+            let transaction = Transaction { when: vec![], then: vec![operation.clone()] };
+            match etcd.transact(transaction).await {
+                Ok(verdict) => return verdict.read,
+                Err(error) => eprintln!("{error}"),
+            }
+        }
+        panic!("etcd does not answer");
+    };
+    for page in 0..80 {
+        let (key, value) = (format!("/{page}"), vec![b' '; 1 << 20]);
+        transact(Operation::Put { key, value, lease: None }).await;
+    }
+    assert_eq!(transact(Operation::Read { prefix: "/".into() }).await.len(), 80);
+}
+
 #[tokio::test]
 async fn a_short_lease_outlives_a_frozen_etcd_leader() {
     let members = Members::found().await;

@@ -30,7 +30,9 @@ const RETRY: Duration = Duration::from_millis(50);
 const CALL_TIME: Duration = Duration::from_millis(2500);
 /// A member that is alive, under the same leader, is only waiting for its disk.
 const TRANSACTION_TIME: Duration = Duration::from_secs(6);
-const MAX_REPLY_BYTES: usize = 64 << 20;
+/// All that etcd can send. An election reads every record, and if that were refused there would be
+/// no leader to delete any.
+const MAX_REPLY_BYTES: usize = i32::MAX as usize;
 
 #[derive(Clone)]
 pub struct EtcdTls {
