@@ -6,13 +6,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
 
 use crate::Runtime;
 
-pub const MAX_FRAME_BYTES: usize = 8 << 20;
+const MAX_FRAME_BYTES: usize = 8 << 20;
 /// Both ends cut bulk bytes at multiples of this.
 pub const PIECE_BYTES: usize = 128 << 10;
 
@@ -160,8 +160,14 @@ impl Connection {
         }
     }
 
+    /// If it is too big to send, the peer is told so. Hanging up would only have it ask again.
     pub async fn reply<T: Serialize>(&mut self, result: Result<T>) -> Result<()> {
-        self.sender.send(&Reply::Done(result)).await
+        match self.sender.send(&Reply::Done(result)).await {
+            Err(unsent) if unsent.kind == ErrorKind::BadInput => {
+                self.sender.send(&Reply::<()>::Done(Err(unsent.at("the answer")))).await
+            }
+            sent => sent,
+        }
     }
 
     /// Runs `work` while telling the peer to go on waiting for its reply.

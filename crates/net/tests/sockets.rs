@@ -3,8 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use rotamax_host::{Network, Stream};
-use rotamax_net::{Credentials, Holder, Identity, Link, Listener, Role, ServerTls, TcpNetwork};
+use rotamax_host::{Connection, Network, Stream};
+use rotamax_net::{
+    Credentials, Holder, Identity, Link, Listener, Role, ServerTls, TcpNetwork, TokioRuntime,
+};
 use tempfile::TempDir;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -147,4 +149,14 @@ async fn a_crowd_of_honest_callers_all_get_in_to_a_busy_node() {
     let calls = join_all((0..400).map(|_| call(&node, Link::new(None), &address))).await;
     busy.abort();
     assert_eq!(calls.iter().flatten().count(), 400);
+}
+
+#[tokio::test]
+async fn an_answer_that_is_too_big_to_send_is_explained() {
+    let (near, far) = tokio::io::duplex(4096);
+    let [mut asker, mut answerer] = [near, far]
+        .map(|end| Connection::new(Box::new(end), TokioRuntime::current(), Duration::from_secs(5)));
+    answerer.reply(Ok("x".repeat(9 << 20))).await.unwrap();
+    let refusal = asker.await_reply::<String>().await.unwrap().unwrap_err();
+    assert!(refusal.message.contains("too big"), "{refusal}");
 }
