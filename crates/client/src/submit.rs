@@ -199,7 +199,7 @@ impl Upload<'_> {
         let (upload, replicas) = (self.key, self.job.replicas);
         let question = Question::Place { upload, count: count as u32, bytes, replicas };
         match self.client.ask(question).await? {
-            Answer::Places(places) if places.len() >= count => Ok(places),
+            Answer::Places(places) if count == 0 || !places.is_empty() => Ok(places),
             _ => unexpected(),
         }
     }
@@ -212,7 +212,9 @@ impl Upload<'_> {
         let total_bytes: u64 = inputs.iter().map(|input| input.piece.bytes).sum();
         let places = self.places(inputs.len(), total_bytes / inputs.len().max(1) as u64).await?;
         let mut stores = Vec::new();
-        for (index, (input, place)) in inputs.into_iter().zip(places).enumerate() {
+        for (index, (input, place)) in
+            inputs.into_iter().zip(places.into_iter().cycle()).enumerate()
+        {
             stores.push(async move {
                 let (input, object) = self.client.runtime.blocking(|| input.measure()).await?;
                 self.store(&input, object, place).await?;

@@ -15,6 +15,7 @@ use crate::{Destination, JobId, Located, Meters, NodeName, NodeSpec, Object, Spa
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
     /// Where to upload `count` pieces of about `bytes` each. Asking keeps the upload's pin alive.
+    /// If they are very many there are fewer places, to be used in turn.
     Place {
         upload: u64,
         count: u32,

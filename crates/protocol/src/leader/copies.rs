@@ -101,8 +101,9 @@ impl Cluster {
             member.name() == near || home_zone.is_none() || member.spec.zone.as_ref() != home_zone
         };
         // Room for many, because other saves are on their way that have not been counted yet.
-        let sound =
-            |member: &Member| member.free_disk_bytes() > 8 * bytes && !self.is_benched(member);
+        let sound = |member: &Member| {
+            member.free_disk_bytes() > bytes.saturating_mul(8) && !self.is_benched(member)
+        };
         let mut chosen: Vec<NodeName> = round
             .clone()
             .filter(|member| sound(member) && abroad(member))

@@ -137,7 +137,9 @@ impl Leader {
         let cluster = &self.cluster;
         let mut seated = BTreeMap::new();
         for training in self.trainings() {
-            let nodes: Vec<NodeName> = training.nodes().cloned().collect();
+            // A ring outlives a member that has left, and perhaps been forgotten, until `advance`.
+            let nodes: Vec<NodeName> =
+                training.nodes().filter(|node| cluster.is_up(node)).cloned().collect();
             let candidates = training.candidates(cluster, &nodes, Horizon::Lasting);
             seated.extend(
                 nodes.into_iter().zip(candidates.iter().map(|c| (training.job, c.straggler))),

@@ -3,6 +3,7 @@
 
 mod losses;
 mod ownership;
+mod requests;
 mod room;
 
 use std::time::Duration;

@@ -1,0 +1,139 @@
+//! The leader alone, given records and events that a simulated cluster would take too long to reach.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rotamax_base::Result;
+use rotamax_protocol::{
+    Answer, Durability, EpochTime, EpochView, Hello, NodeSpec, Object, Peer, Pin, Question, Report,
+    SavedBlock, Source, Span, StoredCopy, Submission, Timeouts,
+    leader::{Action, Event, Leader},
+    record::{DataRecord, JobKey, Key, Progress},
+};
+use rotamax_schedule::{Config, Shape};
+use serde::Serialize;
+
+/// It stands for every object of the job, and both nodes have it.
+fn object() -> Object {
+    Object::of(b"anything")
+}
+
+fn record(key: JobKey, value: &impl Serialize) -> (Key, Vec<u8>) {
+    (Key::Job(1, key), serde_json::to_vec(value).unwrap())
+}
+
+/// Job 1, with one epoch still to run. Each committed epoch's normalizers are in `spans` objects.
+fn records(committed_epoch: u32, spans: u32) -> BTreeMap<Key, Vec<u8>> {
+    let (object, digest) = (object(), object().digest);
+    let shape = Shape { example_blocks: spans, ..Shape::new(100_000, 100_000, 10, 2) };
+    let submission = Submission {
+        key: 0,
+        nonce: 0,
+        user: "ada".into(),
+        name: None,
+        config: Config { epochs: committed_epoch + 1, block_width: Some(2), ..Config::default() },
+        source: Source::Shared(Vec::new()),
+        options: Default::default(),
+        rings: Some(2),
+        replicas: 2,
+        keep_epochs: false,
+        parent: None,
+    };
+    let progress =
+        Progress { committed_epoch, shape: Some(shape), started: true, ..Progress::default() };
+    let example_blocks = vec![object; spans as usize];
+    let data = DataRecord { hash: digest, shape, catalogue: object, stats: object, example_blocks };
+    let spans: Vec<Span> = (0..spans).map(|at| Span { blocks: at..at + 1, object }).collect();
+    let epochs = (1..=committed_epoch).flat_map(|epoch| {
+        let time = EpochTime::default();
+        let view = EpochView { epoch, seconds: 1.0, loss: 1.0, fingerprint: digest, time };
+        [
+            record(JobKey::Epoch(epoch), &view),
+            record(JobKey::Blocks(epoch, 0), &[SavedBlock { object, digest }]),
+            record(JobKey::Normalizers(epoch), &spans),
+        ]
+    });
+    let job = [
+        record(JobKey::Submission, &submission),
+        record(JobKey::Progress, &progress),
+        record(JobKey::Data, &data),
+    ];
+    epochs.chain(job).collect()
+}
+
+fn joining(session: u64) -> [Event; 3] {
+    let name = format!("node-{session}");
+    let spec = NodeSpec {
+        peer: Peer { name: name.as_str().into(), address: format!("{name}.example:7470").into() },
+        host: name,
+        zone: None,
+        incarnation: 0,
+        pid: 0,
+        threads: 1,
+        memory_bytes: 1 << 30,
+        disk_bytes: 1 << 30,
+    };
+    let hello = Hello { spec, cluster: None, term: 0, held: Vec::new(), slice: None };
+    let copy =
+        StoredCopy { number: 0, object: object(), durability: Durability::Fsynced, pin: Pin::None };
+    [
+        Event::Joined(session, Box::new(hello)),
+        Event::Reported(session, Report::Stored(vec![copy])),
+        Event::Reported(session, Report::InventoryDone),
+    ]
+}
+
+fn leader_of_two(records: BTreeMap<Key, Vec<u8>>) -> Leader {
+    let mut leader =
+        Leader::new("node-0".into(), 1, records, Timeouts::default(), Duration::ZERO, 0).unwrap();
+    tell(&mut leader, [0, 1].into_iter().flat_map(joining));
+    leader
+}
+
+/// The events come as one batch, and etcd accepts whatever follows. Returns the last answer.
+fn tell(leader: &mut Leader, events: impl IntoIterator<Item = Event>) -> Option<Result<Answer>> {
+    events.into_iter().for_each(|event| leader.handle(Duration::ZERO, event));
+    let (mut last, mut is_writing) = (None, true);
+    while std::mem::take(&mut is_writing) {
+        for action in leader.advance(Duration::ZERO) {
+            match action {
+                Action::Transact { .. } => {
+                    leader.handle(Duration::ZERO, Event::Confirmed);
+                    is_writing = true;
+                }
+                Action::Answer(_, answer) => last = Some(answer),
+                _ => {}
+            }
+        }
+    }
+    last
+}
+
+fn ask(leader: &mut Leader, question: Question) -> Result<Answer> {
+    tell(leader, [Event::Asked(0, question)]).expect("it is answered")
+}
+
+#[test]
+fn a_model_of_a_hundred_epochs_on_a_thousand_nodes_is_described_briefly() {
+    let mut leader = leader_of_two(records(100, 1000));
+    let answer = ask(&mut leader, Question::Model { job: 1, epoch: None }).unwrap();
+    let bytes = postcard::to_stdvec(&answer).unwrap().len();
+    assert!(bytes < 20_000, "every query would fetch {bytes} bytes, and a frame takes 8 MiB");
+}
+
+#[test]
+fn a_node_can_be_forgotten_before_its_ring_has_been_dissolved() {
+    let mut leader = leader_of_two(records(0, 4));
+    let Ok(Answer::Job(job)) = ask(&mut leader, Question::Job(1)) else { panic!("no job") };
+    assert_eq!(job.rings.len(), 2);
+    let forget = Event::Asked(1, Question::Forget("node-1".into()));
+    let answer = tell(&mut leader, [Event::Left(1), forget, Event::Asked(2, Question::Cluster)]);
+    let Some(Ok(Answer::Cluster(cluster))) = answer else { panic!("no cluster") };
+    assert_eq!(cluster.nodes.len(), 1);
+}
+
+#[test]
+fn there_is_no_place_for_a_piece_of_an_absurd_size() {
+    let mut leader = leader_of_two(BTreeMap::new());
+    let question = Question::Place { upload: 0, count: 1, bytes: u64::MAX, replicas: 2 };
+    assert_eq!(ask(&mut leader, question).unwrap_err().kind, rotamax_base::ErrorKind::NoRoom);
+}

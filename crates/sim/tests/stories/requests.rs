@@ -1,0 +1,30 @@
+//! Requests at the edge of what is allowed.
+
+use rotamax_model::Query;
+
+use crate::*;
+
+#[test]
+fn more_pieces_can_be_sent_than_the_leader_places_at_once() {
+    let story = async {
+        let plan = JobPlan { rows: 4200, parts: 4200, epochs: 1, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::roomy(3), plan).await;
+        assert_eq!(records(job).unwrap().uploads.len(), 4200);
+        cluster.delete(job).await.unwrap();
+    };
+    simulate(0, story).assert_clean();
+}
+
+#[test]
+fn senseless_queries_harm_no_node() {
+    tell(|| async {
+        let (cluster, job) = finished_job(3).await;
+        let model = cluster.client.model(ModelName { job, epoch: None }).await.unwrap();
+        let values = [f32::NAN, f32::INFINITY, f32::MIN, f32::MAX];
+        for (value, top) in values.into_iter().zip([3, 3, 0, u32::MAX]) {
+            let nonzeros = vec![(u32::MAX, 1.0), (3, value), (3, value), (0, value)];
+            let _ = model.score(&[Query { class: Some(u32::MAX), nonzeros }], top).await;
+        }
+        assert_eq!(query(&cluster, job).await, Ok(3));
+    });
+}
