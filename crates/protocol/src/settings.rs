@@ -13,6 +13,8 @@ pub struct Timeouts {
     pub silence: Duration,
     /// A node that has been down for this long is taken to be gone for good.
     pub forget: Duration,
+    /// How long each node is timed for before a job's slices are cut.
+    pub trial: Duration,
 }
 
 impl Timeouts {
@@ -32,6 +34,7 @@ impl Default for Timeouts {
             lease: Duration::from_secs(3),
             silence: Duration::from_secs(3),
             forget: Duration::from_secs(15 * 60),
+            trial: Duration::from_millis(300),
         }
     }
 }

@@ -16,6 +16,8 @@ use crate::{Destination, Durability, JobId, Located, NodeName, Object, Peer, Tic
 pub enum Task {
     /// One step of ingest. It fails with `NoRoom` if it needs more memory than this and finds none.
     Ingest { step: IngestStep, memory_bytes: u64 },
+    /// Run tiles for a moment, only to be timed.
+    Trial(Trial),
     /// Load a slice and hold it: take a place in a ring.
     Seat(Seat),
     /// Load an epoch's normalizers and start an empty tally of mass.
@@ -84,6 +86,14 @@ pub struct Inherit {
 pub struct RunsAt {
     pub holder: Peer,
     pub runs: Vec<Digest>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trial {
+    pub config: Config,
+    pub stats: Located,
+    pub example_block: Located,
+    pub memory_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -146,7 +146,9 @@ impl Cluster {
             machine: Arc::new(Unmetered),
         };
         process.spawn(async move {
-            let started = Node::start(spec, Timeouts::default(), host).await;
+            // The clock stands still during work. With no length, a trial is held for every job.
+            let timeouts = Timeouts { trial: Duration::ZERO, ..Timeouts::default() };
+            let started = Node::start(spec, timeouts, host).await;
             network::listen(node, process, started.expect("its disk can be read"));
         });
     }

@@ -19,6 +19,7 @@ mod sections;
 mod store;
 mod tasks;
 mod transfer;
+mod trial;
 mod watchdog;
 
 pub use election::{LEADER_KEY, STATE_PREFIX};

@@ -3,6 +3,7 @@
 use std::{sync::Mutex, time::Duration};
 
 use rotamax_protocol::{Meters, Rate};
+use rotamax_schedule::{ClassBlock, ExampleBlock};
 
 use crate::Node;
 
@@ -24,6 +25,11 @@ impl Counters {
 pub(crate) fn add(rate: &mut Rate, amount: u64, time: Duration) {
     rate.amount += amount as f64;
     rate.seconds += time.as_secs_f64();
+}
+
+/// By one tile. Each row has an intercept too.
+pub(crate) fn weights_read(examples: &ExampleBlock, block: &ClassBlock) -> u64 {
+    (examples.nonzeros() + examples.rows() as u64) * block.width() as u64
 }
 
 impl Node {

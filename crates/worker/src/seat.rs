@@ -21,7 +21,7 @@ use crate::{
     Node,
     follow::Reports,
     memory::{Lease, Resident},
-    sections,
+    meters, sections,
     transfer::staggered,
 };
 
@@ -159,7 +159,7 @@ impl Batch {
             Tally::add_all(tally, scratch);
         }
         *ledger.tiles.entry(block.index()).or_default() += 1;
-        Ok((examples.nonzeros() + examples.rows() as u64) * block.width() as u64)
+        Ok(meters::weights_read(examples, block))
     }
 
     /// Gives up the tally, provided that it holds each tile of these class blocks once and no other.

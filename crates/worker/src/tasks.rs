@@ -102,6 +102,11 @@ impl Node {
             Task::Ingest { step, memory_bytes } => {
                 finish(Box::pin(self.ingest(ticket, step, memory_bytes)).await?)
             }
+            Task::Trial(trial) => {
+                Box::pin(self.run_trial(trial)).await?;
+                reports.send(Report::Beat(self.meters()));
+                finish(Outcome::Done);
+            }
             Task::Seat(seat) => {
                 let seat = Box::pin(self.take_seat(seat)).await?;
                 self.tasks

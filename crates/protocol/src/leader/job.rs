@@ -78,7 +78,8 @@ impl Job {
 
     pub fn state(&self) -> JobState {
         let training = self.training.as_ref();
-        let has_rings = training.is_some_and(|training| !training.rings.is_empty());
+        let has_nodes =
+            training.is_some_and(|training| !training.rings.is_empty() || training.is_on_trial());
         let has_begun =
             self.progress.committed_epoch > 0 || training.is_some_and(Training::has_begun);
         match &self.progress {
@@ -87,7 +88,7 @@ impl Job {
             _ if !self.is_active() => JobState::Done,
             _ if has_begun => JobState::Training,
             Progress { shape: None, .. } => JobState::Loading,
-            Progress { started: true, .. } if self.data.is_none() || has_rings => JobState::Loading,
+            Progress { started: true, .. } if self.data.is_none() || has_nodes => JobState::Loading,
             _ => JobState::Queued,
         }
     }

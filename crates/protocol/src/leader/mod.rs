@@ -19,6 +19,7 @@ mod seating;
 mod stopwatch;
 mod tickets;
 mod training;
+mod trial;
 mod upkeep;
 mod views;
 

@@ -104,6 +104,9 @@ impl Training {
         if room == Some(0) || !enough || !self.data.objects().all(|object| cluster.has(object)) {
             return;
         }
+        if !self.try_out(cluster, free) {
+            return;
+        }
         let mut nodes = free.to_vec();
         let has_suspect = nodes.iter().any(|node| cluster.is_benched(&cluster.members[node]));
         if has_suspect {

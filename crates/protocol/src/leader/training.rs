@@ -13,6 +13,7 @@ use super::{
     ring::{News, Ring, Sealed},
     stopwatch::Stopwatch,
     tickets::Fault,
+    trial::Trials,
     upkeep::{Want, Wanted},
 };
 use crate::{
@@ -27,6 +28,7 @@ pub(super) struct Training {
     pub data: DataRecord,
     pub footprint: Footprint,
     pub ring_limit: Option<u32>,
+    pub trials: Trials,
     pub rings: Vec<Ring>,
     /// The next epoch's. Its accepted batches are in etcd.
     pub forward: Option<Pass>,
@@ -53,6 +55,7 @@ impl Training {
             data,
             footprint,
             ring_limit: submission.rings,
+            trials: Trials::NotBegun,
             rings: Vec::new(),
             forward: None,
             replay: None,
@@ -145,6 +148,7 @@ impl Training {
     }
 
     pub fn collect(&mut self, cluster: &mut Cluster, history: &mut History) -> Result<()> {
+        self.trials.expire(cluster.now);
         for index in (0..self.rings.len()).rev() {
             let mut news = News::default();
             let health = self.rings[index].poll(cluster, &mut news);
