@@ -8,7 +8,7 @@ use crate::{NodeName, Task, Trial, plan::Pace};
 
 /// A trial is held only for a job whose epochs should take this many times as long.
 const LEAST_EPOCH_IN_TRIALS: u32 = 10;
-/// Nodes that have not answered by then are taken to be like the rest.
+/// Nodes that have not answered this long after the last trial began are taken to be like the rest.
 const PATIENCE_IN_TRIALS: u32 = 4;
 
 pub(super) enum Trials {
@@ -28,21 +28,14 @@ impl Trials {
 impl Training {
     /// Starts trials on the nodes that need one, and says whether there is no more to wait for.
     pub(super) fn try_out(&mut self, cluster: &mut Cluster, nodes: &[NodeName]) -> bool {
-        if let Trials::NotBegun = self.trials {
-            self.trials = match self.is_worth_a_trial(cluster, nodes) {
-                true => {
-                    let until = cluster.now
-                        + cluster.timeouts.beat()
-                        + PATIENCE_IN_TRIALS * cluster.timeouts.trial;
-                    Trials::Running { until, claims: BTreeMap::new() }
-                }
-                false => Trials::Over,
-            };
-        }
-        let Trials::Running { until, mut claims } =
-            std::mem::replace(&mut self.trials, Trials::Over)
-        else {
-            return true;
+        let timeouts = cluster.timeouts;
+        let deadline = cluster.now + timeouts.beat() + PATIENCE_IN_TRIALS * timeouts.trial;
+        let (mut until, mut claims) = match std::mem::replace(&mut self.trials, Trials::Over) {
+            Trials::NotBegun if self.is_worth_a_trial(cluster, nodes) => {
+                (deadline, BTreeMap::new())
+            }
+            Trials::Running { until, claims } => (until, claims),
+            _ => return true,
         };
         let bytes = self.footprint.least_seat_bytes();
         let has_room = |node: &&NodeName| {
@@ -52,6 +45,7 @@ impl Training {
         for (index, &node) in nodes.iter().enumerate() {
             if !claims.contains_key(node) && cluster.spread(self.data.stats, node) {
                 claims.insert(node.clone(), self.start_trial(cluster, node, index));
+                until = deadline;
             }
         }
         // A trial that fails is no reason to wait: the node's seat will meet the same fault.
