@@ -8,7 +8,7 @@ use std::{
 use indicatif::{ProgressBar, ProgressStyle};
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::{Blocking, Until};
-use rotamax_protocol::{EpochView, JobId, JobState, JobView, RingView};
+use rotamax_protocol::{EpochView, JobId, JobState, JobView, RingView, plan::strand_length};
 
 use crate::Global;
 
@@ -112,10 +112,14 @@ impl fmt::Display for Status<'_> {
 
 fn write_rings(f: &mut fmt::Formatter<'_>, rings: &[RingView]) -> fmt::Result {
     for RingView { generation, members, laps_in_flight } in rings.iter().take(RINGS_SHOWN) {
-        let names: Vec<&str> = members.iter().take(MEMBERS_SHOWN).map(|(it, _)| &**it).collect();
-        write!(f, "ring         {}", names.join(" > "))?;
-        if members.len() > MEMBERS_SHOWN {
-            write!(f, " > {} more", members.len() - MEMBERS_SHOWN)?;
+        let length = strand_length(members.iter().map(|(_, slice)| slice));
+        let holders = |place: usize| {
+            Vec::from_iter(members[place..].iter().step_by(length).map(|(it, _)| &**it)).join("|")
+        };
+        let shown = length.min((MEMBERS_SHOWN * length / members.len()).max(2));
+        write!(f, "ring         {}", Vec::from_iter((0..shown).map(holders)).join(" > "))?;
+        if length > shown {
+            write!(f, " > {} more", members.len() / length * (length - shown))?;
         }
         writeln!(f, " (generation {generation}, {laps_in_flight} laps in flight)")?;
     }

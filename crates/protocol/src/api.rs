@@ -152,7 +152,7 @@ pub struct EpochTime {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RingView {
     pub generation: Ticket,
-    /// Each member and the example blocks that it holds.
+    /// Each member and the example blocks that it holds: strand after strand, if it is a braid.
     pub members: Vec<(NodeName, Range<u32>)>,
     pub laps_in_flight: u32,
 }

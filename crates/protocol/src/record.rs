@@ -97,6 +97,7 @@ impl ParentRecord {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RingRecord {
+    /// Strand after strand, if it is a braid.
     pub members: Vec<(NodeName, Range<u32>)>,
 }
 

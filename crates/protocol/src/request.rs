@@ -5,7 +5,7 @@ use std::ops::Range;
 use rotamax_base::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::{Durability, Hello, JobId, Object, Pin, Question, ScoreRequest, Ticket};
+use crate::{Durability, Hello, JobId, NodeName, Object, Pin, Question, ScoreRequest, Ticket};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -17,8 +17,12 @@ pub enum Request {
     Read(Vec<(Digest, Range<u64>)>),
     /// Reply `()`, then the sender's bytes, then reply `()` once they are stored.
     Write { object: Object, durability: Durability, pin: Pin },
-    /// Reply `()` when there is room, then the sender's bytes, then reply `()`.
-    HandOff { stamp: Stamp, bytes: u64 },
+    /// Reply `true` when there is room, then the sender's bytes, then reply `()`. The block's lap
+    /// began at `home`. If it `has_choice` of members, one that has no room now replies `false`.
+    HandOff { stamp: Stamp, bytes: u64, home: NodeName, has_choice: bool },
+    /// Reply with the seconds in which this member would be done with another class block, or with
+    /// `None` if it has no room for one.
+    Backlog { generation: Ticket },
     /// Reply `()` when there is room, then the sender's queries, then reply `Scores`.
     Score(ScoreRequest),
 }

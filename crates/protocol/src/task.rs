@@ -24,8 +24,8 @@ pub enum Task {
     Open(Open),
     /// Take one class block round the ring and save it.
     Lap(Lap),
-    /// Save a batch's tally, once it holds exactly these class blocks' mass.
-    Seal { batch: Ticket, class_blocks: Vec<u32>, to: Destination },
+    /// Save a batch's tally, and say which class blocks' mass it holds.
+    Seal { batch: Ticket, to: Destination },
     /// Add up the batches' mass for part of a slice, and save the next normalizers.
     Merge(Merge),
     /// Make a copy here.
@@ -106,8 +106,8 @@ pub struct Seat {
     pub example_blocks: Vec<Located>,
     /// How many class blocks may be here at once.
     pub buffers: u32,
-    /// The member that holds the next slice.
-    pub next: Peer,
+    /// The members that hold the next slice: one for each strand.
+    pub next: Vec<Peer>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -135,7 +135,7 @@ pub struct Merge {
     pub epoch: u32,
     pub blocks: Range<u32>,
     pub normalizers: Vec<Span<Located>>,
-    /// Each example block is covered once by every batch.
+    /// Each example block is covered by every batch, once for each strand of its ring.
     pub mass: Vec<Span<Located>>,
     pub to: Destination,
 }
@@ -171,6 +171,7 @@ pub enum Outcome {
     Lapped(SavedBlock),
     Sealed {
         mass: Object,
+        class_blocks: Vec<u32>,
         spent: Spent,
     },
     Merged {

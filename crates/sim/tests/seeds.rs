@@ -20,6 +20,7 @@ fn the_first_seeds_keep_every_promise() {
         "jobs: refused",
         "jobs: warm starts",
         "rings: of 4 or more",
+        "rings: braids",
         "answers: queries checked",
     ] {
         assert!(total.counts.get(what) >= Some(&20), "too little of `{what}` in\n{total}");

@@ -3,12 +3,13 @@
 //! A lap belongs to the member that holds its first example block. That member reads the weights,
 //! runs its tiles to the end of its slice and hands the block on. Each other member runs its whole
 //! slice and hands on in turn, and the block comes home for its last tiles and is saved.
+//! In a braid it may change strands at every hop but the last.
 
 use std::{ops::Range, sync::Arc};
 
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_host::Connection;
-use rotamax_protocol::{Failure, Lap, Report, Request, SavedBlock, Stamp, Ticket};
+use rotamax_protocol::{Failure, Lap, NodeName, Report, Request, SavedBlock, Stamp, Ticket};
 use rotamax_schedule::ClassBlock;
 use tokio::sync::oneshot;
 
@@ -43,10 +44,10 @@ impl Node {
         let mut buffer = self
             .visit(&batch, class_block, arrival, start..seat.slice.end, ClassBlock::pack)
             .await?;
-        if seat.next != self.spec.peer {
+        if !seat.next.contains(&self.spec.peer) {
             let (home, homecoming) = oneshot::channel();
             batch.homecomings.lock().unwrap().insert(class_block, home);
-            self.hand_on(&batch, class_block, berth, buffer).await?;
+            self.hand_on(&batch, class_block, &self.spec.peer.name, berth, buffer).await?;
             (berth, buffer) = homecoming.await.map_err(|_| Error::fenced("the batch is over"))?;
         }
         let (finishing, epoch) = (seat.clone(), batch.epoch);
@@ -88,11 +89,12 @@ impl Node {
                 )));
             }
             let (began, mut scratch, mut weights) = (node.runtime.now(), Vec::new(), 0);
-            for example_block in example_blocks {
+            for example_block in example_blocks.clone() {
                 weights += batch.run_tile(&mut block, example_block, &mut scratch)?;
             }
             let time = node.runtime.now().saturating_sub(began);
             node.counters.update(|totals| meters::add(&mut totals.arithmetic, weights, time));
+            batch.seat.recent_tiles.add(example_blocks.len(), time);
             batch.spend(|spent| spent.arithmetic_seconds += time.as_secs_f64());
             Ok(leave(block))
         };
@@ -117,17 +119,32 @@ impl Node {
         &self,
         batch: &Batch,
         class_block: u32,
+        home: &NodeName,
         berth: Berth,
         packed: Buffer,
     ) -> Result<(), Failure> {
         let seat = &batch.seat;
+        let is_braid = seat.next.len() > 1;
+        let only = seat.next.iter().find(|holder| !is_braid || holder.name == *home);
         let request = Request::HandOff {
             stamp: Self::stamp(batch, class_block, seat.slice.end),
             bytes: packed.len() as u64,
+            home: home.clone(),
+            has_choice: only.is_none(),
+        };
+        // In a braid, a block that waits for room must not hold up those that could go elsewhere.
+        let link = if is_braid { None } else { Some(seat.link.lock().await) };
+        let (next, mut conversation) = loop {
+            let next = match only {
+                Some(only) => only,
+                None => self.least_busy(seat).await?,
+            };
+            match self.dialer.open(&next.address, &request).await.map_err(|it| blame(next, it))? {
+                (conversation, true) => break (next, conversation),
+                (conversation, false) => conversation.end(),
+            }
         };
         let send = async {
-            let link = seat.link.lock().await;
-            let (mut conversation, ()) = self.dialer.open(&seat.next.address, &request).await?;
             let began = self.runtime.now();
             conversation.sender.send_bytes(&packed).await?;
             // The next block may follow while the end of this one is still on the wire.
@@ -137,7 +154,7 @@ impl Node {
             conversation.end();
             Ok(())
         };
-        send.await.map_err(|error| blame(&seat.next, error))?;
+        send.await.map_err(|error| blame(next, error))?;
         batch.spend(|spent| spent.handed_on_bytes += packed.len() as u64);
         seat.give_back(berth, packed);
         Ok(())
@@ -168,13 +185,19 @@ impl Node {
         connection: &mut Connection,
         stamp: Stamp,
         bytes: u64,
+        home: NodeName,
+        has_choice: bool,
     ) -> Result<()> {
-        let make_room = async { self.expecting(stamp, bytes)?.seat.berth().await };
+        let make_room = async {
+            let seat = self.expecting(stamp, bytes)?.seat.clone();
+            if has_choice { Ok(seat.berth_if_free()) } else { seat.berth().await.map(Some) }
+        };
         let (berth, mut buffer) = match connection.keep_waiting(make_room).await? {
-            Ok(room) => room,
+            Ok(Some(room)) => room,
+            Ok(None) => return connection.reply(Ok(false)).await,
             Err(error) => return connection.reply::<()>(Err(error)).await,
         };
-        connection.reply(Ok(())).await?;
+        connection.reply(Ok(true)).await?;
         buffer.set_len(bytes as usize);
         let began = self.runtime.now();
         connection.receiver.receive_bytes(&mut buffer).await?;
@@ -182,7 +205,7 @@ impl Node {
         // Checked again: it may have been fenced off, or have come by another way, in the meantime.
         let taken = self
             .expecting(stamp, bytes)
-            .map(|batch| self.take_in(batch, stamp.class_block, berth, buffer));
+            .map(|batch| self.take_in(batch, stamp.class_block, home, berth, buffer));
         connection.reply(taken).await
     }
 
@@ -190,11 +213,12 @@ impl Node {
         self: &Arc<Self>,
         batch: Arc<Batch>,
         class_block: u32,
+        home: NodeName,
         berth: Berth,
         buffer: Buffer,
     ) {
-        if let Some(home) = batch.homecomings.lock().unwrap().remove(&class_block) {
-            return drop(home.send((berth, buffer)));
+        if let Some(lap) = batch.homecomings.lock().unwrap().remove(&class_block) {
+            return drop(lap.send((berth, buffer)));
         }
         let (node, visited) = (self.clone(), batch.clone());
         let pass_through = async move {
@@ -203,7 +227,7 @@ impl Node {
                 .visit(&batch, class_block, Arrival::Packed(buffer), slice, ClassBlock::pack)
                 .await
             {
-                Ok(packed) => node.hand_on(&batch, class_block, berth, packed).await,
+                Ok(packed) => node.hand_on(&batch, class_block, &home, berth, packed).await,
                 Err(error) => Err(error.into()),
             };
             if let Err(failure) = passed {

@@ -4,6 +4,7 @@
 
 mod election;
 mod follow;
+mod hop;
 mod ingest;
 mod inherit;
 mod lap;

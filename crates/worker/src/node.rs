@@ -118,7 +118,7 @@ impl Node {
         caller: Caller,
     ) -> Result<()> {
         let for_nodes_only = match &request {
-            Request::Join(_) | Request::HandOff { .. } => true,
+            Request::Join(_) | Request::HandOff { .. } | Request::Backlog { .. } => true,
             Request::Write { pin, .. } => !matches!(pin, Pin::Upload(_)),
             _ => false,
         };
@@ -140,8 +140,11 @@ impl Node {
                 Box::pin(self.watchdog.guard(self.serve_write(connection, object, durability, pin)))
                     .await
             }
-            Request::HandOff { stamp, bytes } => {
-                Box::pin(self.serve_hand_off(connection, stamp, bytes)).await
+            Request::HandOff { stamp, bytes, home, has_choice } => {
+                Box::pin(self.serve_hand_off(connection, stamp, bytes, home, has_choice)).await
+            }
+            Request::Backlog { generation } => {
+                connection.reply(self.tasks.seats.get(generation).map(|seat| seat.backlog())).await
             }
             Request::Score(request) => {
                 Box::pin(self.watchdog.guard(self.serve_score(connection, request))).await

@@ -20,6 +20,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use crate::{
     Node,
     follow::Reports,
+    hop::RecentTiles,
     memory::{Lease, Resident},
     meters, sections,
     transfer::staggered,
@@ -34,9 +35,15 @@ const _: () = assert!(size_of::<Normalizer>() == ROW_BYTES);
 pub(crate) struct Seat {
     pub job: JobId,
     pub generation: Ticket,
+    /// Of this member's own task.
+    ticket: Ticket,
     pub schedule: Schedule,
     pub slice: Range<u32>,
-    pub next: Peer,
+    pub next: Vec<Peer>,
+    /// Held by the one class block that is asking them for room.
+    pub asking: tokio::sync::Mutex<()>,
+    pub recent_tiles: RecentTiles,
+    pub buffers: usize,
     /// Class blocks leave one at a time, so that the first to be ready is the first to arrive.
     pub link: tokio::sync::Mutex<()>,
     residents: Vec<Arc<Resident>>,
@@ -73,20 +80,22 @@ impl Seat {
         starts[0] - origin..starts[starts.len() - 1] - origin
     }
 
+    pub fn blocks_here(&self) -> usize {
+        self.buffers - self.free_buffers.available_permits()
+    }
+
     pub async fn berth(&self) -> Result<(Berth, Buffer)> {
-        let berth = self
-            .free_buffers
-            .clone()
-            .acquire_owned()
-            .await
-            .map_err(|_| Error::fenced("the ring has been dissolved"))?;
+        let berth = self.free_buffers.clone().acquire_owned().await;
+        Ok((berth.map_err(|_| Error::fenced("the ring has been dissolved"))?, self.buffer()))
+    }
+
+    pub fn berth_if_free(&self) -> Option<(Berth, Buffer)> {
+        Some((self.free_buffers.clone().try_acquire_owned().ok()?, self.buffer()))
+    }
+
+    fn buffer(&self) -> Buffer {
         let spare = self.spare_buffers.lock().unwrap().pop();
-        Ok((
-            berth,
-            spare.unwrap_or_else(|| {
-                Buffer::zeroed(self.schedule.layout().block_buffer_bytes as usize)
-            }),
-        ))
+        spare.unwrap_or_else(|| Buffer::zeroed(self.schedule.layout().block_buffer_bytes as usize))
     }
 
     pub fn give_back(&self, berth: Berth, buffer: Buffer) {
@@ -162,20 +171,23 @@ impl Batch {
         Ok(meters::weights_read(examples, block))
     }
 
-    /// Gives up the tally, provided that it holds each tile of these class blocks once and no other.
-    pub fn seal(&self, class_blocks: &[u32]) -> Result<(Buffer, Spent)> {
+    /// Gives up the tally, and the class blocks that are in it, each with all its tiles.
+    pub fn seal(&self) -> Result<(Buffer, Vec<u32>, Spent)> {
         let mut ledger = self.ledger.lock().unwrap();
         let whole = ledger.tiles.values().all(|&tiles| tiles == self.seat.slice.len());
-        let tally = ledger.tally.take().filter(|_| whole && ledger.tiles.keys().eq(class_blocks));
-        let tally = tally.ok_or_else(|| {
+        let tally = ledger.tally.take().filter(|_| whole).ok_or_else(|| {
             Error::damaged(format!("batch {} has other mass than its laps'", self.ticket))
         })?;
-        Ok((tally, ledger.spent))
+        Ok((tally, ledger.tiles.keys().copied().collect(), ledger.spent))
     }
 }
 
 impl Node {
-    pub(crate) async fn take_seat(&self, order: rotamax_protocol::Seat) -> Result<Seat, Failure> {
+    pub(crate) async fn take_seat(
+        &self,
+        ticket: Ticket,
+        order: rotamax_protocol::Seat,
+    ) -> Result<Seat, Failure> {
         // Claimed first, so that making room for the rest does not evict them.
         let present: Vec<_> = order
             .example_blocks
@@ -188,7 +200,7 @@ impl Node {
             postcard::from_bytes(&self.fetch(&order.stats).await?).map_err(Error::damaged)?;
         let schedule = Schedule::new(&order.config, &stats)?;
 
-        let residents = self.load_slice(&order, present).await?;
+        let residents = self.load_slice(ticket, &order, present).await?;
         let mut starts = vec![0];
         for resident in &residents {
             starts.push(starts[starts.len() - 1] + resident.examples.rows() * ROW_BYTES);
@@ -200,9 +212,13 @@ impl Node {
             _lease: self.memory.lease(bytes).await?,
             job: order.job,
             generation: order.generation,
+            ticket,
             schedule,
             slice: order.slice,
             next: order.next,
+            asking: tokio::sync::Mutex::new(()),
+            recent_tiles: RecentTiles::default(),
+            buffers: order.buffers as usize,
             link: tokio::sync::Mutex::new(()),
             residents,
             starts,
@@ -215,6 +231,7 @@ impl Node {
     /// Every ring has a member that loads the same example blocks at the same moment.
     async fn load_slice(
         &self,
+        ticket: Ticket,
         order: &rotamax_protocol::Seat,
         present: Vec<Option<Arc<Resident>>>,
     ) -> Result<Vec<Arc<Resident>>, Failure> {
@@ -222,7 +239,7 @@ impl Node {
         let loads = blocks.map(|(index, (block, present))| {
             self.load(block, present).map_ok(move |resident| (index, resident))
         });
-        let loads = stream::iter(staggered(loads, order.generation));
+        let loads = stream::iter(staggered(loads, ticket));
         let loaded: BTreeMap<usize, _> =
             loads.buffer_unordered(FETCHES_AT_ONCE).try_collect().await?;
         Ok(loaded.into_values().collect())
@@ -310,7 +327,7 @@ impl Node {
         // The parts being read take the room of the tallies, of which an epoch has none yet.
         let reads = spans.iter().map(|span| self.read_span(span, seat, blocks));
         let mut reads =
-            stream::iter(staggered(reads, seat.generation)).buffer_unordered(self.calls_at_once());
+            stream::iter(staggered(reads, seat.ticket)).buffer_unordered(self.calls_at_once());
         while let Some((part, place)) = reads.try_next().await? {
             all[place].copy_from_slice(&part);
         }

@@ -108,7 +108,7 @@ impl Node {
                 finish(Outcome::Done);
             }
             Task::Seat(seat) => {
-                let seat = Box::pin(self.take_seat(seat)).await?;
+                let seat = Box::pin(self.take_seat(ticket, seat)).await?;
                 self.tasks
                     .seats
                     .hold(seat.generation, Arc::new(seat), Seat::retire, || finish(Outcome::Done))
@@ -122,11 +122,12 @@ impl Node {
                     .await;
             }
             Task::Lap(lap) => finish(Outcome::Lapped(Box::pin(self.run_lap(ticket, lap)).await?)),
-            Task::Seal { batch, class_blocks, to } => {
-                let (mass, spent) = self.tasks.batches.get(batch)?.seal(&class_blocks)?;
+            Task::Seal { batch, to } => {
+                let (mass, class_blocks, spent) = self.tasks.batches.get(batch)?.seal()?;
                 // Pinned by the batch, which lives until every member has sealed.
                 finish(Outcome::Sealed {
                     mass: Box::pin(self.save(Arc::new(mass), &to, batch)).await?,
+                    class_blocks,
                     spent,
                 });
             }

@@ -5,8 +5,8 @@ use rotamax_net::BitRate;
 use rotamax_protocol::{
     NodeSpec, Peer,
     plan::{
-        Candidate, Footprint, Needs, Pace, Placement, Problem, SeatPlan, USUAL_PACKED_SHARE,
-        Verdict, admit, process_bytes,
+        Candidate, Footprint, Needs, Pace, Placement, Problem, RingPlan, SeatPlan,
+        USUAL_PACKED_SHARE, Verdict, admit, process_bytes, strand_length,
     },
 };
 use rotamax_schedule::{Layout, Shape};
@@ -79,6 +79,7 @@ struct Report {
     weights_bytes: u64,
     peak_disk_bytes: u64,
     final_disk_bytes: u64,
+    /// Each strand of a braid counts as one.
     rings: usize,
     nodes_used: usize,
     longest_ring: usize,
@@ -126,6 +127,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         replicas,
         epochs_left: needs.epochs,
         rings,
+        largest_braid: nodes.len(),
     };
     let placement = problem.place(&vec![args.cluster.candidate()?; nodes.len()]);
     let placement = placement.ok_or_else(|| Error::no_room("the job fits, but in no ring"))?;
@@ -174,7 +176,9 @@ impl Report {
                 + footprint.overhead_bytes(seat.buffers)
         };
         let fullest = rings.iter().flatten().max_by_key(memory).expect("a ring has a member");
-        let longest_ring = rings.iter().map(Vec::len).max().unwrap_or(0);
+        let length = |ring: &RingPlan| strand_length(ring.iter().map(|seat| &seat.slice));
+        let longest_ring = rings.iter().map(length).max().unwrap_or(0);
+        let strands: usize = rings.iter().map(|ring| ring.len() / length(ring)).sum();
         let handed_on = if longest_ring > 1 { layout.class_blocks.into() } else { 0 };
         Self {
             shape: layout.shape,
@@ -184,13 +188,13 @@ impl Report {
             weights_bytes: needs.weights_bytes(),
             peak_disk_bytes: needs.peak_disk_bytes(),
             final_disk_bytes: needs.final_disk_bytes(),
-            rings: rings.len(),
+            rings: strands,
             nodes_used: rings.iter().map(Vec::len).sum(),
             longest_ring,
             node_memory_bytes: memory(&fullest),
             slice_bytes: footprint.slice_bytes(&fullest.slice),
             buffers: fullest.buffers,
-            bytes_per_link: problem.block_bytes * handed_on / rings.len() as u64,
+            bytes_per_link: problem.block_bytes * handed_on / strands as u64,
             load_seconds: placement.load_seconds,
             epoch_seconds: placement.epoch_seconds,
             planned_epochs: needs.epochs,

@@ -11,7 +11,7 @@ use rotamax_schedule::{Layout, LossSum, Normalizer, Tally};
 
 use super::{
     cluster::Cluster,
-    ring::Ring,
+    ring::{Place, Ring},
     tickets::{Claim, Fault},
     upkeep::{Want, Wanted},
 };
@@ -191,10 +191,11 @@ impl Pass {
         }
     }
 
-    /// A batch's size bounds what one failure costs. Each one costs a transfer of its mass.
+    /// A batch's size bounds what one failure costs. Each one costs a transfer of its mass, which
+    /// a braid has once for each strand.
     fn needs_batch(&self, ring: &Ring) -> bool {
-        let size =
-            (self.layout.class_blocks.div_ceil(BATCHES_PER_EPOCH) as usize).min(BLOCKS_PER_PAGE);
+        let size = self.layout.class_blocks.div_ceil(BATCHES_PER_EPOCH) as usize;
+        let size = (size * ring.strands().len()).min(BLOCKS_PER_PAGE);
         let spent = ring.batches.last().is_none_or(|newest| {
             newest.is_sealing() || (newest.laps() >= size && self.queue.len() > size / 2)
         });
@@ -269,6 +270,9 @@ impl Pass {
             inputs.blocks.get(lap.1 as usize).is_none_or(|block| cluster.has(&block.object))
         };
         let mut places: Vec<usize> = (0..ring.places.len()).collect();
+        if ring.strands().len() > 1 {
+            places.retain(|&place| started[place] < ring.places[place].plan.laps_from_home());
+        }
         places.sort_by_key(|&place| started[place]);
         places.into_iter().find_map(|place| {
             let slice = &ring.places[place].plan.slice;
@@ -280,8 +284,10 @@ impl Pass {
 
     /// Shares the example blocks that are not yet merged among all the members that hold them.
     fn start_merges(&mut self, cluster: &mut Cluster, rings: &[Ring], inputs: Inputs) {
-        let rings: Vec<&Ring> = rings.iter().filter(|ring| ring.seated && !ring.retiring).collect();
-        if rings.is_empty() || !inputs.normalizers.iter().all(|span| cluster.has(&span.object)) {
+        let rings = rings.iter().filter(|ring| ring.seated && !ring.retiring);
+        let strands: Vec<(Ticket, &[Place])> =
+            rings.flat_map(|ring| ring.strands().map(|it| (ring.generation.ticket, it))).collect();
+        if strands.is_empty() || !inputs.normalizers.iter().all(|span| cluster.has(&span.object)) {
             return;
         }
         let shape = self.layout.shape;
@@ -294,14 +300,13 @@ impl Pass {
         for next in covered {
             while start < next.start {
                 turn += 1;
-                let ring = rings[turn % rings.len()];
-                let place = ring.place_of(start);
-                let length = place.plan.slice.len().div_ceil(rings.len()) as u32;
+                let (generation, strand) = strands[turn % strands.len()];
+                let place = &strand[strand.partition_point(|it| it.plan.slice.end <= start)];
+                let length = place.plan.slice.len().div_ceil(strands.len()) as u32;
                 let blocks = start..(start + length).min(place.plan.slice.end).min(next.start);
                 start = blocks.end;
                 let rows = shape.rows.div_ceil(shape.example_blocks.into()) * blocks.len() as u64;
                 let bytes = rows * size_of::<Normalizer>() as u64;
-                let generation = ring.generation.ticket;
                 let task = Task::Merge(Merge {
                     generation,
                     epoch: self.goal.epoch,

@@ -3,13 +3,15 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
+use rotamax_base::Error;
+
 use super::{
     cluster::Cluster,
     tickets::{Claim, Fault},
 };
 use crate::{
     Durability, Located, NodeName, Open, Outcome, Peer, SavedBlock, Span, Spent, Task, Ticket,
-    plan::{RingCost, SeatPlan},
+    plan::{RingCost, SeatPlan, strand_length},
     record::BatchRecord,
 };
 
@@ -29,6 +31,7 @@ impl Place {
 
 pub(super) struct Ring {
     pub generation: Claim,
+    /// Strand after strand, if it is a braid.
     pub places: Vec<Place>,
     /// Every member holds its slice.
     pub seated: bool,
@@ -80,8 +83,17 @@ impl Ring {
         (!self.retiring && self.batches[newest].seals.is_empty()).then_some(newest)
     }
 
-    pub fn place_of(&self, example_block: u32) -> &Place {
-        &self.places[self.places.partition_point(|place| place.plan.slice.end <= example_block)]
+    pub fn strands(&self) -> std::slice::Chunks<'_, Place> {
+        self.places.chunks(strand_length(self.places.iter().map(|place| &place.plan.slice)))
+    }
+
+    /// Those to whom the member at `index` hands class blocks, starting in its own strand.
+    pub fn next_after(&self, index: usize) -> Vec<Peer> {
+        let length = self.places.len() / self.strands().len();
+        let next = self.strands().map(|strand| strand[(index + 1) % length].peer.clone());
+        let mut next: Vec<Peer> = next.collect();
+        next.rotate_left(index / length);
+        next
     }
 
     pub fn poll(&mut self, cluster: &Cluster, news: &mut News) -> Result<(), Fault> {
@@ -96,7 +108,7 @@ impl Ring {
         }
         for index in (0..self.batches.len()).rev() {
             self.batches[index].poll_laps(cluster, news)?;
-            if let Some(mass) = self.batches[index].poll_seals(cluster)? {
+            if let Some(mass) = self.batches[index].poll_seals(cluster, &self.places)? {
                 let batch = self.batches.remove(index);
                 let places = self.places.iter().zip(mass);
                 let (mass, spent) = places
@@ -143,18 +155,16 @@ impl Ring {
     pub fn seal_idle_batches(&mut self, cluster: &mut Cluster, laps_remain: bool, mass_bytes: u64) {
         let feeding = self.feeding().filter(|_| laps_remain);
         let wanted = laps_remain && !self.retiring;
+        let length = (self.places.len() / self.strands().len()) as u64;
         for (index, batch) in self.batches.iter_mut().enumerate() {
             if Some(index) == feeding || !batch.running.is_empty() || !batch.seals.is_empty() {
                 continue;
             }
             if !batch.finished.is_empty() {
-                let class_blocks: Vec<u32> = batch.finished.keys().copied().collect();
-                let (copies, bytes) =
-                    (1 + u8::from(laps_remain), mass_bytes / self.places.len() as u64);
+                let (copies, bytes) = (1 + u8::from(laps_remain), mass_bytes / length);
                 let seal = |place: &Place| {
                     let to = cluster.destination(place.node(), bytes, copies, Durability::Scratch);
-                    let (batch, class_blocks) = (batch.claim.ticket, class_blocks.clone());
-                    cluster.start(place.node(), Task::Seal { batch, class_blocks, to }, 0)
+                    cluster.start(place.node(), Task::Seal { batch: batch.claim.ticket, to }, 0)
                 };
                 batch.seals = self.places.iter().map(seal).collect();
             }
@@ -194,14 +204,35 @@ impl Batch {
         Ok(())
     }
 
-    /// Each member's mass, once all have saved theirs.
-    fn poll_seals(&self, cluster: &Cluster) -> Result<Option<Vec<(crate::Object, Spent)>>, Fault> {
-        let mut saved = Vec::new();
-        for seal in &self.seals {
-            if let Some(&Outcome::Sealed { mass, spent }) = cluster.tickets.poll(seal)? {
-                saved.push((mass, spent));
+    /// Each member's mass, once all have saved theirs. A slice's holders must have each lap's mass
+    /// once between them.
+    fn poll_seals(
+        &self,
+        cluster: &Cluster,
+        places: &[Place],
+    ) -> Result<Option<Vec<(crate::Object, Spent)>>, Fault> {
+        let (mut saved, mut visitors) = (Vec::new(), BTreeMap::<u32, Vec<u32>>::new());
+        for (seal, place) in self.seals.iter().zip(places) {
+            if let Some(Outcome::Sealed { mass, class_blocks, spent }) =
+                cluster.tickets.poll(seal)?
+            {
+                saved.push((*mass, *spent));
+                visitors.entry(place.plan.slice.start).or_default().extend(class_blocks);
             }
         }
-        Ok((self.is_sealing() && saved.len() == self.seals.len()).then_some(saved))
+        if saved.len() < places.len() {
+            return Ok(None);
+        }
+        for (mut visitors, place) in visitors.into_values().zip(places) {
+            visitors.sort_unstable();
+            if !visitors.iter().eq(self.finished.keys()) {
+                let why = format!("batch {} has other mass than its laps'", self.claim.ticket);
+                return Err(Fault {
+                    node: place.node().clone(),
+                    failure: Error::damaged(why).into(),
+                });
+            }
+        }
+        Ok(Some(saved))
     }
 }

@@ -52,7 +52,13 @@ impl Training {
             replicas: history.replicas,
             epochs_left,
             rings,
+            largest_braid: 0,
         }
+    }
+
+    /// One fault stops a whole braid, so none is made larger than has lately gone without two.
+    fn largest_braid(&self, cluster: &Cluster) -> usize {
+        cluster.circle.len() / self.rings_broken.iter().sum::<usize>().max(1)
     }
 
     pub fn candidates(
@@ -120,7 +126,10 @@ impl Training {
             let unknown = |threads| (None, Pace::assumed(threads));
             candidates.iter_mut().for_each(|it| (it.held, it.pace) = unknown(it.threads));
         }
-        if let Some(placement) = self.problem(history, room).place(&candidates) {
+        // A braid uses every link between one slice's holders and the next's.
+        let largest_braid = if has_suspect { 0 } else { self.largest_braid(cluster) };
+        let problem = Problem { largest_braid, ..self.problem(history, room) };
+        if let Some(placement) = problem.place(&candidates) {
             self.form(cluster, placement, &nodes);
         }
     }
@@ -130,7 +139,8 @@ impl Training {
     pub fn recut(&mut self, cluster: &mut Cluster, history: &History, free: &[NodeName]) {
         let nodes: Vec<NodeName> = self.nodes().chain(free).cloned().collect();
         let candidates = self.candidates(cluster, &nodes, Horizon::Lasting);
-        let problem = self.problem(history, self.ring_limit);
+        let largest_braid = self.largest_braid(cluster);
+        let problem = Problem { largest_braid, ..self.problem(history, self.ring_limit) };
         let present = problem.job_seconds(&problem.assess(self.present_plan(), &candidates));
         let better = |new: &Placement| problem.job_seconds(new) < WORTH_RECUTTING * present;
         if let Some(placement) = problem.place(&candidates).filter(better) {
@@ -169,7 +179,7 @@ impl Training {
     pub fn seat_members(&mut self, cluster: &mut Cluster) {
         for ring in self.rings.iter_mut().filter(|ring| !ring.seated) {
             for index in 0..ring.places.len() {
-                let next = ring.places[(index + 1) % ring.places.len()].peer.clone();
+                let next = ring.next_after(index);
                 let place = &mut ring.places[index];
                 if place.seat.is_some() || !cluster.spread(self.data.stats, place.node()) {
                     continue;

@@ -40,6 +40,8 @@ pub(super) struct Training {
     /// After a fault that a retry may meet again, nothing new starts until then.
     pub resting_until: Duration,
     pub last_fault: Option<String>,
+    /// By faults, in the last epoch and in this one.
+    pub rings_broken: [usize; 2],
 }
 
 impl Training {
@@ -63,6 +65,7 @@ impl Training {
             at_boundary: false,
             resting_until: Duration::ZERO,
             last_fault: None,
+            rings_broken: [0; 2],
         }
     }
 
@@ -158,6 +161,7 @@ impl Training {
                 self.pass().is_some_and(|pass| pass.is_merging_on(ring.generation.ticket));
             if let Err(fault) = health {
                 let why = self.note_fault(cluster, &fault);
+                self.rings_broken[1] += 1;
                 self.dissolve(cluster, index, &why);
             } else if ring.retiring && ring.batches.is_empty() && !merging {
                 self.dissolve(cluster, index, "its nodes are wanted elsewhere");
@@ -291,6 +295,7 @@ impl Training {
         }
         history.epochs.push(Committed { view, blocks, normalizers });
         self.at_boundary = true;
+        self.rings_broken = [self.rings_broken[1], 0];
         true
     }
 

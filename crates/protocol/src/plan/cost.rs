@@ -1,6 +1,6 @@
 //! How long a ring takes over its laps.
 
-use super::{Problem, SeatPlan};
+use super::{Candidate, Problem, SeatPlan, strand_length};
 
 /// What it costs a core to encrypt, check and copy a byte, in or out, on a virtual machine.
 const CORE_SECONDS_PER_BYTE: f64 = 2.5e-9;
@@ -10,6 +10,9 @@ const REPACK_SECONDS_PER_BYTE: f64 = 0.4e-9;
 /// every member where they all are.
 const CALLS_SECONDS_PER_RING: f64 = 4e-3;
 const LEADER_SECONDS_PER_RING_AND_NODE: f64 = 6e-6;
+
+/// What a ring loses because its members' speeds wander. Several holders of a slice even that out.
+const WANDERING_SHARE: f64 = 0.2;
 
 /// The share of a class block that is left once it is packed, until some have been.
 pub const USUAL_PACKED_SHARE: f64 = 0.26;
@@ -45,38 +48,35 @@ pub struct RingCost {
     pub window: u32,
     /// The fewest that keep every thread at work.
     pub least_window: u32,
+    pub strands: usize,
 }
 
 impl RingCost {
-    /// `seats` gives each member's threads and pace.
-    pub fn of<'a>(
-        problem: &Problem,
-        seats: impl ExactSizeIterator<Item = (&'a SeatPlan, u32, Pace)>,
-    ) -> Self {
-        let layout = problem.footprint.layout;
-        let lap_weights =
-            (layout.shape.nonzeros + layout.shape.rows) as f64 * f64::from(layout.block_width);
-        let hops = if seats.len() > 1 { 1.0 } else { 0.0 };
-        let saved_copies = f64::from(problem.replicas - 1);
-        let (mut cost, mut window, mut all_threads) = (Self::default(), 0.0, 0);
-        for (seat, threads, pace) in seats {
-            let share = seat.slice.len() as f64 / f64::from(layout.shape.example_blocks);
-            let link_bytes = problem.block_bytes as f64 * (hops + share * saved_copies);
-            let link = link_bytes / pace.link_bytes_per_second;
-            let arithmetic = share * lap_weights / pace.weights_per_second
-                + (hops + share) * layout.block_buffer_bytes as f64 * REPACK_SECONDS_PER_BYTE;
-            let cores =
-                (arithmetic + 2.0 * link_bytes * CORE_SECONDS_PER_BYTE) / f64::from(threads);
-            // A block takes up a buffer while it arrives, is worked on and leaves.
-            let buffers = (arithmetic + 2.0 * link) / f64::from(seat.buffers);
-            cost.period_seconds = cost.period_seconds.max(cores).max(link).max(1.2 * buffers);
-            cost.latency_seconds += arithmetic + link;
-            // Fewer laps than buffers: a ring in which every buffer is full cannot move.
-            window += (f64::from(seat.buffers) - 0.5).min(1.5 * f64::from(threads) + 2.0);
-            all_threads += threads;
+    pub fn of(problem: &Problem, ring: &[SeatPlan], candidates: &[Candidate]) -> Self {
+        let length = strand_length(ring.iter().map(|seat| &seat.slice));
+        let strands = ring.len() / length;
+        let (mut cost, mut window) = (Self { strands, ..Self::default() }, 0.0);
+        for place in 0..length {
+            let (mut visits_per_second, mut blocks_here) = (0.0, 0.0);
+            for seat in ring[place..].iter().step_by(length) {
+                let candidate = &candidates[seat.candidate];
+                // Fewer laps than buffers: a ring in which every buffer is full cannot move.
+                let (buffers, laps) = match strands {
+                    1 => (seat.buffers, f64::from(seat.buffers) - 0.5),
+                    _ => (seat.laps_from_home(), seat.laps_from_home().into()),
+                };
+                let (period, latency) = visit_seconds(problem, seat, candidate, buffers);
+                visits_per_second += 1.0 / period;
+                blocks_here += latency / period;
+                window += laps.min(1.5 * f64::from(candidate.threads) + 2.0);
+            }
+            cost.period_seconds = cost.period_seconds.max(1.0 / visits_per_second);
+            cost.latency_seconds += blocks_here / visits_per_second;
         }
+        cost.period_seconds *= 1.0 - WANDERING_SHARE * (1.0 - 1.0 / (strands as f64).sqrt());
+        let threads: u32 = ring.iter().map(|seat| candidates[seat.candidate].threads).sum();
         let window = window as u32;
-        Self { window, least_window: (all_threads + all_threads.div_ceil(4)).min(window), ..cost }
+        Self { window, least_window: (threads + threads.div_ceil(4)).min(window), ..cost }
     }
 
     pub fn laps_per_second(&self) -> f64 {
@@ -97,4 +97,22 @@ impl RingCost {
     pub fn seconds_for(&self, laps: f64) -> f64 {
         (laps * self.period_seconds).max(self.latency_seconds)
     }
+}
+
+/// How often a member can take a class block, and how long one stays if it need not queue.
+fn visit_seconds(problem: &Problem, seat: &SeatPlan, node: &Candidate, buffers: u32) -> (f64, f64) {
+    let layout = problem.footprint.layout;
+    let lap_weights =
+        (layout.shape.nonzeros + layout.shape.rows) as f64 * f64::from(layout.block_width);
+    let share = seat.slice.len() as f64 / f64::from(layout.shape.example_blocks);
+    let hops = if share < 1.0 { 1.0 } else { 0.0 };
+    let saved_copies = f64::from(problem.replicas - 1);
+    let link_bytes = problem.block_bytes as f64 * (hops + share * saved_copies);
+    let link = link_bytes / node.pace.link_bytes_per_second;
+    let arithmetic = share * lap_weights / node.pace.weights_per_second
+        + (hops + share) * layout.block_buffer_bytes as f64 * REPACK_SECONDS_PER_BYTE;
+    let cores = (arithmetic + 2.0 * link_bytes * CORE_SECONDS_PER_BYTE) / f64::from(node.threads);
+    // A block takes up a buffer while it arrives, is worked on and leaves.
+    let buffers = (arithmetic + 2.0 * link) / f64::from(buffers);
+    (cores.max(link).max(1.2 * buffers), arithmetic + link)
 }

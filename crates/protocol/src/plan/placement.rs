@@ -18,6 +18,8 @@ pub struct Problem<'a> {
     pub epochs_left: u32,
     /// As near this many rings as memory allows, instead of the number that is fastest.
     pub rings: Option<u32>,
+    /// The most nodes that a braid may have. Rings that were asked for by number are not joined.
+    pub largest_braid: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -31,7 +33,7 @@ pub struct Candidate {
 }
 
 impl Candidate {
-    fn speed(&self) -> f64 {
+    pub(super) fn speed(&self) -> f64 {
         self.pace.weights_per_second * f64::from(self.threads)
     }
 }
@@ -44,6 +46,7 @@ pub struct SeatPlan {
     pub buffers: u32,
 }
 
+/// A braid's seats come strand after strand.
 pub type RingPlan = Vec<SeatPlan>;
 
 #[derive(Clone, Debug)]
@@ -104,17 +107,14 @@ impl Problem<'_> {
             load_seconds = load_seconds.max(seconds(missing * layout.shape.data_bytes() as f64));
             exchange = exchange.max(seconds(seat.slice.len() as f64 / blocks * state_bytes));
         }
-        exchange += meeting_seconds(rings.len(), rings.iter().map(Vec::len).sum());
+        let strands = costs.iter().map(|cost| cost.strands).sum();
+        exchange += meeting_seconds(strands, rings.iter().map(Vec::len).sum());
         // A ring is partly idle while it fills and drains, which together cost about half a lap.
         Placement { rings, epoch_seconds: laps + latency / 2.0 + exchange, load_seconds }
     }
 
     pub fn cost(&self, ring: &[SeatPlan], candidates: &[Candidate]) -> RingCost {
-        let seats = ring.iter().map(|seat| {
-            let candidate = &candidates[seat.candidate];
-            (seat, candidate.threads, candidate.pace)
-        });
-        RingCost::of(self, seats)
+        RingCost::of(self, ring, candidates)
     }
 
     /// The most rings of each length, leaving out counts for which memory is plainly too small.
@@ -146,6 +146,7 @@ impl Problem<'_> {
         crew.truncate(rings * self.footprint.example_blocks() as usize);
         let rings = cut_all(self.deal_by_slice_held(rings, &crew, candidates))
             .or_else(|| cut_all(deal_by_memory(rings, &crew, candidates)))?;
+        let rings = if self.rings.is_some() { rings } else { self.braid(rings, candidates) };
         Some(self.assess(rings, candidates))
     }
 
@@ -180,7 +181,7 @@ impl Problem<'_> {
     }
 
     /// Cuts the data among one ring's members, with as many buffers as leave room for it.
-    fn cut(&self, members: &[usize], candidates: &[Candidate]) -> Option<RingPlan> {
+    pub(super) fn cut(&self, members: &[usize], candidates: &[Candidate]) -> Option<RingPlan> {
         let buffer_counts: [fn(u32) -> u32; 4] = [
             |threads| 2 * threads + 2,
             |threads| threads + 2,

@@ -8,6 +8,7 @@ use std::{
 use rotamax_base::ErrorKind;
 use rotamax_protocol::{
     EpochView, JobId, Object, Source, Submission, Term, Ticket,
+    plan::strand_length,
     record::{BatchRecord, DataRecord, JobKey, Key, ParentRecord, Progress, RingRecord},
 };
 use serde::de::DeserializeOwned;
@@ -151,7 +152,11 @@ impl Step {
                     );
                 }
                 JobKey::Ring(generation) => {
-                    let members = parse::<RingRecord>(value).members.into_iter();
+                    let members = parse::<RingRecord>(value).members;
+                    if strand_length(members.iter().map(|(_, slice)| slice)) < members.len() {
+                        diary::count("rings: braids");
+                    }
+                    let members = members.into_iter();
                     let members = members.filter_map(|(name, _)| name["node".len()..].parse().ok());
                     let members: Vec<usize> = members.collect();
                     diary::count(match members.len() {
