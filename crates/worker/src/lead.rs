@@ -14,7 +14,7 @@ use rotamax_base::{Error, Result};
 use rotamax_host::{Connection, LeaseId, Receiver, Sender};
 use rotamax_protocol::{
     Answer, Hello, Order, Question, Term, Welcome,
-    leader::{Action, Event, Leader, QuestionId, SessionId},
+    leader::{Action, Attendance, Event, Leader, QuestionId, SessionId},
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -134,7 +134,7 @@ impl Node {
         term: Term,
         mut desk: Desk,
         mut inbox: mpsc::Receiver<Letter>,
-        attendance: &Mutex<(usize, usize)>,
+        attendance: &Mutex<Attendance>,
     ) -> Result<Infallible> {
         let mut transaction = Box::pin(Fuse::terminated());
         let mut letters = Vec::new();
@@ -181,17 +181,19 @@ impl Node {
         Err(Error::fenced("its lease has expired"))
     }
 
-    /// A leader that etcd can hear, but most workers cannot, makes way for one of them.
+    /// A leader that etcd can hear, but most workers cannot, makes way for one of them. At a tie
+    /// it stays if it can do without them, or two halves would take it from each other for ever.
     async fn stay_reachable(
         &self,
         term: Term,
-        attendance: &Mutex<(usize, usize)>,
+        attendance: &Mutex<Attendance>,
     ) -> Result<Infallible> {
         loop {
             self.runtime.sleep(self.timeouts.silence).await;
-            let (up, known) = *attendance.lock().unwrap();
+            let Attendance { up, known, needs_the_rest } = *attendance.lock().unwrap();
+            let most_borne = up.saturating_sub(needs_the_rest.into());
             if 2 * up <= known
-                && self.complaints(term).await.is_ok_and(|complaints| complaints > up)
+                && self.complaints(term).await.is_ok_and(|complaints| complaints > most_borne)
             {
                 self.allegiance.lock().unwrap().abstain_until =
                     self.runtime.now() + 4 * self.timeouts.silence;

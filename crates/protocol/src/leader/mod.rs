@@ -63,6 +63,15 @@ pub enum Action {
     },
 }
 
+/// How many nodes are up, and how many the cluster knows.
+#[derive(Clone, Copy)]
+pub struct Attendance {
+    pub up: usize,
+    pub known: usize,
+    /// Half of them or more are away, and something that a job wants is on none of the others.
+    pub needs_the_rest: bool,
+}
+
 pub struct Leader {
     name: NodeName,
     term: Term,
@@ -106,9 +115,12 @@ impl Leader {
         Ok(leader)
     }
 
-    /// How many nodes are up, and how many the cluster knows.
-    pub fn attendance(&self) -> (usize, usize) {
-        (self.cluster.circle.len(), self.cluster.members.len())
+    pub fn attendance(&self) -> Attendance {
+        let Cluster { circle, members, short_since, copies, .. } = &self.cluster;
+        let (up, known) = (circle.len(), members.len());
+        let is_missing = |digest| !copies.contains_key(digest);
+        let needs_the_rest = 2 * up <= known && short_since.keys().any(is_missing);
+        Attendance { up, known, needs_the_rest }
     }
 
     pub fn handle(&mut self, now: Duration, event: Event) {
@@ -187,7 +199,7 @@ impl Leader {
     /// Nothing is planned, and nothing taken for lost, until the nodes have had time to find this
     /// leader. One that stays away is most likely the leader before.
     fn settle(&mut self) {
-        let (up, known) = self.attendance();
+        let (up, known) = (self.cluster.circle.len(), self.cluster.members.len());
         let timeouts = self.cluster.timeouts;
         let patience = match known - up {
             0 => Duration::ZERO,
