@@ -21,23 +21,26 @@ fn record(key: JobKey, value: &impl Serialize) -> (Key, Vec<u8>) {
     (Key::Job(1, key), serde_json::to_vec(value).unwrap())
 }
 
-/// Job 1, with one epoch still to run. Each committed epoch's normalizers are in `spans` objects.
-fn records(committed_epoch: u32, spans: u32) -> BTreeMap<Key, Vec<u8>> {
-    let (object, digest) = (object(), object().digest);
-    let shape = Shape { example_blocks: spans, ..Shape::new(100_000, 100_000, 10, 2) };
-    let submission = Submission {
+fn submission(epochs: u32) -> Submission {
+    Submission {
         key: 0,
         nonce: 0,
         user: "ada".into(),
         name: None,
-        config: Config { epochs: committed_epoch + 1, block_width: Some(2), ..Config::default() },
+        config: Config { epochs, block_width: Some(2), ..Config::default() },
         source: Source::Shared(Vec::new()),
         options: Default::default(),
         rings: Some(2),
         replicas: 2,
         keep_epochs: false,
         parent: None,
-    };
+    }
+}
+
+/// Job 1, with one epoch still to run. Each committed epoch's normalizers are in `spans` objects.
+fn records(committed_epoch: u32, spans: u32) -> BTreeMap<Key, Vec<u8>> {
+    let (object, digest) = (object(), object().digest);
+    let shape = Shape { example_blocks: spans, ..Shape::new(100_000, 100_000, 10, 2) };
     let progress =
         Progress { committed_epoch, shape: Some(shape), started: true, ..Progress::default() };
     let example_blocks = vec![object; spans as usize];
@@ -53,7 +56,7 @@ fn records(committed_epoch: u32, spans: u32) -> BTreeMap<Key, Vec<u8>> {
         ]
     });
     let job = [
-        record(JobKey::Submission, &submission),
+        record(JobKey::Submission, &submission(committed_epoch + 1)),
         record(JobKey::Progress, &progress),
         record(JobKey::Data, &data),
     ];
@@ -70,7 +73,7 @@ fn joining(session: u64) -> [Event; 3] {
         pid: 0,
         threads: 1,
         memory_bytes: 1 << 30,
-        disk_bytes: 1 << 30,
+        disk_bytes: 1 << 40,
     };
     let hello = Hello { spec, cluster: None, term: 0, held: Vec::new(), slice: None };
     let copy =
@@ -136,4 +139,21 @@ fn there_is_no_place_for_a_piece_of_an_absurd_size() {
     let mut leader = leader_of_two(BTreeMap::new());
     let question = Question::Place { upload: 0, count: 1, bytes: u64::MAX, replicas: 2 };
     assert_eq!(ask(&mut leader, question).unwrap_err().kind, rotamax_base::ErrorKind::NoRoom);
+}
+
+#[test]
+fn a_job_whose_records_no_leader_could_read_back_is_refused() {
+    let mut leader = leader_of_two(records(0, 4));
+    let mut submit = |key: u64, epochs| {
+        let source = Source::SameAs(1);
+        let submission = Submission { key, source, ..submission(epochs) };
+        let Ok(Answer::Job(job)) = ask(&mut leader, Question::Submit(submission.into())) else {
+            panic!("it was not recorded")
+        };
+        let Ok(Answer::Job(job)) = ask(&mut leader, Question::Job(job.job)) else { panic!() };
+        job.error.map(|error| error.message)
+    };
+    assert_eq!(submit(1, 80_000), None);
+    assert!(submit(2, 80_000).unwrap().contains("in etcd"));
+    assert_eq!(submit(3, 10), None);
 }

@@ -56,7 +56,16 @@ impl Node {
             put(SEQUENCE_KEY, number(0)),
             Operation::Read { prefix: STATE_PREFIX.to_owned() },
         ];
-        let verdict = self.etcd.transact(Transaction { when: vec![leads(0)], then }).await?;
+        // Many records take longer to read than the lease lasts. A loser is told before this begins.
+        let renewals = async {
+            self.runtime.sleep(self.timeouts.lease / 3).await;
+            self.keep_lease(lease).await
+        };
+        let verdict = tokio::select! {
+            biased;
+            verdict = self.etcd.transact(Transaction { when: vec![leads(0)], then }) => verdict?,
+            ended = renewals => match ended? {},
+        };
         if !verdict.applied {
             return Ok(None);
         }

@@ -162,7 +162,7 @@ impl Node {
     }
 
     /// Stepping down is not what makes it safe, but it frees the workers to find the new leader.
-    async fn keep_lease(&self, lease: LeaseId) -> Result<Infallible> {
+    pub(crate) async fn keep_lease(&self, lease: LeaseId) -> Result<Infallible> {
         let mut renewed_at = self.runtime.now();
         loop {
             match self.etcd.renew(lease).await {

@@ -2,6 +2,7 @@
 //! the [`Action`]s. It is on no block's path, and holds nothing that a successor cannot read back
 //! from etcd, learn from the nodes, or have computed again.
 
+mod archive;
 mod cluster;
 mod copies;
 mod history;

@@ -47,7 +47,8 @@ impl Leader {
             self.in_turn(|job| job.is_active() && !job.progress.started && job.shape().is_some())
         {
             let shape = self.jobs[&id].shape().expect("it was filtered for");
-            let verdict = self.verdict(&self.jobs[&id]);
+            let excess = self.excess_of_records(&self.jobs[&id]).map(Verdict::Never);
+            let verdict = excess.or_else(|| self.verdict(&self.jobs[&id]));
             let (job, cluster) = (self.jobs.get_mut(&id).expect("it exists"), &mut self.cluster);
             let was_admitted = job.progress.shape.is_some();
             job.waiting_for = match verdict {
