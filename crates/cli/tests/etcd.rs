@@ -94,6 +94,15 @@ impl Members {
         self.start(member);
     }
 
+    /// Member 0 misses the write of `/kept`. Then all are killed, and all are started.
+    async fn black_out_with_0_behind(&mut self, etcd: &EtcdCluster) {
+        self.kill(0);
+        write(etcd, put("/kept", None)).await;
+        self.kill(1);
+        self.kill(2);
+        (0..3).for_each(|member| self.start(member));
+    }
+
     async fn until_logged(&self, member: usize, words: &str) {
         let began = Instant::now();
         while !self.has_logged(member, words) {
@@ -302,11 +311,7 @@ async fn a_write_survives_an_old_disk_beside_a_lagging_member() {
 async fn after_a_blackout_the_shortest_log_does_not_vote() {
     let mut members = Members::found().await;
     let etcd = members.client(0);
-    members.kill(0);
-    write(&etcd, put("/kept", None)).await;
-    members.kill(1);
-    members.kill(2);
-    (0..3).for_each(|member| members.start(member));
+    members.black_out_with_0_behind(&etcd).await;
     members.all_vote().await;
     assert!(members.has_logged(0, "the others hold the whole log without this member"));
     assert!(!members.has_logged(0, "the others need this member"));
@@ -318,11 +323,7 @@ async fn after_a_blackout_the_shortest_log_does_not_vote() {
 async fn a_disk_can_be_lost_just_after_a_blackout() {
     let mut members = Members::found().await;
     let etcd = members.client(0);
-    members.kill(0);
-    write(&etcd, put("/kept", None)).await;
-    members.kill(1);
-    members.kill(2);
-    (0..3).for_each(|member| members.start(member));
+    members.black_out_with_0_behind(&etcd).await;
     members.until_logged(0, "the others h").await;
     members.lose_disk(1);
     members.all_vote().await;

@@ -1,6 +1,6 @@
 //! Everything that a node or a client needs from the world: time, threads, sockets, a disk and
-//! etcd. `rotamax-node` supplies the real things and `rotamax-sim` supplies simulated ones, so the
-//! code above these traits is the same in production and in the simulator.
+//! etcd. `rotamax-net` and `rotamax-node` supply the real things and `rotamax-sim` simulated ones,
+//! so the code that uses these traits is the same in production and in the simulator.
 //!
 //! That code must not reach round them: no `tokio::spawn`, no `tokio::time`, no unbiased
 //! `select!`, no iteration over a `HashMap`.

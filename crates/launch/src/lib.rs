@@ -1,4 +1,4 @@
-//! Starts processes: an etcd member that never votes with a disk that it should not trust, and a
+//! Starts processes: an etcd member that cannot lose a write by returning with an old disk, and a
 //! whole cluster on one machine. It knows nothing about jobs.
 
 pub mod local;

@@ -82,7 +82,7 @@ impl Lane {
     fn new(rate: Option<BitRate>) -> Self {
         Self {
             carried_bytes: AtomicU64::new(0),
-            bytes_per_second: rate.map(|BitRate(bits)| bits as f64 / 8.0),
+            bytes_per_second: rate.map(BitRate::bytes_per_second),
             busy_until: Mutex::new(Instant::now()),
         }
     }

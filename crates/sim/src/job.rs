@@ -124,7 +124,6 @@ impl JobPlan {
                 rings,
                 upload_bytes: parts.iter().map(|(_, text)| text.len() as u64).sum(),
             },
-
             plan: self,
             parts,
             queries,

@@ -74,16 +74,20 @@ impl Node {
                 }
             }
             // At random, so that a thousand nodes do not all ask at once.
-            let share = (self.runtime.random() % 1000) as f64 / 1000.0;
-            self.runtime.sleep(self.timeouts.beat().mul_f64(0.1 + 0.6 * share)).await;
+            self.sleep_at_random(0.1, 0.6).await;
         }
+    }
+
+    /// For at least `least_beats`, and up to `spread_beats` more.
+    async fn sleep_at_random(&self, least_beats: f64, spread_beats: f64) {
+        let share = (self.runtime.random() % 1000) as f64 / 1000.0;
+        self.runtime.sleep(self.timeouts.beat().mul_f64(least_beats + spread_beats * share)).await;
     }
 
     /// A leader whose machine says that its process is gone is not worth waiting a lease for.
     async fn end_term_if_dead(&self, leader: &Peer, term: Term) {
         // Its sessions close a moment before its port does, and the first node to act is enough.
-        let share = (self.runtime.random() % 1000) as f64 / 1000.0;
-        self.runtime.sleep(self.timeouts.beat().mul_f64(0.05 + 0.5 * share)).await;
+        self.sleep_at_random(0.05, 0.5).await;
         let still_leads = |found: Option<(Peer, Term)>| found.is_some_and(|(_, now)| now == term);
         if self.dialer.is_refused(&leader.address).await
             && self.find_leader().await.is_ok_and(still_leads)
@@ -120,7 +124,7 @@ impl Node {
                 spec: self.spec.clone(),
                 cluster: self.store.cluster(),
                 term,
-                held: self.tasks.tickets(),
+                held: self.tasks.open_batches(),
                 slice,
             }
         };

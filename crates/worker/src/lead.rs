@@ -150,7 +150,10 @@ impl Node {
             *attendance.lock().unwrap() = desk.leader.attendance();
             tokio::select! {
                 biased;
-                written = &mut transaction => written.map(|()| letters.push(Letter::Plain(Event::Confirmed)))?,
+                written = &mut transaction => {
+                    written?;
+                    letters.push(Letter::Plain(Event::Confirmed));
+                }
                 _ = inbox.recv_many(&mut letters, MAX_EVENTS) => {}
                 () = self.runtime.sleep(self.timeouts.beat() / 4) => {}
             }
@@ -240,8 +243,10 @@ impl Node {
             tokio::select! {
                 biased;
                 _ = unsent.recv_many(&mut orders, MESSAGES_AT_ONCE) => {}
-                () = async { self.runtime.sleep(self.timeouts.beat()).await } => orders.push(Order::Beat),
-            };
+                () = async { self.runtime.sleep(self.timeouts.beat()).await } => {
+                    orders.push(Order::Beat);
+                }
+            }
             if orders.is_empty() {
                 return Err(out_of_office(()));
             }

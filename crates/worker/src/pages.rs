@@ -1,8 +1,6 @@
 //! A copy on disk: the object's bytes, then a CRC-32 for each page of them. The object's hash
 //! vouches for all of it, and the pages let any part be read, and checked, alone.
 
-use std::sync::Arc;
-
 use rotamax_base::{Error, Result};
 use rotamax_host::OpenFile;
 use rotamax_protocol::{Durability, Object, Pin, StoredCopy};
@@ -17,7 +15,7 @@ pub(crate) fn checksums(bytes: &[u8]) -> impl Iterator<Item = u8> {
 
 /// Fills `into` from `offset` of an object of `object_bytes`, checking every page that it touches.
 pub(crate) fn read(
-    file: &Arc<dyn OpenFile>,
+    file: &dyn OpenFile,
     object_bytes: u64,
     offset: u64,
     into: &mut [u8],
@@ -49,12 +47,7 @@ pub(crate) fn read(
     Ok(())
 }
 
-fn read_pages(
-    file: &Arc<dyn OpenFile>,
-    object_bytes: u64,
-    offset: u64,
-    into: &mut [u8],
-) -> Result<()> {
+fn read_pages(file: &dyn OpenFile, object_bytes: u64, offset: u64, into: &mut [u8]) -> Result<()> {
     let mut stored = vec![0; into.len().div_ceil(PAGE_BYTES as usize) * CHECKSUM_BYTES as usize];
     file.read_exact_at(offset, into)?;
     file.read_exact_at(object_bytes + offset / PAGE_BYTES * CHECKSUM_BYTES, &mut stored)?;

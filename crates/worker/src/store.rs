@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use rotamax_base::{ByteSize, Digest, Error, Hasher, Result, Sabotage};
+use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Hasher, Result, Sabotage};
 use rotamax_host::{Disk, NewFile, OpenFile, PIECE_BYTES};
 use rotamax_protocol::{Durability, Object, Pin, Report, StoredCopy};
 
@@ -99,7 +99,7 @@ impl Store {
 
     pub fn reader_of(self: &Arc<Self>, copy: StoredCopy) -> Result<Reader> {
         let file = self.disk.open(&CopyFile::name(&copy)).inspect_err(|error| {
-            if error.kind == rotamax_base::ErrorKind::NotFound {
+            if error.kind == ErrorKind::NotFound {
                 self.discard(&copy, error);
             }
         })?;
@@ -193,7 +193,7 @@ impl Reader {
         if offset.saturating_add(into.len() as u64) > bytes {
             return Err(Error::damaged(format!("{digest:?} has only {bytes} bytes")));
         }
-        pages::read(&self.file, bytes, offset, into).map_err(|error| {
+        pages::read(&*self.file, bytes, offset, into).map_err(|error| {
             self.store.discard(&self.copy, &error);
             Error::damaged(error).at(format!("the copy of {digest:?}"))
         })

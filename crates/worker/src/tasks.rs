@@ -59,7 +59,7 @@ impl<T> Register<T> {
 }
 
 impl Tasks {
-    pub fn tickets(&self) -> Vec<Ticket> {
+    pub fn open_batches(&self) -> Vec<Ticket> {
         self.batches.0.lock().unwrap().keys().copied().collect()
     }
 

@@ -23,7 +23,7 @@ pub(super) fn put(key: Key, value: &impl Serialize) -> Write {
     (key, Some(serde_json::to_vec(value).expect("records are plain data")))
 }
 
-/// What the leader learns to be true once everything before it is in etcd.
+/// An action or a notice waits until every write before it is in etcd.
 enum Entry {
     /// These go in one transaction.
     Writes(Vec<Write>),

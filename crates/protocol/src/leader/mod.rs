@@ -215,7 +215,8 @@ impl Leader {
         let name = spec.peer.name.clone();
         if cluster.is_some_and(|cluster| cluster != self.record.id) {
             return Err(Error::bad_input(format!(
-                "the disk of {name} belongs to another cluster; point it at that cluster's etcd, or empty it"
+                "the disk of {name} belongs to another cluster; point it at that cluster's etcd, \
+                 or empty it"
             )));
         }
         if term > self.term {

@@ -126,7 +126,8 @@ pub(crate) fn check_removal(node: usize, digest: Digest) -> bool {
     let hosts = disk::hosts_to_credit(digest, 0);
     require!(
         hosts >= 2,
-        "promise 1: node{node} removed {digest:?}, which job {job} needs, leaving it on {hosts} machines"
+        "promise 1: node{node} removed {digest:?}, which job {job} needs, leaving it on \
+         {hosts} machines"
     );
     true
 }

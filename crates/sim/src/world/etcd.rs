@@ -146,7 +146,10 @@ impl Store {
         if !transaction.when.iter().all(|compare| self.holds(compare)) {
             return Ok(Verdict { applied: false, revision: self.revision, read: Vec::new() });
         }
-        let has_expired = |operation: &Operation| matches!(operation, Operation::Put { lease: Some(lease), .. } if !self.leases.contains_key(lease));
+        let has_expired = |operation: &Operation| match operation {
+            Operation::Put { lease: Some(lease), .. } => !self.leases.contains_key(lease),
+            _ => false,
+        };
         if transaction.then.iter().any(has_expired) {
             return Err(Error::unavailable("requested lease not found"));
         }

@@ -140,14 +140,16 @@ impl Ingest {
                 Some(format!("{node}, which is down and may have the missing parts"));
             return Ok(None);
         }
-        let problem =
-            if parts.len() < expected { "a part is missing" } else { "there are too many parts" };
-        let reason = answers()
-            .find_map(|(node, parts)| Some(format!(" ({node} says: {})", parts.as_ref().err()?)));
-        Err(Error::bad_input(format!(
-            "{problem}: {expected} were expected, and the nodes have {}{}",
-            parts.len(),
-            reason.unwrap_or_default()
-        )))
+        let reason = answers().find_map(|(node, parts)| Some((node, parts.as_ref().err()?)));
+        Err(wrong_count(parts.len(), expected, reason))
     }
+}
+
+/// `reason` is what some node that could not list the paths has said.
+fn wrong_count(found: usize, expected: usize, reason: Option<(&NodeName, &Error)>) -> Error {
+    let problem = if found < expected { "a part is missing" } else { "there are too many parts" };
+    let reason = reason.map(|(node, error)| format!(" ({node} says: {error})")).unwrap_or_default();
+    Error::bad_input(format!(
+        "{problem}: {expected} were expected, and the nodes have {found}{reason}"
+    ))
 }
