@@ -73,7 +73,12 @@ impl Client {
                 backoff.pause(&*self.runtime).await;
             }
         };
+        let began = self.runtime.now();
         let answer = self.runtime.within(limit, rounds).await;
+        if self.runtime.now() >= began + ASK_HEDGE {
+            // There may have been an outage, and a query has no time to wait on dead connections.
+            self.dialer.close_idle();
+        }
         answer.unwrap_or_else(|silence| {
             let why = last_failure.unwrap_or(silence);
             Err(Error::unavailable(format!("the cluster does not answer: {why}")))

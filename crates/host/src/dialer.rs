@@ -102,6 +102,11 @@ impl Dialer {
         Ok(reply)
     }
 
+    /// A connection to a machine that has lost power says nothing, even once the machine is back.
+    pub fn close_idle(&self) {
+        self.idle.lock().unwrap().clear();
+    }
+
     fn take_idle(&self, address: &str) -> Option<Connection> {
         let now = self.runtime.now();
         let mut idle = self.idle.lock().unwrap();
