@@ -13,6 +13,8 @@ pub enum Sabotage {
     FsyncOff,
     /// The first class block's mass is tallied twice.
     MassTwice,
+    /// Admission takes the weights to pack into a tenth of what it should.
+    Underbooked,
 }
 
 #[cfg(not(debug_assertions))]
@@ -38,6 +40,7 @@ mod switch {
             "one-copy" => Sabotage::OneCopy,
             "fsync-off" => Sabotage::FsyncOff,
             "mass-twice" => Sabotage::MassTwice,
+            "underbooked" => Sabotage::Underbooked,
             other => panic!("ROTAMAX_SABOTAGE has no switch named `{other}`"),
         })
     }

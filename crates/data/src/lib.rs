@@ -10,6 +10,7 @@
 //! The catalogue and the example blocks depend on the rows and their order alone: not on files,
 //! pieces, chunks or formats. [`ingest`] runs the steps on one machine, and a cluster runs the same.
 
+mod allowance;
 mod catalogue;
 mod census;
 mod csr;
@@ -30,6 +31,7 @@ mod store;
 mod summary;
 pub mod synth;
 
+pub use allowance::{Allowance, StoredBytes};
 pub use catalogue::{Catalogue, data_hash};
 pub use csr::CsrRows;
 pub use ingest::{Dataset, IngestOptions, Spill, Step, ingest, ingest_rows};

@@ -1,11 +1,11 @@
 //! The first step of ingest: a piece becomes chunks of rows, and a summary of them.
 
-use std::io::Read;
+use std::{io::Read, sync::Arc};
 
 use rotamax_base::{Error, Result};
 
 use crate::{
-    Piece, RawRow, ReadOptions, Summary,
+    Allowance, Piece, RawRow, ReadOptions, StoredBytes, Summary,
     census::Census,
     read::{PieceReader, Purpose, RowSource},
     record,
@@ -27,7 +27,7 @@ pub struct Parser<'a> {
 impl<'a> Parser<'a> {
     /// Reads the piece from where it is stored.
     pub fn open(piece: &Piece, options: &ReadOptions) -> Result<Self> {
-        Ok(Self::new(PieceReader::open(piece, options, Purpose::Training)?))
+        Ok(Self::new(PieceReader::open(piece, options, Purpose::Training, None)?))
     }
 
     /// Reads what [`Piece::open`] gave on another machine, and never touches the piece's path.
@@ -37,7 +37,26 @@ impl<'a> Parser<'a> {
         bytes: impl Read + Send + 'a,
         options: &ReadOptions,
     ) -> Result<Self> {
-        Ok(Self::new(PieceReader::from_stream(piece, Box::new(bytes), options, Purpose::Training)?))
+        Ok(Self::new(PieceReader::from_stream(
+            piece,
+            Box::new(bytes),
+            options,
+            Purpose::Training,
+            None,
+        )?))
+    }
+
+    /// Reads `upload`, or else the piece's path, and makes no temporary file.
+    pub fn within(
+        allowance: Arc<dyn Allowance>,
+        piece: &Piece,
+        upload: Option<Arc<dyn StoredBytes>>,
+        options: &ReadOptions,
+    ) -> Result<Self> {
+        Ok(Self::new(match upload {
+            Some(upload) => PieceReader::from_stored(piece, upload, options, allowance)?,
+            None => PieceReader::open(piece, options, Purpose::Training, Some(allowance))?,
+        }))
     }
 
     pub(crate) fn new(source: impl RowSource + 'a) -> Self {

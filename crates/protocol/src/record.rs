@@ -60,6 +60,9 @@ pub struct Progress {
     pub turn: u64,
     /// Set when the job is admitted.
     pub shape: Option<Shape>,
+    /// Set with it.
+    #[serde(default)]
+    pub measured: crate::plan::Measured,
     /// Its disk is reserved.
     pub started: bool,
     pub cancelled: bool,

@@ -38,26 +38,21 @@ pub enum IngestStep {
     List {
         paths: Vec<String>,
     },
-    /// `upload` holds the piece's bytes if a client sent them. Otherwise the piece names a path.
-    Parse {
-        piece: Piece,
-        upload: Option<Object>,
-        options: ReadOptions,
-        chunk_bytes: u64,
-    },
+    Parse(Box<Parse>),
     Combine {
         summaries: Vec<Located>,
+        to: Destination,
     },
     Catalogue {
         summary: Located,
         options: ReadOptions,
         to: Destination,
     },
-    /// The chunks are on this node.
     Scatter {
-        chunks: Vec<Object>,
+        chunks: Vec<Located>,
         first_row: u64,
         catalogue: Located,
+        to: Destination,
     },
     Assemble {
         blocks: Range<u32>,
@@ -67,6 +62,18 @@ pub enum IngestStep {
         to: Vec<Destination>,
     },
     Inherit(Box<Inherit>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Parse {
+    pub piece: Piece,
+    /// The piece's bytes, on this node, if a client sent them. Otherwise the piece names a path.
+    pub upload: Option<Object>,
+    pub options: ReadOptions,
+    pub chunk_bytes: u64,
+    /// If not, they are only named and measured.
+    pub keep_chunks: bool,
+    pub to: Destination,
 }
 
 /// Make and save some class blocks of a warm start's epoch 0.

@@ -18,7 +18,7 @@ pub type Counts = BTreeMap<&'static str, u64>;
 static VERBOSE: LazyLock<bool> = LazyLock::new(|| std::env::var_os("ROTAMAX_SIM_LOG").is_some());
 
 /// How some lines of the nodes' own logs begin, and what each is counted as.
-const PHRASES: [(&str, &str); 8] = [
+const PHRASES: [(&str, &str); 10] = [
     ("rejected a transaction", "rejected: a deposed leader's transaction"),
     ("rejected a hand-off", "rejected: a hand-off"),
     ("rejected a write", "rejected: a write"),
@@ -26,6 +26,8 @@ const PHRASES: [(&str, &str); 8] = [
     ("rebuilding", "recovered: rebuilds begun"),
     ("revoked batch", "recovered: batches revoked"),
     ("discarding a damaged copy", "recovered: damaged copies found"),
+    ("has right of way", "recovered: full disks, by right of way"),
+    ("starts its step again", "recovered: full disks, by starting over"),
     ("working round", "recovered: nodes worked round"),
 ];
 

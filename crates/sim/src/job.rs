@@ -7,7 +7,10 @@ use rotamax_client::{Input, NewJob};
 use rotamax_data::{Catalogue, Parser, Piece, ReadOptions, assemble, scatter};
 use rotamax_math::mix;
 use rotamax_model::{Inheritance, Partial, Query, score};
-use rotamax_protocol::plan::{Footprint, Needs};
+use rotamax_protocol::{
+    Object,
+    plan::{Footprint, Measured, Needs},
+};
 use rotamax_schedule::{ClassBlock, Config, ExampleBlock, Schedule};
 use rotamax_train::{State, reference};
 
@@ -123,6 +126,8 @@ impl JobPlan {
                 keep_epochs,
                 rings,
                 upload_bytes: parts.iter().map(|(_, text)| text.len() as u64).sum(),
+                reads_files: true,
+                measured: measure(&parts, &catalogue)?,
             },
             plan: self,
             parts,
@@ -163,6 +168,20 @@ fn ingest(text: Vec<u8>) -> Result<(Catalogue, Vec<ExampleBlock>)> {
     let examples = blocks.map(|block| assemble(&catalogue, [run.section(block)]));
     let examples = examples.collect::<Result<_>>()?;
     Ok((catalogue, examples))
+}
+
+/// What admission will learn from parsing each part as one chunk.
+fn measure(parts: &[(String, Vec<u8>)], catalogue: &Catalogue) -> Result<Measured> {
+    let (mut chunks, mut summaries) = (Vec::new(), Vec::new());
+    for (name, text) in parts {
+        let piece = Piece::whole(name, text.len() as u64);
+        let mut parser = Parser::from_reader(&piece, &text[..], &ReadOptions::default())?;
+        let chunk = parser.next_chunk(16 * text.len())?;
+        chunks.extend(chunk.map(|chunk| Object::of(&chunk.bytes).file_bytes()));
+        summaries.push(Object::of(&parser.finish().to_bytes()).file_bytes());
+    }
+    // A tiny job's catalogue is smaller than its shape suggests.
+    Ok(Measured::new(catalogue.to_bytes().len() as u64, &chunks, &summaries))
 }
 
 impl Truth {

@@ -3,7 +3,7 @@
 use std::{process::ExitCode, time::Instant};
 
 use clap::Parser;
-use rotamax_sim::{run_seed, run_seed_on, sweep};
+use rotamax_sim::{run_seed, run_seed_on, run_tight_seed, sweep};
 
 /// Simulate clusters under faults, and check the five promises. To see what happens in one seed,
 /// run it alone with ROTAMAX_SIM_LOG=1.
@@ -18,6 +18,9 @@ struct Args {
     /// Fix the size of the cluster, which the seed otherwise chooses
     #[arg(long, value_parser = clap::value_parser!(u32).range(2..))]
     nodes: Option<u32>,
+    /// Give every seed the least disk that admission accepts
+    #[arg(long, conflicts_with = "nodes")]
+    tight_disks: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -27,11 +30,14 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, nodes, threads, most_violations } = Args::parse();
+    let Args { seed, count, nodes, tight_disks, threads, most_violations } = Args::parse();
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let began = Instant::now();
-    let run =
-        |seed| nodes.map_or_else(|| run_seed(seed), |nodes| run_seed_on(nodes as usize, seed));
+    let run = |seed| match nodes {
+        Some(nodes) => run_seed_on(nodes as usize, seed),
+        None if tight_disks => run_tight_seed(seed),
+        None => run_seed(seed),
+    };
     let total = sweep(seed..seed + count, threads.unwrap_or(cores), most_violations, run);
     println!("{total}, in {:.1?}", began.elapsed());
     if total.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

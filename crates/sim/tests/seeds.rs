@@ -1,6 +1,6 @@
 //! The fixed share of seeds that every run of the tests tries.
 
-use rotamax_sim::{run_seed, run_seed_on, sweep};
+use rotamax_sim::{run_seed, run_seed_on, run_tight_seed, sweep};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -25,6 +25,13 @@ fn the_first_seeds_keep_every_promise() {
     ] {
         assert!(total.counts.get(what) >= Some(&20), "too little of `{what}` in\n{total}");
     }
+}
+
+#[test]
+fn admitted_jobs_finish_on_the_least_disk_that_admits_them() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let total = sweep(0..1000, threads, 5, run_tight_seed);
+    assert!(total.violations.is_empty(), "{total}");
 }
 
 /// Its ring needs all five nodes, and the link between two of them stays cut.

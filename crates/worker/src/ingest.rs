@@ -4,19 +4,12 @@ use std::{ops::Range, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_base::{Buffer, Error, ErrorKind};
-use rotamax_data::{
-    Catalogue, Parser, Piece, ReadOptions, Summary, assemble, decompressor_bytes, list_parts,
-    locate_error, scatter,
-};
+use rotamax_data::{Catalogue, ReadOptions, Summary, assemble, list_parts, scatter};
 use rotamax_protocol::{
-    Catalogued, Destination, Durability, Failure, IngestStep, Located, Object, Outcome, Parsed,
-    Pin, RunsAt, Table, Ticket,
+    Catalogued, Destination, Failure, IngestStep, Located, Outcome, RunsAt, Table, Ticket,
 };
 
 use crate::{Node, memory::Lease, sections, transfer::staggered};
-
-/// A reader's own buffers.
-const READER_BYTES: u64 = 2 << 20;
 
 /// One step's memory and pin. It moves to whichever thread is doing the work.
 struct Step {
@@ -33,11 +26,22 @@ struct Gathered {
 }
 
 /// A source that cannot be read is the user's to mend, so it is not tried again.
-fn unreadable(error: Error) -> Error {
+pub(crate) fn unreadable(error: Error) -> Error {
     if error.kind == ErrorKind::NotFound { Error::bad_input(error) } else { error }
 }
 
 impl Node {
+    pub(crate) async fn save_summary(
+        &self,
+        summary: Summary,
+        to: &Destination,
+        ticket: Ticket,
+    ) -> Result<Table, Failure> {
+        let memory_bytes = summary.memory_bytes() as u64;
+        let bytes = self.runtime.blocking(move || summary.to_bytes()).await;
+        Ok(Table { object: self.save(Arc::new(bytes), to, ticket).await?, memory_bytes })
+    }
+
     pub(crate) async fn ingest(
         self: &Arc<Self>,
         ticket: Ticket,
@@ -48,21 +52,17 @@ impl Node {
             Step { node: self.clone(), ticket, lease: self.memory.lease(memory_bytes).await? };
         match step {
             IngestStep::List { paths } => self.runtime.blocking(move || work.list(&paths)).await,
-            IngestStep::Parse { piece, upload, options, chunk_bytes } => {
-                self.runtime
-                    .blocking(move || work.parse(&piece, upload, &options, chunk_bytes))
-                    .await
-            }
+            IngestStep::Parse(step) => self.parse(ticket, *step, work.lease).await,
             IngestStep::Inherit(step) => {
                 self.inherit(ticket, &step, work.lease).await.map(Outcome::Inherited)
             }
-            IngestStep::Combine { summaries } => work.combine(&summaries).await,
+            IngestStep::Combine { summaries, to } => work.combine(&summaries, &to).await,
             IngestStep::Catalogue { summary, options, to } => {
                 work.catalogue(&summary, options, &to).await
             }
-            IngestStep::Scatter { chunks, first_row, catalogue } => {
+            IngestStep::Scatter { chunks, first_row, catalogue, to } => {
                 let catalogue = work.read_catalogue(&catalogue).await?;
-                self.runtime.blocking(move || work.scatter(&chunks, first_row, &catalogue)).await
+                work.scatter(&chunks, first_row, Arc::new(catalogue), &to).await
             }
             IngestStep::Assemble { blocks, runs, catalogue, to } => {
                 let catalogue = work.read_catalogue(&catalogue).await?;
@@ -73,19 +73,6 @@ impl Node {
 }
 
 impl Step {
-    fn keep(&self, bytes: &[u8]) -> Result<Object, Error> {
-        let object = Object::of(bytes);
-        self.node.store.write(bytes, object, Durability::Scratch, Pin::Ticket(self.ticket))?;
-        Ok(object)
-    }
-
-    fn keep_summary(&self, summary: &Summary) -> Result<Table, Error> {
-        Ok(Table {
-            object: self.keep(&summary.to_bytes())?,
-            memory_bytes: summary.memory_bytes() as u64,
-        })
-    }
-
     fn list(&self, paths: &[String]) -> Result<Outcome, Failure> {
         paths.iter().try_for_each(|path| self.node.machine.readable(path)).map_err(unreadable)?;
         let parts = list_parts(paths).map_err(unreadable)?;
@@ -94,69 +81,11 @@ impl Step {
         Ok(Outcome::Listed(parts))
     }
 
-    fn parse(
-        &mut self,
-        piece: &Piece,
-        upload: Option<Object>,
-        options: &ReadOptions,
-        chunk_bytes: u64,
+    async fn combine(
+        mut self,
+        summaries: &[Located],
+        to: &Destination,
     ) -> Result<Outcome, Failure> {
-        let Some(upload) = upload else {
-            self.node.machine.readable(&piece.name).map_err(unreadable)?;
-            let whole = piece.range.is_none().then(|| piece.open().ok()).flatten();
-            let reader_bytes =
-                self.make_room_to_read(whole.map_or(0, decompressor_bytes), chunk_bytes)?;
-            let parser = Parser::open(piece, options).map_err(unreadable)?;
-            return self.drain(parser, piece, chunk_bytes, reader_bytes).map_err(|failure| {
-                Failure {
-                    error: locate_error(std::slice::from_ref(piece), failure.error),
-                    ..failure
-                }
-            });
-        };
-        let reader = self.node.store.reader(upload.digest)?;
-        let copy = reader.copy;
-        let reader_bytes = self
-            .make_room_to_read(decompressor_bytes(self.node.store.reader_of(copy)?), chunk_bytes)?;
-        let parser = Parser::from_reader(piece, reader, options);
-        let parsed = parser
-            .map_err(Failure::from)
-            .and_then(|parser| self.drain(parser, piece, chunk_bytes, reader_bytes));
-        if parsed.is_err() {
-            // A damaged copy must not be taken for a fault in the user's file.
-            self.node.store.reader_of(copy)?.verify()?;
-        }
-        parsed
-    }
-
-    /// Returns the reader's share.
-    fn make_room_to_read(&mut self, window_bytes: u64, chunk_bytes: u64) -> Result<u64, Failure> {
-        let reader_bytes = READER_BYTES + window_bytes.min(1 << 40);
-        self.lease.grow_to(reader_bytes + chunk_bytes.min(window_bytes))?;
-        Ok(reader_bytes)
-    }
-
-    fn drain(
-        &mut self,
-        parser: Parser,
-        piece: &Piece,
-        chunk_bytes: u64,
-        reader_bytes: u64,
-    ) -> Result<Outcome, Failure> {
-        let mut parser = parser.with_longest_line(chunk_bytes as usize);
-        let (mut chunks, mut rows) = (Vec::new(), 0);
-        while let Some(chunk) = parser.next_chunk(chunk_bytes as usize)? {
-            rows += chunk.rows;
-            chunks.push(self.keep(&chunk.bytes).map_err(|error| error.at(&piece.name))?);
-            // The summary's tables may double with the next chunk, or as it is written out.
-            self.lease.grow_to(
-                reader_bytes + chunk.bytes.len() as u64 + 2 * parser.summary_memory_bytes() as u64,
-            )?;
-        }
-        Ok(Outcome::Parsed(Parsed { chunks, rows, summary: self.keep_summary(&parser.finish())? }))
-    }
-
-    async fn combine(mut self, summaries: &[Located]) -> Result<Outcome, Failure> {
         let (node, mut total) = (self.node.clone(), Summary::default());
         for summary in summaries {
             let bytes = node.fetch(summary).await?;
@@ -169,7 +98,7 @@ impl Step {
             };
             (self, total) = node.runtime.blocking(merge).await?;
         }
-        Ok(Outcome::Combined(node.runtime.blocking(move || self.keep_summary(&total)).await?))
+        Ok(Outcome::Combined(node.save_summary(total, to, self.ticket).await?))
     }
 
     async fn catalogue(
@@ -206,24 +135,29 @@ impl Step {
         Ok(self.node.runtime.blocking(move || Catalogue::from_bytes(&bytes)).await?)
     }
 
-    fn scatter(
-        &mut self,
-        chunks: &[Object],
+    async fn scatter(
+        mut self,
+        chunks: &[Located],
         mut first_row: u64,
-        catalogue: &Catalogue,
+        catalogue: Arc<Catalogue>,
+        to: &Destination,
     ) -> Result<Outcome, Failure> {
-        let mut runs = Vec::new();
+        let (node, mut runs) = (self.node.clone(), Vec::new());
         for chunk in chunks {
-            self.lease.grow_to(catalogue.memory_bytes() as u64 + 3 * chunk.bytes)?;
-            let mut bytes = Buffer::zeroed(chunk.bytes as usize);
-            self.node.store.reader(chunk.digest)?.read_at(0, &mut bytes)?;
-            let run = scatter(&bytes, first_row, catalogue)?;
-            drop(bytes);
-            first_row += run.rows;
-            let starts: Vec<usize> = run.offsets.iter().map(|&offset| offset as usize).collect();
-            let mut object = sections::zeroed(&starts);
-            sections::body_mut(&mut object).copy_from_slice(&run.bytes);
-            runs.push(self.keep(&object)?);
+            let (length, catalogue) = (chunk.object.bytes, catalogue.clone());
+            self.lease.grow_to(catalogue.memory_bytes() as u64 + 3 * length)?;
+            let bytes = node.read_part(chunk, 0..length, Buffer::zeroed(length as usize)).await?;
+            let make = move || -> Result<_, Failure> {
+                let run = scatter(&bytes, first_row, &catalogue)?;
+                drop(bytes);
+                let starts: Vec<usize> = run.offsets.iter().map(|&at| at as usize).collect();
+                let mut object = sections::zeroed(&starts);
+                sections::body_mut(&mut object).copy_from_slice(&run.bytes);
+                Ok((self, object, first_row + run.rows))
+            };
+            let run;
+            (self, run, first_row) = node.runtime.blocking(make).await?;
+            runs.push(node.save(Arc::new(run), to, self.ticket).await?);
         }
         Ok(Outcome::Scattered(runs))
     }

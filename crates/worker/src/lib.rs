@@ -14,6 +14,7 @@ mod merge;
 mod meters;
 mod node;
 mod pages;
+mod parse;
 mod score;
 mod seat;
 mod sections;

@@ -5,7 +5,7 @@ use rotamax_net::BitRate;
 use rotamax_protocol::{
     NodeSpec, Peer,
     plan::{
-        Candidate, Footprint, Needs, Pace, Placement, Problem, RingPlan, SeatPlan,
+        Candidate, Footprint, Measured, Needs, Pace, Placement, Problem, RingPlan, SeatPlan, Taken,
         USUAL_PACKED_SHARE, Verdict, admit, process_bytes, strand_length,
     },
 };
@@ -115,10 +115,13 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         replicas,
         keep_epochs,
         rings,
+        reads_files: true,
+        measured: Measured::default(),
     };
 
     let nodes = args.cluster.nodes();
-    if let Verdict::Never(refusal) = admit(&needs, &Vec::from_iter(&nodes), 0, 0) {
+    let nodes = Vec::from_iter(&nodes);
+    if let Verdict::Never(refusal) = admit(&needs, &nodes, Taken::default()) {
         return Err(refusal);
     }
     let problem = Problem {
@@ -131,10 +134,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     };
     let placement = problem.place(&vec![args.cluster.candidate()?; nodes.len()]);
     let placement = placement.ok_or_else(|| Error::no_room("the job fits, but in no ring"))?;
-    global.report(
-        &Report::new(&needs, args.cluster.memory.0, &problem, &placement),
-        Report::to_string,
-    )
+    global.report(&Report::new(&needs, &nodes, &problem, &placement), Report::to_string)
 }
 
 impl ClusterArgs {
@@ -167,11 +167,11 @@ impl ClusterArgs {
 }
 
 impl Report {
-    fn new(needs: &Needs, memory_bytes: u64, problem: &Problem, placement: &Placement) -> Self {
+    fn new(needs: &Needs, nodes: &[&NodeSpec], problem: &Problem, placement: &Placement) -> Self {
         let (footprint, rings) = (&needs.footprint, &placement.rings);
         let layout = footprint.layout;
         let memory = |seat: &&SeatPlan| {
-            process_bytes(memory_bytes)
+            process_bytes(nodes[seat.candidate].memory_bytes)
                 + footprint.slice_bytes(&seat.slice)
                 + footprint.overhead_bytes(seat.buffers)
         };
@@ -186,7 +186,7 @@ impl Report {
             block_width: layout.block_width,
             data_bytes: layout.shape.data_bytes(),
             weights_bytes: needs.weights_bytes(),
-            peak_disk_bytes: needs.peak_disk_bytes(),
+            peak_disk_bytes: needs.booking(nodes).bytes(),
             final_disk_bytes: needs.final_disk_bytes(),
             rings: strands,
             nodes_used: rings.iter().map(Vec::len).sum(),

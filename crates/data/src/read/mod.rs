@@ -8,13 +8,13 @@ pub(crate) mod rows_file;
 pub(crate) mod sniff;
 pub(crate) mod text;
 
-use std::{io, path::Path};
+use std::{io, path::Path, sync::Arc};
 
 use rotamax_base::{Error, Result};
 
 use crate::{
-    Catalogue, EncodedRow, Format, Piece, RawRow, ReadOptions, cut_pieces, list_parts,
-    locate_error, store::Stream,
+    Allowance, Catalogue, EncodedRow, Format, Piece, RawRow, ReadOptions, StoredBytes,
+    allowance::InOrder, cut_pieces, list_parts, locate_error, store::Stream,
 };
 
 const LONGEST_LINE_BYTES: usize = 256 << 20;
@@ -59,12 +59,17 @@ pub(crate) struct PieceReader<'a> {
 }
 
 impl<'a> PieceReader<'a> {
-    pub fn open(piece: &Piece, options: &ReadOptions, purpose: Purpose) -> Result<Self> {
+    pub fn open(
+        piece: &Piece,
+        options: &ReadOptions,
+        purpose: Purpose,
+        allowance: Option<Arc<dyn Allowance>>,
+    ) -> Result<Self> {
         let decoder = if piece.format == Format::Parquet {
-            let source = parquet::Source::open(&piece.name)?;
+            let source = parquet::Source::open(&piece.name)?.within(allowance);
             parquet::decoder(source, piece, options, purpose)
         } else {
-            decoder(piece, piece.open()?, options, purpose)
+            decoder(piece, piece.open()?, options, purpose, allowance)
         };
         Ok(Self { reachable: true, ..Self::new(piece, options, decoder)? })
     }
@@ -74,12 +79,36 @@ impl<'a> PieceReader<'a> {
         stream: Stream<'a>,
         options: &ReadOptions,
         purpose: Purpose,
+        allowance: Option<Arc<dyn Allowance>>,
     ) -> Result<Self> {
         let stream = match piece.range.is_some() && piece.format != Format::Parquet {
             true => sniff::unwrap_lines(stream).map_err(|e| read_error(e).at(&piece.name))?,
             false => stream,
         };
-        Self::new(piece, options, decoder(piece, stream, options, purpose))
+        Self::new(piece, options, decoder(piece, stream, options, purpose, allowance))
+    }
+
+    /// Parquet is read where it lies, unless the whole file has been compressed.
+    pub fn from_stored(
+        piece: &Piece,
+        stored: Arc<dyn StoredBytes>,
+        options: &ReadOptions,
+        allowance: Arc<dyn Allowance>,
+    ) -> Result<Self> {
+        let stream = || -> Stream { Box::new(InOrder { stored: stored.clone(), position: 0 }) };
+        let (purpose, allowance) = (Purpose::Training, Some(allowance));
+        let seen = match piece.range {
+            Some(_) => Some(piece.format),
+            None => sniff::plain_format(&piece.name, stream())?,
+        };
+        if seen != Some(Format::Parquet)
+            || !matches!(options.format, Format::Auto | Format::Parquet)
+        {
+            return Self::from_stream(piece, stream(), options, purpose, allowance);
+        }
+        let decoder = parquet::Source::stored(stored, piece.range.is_some())
+            .and_then(|source| parquet::decoder(source.within(allowance), piece, options, purpose));
+        Self::new(piece, options, decoder)
     }
 
     fn new(
@@ -103,6 +132,7 @@ fn decoder<'a>(
     stream: Stream<'a>,
     options: &ReadOptions,
     purpose: Purpose,
+    allowance: Option<Arc<dyn Allowance>>,
 ) -> Result<Box<dyn Decoder + 'a>> {
     let (stream, seen) = match piece.range {
         Some(_) => (stream, piece.format),
@@ -121,7 +151,8 @@ fn decoder<'a>(
         }
         Format::Rows => Box::new(rows_file::RowsFile::new(stream)?),
         Format::Parquet => {
-            let source = parquet::Source::spool(stream, piece.range.is_some() && seen == format)?;
+            let excerpts = piece.range.is_some() && seen == format;
+            let source = parquet::Source::spool(stream, excerpts, allowance)?;
             parquet::decoder(source, piece, options, purpose)?
         }
     })
@@ -213,7 +244,7 @@ impl<'a> RowReader<'a> {
             }
             let Some(piece) = self.waiting.next() else { return Ok(None) };
             let purpose = Purpose::Query { text: self.catalogue.is_text() };
-            self.current = Some(PieceReader::open(&piece, &self.options, purpose)?);
+            self.current = Some(PieceReader::open(&piece, &self.options, purpose, None)?);
         }
     }
 

@@ -32,9 +32,13 @@ pub fn cuttable(name: &str) -> Result<Option<Format>> {
         Some("svm") => return Ok(Some(Format::Libsvm)),
         _ => {}
     }
-    let head = read_head(&mut store::open(name, 0)?).map_err(|e| read_error(e).at(name))?;
-    Ok(Some(format(name, &head))
-        .filter(|&seen| seen != Format::Rows && compression(name, &head).is_none()))
+    Ok(plain_format(name, store::open(name, 0)?)?.filter(|&seen| seen != Format::Rows))
+}
+
+/// The part's format, unless it is compressed.
+pub fn plain_format(name: &str, mut stream: Stream) -> Result<Option<Format>> {
+    let head = read_head(&mut stream).map_err(|e| read_error(e).at(name))?;
+    Ok(compression(name, &head).is_none().then(|| format(name, &head)))
 }
 
 /// The part's bytes, decompressed, and their format.

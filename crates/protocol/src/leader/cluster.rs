@@ -23,6 +23,8 @@ pub(super) struct Cluster {
     pub circle: Vec<NodeName>,
     /// The most memory that any of them can give one task.
     pub largest_task_bytes: u64,
+    /// Of those that the jobs at work are saving.
+    pub largest_object_bytes: u64,
     pub copies: BTreeMap<Digest, Vec<(NodeName, StoredCopy)>>,
     /// Copies being made, by object and receiver.
     pub copying: BTreeMap<Digest, BTreeMap<NodeName, Claim>>,
@@ -46,6 +48,7 @@ impl Cluster {
             members: BTreeMap::new(),
             circle: Vec::new(),
             largest_task_bytes: 0,
+            largest_object_bytes: 0,
             copies: BTreeMap::new(),
             copying: BTreeMap::new(),
             short_since: BTreeMap::new(),
@@ -67,6 +70,16 @@ impl Cluster {
 
     pub fn is_benched(&self, member: &Member) -> bool {
         member.benched_until > self.now
+    }
+
+    /// What it can take before it is crowded.
+    pub fn spare_disk_bytes(&self, member: &Member) -> u64 {
+        let reserve = (member.spec.disk_bytes / 32).max(self.largest_object_bytes);
+        member.free_disk_bytes().saturating_sub(reserve)
+    }
+
+    pub fn is_crowded(&self, member: &Member) -> bool {
+        self.spare_disk_bytes(member) == 0
     }
 
     pub fn member_mut(&mut self, node: &NodeName) -> &mut Member {

@@ -1,6 +1,6 @@
 //! Finding an object's copies, and choosing where new ones go.
 
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use rotamax_base::Sabotage;
 
@@ -10,6 +10,7 @@ use crate::{Destination, Durability, Located, NodeName, Object, Span, Task};
 /// How many holders a reader is told of, and how many spare candidates a writer.
 const MAX_HOLDERS: usize = 4;
 const SPARE_CANDIDATES: usize = 2;
+const MAX_SPILL_CANDIDATES: usize = 256;
 /// How many nodes may be copying an object from each of its holders.
 const FAN_OUT: usize = 6;
 
@@ -84,6 +85,22 @@ impl Cluster {
         Destination { candidates: candidates.collect(), copies, durability }
     }
 
+    /// Where a step on `node` keeps its scratch: there, and with `spill` on other disks after that.
+    pub fn scratch_destination(&self, node: &NodeName, spill: bool) -> Destination {
+        let mut others = if spill { self.roomiest(0) } else { Vec::new() };
+        others.retain(|member| member.name() != node);
+        let members = [&self.members[node]].into_iter().chain(others).take(MAX_SPILL_CANDIDATES);
+        let candidates = members.map(|member| member.spec.peer.clone()).collect();
+        Destination { candidates, copies: 1, durability: Durability::Scratch }
+    }
+
+    /// The nodes with over `bytes` free, the suspects last.
+    fn roomiest(&self, bytes: u64) -> Vec<&Member> {
+        let mut members: Vec<_> = self.up().filter(|it| it.free_disk_bytes() > bytes).collect();
+        members.sort_by_key(|member| (self.is_benched(member), Reverse(member.free_disk_bytes())));
+        members
+    }
+
     /// Up to `count` nodes from `near` on, each on a machine of its own that is not `taken`.
     pub fn candidates(
         &mut self,
@@ -108,7 +125,7 @@ impl Cluster {
             .clone()
             .filter(|member| sound(member) && abroad(member))
             .chain(round.clone().filter(|member| sound(member)))
-            .chain(round.filter(|member| member.free_disk_bytes() > bytes))
+            .chain(std::iter::once_with(|| self.roomiest(bytes)).flatten())
             .filter(|member| taken.insert(member.spec.host.clone()))
             .take(count)
             .map(|member| member.name().clone())

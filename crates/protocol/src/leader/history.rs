@@ -31,6 +31,8 @@ pub(super) struct History {
     pub read_leases: BTreeMap<u32, Duration>,
     pub replicas: u8,
     pub keep_epochs: bool,
+    /// The disks are full, so a rebuild keeps one copy of two old epochs, and no more.
+    pub is_frugal: bool,
 }
 
 impl History {
@@ -47,12 +49,22 @@ impl History {
         self.keep_epochs || epoch == self.last_epoch()
     }
 
+    /// How many copies to make of the class blocks that this epoch's laps give.
+    pub fn copies_for(&self, epoch: u32) -> u8 {
+        if self.is_frugal && epoch <= self.last_epoch() { 1 } else { self.replicas }
+    }
+
+    pub fn largest_epoch_bytes(&self) -> u64 {
+        let bytes = |it: &Committed| it.blocks.iter().map(|block| block.object.bytes).sum();
+        self.epochs.iter().map(bytes).max().unwrap_or(0)
+    }
+
     pub fn inputs_of(&self, epoch: u32) -> Inputs<'_> {
         let before = self.epoch(epoch - 1);
         Inputs {
             blocks: before.map_or(&self.inherited, |before| &before.blocks),
             normalizers: before.map_or(&[], |before| &before.normalizers),
-            replicas: self.replicas,
+            replicas: self.copies_for(epoch),
         }
     }
 
@@ -64,7 +76,7 @@ impl History {
         may_rebuild: bool,
     ) -> Option<Goal> {
         self.read_leases.retain(|_, &mut until| cluster.now < until);
-        let (mut goal, mut needed) = (None, BTreeSet::new());
+        let (mut goal, mut needed, mut old_blocks) = (None, BTreeSet::new(), Vec::new());
         for committed in self.epochs.iter().rev() {
             let epoch = committed.view.epoch;
             let block = |class_block: &u32| &committed.blocks[*class_block as usize].object;
@@ -72,7 +84,7 @@ impl History {
             let blocks = committed.blocks.iter().map(|block| &block.object);
             let normalizers = committed.normalizers.iter().map(|span| &span.object);
             wanted.add(normalizers.clone(), Want::saved(self.replicas));
-            wanted.add(needed.iter().map(block), Want::KEPT);
+            old_blocks.extend(needed.iter().map(|class_block| (epoch, block(class_block))));
             if self.keeps(epoch) {
                 wanted.add(blocks, Want::saved(self.replicas));
             } else if self.read_leases.contains_key(&epoch) {
@@ -91,6 +103,13 @@ impl History {
             }
             if !needed.is_empty() {
                 goal = Some(Goal { epoch, class_blocks: needed.clone(), merge });
+            }
+        }
+        for (epoch, block) in old_blocks {
+            if !self.is_frugal {
+                wanted.add([block], Want::KEPT);
+            } else if cluster.has(block) && goal.as_ref().is_some_and(|goal| epoch <= goal.epoch) {
+                wanted.add([block], Want::saved(1));
             }
         }
         goal

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     JobId, JobState, Object, Source, Submission,
-    plan::{Footprint, Needs},
+    plan::{Footprint, Measured, Needs},
     record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, ParentRecord, Progress},
 };
 
@@ -32,6 +32,10 @@ pub(super) struct Job {
     /// While there are laps to run: the next epoch's, or those that rebuild something lost.
     pub training: Option<Training>,
     pub waiting_for: Option<String>,
+    /// The disks are full, and it does nothing until this job has got on.
+    giving_way_to: Option<JobId>,
+    /// Why it has no room even with right of way.
+    pub short_of_room: Option<String>,
     pub submitted_at: Option<Duration>,
     pub loading_seconds: Option<f64>,
 }
@@ -51,11 +55,14 @@ impl Job {
                 read_leases: BTreeMap::new(),
                 replicas,
                 keep_epochs,
+                is_frugal: false,
             },
             ingest: None,
             inheriting: None,
             training: None,
             waiting_for: None,
+            giving_way_to: None,
+            short_of_room: None,
             submitted_at: None,
             loading_seconds: None,
         }
@@ -111,11 +118,25 @@ impl Job {
             keep_epochs,
             rings,
             upload_bytes,
+            reads_files: self.data.is_none() || self.can_read_again(),
+            measured: self.measured(),
         }
     }
 
+    pub fn measured(&self) -> Measured {
+        match (&self.data, &self.ingest) {
+            _ if self.progress.shape.is_some() => self.progress.measured,
+            (Some(data), _) => Measured::new(data.catalogue.bytes + data.stats.bytes, &[], &[]),
+            (None, ingest) => ingest.as_ref().map(Ingest::measured).unwrap_or_default(),
+        }
+    }
+
+    fn can_read_again(&self) -> bool {
+        matches!(self.submission.source, Source::Shared(_) | Source::Local { .. })
+    }
+
     /// Those that it still needs.
-    fn uploads(&self) -> impl Iterator<Item = &Object> {
+    pub fn uploads(&self) -> impl Iterator<Item = &Object> {
         let pieces = match &self.submission.source {
             Source::Uploaded(pieces) if self.data.is_none() && self.is_active() => &pieces[..],
             _ => &[],
@@ -141,10 +162,25 @@ impl Job {
     }
 
     pub fn stop(&mut self, cluster: &mut Cluster) {
-        (self.ingest, self.waiting_for) = (None, None);
+        (self.ingest, self.inheriting, self.waiting_for) = (None, None, None);
         if let Some(training) = self.training.take() {
             training.end(cluster);
         }
+    }
+
+    /// Drops all that it can make again, and rests until it is told `None`.
+    pub fn give_way_to(&mut self, cluster: &mut Cluster, other: Option<JobId>) {
+        if other.is_some() || self.giving_way_to.is_some() {
+            self.stop(cluster);
+        }
+        self.giving_way_to = other;
+    }
+
+    pub fn reason_for_waiting(&self) -> Option<String> {
+        let other = self.giving_way_to.filter(|_| self.is_active());
+        let giving_way = other.map(|job| format!("room on the disks, where job {job} goes first"));
+        let room = giving_way.or_else(|| self.short_of_room.clone());
+        room.filter(|_| self.progress.failure.is_none()).or_else(|| self.waiting_for.clone())
     }
 
     /// The submission goes first: from then on a new leader would only tidy up the rest.
@@ -162,6 +198,9 @@ impl Job {
 
     /// Takes in what workers have finished, and commits if that completes an epoch.
     pub fn collect(&mut self, cluster: &mut Cluster) {
+        if self.giving_way_to.is_some() {
+            return;
+        }
         if let Err(error) = self
             .advance_ingest(cluster)
             .and_then(|()| self.collect_training(cluster))
@@ -258,7 +297,8 @@ impl Job {
     /// Says which objects it wants, and sets about getting back those that are lost.
     pub fn review(&mut self, cluster: &mut Cluster, wanted: &mut Wanted) {
         let saved = Want::saved(self.submission.replicas);
-        let rebuild = self.history.review(cluster, wanted, self.progress.failure.is_none());
+        let may_work = self.progress.failure.is_none() && self.giving_way_to.is_none();
+        let rebuild = self.history.review(cluster, wanted, may_work);
         // A node that restarts reports its uploads as pinned again, but the job has taken them over.
         cluster.uploads.remove(&self.submission.key);
         wanted.add(self.uploads(), saved);
@@ -267,16 +307,16 @@ impl Job {
         }
         wanted.add(self.parent.iter().flat_map(ParentRecord::objects), saved);
         if let Some(inheriting) = &self.inheriting {
-            inheriting.want(wanted, self.submission.replicas);
+            inheriting.want(wanted, self.history.copies_for(1));
         }
-        if self.progress.failure.is_some() {
+        if !may_work {
             return;
         }
         if rebuild.is_some() || self.training.is_some() {
             self.begin_training().rebuild(rebuild);
         }
         if let Some(training) = &self.training {
-            training.want(wanted, self.submission.replicas);
+            training.want(wanted, &self.history);
         }
         if let Err(error) = self.recover_data(cluster) {
             self.fail(cluster, error);
@@ -295,7 +335,7 @@ impl Job {
             self.ingest = None;
             return Ok(());
         };
-        if matches!(self.submission.source, Source::Shared(_) | Source::Local { .. }) {
+        if self.can_read_again() {
             self.ingest.get_or_insert_with(|| Ingest::new(cluster));
         } else if cluster.members.values().all(|member| member.up) {
             let what = match data.example_blocks.iter().position(|block| block == lost) {

@@ -58,15 +58,6 @@ impl Member {
         self.spec.disk_bytes.saturating_sub(self.stored_bytes)
     }
 
-    /// What it can take before it is crowded.
-    pub fn spare_disk_bytes(&self) -> u64 {
-        self.free_disk_bytes().saturating_sub(self.spec.disk_bytes / 32)
-    }
-
-    pub fn is_crowded(&self) -> bool {
-        self.spare_disk_bytes() == 0
-    }
-
     pub fn beat(&mut self, meters: Meters, now: Duration) {
         if let Some((before, then)) = self.meters {
             self.gauge.observe(&before, &meters, (now - then).as_secs_f64());

@@ -16,6 +16,7 @@ mod questions;
 mod queue;
 mod restore;
 mod ring;
+mod room;
 mod seating;
 mod stopwatch;
 mod tickets;
@@ -29,7 +30,9 @@ use std::{collections::BTreeMap, time::Duration};
 use rotamax_base::{Error, Result};
 
 pub use self::log::Write;
-use self::{cluster::Cluster, job::Job, members::Member, tickets::Fault, upkeep::Wanted};
+use self::{
+    cluster::Cluster, job::Job, members::Member, room::Shortage, tickets::Fault, upkeep::Wanted,
+};
 use crate::{
     Answer, Hello, JobId, NodeName, Order, Question, Report, Term, Ticket, Timeouts, Welcome,
     record::{ClusterRecord, Key},
@@ -81,6 +84,7 @@ pub struct Leader {
     cluster: Cluster,
     sessions: BTreeMap<SessionId, NodeName>,
     jobs: BTreeMap<JobId, Job>,
+    shortage: Option<Shortage>,
     /// Something has happened since jobs were last advanced.
     stirred: bool,
     next_review: Duration,
@@ -107,6 +111,7 @@ impl Leader {
             cluster: Cluster::new(term, timeouts, now),
             sessions: BTreeMap::new(),
             jobs: BTreeMap::new(),
+            shortage: None,
             stirred: true,
             next_review: now,
             rejections: 0,
@@ -182,6 +187,7 @@ impl Leader {
 
     /// Looks at every object, so it is done a few times a second, and less often if they are many.
     fn review(&mut self) {
+        self.make_room();
         let mut wanted = Wanted::default();
         self.jobs.values_mut().for_each(|job| job.review(&mut self.cluster, &mut wanted));
         self.cluster.keep_up(&wanted);

@@ -111,8 +111,8 @@ impl Pass {
         Some((laps.into_iter().map(|(_, block)| block).collect(), spans, loss))
     }
 
-    pub fn want(&self, wanted: &mut Wanted, replicas: u8) {
-        wanted.add(self.laps().map(|(_, block)| &block.object), Want::urgently(replicas));
+    pub fn want(&self, wanted: &mut Wanted, block_copies: u8, replicas: u8) {
+        wanted.add(self.laps().map(|(_, block)| &block.object), Want::urgently(block_copies));
         wanted.add(self.merged.iter().map(|(span, _)| &span.object), Want::urgently(replicas));
         let mass = self.accepted.values().flat_map(|batch| &batch.mass);
         wanted.add(mass.map(|span| &span.object), Want::KEPT);

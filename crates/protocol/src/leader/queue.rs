@@ -9,7 +9,6 @@ use super::{Leader, cluster::Cluster, job::Job, training::Training};
 use crate::{
     JobId, NodeName, NodeSpec,
     plan::{Verdict, admit},
-    record::ParentRecord,
 };
 
 /// From this many nodes up, the leader is given a seat only if no ring can do without it. It is
@@ -64,6 +63,7 @@ impl Leader {
                 }
                 Some(Verdict::Fits) => queue_is_blocked.then(|| "its turn".to_owned()),
             };
+            job.progress.measured = job.measured();
             (job.progress.shape, job.progress.started) = (Some(shape), job.waiting_for.is_none());
             if job.progress.started || !was_admitted {
                 job.save_progress(cluster);
@@ -73,41 +73,12 @@ impl Leader {
 
     /// `None` while a refusal would only be for want of a node that may be restarting.
     fn verdict(&self, job: &Job) -> Option<Verdict> {
-        let (mut now_bytes, mut for_good_bytes) = (0, 0);
-        let mut counted = BTreeSet::new();
-        for other in self.jobs.values().filter(|other| other.id != job.id) {
-            if let (true, Some(shape)) = (other.is_active(), other.progress.shape) {
-                let needs = other.needs(shape);
-                for_good_bytes += needs.final_disk_bytes();
-                now_bytes += if other.progress.started { needs.peak_disk_bytes() } else { 0 };
-                continue;
-            }
-            let history = &other.history;
-            let kept =
-                history.epochs.iter().filter(|committed| history.keeps(committed.view.epoch));
-            let objects = (kept.flat_map(|committed| &committed.blocks).map(|block| &block.object))
-                .chain(history.epochs.iter().flat_map(|c| &c.normalizers).map(|span| &span.object))
-                .chain(other.data.iter().flat_map(|data| data.objects()));
-            let bytes: u64 = objects
-                .filter(|object| counted.insert(object.digest))
-                .map(|object| object.bytes)
-                .sum();
-            now_bytes += bytes * u64::from(history.replicas);
-            for_good_bytes += bytes * u64::from(history.replicas);
-        }
-        for heir in self.jobs.values() {
-            let objects = heir.parent.iter().flat_map(ParentRecord::objects);
-            let uncounted = objects.filter(|object| counted.insert(object.digest));
-            let bytes = uncounted.map(|object| object.bytes).sum::<u64>();
-            now_bytes += bytes * u64::from(heir.submission.replicas);
-            for_good_bytes += bytes * u64::from(heir.submission.replicas);
-        }
         let cluster = &self.cluster;
         let mut needs = job.needs(job.shape()?);
         // Data that is stored already is judged as it would be if it were sent again.
         needs.footprint = needs.footprint.evened().unwrap_or(needs.footprint);
         let up: Vec<&NodeSpec> = cluster.up().map(|member| &member.spec).collect();
-        let verdict = admit(&needs, &up, now_bytes, for_good_bytes);
+        let verdict = admit(&needs, &up, self.taken(Some(job.id), &up));
         let restarting = cluster.members.values().any(|member| {
             !member.up && cluster.now < member.down_since + 3 * cluster.timeouts.grace()
         });

@@ -17,7 +17,7 @@ use super::{
     upkeep::{Want, Wanted},
 };
 use crate::{
-    EpochView, JobId, Object, Submission,
+    EpochView, JobId, Object, SavedBlock, Submission,
     plan::Footprint,
     record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, Progress},
 };
@@ -117,12 +117,24 @@ impl Training {
         }
     }
 
-    pub fn want(&self, wanted: &mut Wanted, replicas: u8) {
+    /// The next epoch's class blocks that have been saved, accepted or not.
+    pub fn next_blocks(&self) -> impl Iterator<Item = &SavedBlock> {
+        let accepted = self.forward.iter().flat_map(Pass::laps).map(|(_, block)| block);
+        accepted.chain(self.unaccepted_blocks().filter(|_| self.replay.is_none()))
+    }
+
+    fn unaccepted_blocks(&self) -> impl Iterator<Item = &SavedBlock> {
+        self.rings.iter().flat_map(|ring| &ring.batches).flat_map(|batch| batch.finished.values())
+    }
+
+    pub fn want(&self, wanted: &mut Wanted, history: &History) {
         wanted.add([&self.data.stats], Want::KEPT);
-        self.forward.iter().chain(&self.replay).for_each(|pass| pass.want(wanted, replicas));
-        let batches = self.rings.iter().flat_map(|ring| &ring.batches);
-        let unaccepted = batches.flat_map(|batch| batch.finished.values());
-        wanted.add(unaccepted.map(|block| &block.object), Want::urgently(replicas));
+        let copies = |pass: &Pass| history.copies_for(pass.goal.epoch);
+        for pass in self.forward.iter().chain(&self.replay) {
+            pass.want(wanted, copies(pass), history.replicas);
+        }
+        let want = Want::urgently(self.pass().map_or(history.replicas, copies));
+        wanted.add(self.unaccepted_blocks().map(|block| &block.object), want);
     }
 
     /// Fences a ring off. Its open batches go back in the queue.

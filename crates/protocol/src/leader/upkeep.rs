@@ -123,16 +123,16 @@ impl Cluster {
     /// an object that needs two machines, so crowded nodes pass it some of theirs: it is sent a
     /// further copy, and theirs is then the one that is surplus.
     fn relieve(&mut self, wanted: &Wanted) {
-        if !self.up().any(Member::is_crowded) {
+        if !self.up().any(|member| self.is_crowded(member)) {
             return;
         }
-        let mut roomy: Vec<&Member> = self.up().filter(|member| !member.is_crowded()).collect();
+        let mut roomy: Vec<&Member> = self.up().filter(|member| !self.is_crowded(member)).collect();
         roomy.sort_by_key(|member| Reverse(member.free_disk_bytes()));
         let mut moving: Vec<NodeName> =
             self.copying.values().flat_map(BTreeMap::keys).cloned().collect();
         let mut moves = Vec::new();
         for &(object, Want { replicas, .. }) in wanted.0.values() {
-            let is_burden = self.holders(&object).any(|node| self.members[node].is_crowded());
+            let is_burden = self.holders(&object).any(|node| self.is_crowded(&self.members[node]));
             if !is_burden || self.copying.contains_key(&object.digest) {
                 continue;
             }
@@ -140,7 +140,7 @@ impl Cluster {
             let can_take = |member: &&&Member| {
                 let incoming = moving.iter().filter(|node| *node == member.name()).count();
                 incoming < MAX_REPAIRS_PER_NODE
-                    && member.spare_disk_bytes() > (incoming as u64 + 1) * object.bytes
+                    && self.spare_disk_bytes(member) > (incoming as u64 + 1) * object.bytes
                     && !hosts.contains(member.spec.host.as_str())
             };
             let is_settled = replicas > 0 && hosts.len() == usize::from(replicas);
@@ -189,7 +189,7 @@ impl Cluster {
             // The oldest copies stay, and so does one in a second zone, unless their disks are crowded.
             let zone = |node: &NodeName| &self.members[node].spec.zone;
             let durable = |copy: &StoredCopy| copy.durability == Durability::Fsynced;
-            let crowded = |node: &NodeName| self.members[node].is_crowded();
+            let crowded = |node: &NodeName| self.is_crowded(&self.members[node]);
             surplus.sort_by_key(|(node, copy)| (!durable(copy), crowded(node)));
             let first_zone = zone(&surplus[0].0);
             surplus[1..].sort_by_key(|(node, _)| (crowded(node), zone(node) == first_zone));

@@ -63,7 +63,7 @@ impl Job {
             user: self.submission.user.clone(),
             state: self.state(),
             admitted: self.progress.shape.is_some(),
-            waiting_for: self.waiting_for.clone(),
+            waiting_for: self.reason_for_waiting(),
             error: self.progress.failure.clone(),
             shape: self.shape(),
             planned_epochs: self.planned_epochs(),

@@ -9,7 +9,7 @@ use std::ops::Range;
 use super::{Candidate, Pace, Problem, RingPlan, SeatPlan};
 
 /// More gain little, and each costs a question at every hop.
-const MAX_STRANDS: usize = 4;
+pub(super) const MAX_STRANDS: usize = 4;
 
 /// How many members a class block visits. `slices` are all the members', strand after strand.
 pub fn strand_length<'a>(slices: impl Iterator<Item = &'a Range<u32>>) -> usize {

@@ -37,24 +37,34 @@ pub fn run_seed(seed: u64) -> Run {
             1..=20 => within(7..=16),
             _ => within(2..=6),
         };
-        play(nodes as usize).await
+        play(nodes as usize, false).await
     })
 }
 
 pub fn run_seed_on(nodes: usize, seed: u64) -> Run {
-    simulate(seed, play(nodes))
+    simulate(seed, play(nodes, false))
 }
 
-async fn play(nodes: usize) {
+/// Disks that only just fit, of more kinds than the few ordinary seeds with such disks have.
+pub fn run_tight_seed(seed: u64) -> Run {
+    simulate(seed, async { play(pick(&[2, 2, 3, 3, 4, 5, 6, 10]), true).await })
+}
+
+async fn play(nodes: usize, always_tight: bool) {
     let hosts = if chance(0.25) { within(2..=nodes as u32) as usize } else { nodes };
     let plot = match below(100) {
         0..=2 => Plot::Calm,
+        3..=13 if always_tight => Plot::Calm,
         3 => Plot::TooSmall,
         4..=13 if hosts > 3 => Plot::Lasting,
         _ => Plot::Storm,
     };
-    let has_tight_disks = matches!(plot, Plot::Calm | Plot::Storm) && chance(0.05);
-    let mut jobs = shapes::draw_jobs(nodes, hosts, has_tight_disks);
+    let has_tight_disks =
+        always_tight || (matches!(plot, Plot::Calm | Plot::Storm) && chance(0.05));
+    let mut jobs = match always_tight {
+        true => shapes::draw_bulky_jobs(nodes, hosts),
+        false => shapes::draw_jobs(nodes, hosts, has_tight_disks),
+    };
     let mut plans = shapes::draw_nodes(nodes, hosts);
     if plot == Plot::TooSmall {
         jobs.truncate(1);
@@ -62,14 +72,16 @@ async fn play(nodes: usize) {
     } else if chance(0.7) {
         shapes::squeeze_memory(&mut plans, &jobs, if plot == Plot::Lasting { 2 } else { 0 });
     }
+    let has_shared_folder = !has_tight_disks || chance(0.5);
     if has_tight_disks {
-        shapes::squeeze_disks(&mut plans, &jobs);
+        let sizes: &[u64] = if always_tight && chance(0.3) { &[1, 2, 5] } else { &[1] };
+        shapes::squeeze_disks(&mut plans, &jobs, sizes, has_shared_folder);
     }
     world::set_latency(Duration::from_millis(pick(&[1, 5, 40])));
     jobs.iter().for_each(|job| diary::note(format_args!("{:?}", job.plan)));
     plans.iter().for_each(|plan| diary::note(format_args!("{plot:?}: {plan:?}")));
     let cluster = Cluster::start(plans).await;
-    let workload = Workload::new(&cluster, jobs, plot == Plot::Calm);
+    let workload = Workload::new(&cluster, jobs, plot == Plot::Calm, has_shared_folder);
     match plot {
         Plot::Calm | Plot::TooSmall => workload.run().await,
         Plot::Lasting => trouble::outlast(&cluster, workload.run()).await,

@@ -4,7 +4,7 @@ use std::{rc::Rc, time::Duration};
 
 use rotamax_protocol::{
     NodeSpec,
-    plan::{Verdict, admit},
+    plan::{Booking, Needs, Taken, Verdict, admit},
 };
 
 use crate::{
@@ -14,7 +14,26 @@ use crate::{
 
 /// `many_classes` makes the weights outweigh the data, as they do in real jobs.
 pub fn draw_jobs(nodes: usize, hosts: usize, many_classes: bool) -> Vec<Rc<TinyJob>> {
-    let nodes = nodes as u32;
+    draw_and_adjust(nodes as u32, hosts, |plan| match many_classes {
+        true => JobPlan { classes: plan.rows.min(60), parts: nodes as u32, ..plan },
+        false => plan,
+    })
+}
+
+/// Jobs whose weights or whose rows outweigh what admission sets aside on each node.
+pub fn draw_bulky_jobs(nodes: usize, hosts: usize) -> Vec<Rc<TinyJob>> {
+    draw_and_adjust(nodes as u32, hosts, |plan| match below(3) {
+        0 => JobPlan { rows: within(300..=1500), classes: within(2..=4), ..plan },
+        1 => JobPlan { rows: plan.rows.max(60), classes: 60, block_width: 1, ..plan },
+        _ => plan,
+    })
+}
+
+fn draw_and_adjust(
+    nodes: u32,
+    hosts: usize,
+    adjust: impl Fn(JobPlan) -> JobPlan,
+) -> Vec<Rc<TinyJob>> {
     let draw = || JobPlan {
         data_seed: random::bits(),
         rows: within(8..=(24 * nodes).min(768)).max(nodes),
@@ -28,10 +47,7 @@ pub fn draw_jobs(nodes: usize, hosts: usize, many_classes: bool) -> Vec<Rc<TinyJ
         keep_epochs: chance(0.25),
         user: pick(&["ada", "bo"]),
     };
-    let draw = || match draw() {
-        plan if many_classes => JobPlan { classes: plan.rows.min(60), parts: nodes, ..plan },
-        plan => plan,
-    };
+    let draw = || adjust(draw());
     let mut plans = vec![draw()];
     for _ in 0..pick(&[0, 0, 0, 1, 1, 2]) {
         // The same job again stores the same hashes, so one's clean-up races with the other's saves.
@@ -83,25 +99,33 @@ pub fn squeeze_memory(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], spare: usize
     }
 }
 
-/// Gives the nodes the least disk on which each job is admitted beside what the others leave.
-pub fn squeeze_disks(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>]) {
-    let all_left: u64 = jobs.iter().map(|job| job.needs.final_disk_bytes()).sum();
+/// Gives the nodes the least disk on which each job is admitted beside the others, in proportions
+/// drawn from `sizes`. With `may_share`, that is so whether it is streamed in or read from a folder.
+pub fn squeeze_disks(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], sizes: &[u64], may_share: bool) {
+    let sizes: Vec<u64> = plans.iter().map(|_| pick(sizes)).collect();
     let mut specs: Vec<NodeSpec> = plans.iter().enumerate().map(|(i, plan)| plan.spec(i)).collect();
-    // A piece is parsed and scattered on one disk. Real pieces are a sliver of it, and these are not.
-    let piece_rows = jobs.iter().map(|job| job.plan.rows.div_ceil(job.plan.parts));
-    let catalogue_bytes = 200 * jobs.iter().map(|job| job.plan.classes).max().unwrap_or(0);
-    let mut disk_bytes = u64::from(2048 + catalogue_bytes + 300 * piece_rows.sum::<u32>());
+    let ways = |job: &TinyJob| {
+        let shared = may_share.then(|| Needs { upload_bytes: 0, ..job.needs.clone() });
+        [job.needs.clone()].into_iter().chain(shared)
+    };
     let mut all_fit = |disk_bytes| {
-        specs.iter_mut().for_each(|spec| spec.disk_bytes = disk_bytes);
+        specs.iter_mut().zip(&sizes).for_each(|(spec, size)| spec.disk_bytes = size * disk_bytes);
+        let nodes = Vec::from_iter(&specs);
+        let most = |job: &Rc<TinyJob>| Booking {
+            working_bytes: ways(job).map(|it| it.booking(&nodes).working_bytes).max().unwrap_or(0),
+            ..job.needs.booking(&nodes)
+        };
         jobs.iter().all(|job| {
-            let taken = all_left - job.needs.final_disk_bytes();
-            admit(&job.needs, &Vec::from_iter(&specs), taken, taken) == Verdict::Fits
+            let others = jobs.iter().filter(|other| !Rc::ptr_eq(other, job));
+            let booked = others.map(most).fold(Booking::default(), Booking::and);
+            ways(job).all(|it| admit(&it, &nodes, Taken { booked, now_bytes: 0 }) == Verdict::Fits)
         })
     };
+    let mut disk_bytes = 256;
     while !all_fit(disk_bytes) {
         disk_bytes += disk_bytes / 32;
     }
-    plans.iter_mut().for_each(|plan| plan.disk_bytes = disk_bytes);
+    plans.iter_mut().zip(specs).for_each(|(plan, spec)| plan.disk_bytes = spec.disk_bytes);
 }
 
 /// Leaves too little memory for the data, or too little disk for two copies of it and the weights.

@@ -20,6 +20,7 @@ pub struct Workload {
     cluster: Cluster,
     jobs: Vec<Rc<TinyJob>>,
     is_calm: bool,
+    may_share: bool,
     /// Real files, for the jobs whose nodes read their data for themselves.
     folders: RefCell<Vec<TempDir>>,
 }
@@ -29,8 +30,8 @@ fn find_job(is_it: impl Fn(&JobRecords) -> bool) -> Option<JobId> {
 }
 
 impl Workload {
-    pub fn new(cluster: &Cluster, jobs: Vec<Rc<TinyJob>>, is_calm: bool) -> Self {
-        Self { cluster: cluster.clone(), jobs, is_calm, folders: RefCell::default() }
+    pub fn new(cluster: &Cluster, jobs: Vec<Rc<TinyJob>>, is_calm: bool, may_share: bool) -> Self {
+        Self { cluster: cluster.clone(), jobs, is_calm, may_share, folders: RefCell::default() }
     }
 
     pub async fn run(&self) {
@@ -50,7 +51,7 @@ impl Workload {
         };
         let source = match find_job(|it| it.data.is_some() && it.job.parts == job.parts) {
             Some(other) if chance(0.4) => Some(Source::SameAs(other)),
-            _ => chance(0.15).then(|| self.share(job)),
+            _ => (self.may_share && chance(0.15)).then(|| self.share(job)),
         };
         let submitted = self.cluster.submit_with(job, source, parent).await;
         submitted.map_err(|error| self.decline("submissions that failed", &error)).ok()

@@ -1,7 +1,9 @@
 //! Every copy of something is destroyed.
 
+use std::collections::BTreeSet;
+
 use rotamax_base::ErrorKind;
-use rotamax_protocol::Question;
+use rotamax_protocol::{Durability, Pin, Question};
 use rotamax_sim::{Moment, count_of, sleep};
 
 use crate::*;
@@ -86,5 +88,25 @@ fn a_job_waits_for_the_machines_that_had_its_data_until_they_are_forgotten() {
         }
         cluster.come_to_rest().await;
         assert_eq!(cluster.look(job).await.unwrap().error.unwrap().kind, ErrorKind::NotFound);
+    });
+}
+
+#[test]
+fn a_catalogue_that_is_lost_while_every_node_assembles_is_made_again() {
+    tell(|| async {
+        let plan = JobPlan { rows: 700, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::roomy(2), plan).await;
+        // The catalogue and its stats are the first things that a step saves for good.
+        let mut saved: BTreeSet<Digest> = BTreeSet::new();
+        while saved.len() < 2 {
+            Moment::FirstCopy.comes().await;
+            let copies = disk::all_copies().into_iter().map(|(_, copy)| copy);
+            let made = copies.filter(|copy| !matches!(copy.pin, Pin::Upload(_)));
+            let made = made.filter(|copy| copy.durability == Durability::Fsynced);
+            saved.extend(made.map(|copy| copy.object.digest));
+        }
+        Moment::FirstCopy.comes().await;
+        saved.into_iter().for_each(damage_every_copy);
+        assert_finishes(&cluster, job).await;
     });
 }

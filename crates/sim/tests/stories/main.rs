@@ -2,6 +2,7 @@
 //! particular to it.
 
 mod braids;
+mod full_disks;
 mod losses;
 mod ownership;
 mod requests;

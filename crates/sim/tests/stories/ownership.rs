@@ -94,6 +94,26 @@ fn a_node_that_stays_cut_off_from_half_the_others_is_worked_round() {
 }
 
 #[test]
+fn a_suspect_whose_merge_fails_loses_its_seat() {
+    tell(|| async {
+        // Two rings of one never hand a block on, so only their merges need the link between them.
+        let mut nodes = NodePlan::roomy(3);
+        nodes[0].seat_bytes = 0;
+        let cluster = Cluster::start(nodes).await;
+        [1, 2].into_iter().for_each(|node| cluster.crash(node));
+        cluster.eventually("the small node leads", async || cluster.leader().await == 0).await;
+        [1, 2].into_iter().for_each(|node| cluster.boot(node));
+        sleep(seconds(5)).await;
+        let plan = JobPlan { rows: 400, classes: 48, rings: Some(2), ..JobPlan::default() };
+        let job = cluster.submit(&plan.prepare()).await.unwrap();
+        Moment::BeforeAccept.comes().await;
+        assert_eq!(records(job).unwrap().rings.len(), 2);
+        let _cut = network::cut(&[1], &[2]);
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
 fn a_deposed_leader_s_clean_up_spares_an_identical_job() {
     tell(|| async {
         let (cluster, first) = finished_job(4).await;

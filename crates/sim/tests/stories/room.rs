@@ -5,17 +5,21 @@ use std::collections::BTreeSet;
 use rotamax_base::ErrorKind;
 use rotamax_protocol::{
     Durability, Pin, Source,
-    plan::{Needs, Verdict, admit},
+    plan::{Needs, Taken, Verdict, admit},
 };
 use rotamax_sim::{Moment, sleep};
 
 use crate::*;
 
 /// The smallest nodes that are enough for `needs`, as `grow` enlarges them.
-fn least_nodes(needs: &Needs, mut nodes: Vec<NodePlan>, grow: fn(&mut NodePlan)) -> Vec<NodePlan> {
+pub fn least_nodes(
+    needs: &Needs,
+    mut nodes: Vec<NodePlan>,
+    grow: fn(&mut NodePlan),
+) -> Vec<NodePlan> {
     loop {
         let specs: Vec<_> = nodes.iter().enumerate().map(|(index, it)| it.spec(index)).collect();
-        if admit(needs, &Vec::from_iter(&specs), 0, 0) == Verdict::Fits {
+        if admit(needs, &Vec::from_iter(&specs), Taken::default()) == Verdict::Fits {
             return nodes;
         }
         nodes.iter_mut().for_each(grow);
@@ -27,7 +31,7 @@ fn least_memory(needs: &Needs, count: usize) -> Vec<NodePlan> {
     least_nodes(needs, empty.collect(), |node| node.seat_bytes += 8)
 }
 
-fn with_disks(count: usize, disk_bytes: u64) -> Vec<NodePlan> {
+pub fn with_disks(count: usize, disk_bytes: u64) -> Vec<NodePlan> {
     NodePlan::roomy(count).into_iter().map(|plan| NodePlan { disk_bytes, ..plan }).collect()
 }
 
@@ -39,7 +43,7 @@ fn scratch_objects() -> BTreeSet<Digest> {
         .collect()
 }
 
-async fn assert_refused(cluster: &Cluster, job: JobId) {
+pub async fn assert_refused(cluster: &Cluster, job: JobId) {
     cluster.finish_jobs().await;
     let view = cluster.look(job).await.unwrap();
     assert_eq!((view.admitted, view.error.unwrap().kind), (false, ErrorKind::NoRoom));
@@ -119,14 +123,21 @@ fn a_new_leader_frees_the_uploads_of_a_job_that_has_stored_its_data() {
 #[test]
 fn disks_that_filled_up_while_a_node_was_away_share_their_copies_with_it() {
     tell(|| async {
-        let job = JobPlan { classes: 48, block_width: 1, parts: 3, ..JobPlan::default() }.prepare();
+        let plan = JobPlan { classes: 48, block_width: 1, parts: 3, ..JobPlan::default() };
+        // With every epoch kept, little of its booking is slack.
+        let job = JobPlan { epochs: 40, keep_epochs: true, ..plan }.prepare();
         let nodes = least_nodes(&job.needs, with_disks(3, 0), |node| node.disk_bytes += 100);
         let cluster = Cluster::start(nodes).await;
         let job = cluster.submit(&job).await.unwrap();
         Moment::BeforeAccept.comes().await;
         cluster.crash(2);
+        let says_what_it_lacks = async || {
+            let reason = cluster.look(job).await.ok().and_then(|view| view.waiting_for);
+            reason.is_some_and(|reason| reason.contains("less than it needs"))
+        };
+        cluster.eventually("it says what it lacks", says_what_it_lacks).await;
         sleep(seconds(40)).await;
-        assert!(counter(job) < 3, "two disks are too few");
+        assert!(counter(job) < 40, "two disks are too few");
         cluster.boot(2);
         assert_finishes(&cluster, job).await;
     });

@@ -1,6 +1,6 @@
 //! One column of a row group, a row at a time.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use parquet::{
     basic::{ConvertedType, Type},
@@ -12,9 +12,15 @@ use parquet::{
 };
 use rotamax_base::{Error, Result};
 
-use super::{failure, pages::CheckedPages};
+use super::{
+    failure,
+    pages::{CheckedPages, Meter},
+};
 
-const BATCH_ROWS: usize = 256;
+/// Long rows are read fewer at a time, so that a batch stays small.
+const BATCH_ROWS: i64 = 256;
+const BATCH_VALUES: i64 = 16 << 10;
+const BATCH_STORED_BYTES: i64 = 256 << 10;
 
 /// What a column's values are, whatever their width.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,9 +74,14 @@ impl<T: DataType> Batch<T> {
     }
 
     /// Returns the number of levels: one for each value, null or empty list.
-    fn refill(&mut self, defined: &mut Vec<i16>, repeated: &mut Vec<i16>) -> ParquetResult<usize> {
+    fn refill(
+        &mut self,
+        rows: usize,
+        defined: &mut Vec<i16>,
+        repeated: &mut Vec<i16>,
+    ) -> ParquetResult<usize> {
         self.values.clear();
-        Ok(self.reader.read_records(BATCH_ROWS, Some(defined), Some(repeated), &mut self.values)?.2)
+        Ok(self.reader.read_records(rows, Some(defined), Some(repeated), &mut self.values)?.2)
     }
 }
 
@@ -86,6 +97,7 @@ enum AnyBatch {
 pub struct Column {
     about: ColumnDescPtr,
     batch: AnyBatch,
+    batch_rows: usize,
     /// Parquet's definition and repetition levels. Each is empty if it could only be zero.
     defined: Vec<i16>,
     repeated: Vec<i16>,
@@ -94,9 +106,15 @@ pub struct Column {
 }
 
 impl Column {
-    pub fn open(group: &dyn RowGroupReader, index: usize) -> Result<Self> {
-        let about = group.metadata().column(index).column_descr_ptr();
-        let pages = CheckedPages(group.get_column_page_reader(index).map_err(failure)?);
+    pub fn open(group: &dyn RowGroupReader, index: usize, meter: Arc<Meter>) -> Result<Self> {
+        let (rows, chunk) = (group.metadata().num_rows(), group.metadata().column(index));
+        let about = chunk.column_descr_ptr();
+        let rows_in = |most: i64, all: i64| most.saturating_mul(rows) / all.max(1);
+        let batch_rows = rows_in(BATCH_VALUES, chunk.num_values())
+            .min(rows_in(BATCH_STORED_BYTES, chunk.uncompressed_size()))
+            .clamp(1, BATCH_ROWS) as usize;
+        let pages = group.get_column_page_reader(index).map_err(failure)?;
+        let pages = CheckedPages::new(pages, meter, Kind::of(&about) == Some(Kind::Text));
         let batch = match get_column_reader(about.clone(), Box::new(pages)) {
             ColumnReader::BoolColumnReader(reader) => AnyBatch::Boolean(Batch::new(reader)),
             ColumnReader::Int32ColumnReader(reader) => AnyBatch::Int32(Batch::new(reader)),
@@ -106,7 +124,15 @@ impl Column {
             ColumnReader::ByteArrayColumnReader(reader) => AnyBatch::Text(Batch::new(reader)),
             _ => unreachable!("a column's kind is checked when it is chosen"),
         };
-        Ok(Self { about, batch, defined: vec![], repeated: vec![], levels: 0..0, next_value: 0 })
+        Ok(Self {
+            about,
+            batch,
+            batch_rows,
+            defined: vec![],
+            repeated: vec![],
+            levels: 0..0,
+            next_value: 0,
+        })
     }
 
     /// The next row's values: none for a null or an empty list. `None` for a null list.
@@ -144,16 +170,16 @@ impl Column {
     }
 
     fn refill(&mut self) -> Result<()> {
-        let (defined, repeated) = (&mut self.defined, &mut self.repeated);
+        let (rows, defined, repeated) = (self.batch_rows, &mut self.defined, &mut self.repeated);
         defined.clear();
         repeated.clear();
         let levels = match &mut self.batch {
-            AnyBatch::Boolean(batch) => batch.refill(defined, repeated),
-            AnyBatch::Int32(batch) => batch.refill(defined, repeated),
-            AnyBatch::Int64(batch) => batch.refill(defined, repeated),
-            AnyBatch::Float(batch) => batch.refill(defined, repeated),
-            AnyBatch::Double(batch) => batch.refill(defined, repeated),
-            AnyBatch::Text(batch) => batch.refill(defined, repeated),
+            AnyBatch::Boolean(batch) => batch.refill(rows, defined, repeated),
+            AnyBatch::Int32(batch) => batch.refill(rows, defined, repeated),
+            AnyBatch::Int64(batch) => batch.refill(rows, defined, repeated),
+            AnyBatch::Float(batch) => batch.refill(rows, defined, repeated),
+            AnyBatch::Double(batch) => batch.refill(rows, defined, repeated),
+            AnyBatch::Text(batch) => batch.refill(rows, defined, repeated),
         };
         (self.levels, self.next_value) = (0..levels.map_err(failure)?, 0);
         if self.levels.is_empty() {

@@ -26,7 +26,8 @@ pub use source::Source;
 
 /// The footer's length, and then `PAR1`.
 const TAIL_BYTES: u64 = 8;
-const LARGEST_PAGE_BYTES: u64 = 256 << 20;
+/// A parsed footer takes up to about this many times its stored size.
+const FOOTER_GROWTH: u64 = 8;
 
 struct Parquet {
     source: Source,
@@ -47,6 +48,7 @@ pub(super) fn decoder(
     purpose: Purpose,
 ) -> Result<Box<dyn Decoder>> {
     guarded(|| {
+        source.meter.hold(0, FOOTER_GROWTH * footer_bytes(&source).unwrap_or(0))?;
         let file = SerializedFileReader::new(source.clone()).map_err(failure)?;
         let metadata = file.metadata();
         let chosen = Columns::choose(metadata.file_metadata().schema_descr(), options, purpose)?;
@@ -75,11 +77,17 @@ pub fn extract(name: &str, range: Range<u64>) -> Result<Stream<'static>> {
         let groups = file.metadata().row_groups();
         let spans = groups[groups_in(groups, range)].iter().filter_map(span);
         let rows = spans.reduce(hull).unwrap_or(0..0);
-        let tail = source.read(source.len() - TAIL_BYTES..source.len())?;
-        let footer = u32::from_le_bytes(*tail.first_chunk().expect("eight bytes"));
-        Ok(source.excerpts([rows, source.len() - TAIL_BYTES - u64::from(footer)..source.len()]))
+        Ok(source.excerpts([rows, source.len() - footer_bytes(&source)?..source.len()]))
     });
     excerpts.map_err(|error| error.at(name))
+}
+
+/// With its tail.
+fn footer_bytes(source: &Source) -> Result<u64> {
+    let tail = source.read(source.len().saturating_sub(TAIL_BYTES)..source.len())?;
+    let length =
+        tail.first_chunk().map(|&length| TAIL_BYTES + u64::from(u32::from_le_bytes(length)));
+    length.filter(|&bytes| bytes <= source.len()).ok_or_else(source::cut_short)
 }
 
 /// Each group goes to exactly one of a part's ranges, in order, even if its offsets are odd.
@@ -107,13 +115,12 @@ impl Decoder for Parquet {
         guarded(|| {
             while self.row == self.group_end {
                 let Some(index) = self.groups.next() else { return Ok(false) };
-                // A page may take the memory that parsing the longest line would.
-                self.source.set_largest_page(
-                    LARGEST_PAGE_BYTES.min((longest_line as u64).saturating_mul(8)),
-                );
+                let meter = &self.source.meter;
+                meter.set_longest_line(longest_line);
                 let group = self.file.get_row_group(index).map_err(failure)?;
                 self.group_end += rows(group.metadata());
-                self.columns = Some(self.chosen.open(|column| Column::open(&*group, column))?);
+                self.columns =
+                    Some(self.chosen.open(|column| Column::open(&*group, column, meter.clone()))?);
             }
             self.row += 1;
             let columns = self.columns.as_mut().expect("a group is open");

@@ -1,10 +1,86 @@
 //! The `parquet` crate allocates whatever a page's header says. These checks come first, so that a
-//! few damaged bytes cannot take gigabytes.
+//! few damaged bytes cannot take gigabytes, nor a large page more than a node has.
+
+use std::sync::{Arc, Mutex};
 
 use parquet::{
     column::page::{Page, PageMetadata, PageReader},
     errors::{ParquetError, Result},
 };
+
+use rotamax_base::{ByteSize, Error};
+
+use crate::Allowance;
+
+const LARGEST_PAGE_BYTES: u64 = 256 << 20;
+/// A decoded dictionary has a handle for each string.
+const DICTIONARY_ENTRY_BYTES: u64 = 32;
+
+pub fn external(error: Error) -> ParquetError {
+    ParquetError::External(Box::new(error))
+}
+
+/// Keeps count of a reader's memory, and asks for more before it is allocated.
+pub struct Meter {
+    allowance: Option<Arc<dyn Allowance>>,
+    counts: Mutex<Counts>,
+}
+
+#[derive(Default)]
+struct Counts {
+    held_bytes: u64,
+    /// The unpacked size of the page that is about to be read.
+    coming_bytes: u64,
+    /// With no allowance to ask, a page may take what parsing the longest line would.
+    longest_line: u64,
+}
+
+impl Meter {
+    pub fn new(allowance: Option<Arc<dyn Allowance>>) -> Self {
+        Self {
+            allowance,
+            counts: Mutex::new(Counts { longest_line: u64::MAX, ..Counts::default() }),
+        }
+    }
+
+    fn counts(&self) -> std::sync::MutexGuard<'_, Counts> {
+        self.counts.lock().expect("no thread panicked")
+    }
+
+    fn ask(&self, bytes: u64) -> Result<(), Error> {
+        self.allowance.as_ref().map_or(Ok(()), |allowance| allowance.grow_to(bytes))
+    }
+
+    pub fn set_longest_line(&self, bytes: usize) {
+        if self.allowance.is_none() {
+            self.counts().longest_line = bytes as u64;
+        }
+    }
+
+    /// Something that held `before` bytes now holds `after`. Only growth can fail.
+    pub fn hold(&self, before: u64, after: u64) -> Result<(), Error> {
+        let mut counts = self.counts();
+        counts.held_bytes = counts.held_bytes - before + after;
+        if after > before { self.ask(counts.held_bytes) } else { Ok(()) }
+    }
+
+    pub fn expect_page(&self, bytes: u64) -> Result<()> {
+        let mut counts = self.counts();
+        let largest = LARGEST_PAGE_BYTES.min(counts.longest_line.saturating_mul(8));
+        if bytes > largest {
+            let problem = format!("a page is damaged, or over {}", ByteSize(largest));
+            return Err(ParquetError::General(problem));
+        }
+        counts.coming_bytes = bytes;
+        Ok(())
+    }
+
+    /// A page is held packed and unpacked at once, beside the one that it replaces.
+    pub fn expect_read(&self, bytes: u64) -> Result<()> {
+        let counts = self.counts();
+        self.ask(counts.held_bytes + counts.coming_bytes + bytes).map_err(external)
+    }
+}
 
 /// The unpacked size in a page header, which starts with two 32-bit Thrift fields: type and size.
 pub fn claimed_bytes(header: &[u8]) -> Option<u64> {
@@ -14,27 +90,58 @@ pub fn claimed_bytes(header: &[u8]) -> Option<u64> {
     Some(zigzag / 2)
 }
 
-/// Refuses a dictionary with more entries than bytes.
-pub struct CheckedPages(pub Box<dyn PageReader>);
+/// Counts a column's pages while it holds them, and refuses a dictionary with more entries than bytes.
+pub struct CheckedPages {
+    pages: Box<dyn PageReader>,
+    meter: Arc<Meter>,
+    is_text: bool,
+    dictionary_bytes: u64,
+    page_bytes: u64,
+    held_bytes: u64,
+}
+
+impl CheckedPages {
+    pub fn new(pages: Box<dyn PageReader>, meter: Arc<Meter>, is_text: bool) -> Self {
+        Self { pages, meter, is_text, dictionary_bytes: 0, page_bytes: 0, held_bytes: 0 }
+    }
+}
+
+impl Drop for CheckedPages {
+    fn drop(&mut self) {
+        self.meter.hold(self.held_bytes, 0).expect("only growth can fail");
+    }
+}
 
 impl PageReader for CheckedPages {
     fn get_next_page(&mut self) -> Result<Option<Page>> {
-        match self.0.get_next_page()? {
-            Some(Page::DictionaryPage { buf, num_values, .. })
-                if num_values as usize > buf.len() =>
-            {
-                Err(ParquetError::General("a dictionary is damaged".into()))
+        let Some(page) = self.pages.get_next_page()? else { return Ok(None) };
+        let (bytes, values) = (page.buffer().len() as u64, u64::from(page.num_values()));
+        // Strings point into their page, so a batch of them may keep the one before.
+        let kept_bytes = if self.is_text { self.page_bytes } else { 0 };
+        match page {
+            Page::DictionaryPage { .. } if values > bytes => {
+                return Err(ParquetError::General("a dictionary is damaged".into()));
             }
-            page => Ok(page),
+            Page::DictionaryPage { .. } if self.is_text => {
+                self.dictionary_bytes = bytes + values * DICTIONARY_ENTRY_BYTES;
+            }
+            Page::DictionaryPage { .. } => {
+                (self.dictionary_bytes, self.page_bytes) = (bytes, bytes)
+            }
+            _ => self.page_bytes = bytes,
         }
+        let held_bytes = self.dictionary_bytes + self.page_bytes + kept_bytes;
+        let before = std::mem::replace(&mut self.held_bytes, held_bytes);
+        self.meter.hold(before, held_bytes).map_err(external)?;
+        Ok(Some(page))
     }
 
     fn peek_next_page(&mut self) -> Result<Option<PageMetadata>> {
-        self.0.peek_next_page()
+        self.pages.peek_next_page()
     }
 
     fn skip_next_page(&mut self) -> Result<()> {
-        self.0.skip_next_page()
+        self.pages.skip_next_page()
     }
 }
 

@@ -1,15 +1,12 @@
-//! Parquet is read out of order, so it needs a file, an object, or a copy of a stream.
+//! Parquet is read out of order, so it needs a file, an object, an upload or a copy of a stream.
 
 use std::{
     collections::VecDeque,
     fs::File,
-    io::{self, BufRead, BufReader, Cursor, Read, Seek, SeekFrom},
+    io::{self, BufRead, BufReader, Cursor, Read},
     ops::Range,
     os::unix::fs::FileExt,
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex},
 };
 
 use bytes::Bytes;
@@ -17,10 +14,11 @@ use parquet::{
     errors::ParquetError,
     file::reader::{ChunkReader, Length},
 };
-use rotamax_base::{ByteSize, Error, Result};
+use rotamax_base::{Error, Result};
 
-use super::pages;
+use super::pages::{self, Meter};
 use crate::{
+    Allowance, StoredBytes,
     read::read_error,
     s3,
     store::{self, Stream},
@@ -35,11 +33,14 @@ const AHEAD_BYTES: u64 = 256 << 10;
 pub struct Source {
     len: u64,
     place: Arc<Place>,
-    largest_page_bytes: Arc<AtomicU64>,
+    pub(super) meter: Arc<Meter>,
 }
 
+/// A range of the part, and where it starts among the stored bytes.
+type Excerpt = (Range<u64>, u64);
+
 enum Place {
-    File(File),
+    Stored(Arc<dyn StoredBytes>, Vec<Excerpt>),
     /// With the ranges fetched last, since a request for each page would be all latency.
     Object(s3::Object, Mutex<VecDeque<(u64, Bytes)>>),
 }
@@ -47,36 +48,50 @@ enum Place {
 impl Source {
     pub fn open(name: &str) -> Result<Self> {
         if !s3::is_address(name) {
-            return Self::of_file(store::open_file(name)?);
+            return Self::stored(Arc::new(Opened::new(store::open_file(name)?)?), false);
         }
         let object = s3::Object::open(name)?;
         Ok(Self::new(object.len(), Place::Object(object, Mutex::default())))
     }
 
-    /// Copies a whole part, or what [`Self::excerpts`] gave, to a nameless temporary file.
-    pub fn spool(mut stream: Stream, excerpts: bool) -> Result<Self> {
-        let mut copy = || {
-            let mut file = tempfile::tempfile()?;
-            if excerpts {
-                paste_excerpts(&mut stream, &mut file)?;
-            } else {
-                io::copy(&mut stream, &mut file)?;
-            }
-            Ok(file)
-        };
-        Self::of_file(copy().map_err(read_error)?)
+    /// A whole part, or what [`Self::excerpts`] gave.
+    pub fn stored(stored: Arc<dyn StoredBytes>, excerpts: bool) -> Result<Self> {
+        let excerpts =
+            if excerpts { find_excerpts(&*stored)? } else { vec![(0..stored.bytes(), 0)] };
+        let len = excerpts.last().map_or(0, |(range, _)| range.end);
+        Ok(Self::new(len, Place::Stored(stored, excerpts)))
     }
 
-    fn of_file(file: File) -> Result<Self> {
-        Ok(Self::new(file.metadata()?.len(), Place::File(file)))
+    /// Copies a stream into memory if there is an allowance of it, or else to a nameless file.
+    pub fn spool(
+        mut stream: Stream,
+        excerpts: bool,
+        allowance: Option<Arc<dyn Allowance>>,
+    ) -> Result<Self> {
+        let Some(allowance) = allowance else {
+            let mut file = tempfile::tempfile()?;
+            io::copy(&mut stream, &mut file).map_err(read_error)?;
+            return Self::stored(Arc::new(Opened::new(file)?), excerpts);
+        };
+        let mut bytes = Vec::new();
+        while bytes.len() == bytes.capacity() {
+            let more = AHEAD_BYTES.max(bytes.len() as u64 / 4);
+            allowance.grow_to(bytes.len() as u64 + more)?;
+            bytes.reserve_exact(more as usize);
+            (&mut stream).take(more).read_to_end(&mut bytes).map_err(read_error)?;
+        }
+        let held_bytes = bytes.capacity() as u64;
+        let source = Self::stored(Arc::new(bytes), excerpts)?.within(Some(allowance));
+        source.meter.hold(0, held_bytes)?;
+        Ok(source)
     }
 
     fn new(len: u64, place: Place) -> Self {
-        Self { len, place: Arc::new(place), largest_page_bytes: Arc::new(u64::MAX.into()) }
+        Self { len, place: Arc::new(place), meter: Arc::new(Meter::new(None)) }
     }
 
-    pub fn set_largest_page(&self, bytes: u64) {
-        self.largest_page_bytes.store(bytes, Relaxed);
+    pub fn within(self, allowance: Option<Arc<dyn Allowance>>) -> Self {
+        Self { meter: Arc::new(Meter::new(allowance)), ..self }
     }
 
     /// Each range as its start, its length and its bytes.
@@ -90,12 +105,19 @@ impl Source {
 
     pub fn read(&self, range: Range<u64>) -> Result<Bytes> {
         if range.end > self.len || range.start > range.end {
-            return Err(Error::bad_input("the Parquet data is cut short or damaged"));
+            return Err(cut_short());
         }
         match &*self.place {
-            Place::File(file) => {
+            Place::Stored(stored, excerpts) => {
+                // Reading ahead may run out of an excerpt, and then finds zeros.
                 let mut bytes = vec![0; (range.end - range.start) as usize];
-                file.read_exact_at(&mut bytes, range.start)?;
+                for (excerpt, offset) in excerpts {
+                    let (start, end) = (excerpt.start.max(range.start), excerpt.end.min(range.end));
+                    if start < end {
+                        let into = (start - range.start) as usize..(end - range.start) as usize;
+                        stored.read_at(offset + (start - excerpt.start), &mut bytes[into])?;
+                    }
+                }
                 Ok(bytes.into())
             }
             Place::Object(..) if range.is_empty() => Ok(Bytes::new()),
@@ -108,30 +130,61 @@ impl Source {
                 let wanted = range.start..self.len.min(range.end + AHEAD_BYTES);
                 let (start, bytes) = match hit {
                     Some(window) => window,
-                    None => (range.start, object.read(wanted)?),
+                    None => {
+                        self.meter.hold(0, wanted.end - wanted.start)?;
+                        (range.start, object.read(wanted)?)
+                    }
                 };
                 let part =
                     bytes.slice((range.start - start) as usize..(range.end - start) as usize);
                 windows.push_front((start, bytes));
-                windows.truncate(WINDOWS);
+                if windows.len() > WINDOWS {
+                    let (_, oldest) = windows.pop_back().expect("there are several");
+                    self.meter.hold(oldest.len() as u64, 0)?;
+                }
                 Ok(part)
             }
         }
     }
 }
 
-/// Leaves a hole for everything else, so that the footer's offsets stay true.
-fn paste_excerpts(stream: &mut Stream, file: &mut File) -> io::Result<()> {
+pub fn cut_short() -> Error {
+    Error::bad_input("the Parquet data is cut short or damaged")
+}
+
+fn find_excerpts(stored: &dyn StoredBytes) -> Result<Vec<Excerpt>> {
+    let (mut excerpts, mut offset) = (Vec::new(), 0);
+    let within = |end: Option<u64>| end.filter(|&end| end <= stored.bytes()).ok_or_else(cut_short);
     for _ in 0..2 {
         let mut header = [[0; 8]; 2];
-        stream.read_exact(header.as_flattened_mut())?;
+        let body = within(Some(offset + size_of_val(&header) as u64))?;
+        stored.read_at(offset, header.as_flattened_mut())?;
         let [start, length] = header.map(u64::from_le_bytes);
-        file.seek(SeekFrom::Start(start))?;
-        if io::copy(&mut stream.take(length), file)? < length {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
+        offset = within(body.checked_add(length))?;
+        excerpts.push((start..start.checked_add(length).ok_or_else(cut_short)?, body));
     }
-    Ok(())
+    Ok(excerpts)
+}
+
+struct Opened {
+    file: File,
+    bytes: u64,
+}
+
+impl Opened {
+    fn new(file: File) -> Result<Self> {
+        Ok(Self { bytes: file.metadata()?.len(), file })
+    }
+}
+
+impl StoredBytes for Opened {
+    fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {
+        Ok(self.file.read_exact_at(into, offset)?)
+    }
 }
 
 pub struct Reader {
@@ -160,16 +213,17 @@ impl ChunkReader for Source {
 
     fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
         let mut reader = BufReader::new(Reader { source: self.clone(), range: start..self.len });
-        let largest = self.largest_page_bytes.load(Relaxed);
-        if pages::claimed_bytes(reader.fill_buf()?).is_some_and(|bytes| bytes > largest) {
-            let problem = format!("a page is damaged, or over {}", ByteSize(largest));
-            return Err(ParquetError::General(problem));
+        if let Some(bytes) = pages::claimed_bytes(reader.fill_buf()?) {
+            self.meter.expect_page(bytes)?;
         }
         Ok(reader)
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
-        let bytes = self.read(start..start.saturating_add(length as u64));
-        bytes.map_err(|error| ParquetError::External(Box::new(error)))
+        let range = start..start.saturating_add(length as u64);
+        if range.end <= self.len {
+            self.meter.expect_read(length as u64)?;
+        }
+        self.read(range).map_err(pages::external)
     }
 }

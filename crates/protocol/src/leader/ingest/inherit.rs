@@ -80,7 +80,6 @@ impl Inheriting {
             let Some(node) = self.foreman.pick(cluster, &cluster.circle, memory_bytes) else {
                 return;
             };
-            let all_bytes = block_bytes * class_blocks.len() as u64;
             let step = IngestStep::Inherit(Box::new(Inherit {
                 config: submission.config.clone(),
                 class_blocks: class_blocks.clone(),
@@ -88,7 +87,12 @@ impl Inheriting {
                 parent_catalogue: cluster.locate(parent.catalogue),
                 parent_layout: parent.layout,
                 parent_blocks: parent.blocks.iter().map(|&block| cluster.locate(block)).collect(),
-                to: cluster.destination(&node, all_bytes, submission.replicas, Durability::Fsynced),
+                to: cluster.destination(
+                    &node,
+                    block_bytes,
+                    submission.replicas,
+                    Durability::Fsynced,
+                ),
             }));
             slot.claim = Some(self.foreman.start(cluster, &node, step, memory_bytes));
         }

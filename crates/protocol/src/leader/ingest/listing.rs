@@ -26,7 +26,6 @@ impl Ingest {
             origin,
             parsed: Slot::default(),
             runs: Slot::default(),
-            scatter_failed: false,
         };
         let parts = match source {
             Source::Uploaded(pieces) => {

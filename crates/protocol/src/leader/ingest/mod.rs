@@ -24,8 +24,9 @@ use super::{
     upkeep::{Want, Wanted},
 };
 use crate::{
-    Catalogued, IngestStep, NodeName, Object, Outcome, Parsed, Submission, Table, Task,
-    plan::{side_bytes, task_budget_bytes},
+    Catalogued, Destination, IngestStep, NodeName, Object, Outcome, Parse, Parsed, Submission,
+    Table, Task,
+    plan::{Measured, side_bytes, task_budget_bytes},
     record::{DataRecord, Progress},
 };
 
@@ -56,8 +57,15 @@ struct PieceState {
     origin: Origin,
     parsed: Slot<Parsed>,
     runs: Slot<Vec<Object>>,
-    /// Since it was last parsed. The disk that has its chunks may be unable to take its runs.
-    scatter_failed: bool,
+}
+
+/// Where steps keep what they make. Each fault of a disk moves ingest one further down the list.
+#[derive(Clone, Copy, PartialEq)]
+enum Scratch {
+    OwnDisk,
+    AnyDisk,
+    /// Nobody knows yet whether the job fits. Its summaries will tell, and its rows can wait.
+    SummariesOnly,
 }
 
 /// Starts steps where there is room, and keeps count of their faults.
@@ -66,6 +74,7 @@ struct Foreman {
     /// No step gets less memory than this. It doubles when one runs out.
     least_memory_bytes: u64,
     own_faults: u32,
+    scratch: Scratch,
     admitted: bool,
     resting_until: Duration,
     last_fault: Option<String>,
@@ -102,6 +111,14 @@ impl Ingest {
         self.catalogue.output.map(|catalogued| catalogued.shape)
     }
 
+    pub fn measured(&self) -> Measured {
+        let parsed = || self.pieces.iter().flat_map(|piece| &piece.parsed.output);
+        let chunks: Vec<u64> = parsed().flat_map(|it| &it.chunks).map(Object::file_bytes).collect();
+        let summaries: Vec<u64> = parsed().map(|it| it.summary.object.file_bytes()).collect();
+        let catalogue = self.catalogue.output.map(|it| it.catalogue.object.bytes + it.stats.bytes);
+        Measured::new(catalogue.unwrap_or(0), &chunks, &summaries)
+    }
+
     /// Returns the data set once all of it is saved.
     pub fn advance(
         &mut self,
@@ -115,7 +132,11 @@ impl Ingest {
             return Ok(None);
         }
         self.collect_pieces(cluster)?;
-        let Some(catalogued) = self.make_catalogue(cluster, submission)? else { return Ok(None) };
+        let Some(catalogued) = self.make_catalogue(cluster, submission)? else {
+            // Nothing would collect them, and they would keep the catalogue from every node's cores.
+            self.assembling.clear();
+            return Ok(None);
+        };
         if progress.shape.is_some_and(|admitted| admitted != catalogued.shape) {
             return Err(Error::bad_input("the files have changed since the job was admitted"));
         }
@@ -138,15 +159,19 @@ impl Ingest {
 
     pub fn want(&self, wanted: &mut Wanted, replicas: u8) {
         for piece in &self.pieces {
-            wanted.add(piece.runs.output.iter().flatten(), Want::KEPT);
-            if let Some(parsed) = &piece.parsed.output {
-                wanted.add([&parsed.summary.object], Want::KEPT);
-                wanted
-                    .add(parsed.chunks.iter().filter(|_| piece.runs.output.is_none()), Want::KEPT);
+            match (&piece.runs.output, &piece.parsed.output) {
+                (Some(runs), _) => wanted.add(runs, Want::KEPT),
+                (None, Some(parsed)) if self.foreman.keeps_chunks() => {
+                    wanted.add(&parsed.chunks, Want::KEPT)
+                }
+                _ => {}
             }
         }
-        let summaries = self.combined.iter().flatten().flat_map(|slot| &slot.output);
-        wanted.add(summaries.map(|summary| &summary.object), Want::KEPT);
+        if self.catalogue.output.is_none() {
+            let leaves = self.pieces.iter().flat_map(|it| &it.parsed.output).map(|it| &it.summary);
+            let summaries = self.combined.iter().flatten().flat_map(|slot| &slot.output);
+            wanted.add(leaves.chain(summaries).map(|summary| &summary.object), Want::KEPT);
+        }
         if let Some(Catalogued { catalogue, stats, .. }) = &self.catalogue.output {
             wanted.add([&catalogue.object], Want::KEPT);
             wanted.add([&catalogue.object, stats], Want::urgently(replicas));
@@ -167,12 +192,12 @@ impl Ingest {
                     return Err(Error::bad_input("it changed while it was being read")
                         .at(&state.piece.name));
                 }
-                (state.parsed.output, state.scatter_failed) = (Some(parsed), false);
+                state.parsed.output = Some(parsed);
             }
-            let was_running = state.runs.claim.is_some();
-            match self.foreman.collect(cluster, &mut state.runs.claim)? {
-                Some(Outcome::Scattered(runs)) => state.runs.output = Some(runs),
-                _ => state.scatter_failed |= was_running && state.runs.claim.is_none(),
+            if let Some(Outcome::Scattered(runs)) =
+                self.foreman.collect(cluster, &mut state.runs.claim)?
+            {
+                state.runs.output = Some(runs);
             }
         }
         Ok(())
@@ -217,12 +242,14 @@ impl Ingest {
             }
         };
         parsed.claim = node.map(|node| {
-            let step = IngestStep::Parse {
+            let step = IngestStep::Parse(Box::new(Parse {
                 piece: piece.clone(),
                 upload,
                 options: submission.options.clone(),
                 chunk_bytes,
-            };
+                keep_chunks: self.foreman.keeps_chunks(),
+                to: self.foreman.scratch(cluster, &node),
+            }));
             self.foreman.start(cluster, &node, step, memory_bytes)
         });
         Ok(())
@@ -237,10 +264,19 @@ impl Foreman {
             chunk_bytes,
             least_memory_bytes: 1 << 20,
             own_faults: 0,
+            scratch: Scratch::OwnDisk,
             admitted: false,
             resting_until: Duration::ZERO,
             last_fault: None,
         }
+    }
+
+    fn keeps_chunks(&self) -> bool {
+        self.admitted || self.scratch != Scratch::SummariesOnly
+    }
+
+    fn scratch(&self, cluster: &Cluster, node: &NodeName) -> Destination {
+        cluster.scratch_destination(node, self.scratch != Scratch::OwnDisk)
     }
 
     /// Asking for more than any node has would wait for ever. Running out of it gets an answer.
@@ -332,6 +368,8 @@ impl Foreman {
         } else if !matches!(error.kind, ErrorKind::Unavailable | ErrorKind::NotFound) {
             // A peer that is down, or a copy that has just been moved, is not the job's fault.
             self.own_faults += 1;
+            let is_full = error.kind == ErrorKind::NoRoom && self.scratch != Scratch::OwnDisk;
+            self.scratch = if is_full { Scratch::SummariesOnly } else { Scratch::AnyDisk };
         }
         self.last_fault = Some(format!("another try, after a fault on {}: {error}", fault.node));
         if cluster.is_up(&fault.node) {

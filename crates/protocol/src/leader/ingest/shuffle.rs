@@ -72,46 +72,34 @@ impl Ingest {
             if state.runs.claim.is_some() {
                 continue;
             }
-            let has_all = |node: &&NodeName| {
-                parsed
-                    .chunks
-                    .iter()
-                    .all(|chunk| cluster.holders(chunk).any(|holder| holder == *node))
-            };
-            let Some(node) = cluster
-                .holders(&parsed.chunks[0])
-                .filter(has_all)
-                .map(|node| &cluster.members[node])
-                .filter(|member| !(state.scatter_failed && cluster.is_benched(member)))
-                .max_by_key(|member| (!cluster.is_benched(member), member.spec.memory_bytes))
-                .map(|member| member.name().clone())
-            else {
+            if !parsed.chunks.iter().all(|chunk| cluster.has(chunk)) {
                 self.parse(cluster, index, submission)?;
                 continue;
-            };
-            let Catalogued { catalogue, .. } = catalogued;
-            let chunk_bytes = parsed.chunks.iter().map(|chunk| chunk.bytes).max().unwrap_or(0);
+            }
+            let (chunks, catalogue) = (&parsed.chunks, catalogued.catalogue);
+            let chunk_bytes = chunks.iter().map(|chunk| chunk.bytes).max().unwrap_or(0);
             let memory_bytes = catalogue.memory_bytes + catalogue.object.bytes + 3 * chunk_bytes;
-            if !cluster.spread(catalogue.object, &node) {
+            let suits = |node: &&NodeName| {
+                !cluster.is_benched(&cluster.members[*node])
+                    && !self.foreman.outgrows(cluster, node, memory_bytes)
+            };
+            let holder = cluster.holders(&chunks[0]).find(suits).cloned();
+            if holder.as_ref().is_some_and(|node| !cluster.spread(catalogue.object, node)) {
                 continue;
             }
-            match self.foreman.pick(cluster, [&node], memory_bytes) {
-                Some(node) => {
-                    let step = IngestStep::Scatter {
-                        chunks: parsed.chunks.clone(),
-                        first_row,
-                        catalogue: cluster.locate(catalogue.object),
-                    };
-                    state.runs.claim = Some(self.foreman.start(cluster, &node, step, memory_bytes));
-                }
-                // The chunks are on a node too small for the catalogue: parse them on a larger one.
-                None if self.foreman.outgrows(cluster, &node, memory_bytes) => {
-                    self.foreman.least_memory_bytes =
-                        self.foreman.least_memory_bytes.max(memory_bytes);
-                    self.parse(cluster, index, submission)?;
-                }
-                None => {}
-            }
+            let node = match &holder {
+                Some(holder) => self.foreman.pick(cluster, [holder], memory_bytes),
+                None => self.foreman.pick(cluster, &cluster.circle, memory_bytes),
+            };
+            state.runs.claim = node.map(|node| {
+                let step = IngestStep::Scatter {
+                    chunks: chunks.iter().map(|&chunk| cluster.locate(chunk)).collect(),
+                    first_row,
+                    catalogue: cluster.locate(catalogue.object),
+                    to: self.foreman.scratch(cluster, &node),
+                };
+                self.foreman.start(cluster, &node, step, memory_bytes)
+            });
         }
         Ok(complete)
     }

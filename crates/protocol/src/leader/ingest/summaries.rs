@@ -3,9 +3,9 @@
 use rotamax_base::Result;
 
 use super::{Cluster, Ingest, Slot};
-use crate::{Catalogued, Durability, IngestStep, Outcome, Submission, Table};
-
-const FAN_IN: usize = 12;
+use crate::{
+    Catalogued, Durability, IngestStep, Outcome, Submission, Table, plan::SUMMARY_FAN_IN as FAN_IN,
+};
 
 impl Ingest {
     pub(super) fn make_catalogue(
@@ -20,7 +20,8 @@ impl Ingest {
         }
         let present =
             |made: &Catalogued| cluster.has(&made.catalogue.object) && cluster.has(&made.stats);
-        let made = self.catalogue.output.filter(present);
+        self.catalogue.output = self.catalogue.output.filter(present);
+        let made = self.catalogue.output;
         if made.is_some() || self.catalogue.claim.is_some() {
             return Ok(made);
         }
@@ -42,7 +43,7 @@ impl Ingest {
                 options: submission.options.clone(),
                 to: cluster.destination(
                     &node,
-                    root.memory_bytes,
+                    root.object.bytes,
                     submission.replicas,
                     Durability::Fsynced,
                 ),
@@ -87,8 +88,8 @@ impl Ingest {
         let memory_bytes = 6 * children.iter().map(|child| child.memory_bytes).max().unwrap_or(0);
         if let Some(node) = self.foreman.pick(cluster, &cluster.circle, memory_bytes) {
             let summaries = children.iter().map(|child| cluster.locate(child.object)).collect();
-            let claim =
-                self.foreman.start(cluster, &node, IngestStep::Combine { summaries }, memory_bytes);
+            let step = IngestStep::Combine { summaries, to: self.foreman.scratch(cluster, &node) };
+            let claim = self.foreman.start(cluster, &node, step, memory_bytes);
             self.combined[level - 1][index].claim = Some(claim);
         }
         Ok(None)

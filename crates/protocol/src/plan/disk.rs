@@ -1,0 +1,222 @@
+//! What a job takes of the cluster's disks.
+//!
+//! A job books two amounts: what it keeps while it rests, and what it needs on top of that to get on.
+//! The first is its own. The second can be shared, because jobs can take turns.
+
+use std::collections::BTreeMap;
+
+use rotamax_base::Sabotage;
+use rotamax_schedule::{Normalizer, Tally};
+use serde::{Deserialize, Serialize};
+
+use super::{Needs, braid::MAX_STRANDS, seat_budget_bytes};
+use crate::{NodeSpec, record::BLOCKS_PER_PAGE};
+
+/// Each copy carries a checksum for every page, and a disk cannot be filled to its last byte.
+const DISK_SLACK: f64 = 1.05;
+
+/// An epoch's mass is saved in about this many batches, and one more for each ring.
+pub(crate) const BATCHES_PER_EPOCH: u32 = 12;
+
+/// Ingest combines this many summaries at a time.
+pub(crate) const SUMMARY_FAN_IN: usize = 12;
+
+const WEIGHT_BYTES: u64 = size_of::<f32>() as u64;
+/// What an object spends on finding one section in it, at most.
+const INDEX_BYTES: u64 = 16;
+/// A scattered row carries its number too.
+const RUN_ROW_BYTES: u64 = 12;
+
+/// Sizes that no shape gives, and that are known once the files have been parsed. A job is booked
+/// by its shape unless these show that it needs more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Measured {
+    /// With the stats.
+    pub catalogue_bytes: u64,
+    /// Every chunk, and every summary in the tree.
+    pub parsed_bytes: u64,
+    pub chunks: u64,
+    pub largest_chunk_bytes: u64,
+}
+
+impl Measured {
+    pub fn new(catalogue_bytes: u64, chunk_bytes: &[u64], summary_bytes: &[u64]) -> Self {
+        let above = |&width: &usize| (width > 1).then(|| width.div_ceil(SUMMARY_FAN_IN));
+        let levels = std::iter::successors(Some(summary_bytes.len()), above).count() as u64;
+        Self {
+            catalogue_bytes,
+            parsed_bytes: chunk_bytes.iter().sum::<u64>()
+                + levels * summary_bytes.iter().sum::<u64>(),
+            chunks: chunk_bytes.len() as u64,
+            largest_chunk_bytes: chunk_bytes.iter().copied().max().unwrap_or(0),
+        }
+    }
+}
+
+/// The disk that one job, or several, may take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Booking {
+    pub resting_bytes: u64,
+    /// For the epoch being written, a rebuild or ingest. Of several jobs, the most that any needs.
+    pub working_bytes: u64,
+}
+
+impl Booking {
+    pub fn resting(resting_bytes: u64) -> Self {
+        Self { resting_bytes, working_bytes: 0 }
+    }
+
+    /// On this much disk each job can finish, if need be one at a time.
+    pub fn bytes(self) -> u64 {
+        self.resting_bytes.saturating_add(self.working_bytes)
+    }
+
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            resting_bytes: self.resting_bytes.saturating_add(other.resting_bytes),
+            working_bytes: self.working_bytes.max(other.working_bytes),
+        }
+    }
+}
+
+impl Needs {
+    /// Dense, because nobody knows beforehand which rows will stay zero.
+    pub fn weights_bytes(&self) -> u64 {
+        let layout = self.footprint.layout;
+        u64::from(layout.class_blocks).saturating_mul(layout.block_buffer_bytes)
+    }
+
+    /// The most that one epoch's packed blocks are taken to need.
+    ///
+    /// A weight packs into a byte unless it has moved by more than 127 spacings of the grid. Each
+    /// visit to a non-zero moves its feature's weights by `16 × epochs` spacings in all, at most, on
+    /// average over the job. So where weights far outnumber non-zeros, few of them can be large.
+    /// A parent's weights may be anything. The leader checks the argument against what is written.
+    pub fn stored_weights_bytes(&self) -> u64 {
+        let (layout, epochs) = (self.footprint.layout, u64::from(self.epochs.max(10)));
+        let lanes = u64::from(layout.class_blocks) * u64::from(layout.block_width);
+        let rows = lanes.saturating_mul(u64::from(layout.shape.features) * WEIGHT_BYTES);
+        let large = layout.shape.nonzeros.saturating_mul(epochs * epochs / 8);
+        let packed = (rows / 3).saturating_add(large.saturating_mul(WEIGHT_BYTES));
+        // A block's header, intercepts and directory do not pack.
+        let saved = if self.warm_start { 0 } else { rows - packed.clamp(rows / 2, rows) };
+        (self.weights_bytes() - saved) / if Sabotage::Underbooked.is_on() { 10 } else { 1 }
+    }
+
+    /// Every copy of what stays on disk once the job is done.
+    pub fn final_disk_bytes(&self) -> u64 {
+        self.finished_bytes(self.stored_weights_bytes())
+    }
+
+    fn finished_bytes(&self, weights_bytes: u64) -> u64 {
+        let models = if self.keep_epochs { u64::from(self.epochs) } else { 1 };
+        let normalizers = self.per_row_bytes::<Normalizer>() * u64::from(self.epochs);
+        let weights = weights_bytes.saturating_mul(models);
+        self.on_disk(weights.saturating_add(self.data_set_bytes() + normalizers))
+    }
+
+    pub fn booking(&self, nodes: &[&NodeSpec]) -> Booking {
+        self.booking_for(self.stored_weights_bytes(), nodes)
+    }
+
+    /// If each epoch's packed blocks take this much.
+    pub(crate) fn booking_for(&self, weights_bytes: u64, nodes: &[&NodeSpec]) -> Booking {
+        let loading = self.on_disk(self.upload_bytes + self.data_set_bytes());
+        Booking {
+            resting_bytes: self.finished_bytes(weights_bytes).max(loading),
+            working_bytes: self.working_bytes(weights_bytes, nodes),
+        }
+    }
+
+    /// A second epoch of weights and its mass, or else ingest's scratch. A rebuild fits in the same
+    /// room, with one copy of each of two old epochs.
+    fn working_bytes(&self, weights_bytes: u64, nodes: &[&NodeSpec]) -> u64 {
+        let class_blocks = self.footprint.layout.class_blocks;
+        let batches = BATCHES_PER_EPOCH.max(class_blocks / (BLOCKS_PER_PAGE / MAX_STRANDS) as u32);
+        let mass = self.per_row_bytes::<Tally>() * u64::from(batches.min(class_blocks));
+        let has_every_epoch = self.keep_epochs && !self.warm_start;
+        let second_epoch = if has_every_epoch { 0 } else { weights_bytes };
+        let training =
+            self.on_disk(second_epoch.saturating_add(mass + self.per_row_bytes::<Normalizer>()));
+        let margins = self.room_bytes(nodes, |_| 0) - self.room_bytes(nodes, |n| self.margin(n));
+        training.max(self.ingest_bytes(nodes.len() as u64)).saturating_add(margins)
+    }
+
+    /// Chunks and runs have one copy, on any disk. But the runs count as replicated, because they
+    /// may all be on a machine that must take a copy of every example block too.
+    fn ingest_bytes(&self, nodes: u64) -> u64 {
+        if !self.reads_files {
+            return 0;
+        }
+        let (shape, measured) = (self.footprint.layout.shape, self.measured);
+        let indexes = measured.chunks * u64::from(shape.example_blocks) * INDEX_BYTES;
+        let runs =
+            shape.data_bytes() + shape.rows * RUN_ROW_BYTES + indexes.max(shape.data_bytes() / 8);
+        let scattering = runs + measured.parsed_bytes + nodes * 2 * measured.largest_chunk_bytes;
+        // Only files that the nodes can read again are ever scattered beside their example blocks.
+        let unused = if self.upload_bytes > 0 { self.on_disk(shape.data_bytes()) } else { 0 };
+        self.on_disk(runs).max(((scattering as f64 * DISK_SLACK) as u64).saturating_sub(unused))
+    }
+
+    /// What each node has besides its share of the copies: the catalogue, and the mass of its
+    /// ring's last batch. And a copy is not split, so the last part of a disk is of no use, and as
+    /// much again is needed to move one from a fuller disk.
+    fn margin(&self, node: &NodeSpec) -> u64 {
+        self.catalogue_bytes()
+            + self.slice_mass_bytes(node.memory_bytes)
+            + 2 * self.largest_object_bytes(node.memory_bytes)
+    }
+
+    pub(crate) fn largest_object_bytes(&self, memory_bytes: u64) -> u64 {
+        let layout = self.footprint.layout;
+        let example_block = layout.shape.data_bytes() / u64::from(layout.shape.example_blocks);
+        layout.block_buffer_bytes.max(example_block).max(self.slice_mass_bytes(memory_bytes))
+    }
+
+    fn slice_mass_bytes(&self, memory_bytes: u64) -> u64 {
+        let share =
+            seat_budget_bytes(memory_bytes) as f64 / self.footprint.all_slices_bytes() as f64;
+        (self.per_row_bytes::<Tally>() as f64 * share.min(1.0)) as u64
+    }
+
+    fn catalogue_bytes(&self) -> u64 {
+        let shape = self.footprint.layout.shape;
+        let usual = u64::from(shape.features) * 16 + u64::from(shape.classes) * 64;
+        usual.max(self.measured.catalogue_bytes)
+    }
+
+    fn data_set_bytes(&self) -> u64 {
+        self.footprint.layout.shape.data_bytes() + self.catalogue_bytes()
+    }
+
+    /// One `T` for each row, however they are cut into spans.
+    fn per_row_bytes<T>(&self) -> u64 {
+        let shape = self.footprint.layout.shape;
+        shape.rows * size_of::<T>() as u64 + u64::from(shape.example_blocks) * INDEX_BYTES
+    }
+
+    fn on_disk(&self, bytes: u64) -> u64 {
+        (bytes as f64 * f64::from(self.replicas) * DISK_SLACK) as u64
+    }
+
+    /// What the disks can hold, less `unusable` of each. No host can usefully hold more than one
+    /// copy of everything, however large its disk.
+    pub(crate) fn room_bytes(
+        &self,
+        nodes: &[&NodeSpec],
+        unusable: impl Fn(&NodeSpec) -> u64,
+    ) -> u64 {
+        let mut hosts: BTreeMap<&str, u64> = BTreeMap::new();
+        for node in nodes {
+            *hosts.entry(&node.host).or_default() += node.disk_bytes.saturating_sub(unusable(node));
+        }
+        let mut hosts: Vec<u64> = hosts.into_values().collect();
+        hosts.sort_unstable_by(|a, b| b.cmp(a));
+        let replicas = usize::from(self.replicas);
+        let one_copy = (0..replicas)
+            .map(|largest| hosts.iter().skip(largest).sum::<u64>() / (replicas - largest) as u64)
+            .min();
+        one_copy.unwrap_or(0) * replicas as u64
+    }
+}

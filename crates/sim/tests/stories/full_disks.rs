@@ -1,0 +1,132 @@
+//! A job that was admitted finishes on the least disk that admits it, or says why it cannot.
+
+use std::rc::Rc;
+
+use rotamax_base::ErrorKind;
+use rotamax_protocol::plan::Needs;
+use rotamax_sim::{Moment, TinyJob, count_of, sleep};
+
+use crate::{
+    room::{assert_refused, least_nodes, with_disks},
+    *,
+};
+
+/// Its weights are most of what it stores.
+fn heavy_job() -> JobPlan {
+    JobPlan { rows: 200, classes: 200, block_width: 1, epochs: 4, ..JobPlan::default() }
+}
+
+fn least_disks(needs: &Needs, count: usize) -> Vec<NodePlan> {
+    least_nodes(needs, with_disks(count, 0), |node| node.disk_bytes += 100)
+}
+
+/// Starts the job on the least disk that admits it, and `extra_bytes` more on each.
+async fn start_tightly(job: &Rc<TinyJob>, nodes: usize, extra_bytes: u64) -> (Cluster, JobId) {
+    let mut nodes = least_disks(&job.needs, nodes);
+    nodes.iter_mut().for_each(|node| node.disk_bytes += extra_bytes);
+    let cluster = Cluster::start(nodes).await;
+    let job = cluster.submit(job).await.unwrap();
+    (cluster, job)
+}
+
+async fn until_committed(cluster: &Cluster, job: JobId, epoch: u32) {
+    cluster.eventually("it commits", async || counter(job) >= epoch).await;
+}
+
+/// As seed 203636 did, before room was booked for a rebuild.
+#[test]
+fn a_rebuild_fits_beside_a_half_written_epoch() {
+    tell(|| async {
+        let (cluster, job) = start_tightly(&heavy_job().prepare(), 2, 0).await;
+        until_committed(&cluster, job, 3).await;
+        // The merge at the end of this epoch is the next to read them.
+        Moment::BeforeAccept.comes().await;
+        let normalizers = records(job).unwrap().normalizers;
+        normalizers[&3].iter().for_each(|span| damage_every_copy(span.object.digest));
+        assert_finishes(&cluster, job).await;
+        cluster.come_to_rest().await;
+        assert!(count_of("recovered: rebuilds begun") >= 3);
+    });
+}
+
+#[test]
+fn a_finished_job_is_rebuilt_though_later_jobs_have_taken_all_that_they_could() {
+    tell(|| async {
+        let (cluster, first) = start_tightly(&heavy_job().prepare(), 2, 0).await;
+        assert_finishes(&cluster, first).await;
+        for data_seed in 1.. {
+            let small = JobPlan { data_seed, epochs: 1, ..JobPlan::default() };
+            let small = cluster.submit(&small.prepare()).await.unwrap();
+            cluster.finish_jobs().await;
+            if records(small).unwrap().progress.failure.is_some() {
+                break;
+            }
+        }
+        damage_every_copy(records(first).unwrap().normalizers[&4][0].object.digest);
+        cluster.come_to_rest().await;
+    });
+}
+
+#[test]
+fn a_job_is_refused_if_its_files_would_wait_in_the_room_of_one_that_runs() {
+    tell(|| async {
+        let first = JobPlan { epochs: 8, ..heavy_job() }.prepare();
+        let (cluster, first) = start_tightly(&first, 2, 0).await;
+        until_committed(&cluster, first, 1).await;
+        // It would fit beside the first job's model, but not beside its next epoch too.
+        let second = JobPlan { rows: 400, classes: 2, parts: 8, epochs: 1, ..JobPlan::default() };
+        assert_refused(&cluster, cluster.submit(&second.prepare()).await.unwrap()).await;
+        assert_finishes(&cluster, first).await;
+    });
+}
+
+#[test]
+fn a_rebuild_and_a_running_job_take_turns_in_the_room_for_one() {
+    tell(|| async {
+        let second = JobPlan { data_seed: 1, epochs: 8, ..heavy_job() }.prepare();
+        let first = heavy_job().prepare();
+        let (cluster, first) = start_tightly(&first, 2, second.needs.final_disk_bytes() / 2).await;
+        assert_finishes(&cluster, first).await;
+        damage_every_copy(records(first).unwrap().normalizers[&4][0].object.digest);
+        while count_of("recovered: rebuilds begun") == 0 {
+            sleep(seconds(1)).await;
+        }
+        assert_finishes(&cluster, cluster.submit(&second).await.unwrap()).await;
+        cluster.come_to_rest().await;
+    });
+}
+
+/// No real job has been found that outgrows its booking, so admission is made to book too little.
+#[cfg(debug_assertions)]
+#[test]
+fn a_job_whose_weights_outgrow_their_booking_fails_and_says_so() {
+    let story = || async {
+        let (cluster, job) = start_tightly(&heavy_job().prepare(), 2, 0).await;
+        assert_finishes(&cluster, job).await;
+    };
+    for seed in 0..20 {
+        let run = rotamax_base::Sabotage::Underbooked.during(|| simulate(seed, story()));
+        // The checker allows no admitted job to fail for want of room.
+        let violation = run.violation.expect("it cannot finish");
+        assert!(
+            violation.contains("failed") && violation.contains("were taken to pack into"),
+            "{violation}"
+        );
+    }
+}
+
+#[test]
+fn a_piece_is_parsed_though_the_only_disks_that_have_it_are_full() {
+    tell(|| async {
+        let cluster = Cluster::start(NodePlan::roomy(4)).await;
+        let job = JobPlan { parts: 1, ..JobPlan::default() }.prepare();
+        let fill = async {
+            Moment::Submitted.comes().await;
+            disk::all_copies()
+                .iter()
+                .for_each(|it| disk::fail_writes(it.0, Some(ErrorKind::NoRoom)));
+        };
+        let ((), job) = futures::join!(fill, cluster.submit(&job));
+        assert_finishes(&cluster, job.unwrap()).await;
+    });
+}

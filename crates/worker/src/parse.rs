@@ -1,0 +1,149 @@
+//! The first step of ingest: a piece becomes chunks and a summary, within the node's budgets.
+
+use std::sync::{Arc, Mutex};
+
+use rotamax_base::{Error, Result};
+use rotamax_data::{Allowance, Chunk, Parser, StoredBytes, decompressor_bytes, locate_error};
+use rotamax_protocol::{Failure, Object, Outcome, Parse, Parsed, StoredCopy, Ticket};
+
+use crate::{Node, ingest::unreadable, memory::Lease, store::Reader};
+
+/// A reader's own buffers.
+const READER_BYTES: u64 = 2 << 20;
+
+/// One lease for the reader and the parser, who each learn what they need as they go.
+struct Budget(Mutex<Shares>);
+
+struct Shares {
+    lease: Lease,
+    window_bytes: u64,
+    page_bytes: u64,
+    row_bytes: u64,
+    /// A reader's errors cannot say how much it wanted, so that is kept here.
+    shortage: Option<Failure>,
+}
+
+impl Budget {
+    fn change(&self, change: impl FnOnce(&mut Shares)) -> Result<()> {
+        let mut shares = self.0.lock().unwrap();
+        change(&mut shares);
+        let bytes = READER_BYTES + shares.window_bytes + shares.page_bytes + shares.row_bytes;
+        let grown = shares.lease.grow_to(bytes);
+        grown.map_err(|failure| shares.shortage.insert(failure).error.clone())
+    }
+}
+
+impl Allowance for Budget {
+    fn grow_to(&self, bytes: u64) -> Result<()> {
+        self.change(|shares| shares.page_bytes = shares.page_bytes.max(bytes.min(1 << 40)))
+    }
+}
+
+impl StoredBytes for Reader {
+    fn bytes(&self) -> u64 {
+        self.copy.object.bytes
+    }
+
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {
+        Reader::read_at(self, offset, into)
+    }
+}
+
+/// It moves to whichever thread is doing the work.
+struct Parsing {
+    node: Arc<Node>,
+    step: Parse,
+    copy: Option<StoredCopy>,
+    budget: Arc<Budget>,
+}
+
+impl Node {
+    pub(crate) async fn parse(
+        self: &Arc<Self>,
+        ticket: Ticket,
+        step: Parse,
+        lease: Lease,
+    ) -> Result<Outcome, Failure> {
+        let copy = step.upload.map(|upload| {
+            let gone = || Error::not_found(format!("there is no copy of {:?}", upload.digest));
+            self.store.find(upload.digest).ok_or_else(gone)
+        });
+        let shares = Shares { lease, window_bytes: 0, page_bytes: 0, row_bytes: 0, shortage: None };
+        let budget = Arc::new(Budget(Mutex::new(shares)));
+        let work = Arc::new(Parsing { node: self.clone(), step, copy: copy.transpose()?, budget });
+        let opening = work.clone();
+        let open = move || opening.open().map_err(|error| opening.explain(error));
+        let mut parser = self.runtime.blocking(open).await?;
+
+        let (mut chunks, mut rows, Parse { piece, keep_chunks, to, .. }) =
+            (Vec::new(), 0, &work.step);
+        loop {
+            let work = work.clone();
+            let next = move || match work.next_chunk(&mut parser) {
+                Ok(chunk) => Ok((chunk, parser)),
+                Err(error) => Err(work.explain(error)),
+            };
+            let chunk;
+            (chunk, parser) = self.runtime.blocking(next).await?;
+            let Some(Chunk { rows: count, bytes }) = chunk else { break };
+            rows += count;
+            chunks.push(match keep_chunks {
+                true => self.save(Arc::new(bytes), to, ticket).await.map_err(|failure| {
+                    Failure { error: failure.error.at(&piece.name), ..failure }
+                })?,
+                false => self.runtime.blocking(move || Object::of(&bytes)).await,
+            });
+        }
+        let summary = self.runtime.blocking(move || parser.finish()).await;
+        let summary = self.save_summary(summary, to, ticket).await?;
+        Ok(Outcome::Parsed(Parsed { chunks, rows, summary }))
+    }
+}
+
+impl Parsing {
+    fn open(&self) -> Result<Parser<'static>> {
+        let (Parse { piece, options, chunk_bytes, .. }, store) = (&self.step, &self.node.store);
+        let (upload, window_bytes) = match self.copy {
+            Some(copy) => {
+                let upload: Arc<dyn StoredBytes> = Arc::new(store.reader_of(copy)?);
+                (Some(upload), decompressor_bytes(store.reader_of(copy)?))
+            }
+            None => {
+                self.node.machine.readable(&piece.name).map_err(unreadable)?;
+                let whole = piece.range.is_none().then(|| piece.open().ok()).flatten();
+                (None, whole.map_or(0, decompressor_bytes))
+            }
+        };
+        self.budget.change(|shares| {
+            shares.window_bytes = window_bytes.min(1 << 40);
+            shares.row_bytes = piece.bytes.saturating_mul(20).min(*chunk_bytes);
+        })?;
+        let parser = Parser::within(self.budget.clone(), piece, upload, options);
+        let parser = if self.copy.is_some() { parser } else { parser.map_err(unreadable) };
+        Ok(parser?.with_longest_line(*chunk_bytes as usize))
+    }
+
+    fn next_chunk(&self, parser: &mut Parser) -> Result<Option<Chunk>> {
+        let Some(chunk) = parser.next_chunk(self.step.chunk_bytes as usize)? else {
+            return Ok(None);
+        };
+        // The summary's tables may double with the next chunk, or as it is written out.
+        let bytes = chunk.bytes.len() + 2 * parser.summary_memory_bytes();
+        self.budget.change(|shares| shares.row_bytes = bytes as u64)?;
+        Ok(Some(chunk))
+    }
+
+    fn explain(&self, error: Error) -> Failure {
+        if let Some(shortage) = self.budget.0.lock().unwrap().shortage.take() {
+            return Failure { error: shortage.error.at(&self.step.piece.name), ..shortage };
+        }
+        match self.copy {
+            // A damaged copy must not be taken for a fault in the user's file.
+            Some(copy) => {
+                let verified = self.node.store.reader_of(copy).and_then(|reader| reader.verify());
+                verified.err().unwrap_or(error).into()
+            }
+            None => locate_error(std::slice::from_ref(&self.step.piece), error).into(),
+        }
+    }
+}
