@@ -186,21 +186,26 @@ impl Node {
 
     /// A leader that etcd can hear, but most workers cannot, makes way for one of them. At a tie
     /// it stays if it can do without them, or two halves would take it from each other for ever.
+    /// Even a few are enough once it has been able to run nothing without them for a while.
     async fn stay_reachable(
         &self,
         term: Term,
         attendance: &Mutex<Attendance>,
     ) -> Result<Infallible> {
+        const SILENCES_STALLED: u32 = 5;
+        let mut stalls = 0;
         loop {
             self.runtime.sleep(self.timeouts.silence).await;
-            let Attendance { up, known, needs_the_rest } = *attendance.lock().unwrap();
-            let most_borne = up.saturating_sub(needs_the_rest.into());
-            if 2 * up <= known
+            let Attendance { up, known, needs_the_rest, is_stalled } = *attendance.lock().unwrap();
+            stalls = if is_stalled { stalls + 1 } else { 0 };
+            let has_stalled = stalls >= SILENCES_STALLED;
+            let most_borne = if has_stalled { 0 } else { up.saturating_sub(needs_the_rest.into()) };
+            if (has_stalled || 2 * up <= known)
                 && self.complaints(term).await.is_ok_and(|complaints| complaints > most_borne)
             {
                 self.allegiance.lock().unwrap().abstain_until =
                     self.runtime.now() + 4 * self.timeouts.silence;
-                return Err(Error::unavailable("most nodes cannot reach it"));
+                return Err(Error::unavailable("nodes that it needs cannot reach it"));
             }
         }
     }

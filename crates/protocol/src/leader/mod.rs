@@ -74,6 +74,8 @@ pub struct Attendance {
     pub known: usize,
     /// Half of them or more are away, and something that a job wants is on none of the others.
     pub needs_the_rest: bool,
+    /// No job can run, and one could with data that only the absent nodes have.
+    pub is_stalled: bool,
 }
 
 pub struct Leader {
@@ -126,7 +128,10 @@ impl Leader {
         let (up, known) = (circle.len(), members.len());
         let is_missing = |digest| !copies.contains_key(digest);
         let needs_the_rest = 2 * up <= known && short_since.keys().any(is_missing);
-        Attendance { up, known, needs_the_rest }
+        let is_stalled = up < known
+            && self.trainings().all(|training| training.rings.is_empty())
+            && self.trainings().any(|it| it.data.objects().any(|o| self.cluster.is_lost(o)));
+        Attendance { up, known, needs_the_rest, is_stalled }
     }
 
     pub fn handle(&mut self, now: Duration, event: Event) {
