@@ -94,7 +94,7 @@ class Client:
             rows = [path if "://" in path else os.path.abspath(path) for path in rows]
         with progress_bar(progress) as show:
             view = self._native.submit(
-                rows, _data.options_json(options), json.dumps(submission), show
+                rows, _data.options_json(options), _data.to_json(submission), show
             )
         return Job._of(json.loads(view))
 

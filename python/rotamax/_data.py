@@ -100,12 +100,18 @@ def options_json(options: Mapping[str, Any]) -> str:
     if isinstance(weights := options.get("label_weights"), Mapping):
         options["label_weights"] = {label_name(label): w for label, w in weights.items()}
     for key, value in options.items():
-        if isinstance(value, float) and not np.isfinite(value):
+        if isinstance(value, float | np.floating) and not np.isfinite(value):
             raise BadInputError(f"{key} is {value}; it must be finite")
-    return json.dumps(options, default=_plain)
+    return to_json(options)
+
+
+def to_json(values: Mapping[str, Any]) -> str:
+    return json.dumps(values, default=_plain)
 
 
 def _plain(value: Any) -> Any:
+    if isinstance(value, os.PathLike):
+        return os.fspath(value)
     if isinstance(value, np.generic):
         return value.item()
     raise BadInputError(f"{value!r} cannot be the value of an option")

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Mapping
+from copy import copy
 from numbers import Integral
 from typing import Any, Literal
 
@@ -96,13 +97,15 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         self, X: Any, y: ArrayLike, sample_weight: ArrayLike | None = None
     ) -> SoftmaxClassifier:
         """Trains a model. Ctrl-C stops it."""
-        X, y = validate_data(self, X, y, accept_sparse="csr", dtype=_FLOATS)
+        # Validating records the columns, and a fit that fails must leave the last one whole.
+        rows, y = validate_data(copy(self), X, y, accept_sparse="csr", dtype=_FLOATS)
         check_classification_targets(y)
         classes = np.unique(y)
         if len(classes) < 2:
             raise BadInputError("y has only one class; a classifier needs two or more")
-        model = self._train(X, y, _checked_weights(sample_weight, X.shape[0]), classes)
+        model = self._train(rows, y, _checked_weights(sample_weight, rows.shape[0]), classes)
 
+        validate_data(self, X, skip_check_array=True)
         place = {_data.label_name(label): index for index, label in enumerate(classes)}
         # The model orders strings that spell integers by value, and numpy orders them by letter.
         self._places = np.array([place[label] for label in model.labels])
@@ -199,9 +202,12 @@ def _checked_weights(weights: Any, rows: int) -> NDArray[np.float64] | None:
 
 def _weights_of_present(class_weight: Any, classes: NDArray[Any]) -> Any:
     """A fold of a cross-validation may lack a rare class. A misspelt label is still an error."""
-    if isinstance(class_weight, Mapping) and all(label in class_weight for label in classes):
-        return {label: class_weight[label] for label in classes}
-    return class_weight
+    if not isinstance(class_weight, Mapping):
+        return class_weight
+    # Keyed by the classes themselves, since `1` means `True` here but would not as a name.
+    present = {label: class_weight[label] for label in classes if label in class_weight}
+    others = {label: weight for label, weight in class_weight.items() if label not in present}
+    return present if len(present) == len(classes) else present | others
 
 
 def _seed(random_state: Any) -> int:

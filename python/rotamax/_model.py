@@ -155,7 +155,7 @@ def train(
             "memory": _size(memory),
         }
         with progress_bar(progress) as show:
-            _native.train(rows, _data.options_json(options), json.dumps(place, default=str), show)
+            _native.train(rows, _data.options_json(options), _data.to_json(place), show)
 
     if out is None:
         return Model._temporary(write)

@@ -99,6 +99,21 @@ def test_a_warm_start_carries_on_with_new_classes(catalogue):
     assert warm.classes_[-1] == catalogue.y.max()
 
 
+def test_a_fit_that_fails_leaves_the_last_one_whole():
+    fitted = SoftmaxClassifier().fit(np.eye(4), [0, 1, 2, 0])
+    before = fitted.coef_
+    with pytest.raises(errors.BadInputError):
+        fitted.set_params(C=-1).fit(np.eye(2), [0, 1])
+    np.testing.assert_array_equal(fitted.coef_, before)
+    assert fitted.predict(np.eye(4)).shape == (4,)
+
+
+def test_a_class_weight_finds_its_class_by_equality():
+    X, y = np.eye(4), np.array([True, False, False, False])
+    one, true = (SoftmaxClassifier(class_weight={key: 3}).fit(X, y) for key in (1, True))
+    assert one.fingerprint_ == true.fingerprint_ != SoftmaxClassifier().fit(X, y).fingerprint_
+
+
 def test_ctrl_c_stops_training_and_leaves_nothing(catalogue, tmp_path, monkeypatch):
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
     threading.Timer(1, os.kill, (os.getpid(), signal.SIGINT)).start()
@@ -114,6 +129,7 @@ def test_ctrl_c_stops_training_and_leaves_nothing(catalogue, tmp_path, monkeypat
     [
         ({"C": -1}, None, "C is -1"),
         ({"C": np.inf}, None, "C is inf"),
+        ({"C": np.float32("nan")}, None, "C is nan"),
         ({"class_weight": "even"}, None, "`even`"),
         ({"class_weight": {"typo": 2}}, None, "`typo`"),
         ({}, [1, -1], "row 1"),

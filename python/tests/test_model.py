@@ -78,7 +78,7 @@ def test_a_missing_label_is_not_a_class(y):
 
 
 def test_a_model_works_after_a_fork(catalogue):
-    model = rotamax.train(catalogue.X, catalogue.y, epochs=1)
+    model = rotamax.train(catalogue.X, catalogue.y, epochs=np.int64(1), threads=np.int64(2))
     expected = model.predict(catalogue.X).labels
 
     def check():
