@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from sklearn.datasets import load_svmlight_files
+from threadpoolctl import threadpool_limits
 
 DOCS = Path(__file__).parents[2] / "docs"
 COMMAND = Path(sys.executable).with_name("rotamax")
@@ -77,3 +78,10 @@ def eventually(look, seconds=120):
 def ctrl_c_is_heard():
     """A shell starts a background job with Ctrl-C ignored, and its children inherit that."""
     signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def one_thread_for_blas():
+    """scikit-learn's fits here are tiny, and a BLAS thread on each core would only spin."""
+    with threadpool_limits(1):
+        yield
