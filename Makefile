@@ -1,9 +1,14 @@
 # `make demo` and `make test` work from a fresh clone: each installs what it needs.
 
 export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
+# Or cargo would take make's few jobs for its own limit.
+unexport MAKEFLAGS
 
-.PHONY: build demo test lint test-rust test-python test-faults soak tools
-.NOTPARALLEL:
+# The Python module switches on features of libraries that most crates use. With it in every debug
+# build, the tests, the wheel and the sabotages share one build of each crate.
+FEATURES := --features rotamax-python/extension
+
+.PHONY: build demo test lint build-tests install-package test-rust test-python test-faults soak tools
 
 build: tools
 	cargo build --release
@@ -11,28 +16,38 @@ build: tools
 demo: build
 	scripts/demo
 
-test: lint test-rust test-python test-faults
+# No one build keeps many cores busy, so they run side by side. The tests then run one after
+# another, since those with clusters have time-outs and must have the machine to themselves.
+test:
+	$(MAKE) --jobs=4 --output-sync build install-package lint
+	$(MAKE) --assume-old=install-package test-rust test-python test-faults
 
+# Clippy has a folder of its own, or it would wait for the lock of the debug build.
 lint: tools .venv/ready
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --features rotamax-python/extension -- -D warnings
+	cargo clippy --workspace --all-targets $(FEATURES) --target-dir target/clippy -- -D warnings
 	ruff format --check python scripts tests/faults
 	ruff check python scripts tests/faults
 	mypy
 
-# Some Rust tests check their answers against numpy and scikit-learn, found through PATH.
-test-rust: tools .venv/ready
-	cargo test --workspace
+build-tests: tools
+	cargo test --workspace $(FEATURES) --no-run
 
 # The package is tested as pip installs it, but with the assertions left on.
-test-python: tools .venv/ready
+install-package: build-tests .venv/ready
 	MATURIN_PEP517_ARGS="--profile dev" .venv/bin/pip install --quiet .
+
+# Some Rust tests check their answers against numpy and scikit-learn, found through PATH.
+test-rust: tools .venv/ready
+	cargo test --workspace $(FEATURES)
+
+test-python: install-package
 	.venv/bin/python -m mypy.stubtest rotamax._native --mypy-config-file pyproject.toml
 	.venv/bin/pytest
 
 # Real processes under faults (docs/guarantees.md). The debug build is for the sabotages.
 test-faults: build .venv/ready
-	cargo build -p rotamax
+	cargo build --package rotamax --package rotamax-python --bin rotamax $(FEATURES)
 	cd tests && ../.venv/bin/python -m faults aimed
 
 soak: build .venv/ready
