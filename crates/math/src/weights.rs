@@ -8,8 +8,7 @@ use crate::{FeatureNumber, grid::Rounding, lanes::Lanes, storage::Storage, vecto
 /// How many non-zeros ahead weights are prefetched. See journal/kernel.md.
 const LOOKAHEAD_NONZEROS: usize = 128;
 
-/// How many weights share a cache line.
-pub const CACHE_LINE_BYTES: usize = 64;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// Follows the rows' features from a little way in front.
 pub(crate) struct Lookahead<'a, F>(&'a [F]);

@@ -249,7 +249,6 @@ impl Schedule {
     /// Ends an epoch for one example block. `total` holds each class block's tallies exactly once.
     pub fn next_normalizers(
         &self,
-        _epoch: u32,
         examples: &ExampleBlock,
         old: &[Normalizer],
         total: &[Tally],

@@ -198,7 +198,7 @@ fn check_stored_blocks(folder: &Folder, engine: &Engine, class_blocks: &[u32]) -
 }
 
 fn check_normalizers(folder: &Folder, engine: &Engine, epoch: u32) -> Result<()> {
-    let (loss, saved) = (engine.finish_epoch(epoch)?, folder.normalizers(epoch)?);
+    let (loss, saved) = (engine.finish_epoch()?, folder.normalizers(epoch)?);
     engine.each(folder.manifest().shape.example_blocks, |index| {
         let (saved, recomputed) = (saved.read(index)?, engine.normalizers.read(index)?);
         if cast_slice::<_, u8>(&saved) != cast_slice::<_, u8>(&recomputed) {

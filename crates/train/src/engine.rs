@@ -102,12 +102,12 @@ impl<'a> Engine<'a> {
     }
 
     /// Once every class block has made its lap, moves the normalizers on and returns the mean loss.
-    pub fn finish_epoch(&self, epoch: u32) -> Result<f64> {
+    pub fn finish_epoch(&self) -> Result<f64> {
         let loss = Mutex::new(LossSum::default());
         self.each_example_block(|index| {
             let (examples, old) = (self.data.block(index)?, self.normalizers.read(index)?);
             let (next, part) = self.tallies.update(index, |total| {
-                let next = self.schedule.next_normalizers(epoch, &examples, &old, total);
+                let next = self.schedule.next_normalizers(&examples, &old, total);
                 total.fill(Tally::default());
                 next
             })?;

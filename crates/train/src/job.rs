@@ -117,7 +117,7 @@ impl Job<'_> {
         for epoch in outputs.epoch()..=self.schedule.epochs() {
             outputs.begin_epoch()?;
             engine.run_laps(epoch, &class_blocks, outputs, self.progress)?;
-            let loss = engine.finish_epoch(epoch)?;
+            let loss = engine.finish_epoch()?;
             let report = outputs.end_epoch(loss, &|index| engine.normalizers.read(index))?;
             (self.progress)(Event::Epoch(report))?;
         }

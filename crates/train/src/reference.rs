@@ -57,8 +57,7 @@ pub fn reference(
 
         let mut loss = LossSum::default();
         for (i, normalizers) in state.normalizers.iter_mut().enumerate() {
-            let (next, part) =
-                schedule.next_normalizers(epoch, examples[i], normalizers, &totals[i]);
+            let (next, part) = schedule.next_normalizers(examples[i], normalizers, &totals[i]);
             *normalizers = next;
             loss.add(part);
         }

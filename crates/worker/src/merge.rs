@@ -34,12 +34,8 @@ impl Node {
                 let one = block..block + 1;
                 let rows = &mut sections::body_mut(&mut total)[seat.place(&one, &blocks)];
                 let old = cast_slice(&old[seat.place(&one, &old_blocks)]);
-                let (new, part) = seat.schedule.next_normalizers(
-                    epoch,
-                    seat.examples(block),
-                    old,
-                    cast_slice(rows),
-                );
+                let (new, part) =
+                    seat.schedule.next_normalizers(seat.examples(block), old, cast_slice(rows));
                 rows.copy_from_slice(cast_slice(&new));
                 loss.add(part);
             }
