@@ -1,0 +1,32 @@
+# How long `make test` takes
+
+From a fresh clone on 32 idle cores it took 1,173 s, and the aim is 900. Both runs below are from a
+fresh clone on that machine while it was busy (load 25 to 135), with ten jobs for each cargo. So they
+show where the time goes, and little about how long an idle machine takes. The first run's release
+build was timed in a second clone, beside the rest.
+
+| Seconds | In turn (e059f9a) | Side by side |
+|---|---|---|
+| The virtual environment | 155 | |
+| Clippy, ruff and mypy | 168 | |
+| Building the tests | 248 | |
+| Building the wheel | 143 | |
+| The release build | 348 | |
+| The debug build for the sabotages | 29 | |
+| **All of those** | **1,091** | **366** |
+| Rust tests | 207 | 213 |
+| Python tests | 398 | 206 |
+| Fault tests | not run | 190 |
+| **In all** | | **976** |
+
+- **The builds ran one after another,** and each ends in a chain of a few large crates. Now the
+  environment, the release build, the debug build and clippy run side by side. Clippy needs a target
+  folder of its own for that.
+- **The wheel rebuilt most of our crates.** `numpy` switches on a feature of `num-traits`, which is
+  under `parquet` and `pulp`. Now every debug build asks for the Python module. The wheel still
+  rebuilds the command, because `insta` adds features to the regex crates under `tracing-subscriber`.
+- **One Python test took 164 s,** nearly all of it in scikit-learn's reference fit. On 1,500 rows that
+  took 69 s with a BLAS thread on each core, and 1.4 s with one thread. An idle machine gains less.
+
+We did not run the tests themselves side by side. Those with real clusters have time-outs, and would
+then be testing the machine's load.
