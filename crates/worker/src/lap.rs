@@ -176,7 +176,10 @@ impl Node {
         };
         self.tasks.batches.get(stamp.batch).ok().filter(expected).ok_or_else(|| {
             let Stamp { job, generation, epoch, class_block, .. } = stamp;
-            self.reject(format!("a hand-off of class block {class_block}, epoch {epoch}, job {job}, from generation {generation}"))
+            self.reject(format!(
+                "a hand-off of class block {class_block}, epoch {epoch}, job {job}, from \
+                 generation {generation}"
+            ))
         })
     }
 

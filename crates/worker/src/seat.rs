@@ -284,7 +284,7 @@ impl Node {
         })
     }
 
-    /// The normalizers that `epoch` trains with, and the example blocks that they are for: at least `blocks`.
+    /// The normalizers that `epoch` trains with, and their example blocks: at least `blocks`.
     pub(crate) async fn normalizers_for(
         &self,
         seat: &Arc<Seat>,

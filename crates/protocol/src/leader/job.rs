@@ -344,7 +344,8 @@ impl Job {
             };
             let digest = lost.digest;
             return Err(Error::not_found(format!(
-                "every copy of {what} ({digest}) is gone, and it cannot be made again. Submit the data again"
+                "every copy of {what} ({digest}) is gone, and it cannot be made again. \
+                 Submit the data again"
             )));
         }
         Ok(())

@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rotamax_base::ByteSize;
+
 use super::{Leader, cluster::Cluster, job::Job, training::Training};
 use crate::{
     JobId, NodeName, NodeSpec,
@@ -115,7 +117,7 @@ impl Leader {
                 None => Some(format!(
                     "more nodes: the {} that are up cannot hold {} of data in memory",
                     memories.len(),
-                    rotamax_base::ByteSize(footprint.all_slices_bytes())
+                    ByteSize(footprint.all_slices_bytes())
                 )),
                 Some(unit) if nodes == 0 => {
                     Some(format!("{unit} nodes, which jobs ahead of it are using"))
@@ -124,20 +126,7 @@ impl Leader {
             };
             shares.push(Share { job: id, unit: nodes, useful: useful.max(nodes), nodes });
         }
-        for whole_rings in [true, false] {
-            let step = |share: &Share| if whole_rings { share.unit } else { 1 };
-            while let Some(share) = (shares.iter_mut())
-                .filter(|share| {
-                    share.unit > 0
-                        && step(share) <= left
-                        && share.nodes + step(share) <= share.useful
-                })
-                .min_by_key(|share| share.nodes)
-            {
-                left -= step(share);
-                share.nodes += step(share);
-            }
-        }
+        share_out(&mut shares, left);
         shares
     }
 
@@ -178,6 +167,22 @@ impl Leader {
 
     pub(super) fn trainings(&self) -> impl Iterator<Item = &Training> {
         self.jobs.values().filter_map(|job| job.training.as_ref())
+    }
+}
+
+/// Gives the nodes that are `left` to whichever job has fewest: by whole rings, then one by one.
+fn share_out(shares: &mut [Share], mut left: usize) {
+    for whole_rings in [true, false] {
+        let step = |share: &Share| if whole_rings { share.unit } else { 1 };
+        while let Some(share) = (shares.iter_mut())
+            .filter(|share| {
+                share.unit > 0 && step(share) <= left && share.nodes + step(share) <= share.useful
+            })
+            .min_by_key(|share| share.nodes)
+        {
+            left -= step(share);
+            share.nodes += step(share);
+        }
     }
 }
 

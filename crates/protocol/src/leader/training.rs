@@ -217,7 +217,8 @@ impl Training {
                     batch.laps.iter().find(|(j, block)| committed.blocks[*j as usize] != *block)
                 {
                     return Err(Error::damaged(format!(
-                        "class block {wrong} of epoch {} was lost, and came out different when it was rebuilt",
+                        "class block {wrong} of epoch {} was lost, and came out different when it \
+                         was rebuilt",
                         batch.epoch
                     )));
                 }
@@ -289,26 +290,34 @@ impl Training {
             EpochView { epoch, seconds, loss: loss.mean(self.data.shape.rows), fingerprint, time };
         progress.committed_epoch = epoch;
 
+        let committed = Committed { view, blocks, normalizers };
+        self.record(cluster, &committed, progress);
+        history.epochs.push(committed);
+        self.at_boundary = true;
+        self.rings_broken = [self.rings_broken[1], 0];
+        true
+    }
+
+    /// The pages may not fit in one transaction, so they go first. They mean nothing without it.
+    fn record(&self, cluster: &mut Cluster, committed: &Committed, progress: &Progress) {
+        let Committed { view, blocks, normalizers } = committed;
+        let epoch = view.epoch;
         for (page, blocks) in blocks.chunks(BLOCKS_PER_PAGE).enumerate() {
             cluster.log.put(self.key(JobKey::Blocks(epoch, page as u32)), &blocks);
         }
         cluster.log.atomically(vec![
-            put(self.key(JobKey::Normalizers(epoch)), &normalizers),
-            put(self.key(JobKey::Epoch(epoch)), &view),
+            put(self.key(JobKey::Normalizers(epoch)), normalizers),
+            put(self.key(JobKey::Epoch(epoch)), view),
             put(self.key(JobKey::Progress), progress),
         ]);
         cluster.log.announce(format!(
             "job {}: committed epoch {epoch}, {}",
             self.job,
-            fingerprint.short()
+            view.fingerprint.short()
         ));
-        for &batch in forward.accepted.keys() {
+        for &batch in self.forward.iter().flat_map(|forward| forward.accepted.keys()) {
             cluster.log.delete(self.key(JobKey::Batch(batch)));
         }
-        history.epochs.push(Committed { view, blocks, normalizers });
-        self.at_boundary = true;
-        self.rings_broken = [self.rings_broken[1], 0];
-        true
     }
 
     pub fn dispatch(&mut self, cluster: &mut Cluster, history: &History) {

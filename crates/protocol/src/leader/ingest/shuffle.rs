@@ -5,8 +5,10 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use rotamax_base::{Error, Result};
 
-use super::{Claim, Cluster, Ingest};
-use crate::{Catalogued, Durability, IngestStep, NodeName, Object, Outcome, RunsAt, Submission};
+use super::{Claim, Cluster, Foreman, Ingest};
+use crate::{
+    Catalogued, Durability, IngestStep, NodeName, Object, Outcome, RunsAt, Submission, Table,
+};
 
 /// An assembler reads from every node that parsed, so only this many do it. That keeps the
 /// shuffle's connections from growing with the square of the cluster.
@@ -76,30 +78,13 @@ impl Ingest {
                 self.parse(cluster, index, submission)?;
                 continue;
             }
-            let (chunks, catalogue) = (&parsed.chunks, catalogued.catalogue);
-            let chunk_bytes = chunks.iter().map(|chunk| chunk.bytes).max().unwrap_or(0);
-            let memory_bytes = catalogue.memory_bytes + catalogue.object.bytes + 3 * chunk_bytes;
-            let suits = |node: &&NodeName| {
-                !cluster.is_benched(&cluster.members[*node])
-                    && !self.foreman.outgrows(cluster, node, memory_bytes)
-            };
-            let holder = cluster.holders(&chunks[0]).find(suits).cloned();
-            if holder.as_ref().is_some_and(|node| !cluster.spread(catalogue.object, node)) {
-                continue;
-            }
-            let node = match &holder {
-                Some(holder) => self.foreman.pick(cluster, [holder], memory_bytes),
-                None => self.foreman.pick(cluster, &cluster.circle, memory_bytes),
-            };
-            state.runs.claim = node.map(|node| {
-                let step = IngestStep::Scatter {
-                    chunks: chunks.iter().map(|&chunk| cluster.locate(chunk)).collect(),
-                    first_row,
-                    catalogue: cluster.locate(catalogue.object),
-                    to: self.foreman.scratch(cluster, &node),
-                };
-                self.foreman.start(cluster, &node, step, memory_bytes)
-            });
+            state.runs.claim = start_scatter(
+                cluster,
+                &self.foreman,
+                &parsed.chunks,
+                first_row,
+                catalogued.catalogue,
+            );
         }
         Ok(complete)
     }
@@ -155,6 +140,37 @@ impl Ingest {
             self.assembling.push(Assembling { blocks: first..start, claim });
         }
     }
+}
+
+/// On the node that has the chunks, unless that one is suspect or too small.
+fn start_scatter(
+    cluster: &mut Cluster,
+    foreman: &Foreman,
+    chunks: &[Object],
+    first_row: u64,
+    catalogue: Table,
+) -> Option<Claim> {
+    let chunk_bytes = chunks.iter().map(|chunk| chunk.bytes).max().unwrap_or(0);
+    let memory_bytes = catalogue.memory_bytes + catalogue.object.bytes + 3 * chunk_bytes;
+    let suits = |node: &&NodeName| {
+        !cluster.is_benched(&cluster.members[*node])
+            && !foreman.outgrows(cluster, node, memory_bytes)
+    };
+    let holder = cluster.holders(&chunks[0]).find(suits).cloned();
+    if holder.as_ref().is_some_and(|node| !cluster.spread(catalogue.object, node)) {
+        return None;
+    }
+    let node = match &holder {
+        Some(holder) => foreman.pick(cluster, [holder], memory_bytes),
+        None => foreman.pick(cluster, &cluster.circle, memory_bytes),
+    }?;
+    let step = IngestStep::Scatter {
+        chunks: chunks.iter().map(|&chunk| cluster.locate(chunk)).collect(),
+        first_row,
+        catalogue: cluster.locate(catalogue.object),
+        to: foreman.scratch(cluster, &node),
+    };
+    Some(foreman.start(cluster, &node, step, memory_bytes))
 }
 
 fn group_by_holder<'a>(cluster: &Cluster, runs: impl Iterator<Item = &'a Object>) -> Arc<[RunsAt]> {
