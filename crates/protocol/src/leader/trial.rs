@@ -68,7 +68,11 @@ impl Training {
         let weights = layout.shape.nonzeros as f64 * f64::from(layout.shape.classes);
         let threads: u32 = nodes.iter().map(|node| cluster.members[node].spec.threads).sum();
         let seconds = weights / Pace::assumed(1).weights_per_second / f64::from(threads);
-        nodes.len() > 1 && seconds >= (LEAST_EPOCH_IN_TRIALS * cluster.timeouts.trial).as_secs_f64()
+        // Among the nodes of one computer, a moment shows only which processor each was given.
+        let computer =
+            |node| cluster.members[node].spec.peer.address.rsplit_once(':').map(|it| it.0);
+        let are_apart = nodes.windows(2).any(|pair| computer(&pair[0]) != computer(&pair[1]));
+        are_apart && seconds >= (LEAST_EPOCH_IN_TRIALS * cluster.timeouts.trial).as_secs_f64()
     }
 
     fn start_trial(&self, cluster: &mut Cluster, node: &NodeName, index: usize) -> Claim {
