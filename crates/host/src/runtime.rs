@@ -17,6 +17,11 @@ pub trait Runtime: Send + Sync + 'static {
     /// Runs arithmetic or disk work on a thread where it cannot delay a heartbeat.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
 
+    /// Calls `step` on one such thread until it returns false.
+    fn spawn_steps(&self, mut step: Box<dyn FnMut() -> bool + Send>) {
+        self.spawn_blocking(Box::new(move || while step() {}));
+    }
+
     fn random(&self) -> u64;
 }
 

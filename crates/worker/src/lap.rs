@@ -74,10 +74,8 @@ impl Node {
         example_blocks: Range<u32>,
         leave: impl FnOnce(ClassBlock) -> T + Send + 'static,
     ) -> Result<T> {
-        let core = self.cores.clone().acquire_owned().await.expect("it is never closed");
         let (node, batch) = (self.clone(), batch.clone());
         let work = move || {
-            let _core = core;
             let mut block = match arrival {
                 Arrival::Blank(buffer) => batch.seat.schedule.initial_block(class_block, buffer),
                 Arrival::Packed(buffer) => ClassBlock::unpack(buffer)?,
@@ -98,7 +96,7 @@ impl Node {
             batch.spend(|spent| spent.arithmetic_seconds += time.as_secs_f64());
             Ok(leave(block))
         };
-        self.runtime.blocking(work).await
+        self.cores.run(work).await
     }
 
     fn stamp(batch: &Batch, class_block: u32, next_example_block: u32) -> Stamp {

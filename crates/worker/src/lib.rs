@@ -2,6 +2,7 @@
 //! wins an election. It knows no socket, file, clock or thread, only the traits of `rotamax-host`,
 //! so the simulator runs exactly this code.
 
+mod cores;
 mod election;
 mod follow;
 mod hop;

@@ -11,8 +11,8 @@ use rotamax_protocol::{Answer, NodeSpec, Pin, Question, Request, Timeouts};
 use tokio::sync::Semaphore;
 
 use crate::{
-    follow::Allegiance, lead::Office, memory::Memory, meters::Counters, store::Store, tasks::Tasks,
-    watchdog::Watchdog,
+    cores::Cores, follow::Allegiance, lead::Office, memory::Memory, meters::Counters, store::Store,
+    tasks::Tasks, watchdog::Watchdog,
 };
 
 /// Longer than a dialer keeps an idle connection, so that it is the dialer that hangs up.
@@ -56,8 +56,7 @@ pub struct Node {
     pub(crate) store: Arc<Store>,
     pub(crate) watchdog: Arc<Watchdog>,
     pub(crate) memory: Arc<Memory>,
-    /// One permit for each thread of arithmetic.
-    pub(crate) cores: Arc<Semaphore>,
+    pub(crate) cores: Cores,
     /// One for each thread that answers queries.
     pub(crate) scorers: Arc<Semaphore>,
     pub(crate) reads: Semaphore,
@@ -82,7 +81,7 @@ impl Node {
             store: Arc::new(store),
             watchdog,
             memory: Arc::new(Memory::new(spec.memory_bytes)),
-            cores: Arc::new(Semaphore::new(spec.threads as usize)),
+            cores: Cores::new(runtime.clone(), spec.threads),
             scorers: Arc::new(Semaphore::new(spec.threads.div_ceil(2) as usize)),
             reads: Semaphore::new(READS_AT_ONCE),
             writes: Semaphore::new(WRITES_AT_ONCE),

@@ -304,12 +304,24 @@ impl Runtime for Process {
     /// The work runs in an instant, at the end of the time that it is taken to need. Its first
     /// look at the clock shows the start of that time, so that it can measure a node's pace.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        let (began, longest) = with(|executor| (executor.now, executor.lives[self.0].longest_work));
+        let mut work = Some(work);
+        self.spawn_steps(Box::new(move || {
+            work.take().expect("there is one step")();
+            false
+        }));
+    }
+
+    fn spawn_steps(&self, mut step: Box<dyn FnMut() -> bool + Send>) {
+        let (mut began, longest) =
+            with(|executor| (executor.now, executor.lives[self.0].longest_work));
         self.spawn(async move {
-            sleep(random::up_to(longest)).await;
-            with(|executor| executor.work_began = Some(began));
-            work();
-            with(|executor| executor.work_began = None);
+            let mut has_more = true;
+            while has_more {
+                sleep(random::up_to(longest)).await;
+                with(|executor| executor.work_began = Some(began));
+                has_more = step();
+                with(|executor| (executor.work_began, began) = (None, executor.now));
+            }
         });
     }
 

@@ -1,0 +1,68 @@
+//! The threads that run tiles.
+//!
+//! A thread that ends one visit starts the next itself. Waking another for each would put it on
+//! whatever processor the system picks, often a busy one. See journal/retrain.md.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex},
+};
+
+use rotamax_host::Runtime;
+use tokio::sync::oneshot;
+
+type Work = Box<dyn FnOnce() + Send>;
+
+pub(crate) struct Cores {
+    runtime: Arc<dyn Runtime>,
+    queue: Arc<Mutex<Queue>>,
+}
+
+struct Queue {
+    idle_threads: u32,
+    waiting: VecDeque<Work>,
+}
+
+impl Queue {
+    fn next_or_idle(&mut self) -> Option<Work> {
+        self.idle_threads += u32::from(self.waiting.is_empty());
+        self.waiting.pop_front()
+    }
+}
+
+impl Cores {
+    pub fn new(runtime: Arc<dyn Runtime>, threads: u32) -> Self {
+        let queue = Queue { idle_threads: threads, waiting: VecDeque::new() };
+        Self { runtime, queue: Arc::new(Mutex::new(queue)) }
+    }
+
+    /// First come, first served. Work whose future is dropped before its turn is never begun.
+    pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (done, result) = oneshot::channel();
+        self.submit(Box::new(move || {
+            if !done.is_closed() {
+                let _ = done.send(work());
+            }
+        }));
+        match result.await {
+            Ok(value) => value,
+            // The work was dropped unrun, so the process is on its way out.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    fn submit(&self, work: Work) {
+        let mut queue = self.queue.lock().unwrap();
+        if queue.idle_threads == 0 {
+            return queue.waiting.push_back(work);
+        }
+        queue.idle_threads -= 1;
+        drop(queue);
+        let (queue, mut next) = (self.queue.clone(), Some(work));
+        self.runtime.spawn_steps(Box::new(move || {
+            next.take().expect("there was more to do")();
+            next = queue.lock().unwrap().next_or_idle();
+            next.is_some()
+        }));
+    }
+}
