@@ -38,6 +38,12 @@ pub enum Form {
 }
 
 impl Form {
+    /// The form of counts of which none is over `largest`, if tiles can work on such.
+    pub fn counts_up_to(largest: u16, spacing: f32) -> Option<Self> {
+        let suits = f32::from(largest) <= MAX_COUNT && suit_counts(&[spacing]);
+        suits.then_some(Self::Counts { peak: f32::from(largest) * spacing })
+    }
+
     /// Makes `weights` `f32`s again, if they are not.
     pub fn restore(&mut self, weights: &mut [f32], spacing: f32) {
         if let Self::Counts { .. } = std::mem::replace(self, Self::Fresh) {

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use bytemuck::{cast_slice, cast_slice_mut};
+use bytemuck::{Pod, cast_slice, cast_slice_mut, pod_read_unaligned};
 use memchr::memchr_iter;
 use rotamax_math::MAX_WIDTH;
 
@@ -18,6 +18,63 @@ const ESCAPE: u8 = i8::MIN as u8;
 /// Adding this to a small number rounds it to an integer, which lands in the low bits.
 const ROUNDER: f32 = (3 << 22) as f32;
 
+/// A weight in one of the [forms](rotamax_math::Form) that tiles use. Both pack to the same bytes.
+pub(crate) trait Weight: Pod {
+    fn code(self, spacing: f32) -> u8;
+    fn from_code(code: i8, spacing: f32) -> Self;
+    fn float(self, spacing: f32) -> f32;
+    /// `None` if this form cannot hold it exactly.
+    fn from_float(float: f32, spacing: f32) -> Option<Self>;
+}
+
+impl Weight for f32 {
+    #[inline(always)]
+    fn code(self, spacing: f32) -> u8 {
+        let rounded = self * (1.0 / spacing) + ROUNDER;
+        let count = rounded - ROUNDER;
+        let fits = (count.abs() <= 127.0) & ((count * spacing).to_bits() == self.to_bits());
+        if fits { rounded.to_bits() as u8 } else { ESCAPE }
+    }
+
+    #[inline(always)]
+    fn from_code(code: i8, spacing: f32) -> Self {
+        f32::from(code) * spacing
+    }
+
+    #[inline(always)]
+    fn float(self, _: f32) -> f32 {
+        self
+    }
+
+    #[inline(always)]
+    fn from_float(float: f32, _: f32) -> Option<Self> {
+        Some(float)
+    }
+}
+
+impl Weight for i16 {
+    #[inline(always)]
+    fn code(self, _: f32) -> u8 {
+        if self.unsigned_abs() <= 127 { self as u8 } else { ESCAPE }
+    }
+
+    #[inline(always)]
+    fn from_code(code: i8, _: f32) -> Self {
+        code.into()
+    }
+
+    #[inline(always)]
+    fn float(self, spacing: f32) -> f32 {
+        f32::from(self) * spacing
+    }
+
+    #[inline(always)]
+    fn from_float(float: f32, spacing: f32) -> Option<Self> {
+        let count = (float * (1.0 / spacing)) as i16;
+        (count.float(spacing).to_bits() == float.to_bits()).then_some(count)
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct Codec {
     pub width: usize,
@@ -26,10 +83,10 @@ pub(crate) struct Codec {
 
 /// A bit for each row that is not all +0.
 #[inline(always)]
-pub(crate) fn present_rows(rows: &[f32], width: usize) -> u32 {
+pub(crate) fn present_rows<W: Weight>(rows: &[W], width: usize) -> u32 {
     #[inline(always)]
-    fn scan(rows: &[f32], width: usize) -> u32 {
-        let (mut present, zeros) = (0, &[0; 4 * MAX_WIDTH][..4 * width]);
+    fn scan<W: Weight>(rows: &[W], width: usize) -> u32 {
+        let (mut present, zeros) = (0, &[0; 4 * MAX_WIDTH][..size_of::<W>() * width]);
         for (i, row) in rows.chunks_exact(width).enumerate() {
             // Comparing bytes keeps the compiler from vectorising across rows, with slow gathers.
             present |= u32::from(cast_slice::<_, u8>(row) != zeros) << i;
@@ -47,7 +104,12 @@ pub(crate) fn present_rows(rows: &[f32], width: usize) -> u32 {
 impl Codec {
     /// Packs the `present` rows into `out`, and returns how many of its words that took.
     #[inline(always)]
-    pub fn encode(self, rows: &[f32], present: u32, out: &mut [u32; MAX_GROUP_WEIGHTS]) -> usize {
+    pub fn encode<W: Weight>(
+        self,
+        rows: &[W],
+        present: u32,
+        out: &mut [u32; MAX_GROUP_WEIGHTS],
+    ) -> usize {
         let weights = present.count_ones() as usize * self.width;
         let (codes, escapes) = out[..weights].split_at_mut(weights.div_ceil(4));
         codes.last_mut().into_iter().for_each(|padded| *padded = 0);
@@ -60,7 +122,7 @@ impl Codec {
             }
             for at in memchr_iter(ESCAPE, own) {
                 if let Some(escape) = escapes.get_mut(escaped) {
-                    *escape = run[at].to_bits();
+                    *escape = run[at].float(self.spacing).to_bits();
                 }
                 escaped += 1;
             }
@@ -70,40 +132,40 @@ impl Codec {
         }
         let mut raw = &mut out[..];
         for run in self.runs(present) {
-            raw.split_off_mut(..run.len())
-                .expect("counted")
-                .copy_from_slice(cast_slice(&rows[run]));
+            let own = raw.split_off_mut(..run.len()).expect("counted");
+            for (word, weight) in own.iter_mut().zip(&rows[run]) {
+                *word = weight.float(self.spacing).to_bits();
+            }
         }
         weights
     }
 
     /// Returns whether any weight escaped.
     #[inline(always)]
-    fn encode_run(self, weights: &[f32], codes: &mut [u8]) -> bool {
-        let (per_spacing, mut any_escaped) = (1.0 / self.spacing, false);
+    fn encode_run<W: Weight>(self, weights: &[W], codes: &mut [u8]) -> bool {
+        let mut any_escaped = false;
         for (code, &weight) in codes.iter_mut().zip(weights) {
-            let rounded = weight * per_spacing + ROUNDER;
-            let count = rounded - ROUNDER;
-            let fits =
-                (count.abs() <= 127.0) & ((count * self.spacing).to_bits() == weight.to_bits());
-            *code = if fits { rounded.to_bits() as u8 } else { ESCAPE };
-            any_escaped |= !fits;
+            *code = weight.code(self.spacing);
+            any_escaped |= *code == ESCAPE;
         }
         any_escaped
     }
 
     /// Overwrites all of `rows`. `None` if `bytes` are not what `encode` gives for such rows.
     #[inline(always)]
-    pub fn decode(self, bytes: &[u8], present: u32, rows: &mut [f32]) -> Option<()> {
+    pub fn decode<W: Weight>(self, bytes: &[u8], present: u32, rows: &mut [W]) -> Option<()> {
         let weights = present.count_ones() as usize * self.width;
+        let read = |word: &[u8]| W::from_float(pod_read_unaligned(word), self.spacing);
         if weights < rows.len() {
-            rows.fill(0.0);
+            rows.fill(W::zeroed());
         }
         if bytes.len() == 4 * weights {
             let mut raw = bytes;
             for run in self.runs(present) {
-                let run: &mut [u8] = cast_slice_mut(rows.get_mut(run)?);
-                run.copy_from_slice(raw.split_off(..run.len())?);
+                let own = raw.split_off(..4 * run.len())?.chunks_exact(4);
+                for (weight, word) in rows.get_mut(run)?.iter_mut().zip(own) {
+                    *weight = read(word)?;
+                }
             }
             return Some(());
         }
@@ -111,11 +173,11 @@ impl Codec {
         for run in self.runs(present) {
             let (own, run) = (codes.split_off(..run.len())?, rows.get_mut(run)?);
             for (weight, &code) in run.iter_mut().zip(own) {
-                *weight = f32::from(code as i8) * self.spacing;
+                *weight = W::from_code(code as i8, self.spacing);
             }
             if !escapes.is_empty() {
                 for at in memchr_iter(ESCAPE, own) {
-                    run[at] = bytemuck::pod_read_unaligned(escapes.split_off(..4)?);
+                    run[at] = read(escapes.split_off(..4)?)?;
                 }
             }
         }

@@ -5,7 +5,8 @@
 //! ```
 //!
 //! The unpacked block has the same front and then all its rows. No group is larger packed than
-//! unpacked, so either form becomes the other in place.
+//! unpacked, so either form becomes the other in place. Weights that tiles keep as counts fill
+//! only half the rows' room, and are packed and unpacked by way of the other half.
 
 use std::ops::Range;
 
@@ -197,21 +198,35 @@ impl PackedHeader {
 impl ClassBlock {
     /// Packs the block in place, without loss. The buffer keeps its capacity.
     pub fn pack(mut self) -> Buffer {
-        self.floats_mut();
-        let Self { mut header, mut buffer, .. } = self;
-        let regions = header.regions();
-        let (front, rows) = buffer.split_at_mut(regions.rows);
-        let (directory, rows) =
-            (cast_slice_mut(&mut front[regions.directory()]), cast_slice_mut(rows));
-        header.packed_words = pack_groups(header.codec(), directory, rows);
+        let (codec, mut words) = (self.header.codec(), None);
+        if let Form::Counts { .. } = self.form {
+            let (directory, rows) = self.directory_and_rows();
+            words = pack_counts(codec, directory, rows);
+        }
+        let packed_words = words.unwrap_or_else(|| {
+            self.floats_mut();
+            let (directory, rows) = self.directory_and_rows();
+            pack_groups(codec, directory, cast_slice_mut(rows))
+        });
+        let (header, mut buffer) = (Header { packed_words, ..self.header }, self.buffer);
         buffer[..HEADER_BYTES].copy_from_slice(bytemuck::bytes_of(&header));
-        buffer.set_len(regions.word(header.packed_words));
+        buffer.set_len(header.regions().word(packed_words));
         buffer
+    }
+
+    fn directory_and_rows(&mut self) -> (&mut [Entry], &mut [u8]) {
+        let regions = self.header.regions();
+        let (front, rows) = self.buffer.split_at_mut(regions.rows);
+        (cast_slice_mut(&mut front[regions.directory()]), rows)
     }
 
     /// Undoes [`Self::pack`], in place. The buffer needs a capacity of
     /// [`Layout::block_buffer_bytes`](crate::Layout::block_buffer_bytes).
-    pub fn unpack(mut buffer: Buffer) -> Result<Self> {
+    pub fn unpack(buffer: Buffer) -> Result<Self> {
+        Self::unpack_as(buffer, false)
+    }
+
+    pub(crate) fn unpack_as(mut buffer: Buffer, wants_counts: bool) -> Result<Self> {
         let header = PackedHeader::parse(&buffer)?;
         if buffer.len() != header.packed_bytes() {
             return Err(damaged());
@@ -220,9 +235,60 @@ impl ClassBlock {
             return Err(Error::damaged("a class block is too large for its buffer"));
         }
         buffer.set_len(header.unpacked_bytes());
+        if wants_counts && let Some(form) = unpack_counts(&header, &mut buffer) {
+            return Ok(Self { header: header.0, buffer, form });
+        }
         unpack_groups(&header, &mut buffer)?;
         Ok(Self { header: header.0, buffer, form: Form::Fresh })
     }
+}
+
+/// As [`pack_groups`]. `None`, with the counts unharmed, if they would take more room packed.
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl+avx512dq", "x86_64+avx2"))]
+fn pack_counts(codec: Codec, directory: &mut [Entry], rows: &mut [u8]) -> Option<u32> {
+    let (front, spare) = rows.split_at_mut(rows.len() / 2);
+    let mut groups = cast_slice::<u8, i16>(front).chunks(GROUP_FEATURES * codec.width);
+    let (mut packed, mut end) = ([0; MAX_GROUP_WEIGHTS], 0);
+    for entry in directory {
+        let group = groups.next().unwrap_or_default();
+        let present = present_rows(group, codec.width);
+        *entry = Entry { first_word: (end / WORD_BYTES) as u32, present };
+        let words = codec.encode(group, present, &mut packed);
+        let bytes: &[u8] = cast_slice(&packed[..words]);
+        spare.get_mut(end..end + bytes.len())?.copy_from_slice(bytes);
+        end += bytes.len();
+    }
+    front[..end].copy_from_slice(&spare[..end]);
+    Some((end / WORD_BYTES) as u32)
+}
+
+/// `None`, with the block still packed, if it cannot be counts or is damaged.
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl+avx512dq", "x86_64+avx2"))]
+fn unpack_counts(header: &PackedHeader, block: &mut [u8]) -> Option<Form> {
+    let (codec, origin) = (header.0.codec(), header.0.regions().rows);
+    let (front, rows) = block.split_at_mut(origin);
+    let (counts, spare) = rows.split_at_mut(rows.len() / 2);
+    let packed = spare.get_mut(..header.packed_bytes() - origin)?;
+    packed.copy_from_slice(&counts[..packed.len()]);
+    let (mut largest, mut is_whole) = (0, true);
+    let groups = cast_slice_mut::<u8, i16>(counts).chunks_mut(GROUP_FEATURES * codec.width);
+    for (index, rows) in groups.enumerate() {
+        is_whole &= match header.locate(&front[header.entry_range(index)]) {
+            Ok(PackedGroup { range, present }) => {
+                let bytes = &packed[range.start - origin..range.end - origin];
+                codec.decode(bytes, present, rows).is_some()
+            }
+            Err(_) => false,
+        };
+        for count in rows {
+            largest = count.unsigned_abs().max(largest);
+        }
+    }
+    let form = Form::counts_up_to(largest, codec.spacing).filter(|_| is_whole);
+    if form.is_none() {
+        counts[..packed.len()].copy_from_slice(packed);
+    }
+    form
 }
 
 /// Returns how many words at the start of `rows` now hold the groups.
@@ -255,4 +321,46 @@ fn unpack_groups(header: &PackedHeader, block: &mut [u8]) -> Result<()> {
         end = start;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{Config, Layout, Shape};
+
+    proptest! {
+        /// `large` weights escape. Where they are many, counts have no room to be packed in.
+        #[test]
+        fn counts_pack_and_unpack_as_floats_do(
+            (features, log_width) in (1..200_u32, 0..7_u32),
+            (small, large) in (0..4000_usize, 0..4000_usize),
+            odd in prop_oneof![4 => Just(1.0_f32), 1 => Just(0.5), 1 => Just(32_500.0), 1 => Just(1e6)],
+        ) {
+            let config = Config { block_width: Some(1 << log_width), ..Config::default() };
+            let layout = Layout::new(&config, Shape::new(10, 10, features, 64));
+            let mut block = ClassBlock::zeroed(&layout, 0, Buffer::zeroed(0));
+            let weights = block.floats_mut();
+            for i in 0..small + large {
+                let (draw, span) = (rotamax_math::mix(i as u64), if i < small { 260 } else { 60_000 });
+                weights[(draw >> 32) as usize % weights.len()] = (draw % span) as f32 - (span / 2) as f32;
+            }
+            weights[0] = odd;
+            let packed = block.clone().pack();
+
+            let mut counts = ClassBlock::unpack_as(packed.clone(), true).unwrap();
+            let is_short = 2 * (packed.len() - block.header.regions().rows) <= 4 * block.weights().len();
+            prop_assert_eq!(matches!(counts.form, Form::Counts { .. }), odd == 1.0 && is_short);
+            prop_assert_eq!(&counts.clone().pack()[..], &packed[..]);
+            prop_assert_eq!(&*counts.floats_mut(), block.weights());
+
+            if odd == 1.0 {
+                let whole = Vec::from_iter(block.weights().iter().map(|&weight| weight as i16));
+                cast_slice_mut(block.floats_mut())[..whole.len()].copy_from_slice(&whole);
+                block.form = Form::Counts { peak: 30_000.0 };
+                prop_assert_eq!(&block.pack()[..], &packed[..]);
+            }
+        }
+    }
 }

@@ -158,6 +158,11 @@ impl Schedule {
         block
     }
 
+    /// Unpacks a class block straight into the form in which its next tile will want it.
+    pub fn unpack_for_tiles(&self, packed: Buffer) -> Result<ClassBlock> {
+        ClassBlock::unpack_as(packed, self.counts_pay())
+    }
+
     pub fn initial_normalizers(&self, examples: &ExampleBlock) -> Vec<Normalizer> {
         if self.measuring_epochs > 0 {
             return vec![UNMEASURED; examples.rows()];

@@ -78,7 +78,7 @@ impl Node {
         let work = move || {
             let mut block = match arrival {
                 Arrival::Blank(buffer) => batch.seat.schedule.initial_block(class_block, buffer),
-                Arrival::Packed(buffer) => ClassBlock::unpack(buffer)?,
+                Arrival::Packed(buffer) => batch.seat.schedule.unpack_for_tiles(buffer)?,
             };
             if block.index() != class_block {
                 return Err(Error::damaged(format!(
