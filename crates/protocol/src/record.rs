@@ -67,6 +67,9 @@ pub struct Progress {
     pub started: bool,
     pub cancelled: bool,
     pub failure: Option<Error>,
+    /// From submission to the first tile, if one leader saw both.
+    #[serde(default)]
+    pub loading_seconds: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -111,6 +114,9 @@ pub struct BatchRecord {
     pub generation: Ticket,
     pub laps: Vec<(u32, SavedBlock)>,
     pub mass: Vec<Span>,
+    /// Of all the members' threads together.
+    #[serde(default)]
+    pub arithmetic_seconds: f64,
 }
 
 impl fmt::Display for Key {

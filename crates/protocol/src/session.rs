@@ -4,12 +4,12 @@
 //! gave on it and forgets the node's copies; the next session starts from a fresh inventory. So a
 //! node that comes back with an empty disk, or an old one, is simply believed about what it has now.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use rotamax_base::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::{Failure, NodeSpec, Outcome, StoredCopy, Task, Term, Ticket};
+use crate::{Failure, JobId, NodeSpec, Outcome, StoredCopy, Task, Term, Ticket};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
@@ -22,6 +22,8 @@ pub struct Hello {
     pub held: Vec<Ticket>,
     /// The slice still in its memory, and the stats object of its data set.
     pub slice: Option<(Digest, Range<u32>)>,
+    /// The epoch that it last worked on, and how long ago it began to.
+    pub epoch: Option<(JobId, u32, Duration)>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -75,7 +75,7 @@ fn joining(session: u64) -> [Event; 3] {
         memory_bytes: 1 << 30,
         disk_bytes: 1 << 40,
     };
-    let hello = Hello { spec, cluster: None, term: 0, held: Vec::new(), slice: None };
+    let hello = Hello { spec, cluster: None, term: 0, held: Vec::new(), slice: None, epoch: None };
     let copy =
         StoredCopy { number: 0, object: object(), durability: Durability::Fsynced, pin: Pin::None };
     [

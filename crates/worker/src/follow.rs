@@ -4,7 +4,7 @@ use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_host::{Connection, Receiver, Sender};
-use rotamax_protocol::{Hello, Peer, Report, Request, Term, Welcome};
+use rotamax_protocol::{Hello, JobId, Peer, Report, Request, Term, Welcome};
 use tokio::sync::mpsc;
 
 use crate::Node;
@@ -20,6 +20,8 @@ pub(crate) struct Allegiance {
     /// While it is in a session.
     pub leader_address: Option<Arc<str>>,
     pub slice: Option<(Digest, Range<u32>)>,
+    /// The epoch that it last worked on, and when it began to. A new leader times it from then.
+    epoch: Option<(JobId, u32, Duration)>,
     /// It stands in no election before this.
     pub abstain_until: Duration,
 }
@@ -36,6 +38,12 @@ impl Reports {
 }
 
 impl Node {
+    pub(crate) fn note_epoch(&self, job: JobId, epoch: u32) {
+        let noted = &mut self.allegiance.lock().unwrap().epoch;
+        noted.take_if(|noted| (noted.0, noted.1) != (job, epoch));
+        noted.get_or_insert((job, epoch, self.runtime.now()));
+    }
+
     pub(crate) async fn follow_leaders(self: Arc<Self>) {
         let (mut known, mut waiting_since) = (None, self.runtime.now());
         let mut complained_of = 0;
@@ -126,6 +134,9 @@ impl Node {
                 term,
                 held: self.tasks.open_batches(),
                 slice,
+                epoch: allegiance.epoch.map(|(job, epoch, began)| {
+                    (job, epoch, self.runtime.now().saturating_sub(began))
+                }),
             }
         };
         let mut connection = self.dialer.connect(&leader.address).await?;

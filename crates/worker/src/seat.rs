@@ -262,6 +262,7 @@ impl Node {
 
     pub(crate) async fn open_batch(&self, open: Open, reports: Reports) -> Result<Batch, Failure> {
         let seat = self.tasks.seats.get(open.generation)?;
+        self.note_epoch(seat.job, open.epoch);
         let mut held = seat.normalizers.lock().await;
         // Another epoch's are dropped before these are read: there is memory for one lot.
         let normalizers = match held.take().filter(|(epoch, _)| *epoch == open.epoch) {

@@ -37,7 +37,6 @@ pub(super) struct Job {
     /// Why it has no room even with right of way.
     pub short_of_room: Option<String>,
     pub submitted_at: Option<Duration>,
-    pub loading_seconds: Option<f64>,
 }
 
 impl Job {
@@ -64,7 +63,6 @@ impl Job {
             giving_way_to: None,
             short_of_room: None,
             submitted_at: None,
-            loading_seconds: None,
         }
     }
 
@@ -245,6 +243,13 @@ impl Job {
         self.training.as_mut().expect("it was just set")
     }
 
+    /// A node has been working on `epoch` for this long, perhaps since before this leader's term.
+    pub fn backdate(&mut self, now: Duration, epoch: u32, age: Duration) {
+        if self.is_active() && self.data.is_some() && epoch == self.progress.committed_epoch + 1 {
+            self.begin_training().stopwatch.backdate(now, age);
+        }
+    }
+
     fn collect_training(&mut self, cluster: &mut Cluster) -> Result<(), Error> {
         if self.is_active() && self.progress.started && self.data.is_some() {
             self.begin_training();
@@ -252,8 +257,9 @@ impl Job {
         let Some(training) = &mut self.training else { return Ok(()) };
         training.collect(cluster, &mut self.history)?;
         if let (Some(submitted), Some(began)) = (self.submitted_at, training.stopwatch.began) {
-            (self.submitted_at, self.loading_seconds) =
+            (self.submitted_at, self.progress.loading_seconds) =
                 (None, Some((began - submitted).as_secs_f64()));
+            cluster.log.put(Key::Job(self.id, JobKey::Progress), &self.progress);
         }
         if training.commit(cluster, &mut self.history, &mut self.progress) {
             let next = self.is_active().then_some(self.progress.committed_epoch + 1);

@@ -222,7 +222,7 @@ impl Leader {
     }
 
     fn join(&mut self, session: SessionId, hello: Hello) -> Result<Welcome> {
-        let Hello { spec, cluster, term, held, slice } = hello;
+        let Hello { spec, cluster, term, held, slice, epoch } = hello;
         let name = spec.peer.name.clone();
         if cluster.is_some_and(|cluster| cluster != self.record.id) {
             return Err(Error::bad_input(format!(
@@ -244,6 +244,11 @@ impl Leader {
             self.cluster.actions.push(Action::Close(old));
         }
         held.into_iter().for_each(|ticket| self.reject(&name, ticket));
+        if let Some((job, epoch, age)) = epoch
+            && let Some(job) = self.jobs.get_mut(&job)
+        {
+            job.backdate(self.cluster.now, epoch, age);
+        }
         let cluster = &mut self.cluster;
         if cluster.members.get(&name).is_none_or(|known| known.spec != spec) {
             cluster.log.put(Key::Node(name.clone()), &spec);

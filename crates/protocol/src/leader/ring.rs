@@ -110,6 +110,7 @@ impl Ring {
             self.batches[index].poll_laps(cluster, news)?;
             if let Some(mass) = self.batches[index].poll_seals(cluster, &self.places)? {
                 let batch = self.batches.remove(index);
+                let arithmetic_seconds = mass.iter().map(|(_, it)| it.arithmetic_seconds).sum();
                 let places = self.places.iter().zip(mass);
                 let (mass, spent) = places
                     .map(|(place, (object, spent))| {
@@ -120,7 +121,13 @@ impl Ring {
                     })
                     .unzip();
                 let (epoch, laps) = (batch.epoch, batch.finished.into_iter().collect());
-                let record = BatchRecord { epoch, generation: self.generation.ticket, laps, mass };
+                let record = BatchRecord {
+                    epoch,
+                    generation: self.generation.ticket,
+                    laps,
+                    mass,
+                    arithmetic_seconds,
+                };
                 news.sealed.push(Sealed { ticket: batch.claim.ticket, batch: record, spent });
             }
         }

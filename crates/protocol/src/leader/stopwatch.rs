@@ -9,7 +9,8 @@ pub(super) struct Stopwatch {
     pub began: Option<Duration>,
     queue_emptied: Option<Duration>,
     last_lap_ended: Option<Duration>,
-    arithmetic_seconds: f64,
+    /// How much of the epoch had passed by `began`, under earlier leaders.
+    earlier: Duration,
     handed_on_bytes: BTreeMap<NodeName, u64>,
 }
 
@@ -23,18 +24,22 @@ impl Stopwatch {
             self.last_lap_ended.or(Some(now)).filter(|_| !laps_queued && !laps_in_flight);
     }
 
+    pub fn backdate(&mut self, now: Duration, age: Duration) {
+        let timed = now - *self.began.get_or_insert(now);
+        self.earlier = self.earlier.max(age.saturating_sub(timed));
+    }
+
     pub fn add(&mut self, node: NodeName, spent: Spent) {
-        self.arithmetic_seconds += spent.arithmetic_seconds;
         *self.handed_on_bytes.entry(node).or_default() += spent.handed_on_bytes;
     }
 
-    /// The epoch's seconds and their parts. The next epoch begins now.
-    pub fn lap(&mut self, now: Duration, threads: u32) -> (f64, EpochTime) {
+    /// The epoch's seconds and their parts. The next epoch begins now. The arithmetic is a thread's.
+    pub fn lap(&mut self, now: Duration, arithmetic_seconds: f64) -> (f64, EpochTime) {
         let since = |then: Option<Duration>| (now - then.unwrap_or(now)).as_secs_f64();
-        let (seconds, commit_seconds) = (since(self.began), since(self.last_lap_ended));
+        let seconds = self.earlier.as_secs_f64() + since(self.began);
+        let commit_seconds = since(self.last_lap_ended);
         let laps_seconds = (seconds - commit_seconds).max(0.0);
-        let arithmetic_seconds =
-            (self.arithmetic_seconds / f64::from(threads.max(1))).min(laps_seconds);
+        let arithmetic_seconds = arithmetic_seconds.min(laps_seconds);
         let idle_seconds = laps_seconds - arithmetic_seconds;
         // Rings go from full to empty once the queue has run out, so about half of that is idle.
         let tail_seconds = ((since(self.queue_emptied) - commit_seconds) / 2.0).min(idle_seconds);

@@ -283,8 +283,10 @@ impl Training {
         let epoch = forward.goal.epoch;
         assert_eq!(epoch, progress.committed_epoch + 1, "the counter moves by one");
         let places = self.rings.iter().flat_map(|ring| &ring.places);
-        let threads = places.map(|place| cluster.members[place.node()].spec.threads).sum();
-        let (seconds, time) = self.stopwatch.lap(cluster.now, threads);
+        let threads: u32 = places.map(|place| cluster.members[place.node()].spec.threads).sum();
+        let arithmetic: f64 = forward.accepted.values().map(|batch| batch.arithmetic_seconds).sum();
+        let (seconds, time) =
+            self.stopwatch.lap(cluster.now, arithmetic / f64::from(threads.max(1)));
         let fingerprint = fingerprint(&blocks.iter().map(|block| block.digest).collect::<Vec<_>>());
         let view =
             EpochView { epoch, seconds, loss: loss.mean(self.data.shape.rows), fingerprint, time };

@@ -1,17 +1,15 @@
 //! The leader's state, as clients are shown it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::{Error, Result};
 use rotamax_schedule::Layout;
 
 use super::{
-    Leader, cluster::Cluster, history::History, job::Job, pace::Horizon, ring::Ring,
-    training::Training,
+    Leader, cluster::Cluster, history::History, job::Job, members::Member, pace::Horizon,
+    ring::Ring, training::Training,
 };
-use crate::{
-    ClusterView, JobView, Located, ModelView, NodeName, NodeView, READ_LEASE, RingView, Span,
-};
+use crate::{ClusterView, JobView, Located, ModelView, NodeView, READ_LEASE, RingView, Span};
 
 impl Training {
     /// Why a job that has nodes is not getting on, if it is not.
@@ -25,8 +23,7 @@ impl Training {
         if self.rings.iter().any(|ring| ring.laps_in_flight() > 0) {
             return None;
         }
-        let hosts: std::collections::BTreeSet<&str> =
-            cluster.up().map(|member| member.spec.host.as_str()).collect();
+        let hosts: BTreeSet<&str> = cluster.up().map(|member| member.spec.host.as_str()).collect();
         if hosts.len() < usize::from(history.replicas) {
             return Some(format!(
                 "more nodes: a commit needs copies on {} machines",
@@ -74,7 +71,7 @@ impl Job {
             class_blocks: self
                 .shape()
                 .map_or(0, |shape| Layout::new(&self.submission.config, shape).class_blocks),
-            loading_seconds: self.loading_seconds,
+            loading_seconds: self.progress.loading_seconds,
             rings: rings.iter().map(ring_view).collect(),
         }
     }
@@ -135,26 +132,28 @@ impl Job {
 impl Leader {
     pub(super) fn cluster_view(&self) -> ClusterView {
         let cluster = &self.cluster;
-        let mut seated = BTreeMap::new();
+        let (mut seated, mut stragglers) = (BTreeMap::new(), BTreeSet::new());
         for training in self.trainings() {
-            // A ring outlives a member that has left, and perhaps been forgotten, until `advance`.
-            let nodes: Vec<NodeName> =
-                training.nodes().filter(|node| cluster.is_up(node)).cloned().collect();
-            let candidates = training.candidates(cluster, &nodes, Horizon::Lasting);
-            seated.extend(
-                nodes.into_iter().zip(candidates.iter().map(|c| (training.job, c.straggler))),
-            );
+            seated.extend(training.nodes().map(|node| (node, training.job)));
         }
-        let nodes = cluster.members.values().map(|member| {
-            let seat = seated.get(member.name());
-            NodeView {
-                spec: member.spec.clone(),
-                up: member.up,
-                job: seat.map(|seat| seat.0),
-                straggler: seat.is_some_and(|seat| seat.1),
-                stored_bytes: member.stored_bytes,
-                meters: member.meters.map(|(meters, _)| meters).unwrap_or_default(),
-            }
+        for training in self.trainings() {
+            // A node that was too slow to keep its seat still holds some of the job's data.
+            let has_worked = |member: &&Member| match seated.get(member.name()) {
+                Some(&job) => job == training.job,
+                None => member.slice.as_ref().is_some_and(|it| it.0 == training.data.stats.digest),
+            };
+            let nodes = Vec::from_iter(cluster.up().filter(has_worked).map(Member::name).cloned());
+            let candidates = training.candidates(cluster, &nodes, Horizon::Lasting);
+            let judged = nodes.into_iter().zip(candidates);
+            stragglers.extend(judged.filter(|(_, it)| it.straggler).map(|(node, _)| node));
+        }
+        let nodes = cluster.members.values().map(|member| NodeView {
+            spec: member.spec.clone(),
+            up: member.up,
+            job: seated.get(member.name()).copied().filter(|_| member.up),
+            straggler: stragglers.contains(member.name()),
+            stored_bytes: member.stored_bytes,
+            meters: member.meters.map(|(meters, _)| meters).unwrap_or_default(),
         });
         let unavailable =
             cluster.short_since.keys().filter(|digest| !cluster.copies.contains_key(digest));

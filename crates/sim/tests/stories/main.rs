@@ -5,6 +5,7 @@ mod braids;
 mod full_disks;
 mod losses;
 mod ownership;
+mod reports;
 mod requests;
 mod room;
 
