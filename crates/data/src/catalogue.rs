@@ -4,11 +4,12 @@ use std::cmp::Reverse;
 
 use foldhash::HashMap;
 use rotamax_base::{Digest, Error, Hasher, Result};
-use rotamax_schedule::{ClassStats, DataStats, Shape, example_block_count};
+use rotamax_schedule::{ClassStats, Column, DataStats, Shape, example_block_count};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     EncodedRow, Format, RawRow, ReadOptions, Summary,
+    columns::{self, Rescaler},
     key_map::KeyMap,
     names::Names,
     read::text,
@@ -25,15 +26,29 @@ pub struct Catalogue {
     class_by_label: HashMap<LabelKey, u32>,
     /// One more than each key's feature number.
     feature_by_key: KeyMap,
+    rescaler: Rescaler,
 }
 
 /// All that is decided by the rows, whatever files they came in.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Contents {
+    #[serde(with = "StatsWithoutColumns")]
     stats: DataStats,
     labels: Vec<String>,
     keys: Vec<u64>,
     vocabulary: Option<Vocabulary>,
+}
+
+/// Rescaled columns are written after all else, and only if there are any. So other data has the
+/// bytes and the hash that it had in recipe 1, and that recipe's models can still be read.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "DataStats")]
+struct StatsWithoutColumns {
+    shape: Shape,
+    typical_norm: f64,
+    classes: Vec<ClassStats>,
+    #[serde(skip)]
+    columns: Vec<Column>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,10 +78,15 @@ impl Catalogue {
         let mut labels: Vec<_> = summary.labels.iter().collect();
         labels.sort_by_cached_key(|(label, _)| label_order(label));
 
-        let nonzeros = kept.iter().fold(0_u64, |sum, &seen| sum.saturating_add(count(seen)));
+        let keys: Vec<_> = kept.iter().map(|&seen| summary.features[seen as usize].0).collect();
+        let numbers = KeyMap::from_pairs(keys.iter().enumerate().map(|(number, &key)| (key, number as u32 + 1)));
+        let (columns, typical_norm) = columns::choose(&summary, &numbers, |f| count(kept[f as usize])).unwrap_or((vec![], summary.typical_norm()));
+        let filled: u64 = columns[..Rescaler::new(&columns).filled()].iter().map(|c| rows - count(kept[c.feature as usize])).sum();
+        let nonzeros = kept.iter().fold(filled, |sum, &seen| sum.saturating_add(count(seen)));
         let stats = DataStats {
             shape: Shape::new(rows, nonzeros, kept.len() as u32, labels.len() as u32),
-            typical_norm: summary.typical_norm().into(),
+            typical_norm: typical_norm.into(),
+            columns,
             classes: labels
                 .iter()
                 .map(|(l, sum)| ClassStats::new(l, sum.rows, sum.weight()))
@@ -75,7 +95,7 @@ impl Catalogue {
         let contents = Contents {
             stats,
             labels: labels.into_iter().map(|(label, _)| label.clone()).collect(),
-            keys: kept.iter().map(|&seen| summary.features[seen as usize].0).collect(),
+            keys,
             vocabulary: is_text.then(|| Vocabulary {
                 ngrams: options.ngrams,
                 names: kept.iter().map(|&seen| summary.names.get(seen as usize)).collect(),
@@ -94,16 +114,24 @@ impl Catalogue {
             options: ReadOptions { format: Format::Auto, ..options },
             class_by_label: labels.zip(0..).collect(),
             feature_by_key: KeyMap::from_pairs(keys),
+            rescaler: Rescaler::new(&contents.stats.columns),
             contents,
         }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(&self.options, &self.contents)).expect("it can be serialized")
+        self.contents.append_to(postcard::to_stdvec(&self.options).expect("it can be serialized"))
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        match postcard::from_bytes::<(ReadOptions, Contents)>(bytes) {
+        let parse = || -> postcard::Result<_> {
+            let ((options, mut contents), rest) = postcard::take_from_bytes::<(_, Contents)>(bytes)?;
+            if !rest.is_empty() {
+                contents.stats.columns = postcard::from_bytes(rest)?;
+            }
+            Ok((options, contents))
+        };
+        match parse() {
             Ok((options, contents)) if contents.is_sound() => Ok(Self::indexed(options, contents)),
             _ => Err(Error::damaged("the catalogue of labels and features is damaged")),
         }
@@ -111,7 +139,7 @@ impl Catalogue {
 
     /// Leaves out the read options, so that the same rows in another format have the same digest.
     pub fn digest(&self) -> Digest {
-        Digest::of(&postcard::to_stdvec(&self.contents).expect("it can be serialized"))
+        Digest::of(&self.contents.append_to(Vec::new()))
     }
 
     pub fn stats(&self) -> &DataStats {
@@ -205,15 +233,29 @@ impl Catalogue {
             values.iter_mut().for_each(|value| *value /= length);
         }
     }
+
+    /// Turns a numbered row into what an example block holds.
+    pub(crate) fn rescale(&self, features: &mut Vec<u32>, values: &mut Vec<f32>) {
+        self.rescaler.apply(&self.contents.stats.columns, features, values);
+    }
+
+    pub(crate) fn most_filled(&self, rows: usize) -> usize { rows * self.rescaler.filled() }
 }
 
 impl Contents {
+    fn append_to(&self, bytes: Vec<u8>) -> Vec<u8> {
+        let columns = &self.stats.columns;
+        let bytes = postcard::to_extend(self, bytes).expect("it can be serialized");
+        if columns.is_empty() { bytes } else { postcard::to_extend(columns, bytes).expect("they can be serialized") }
+    }
+
     fn is_sound(&self) -> bool {
         let shape = self.stats.shape;
         let (classes, features) = (shape.classes as usize, shape.features as usize);
         let named = |words: &Vocabulary| [words.names.len(), words.idf.len()] == [features; 2];
         [self.labels.len(), self.stats.classes.len()] == [classes; 2]
             && self.keys.len() == features
+            && self.stats.columns.iter().all(|column| column.is_sound(shape))
             && self.vocabulary.as_ref().is_none_or(named)
             && shape.example_blocks == example_block_count(shape.rows, shape.nonzeros)
     }

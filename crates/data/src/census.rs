@@ -6,7 +6,8 @@ use crate::{
     RawRow, Summary,
     key_map::KeyMap,
     names::Names,
-    summary::{LabelKey, LabelTotal, label_key, norm_bucket},
+    sample::Sample,
+    summary::{LabelKey, LabelTotal, is_unit_length, label_key, norm_bucket},
 };
 
 /// Keys are counted in batches, so that the cache misses of a large vocabulary overlap.
@@ -26,6 +27,7 @@ pub struct Census {
     named_keys: Vec<u64>,
     names: Names,
     norms: HashMap<u32, u64>,
+    sample: Sample,
 }
 
 impl Census {
@@ -57,7 +59,11 @@ impl Census {
             self.count_batch();
         }
         if !row.values.is_empty() {
-            *self.norms.entry(norm_bucket(&row.values)).or_default() += 1;
+            let bucket = norm_bucket(&row.values);
+            *self.norms.entry(bucket).or_default() += 1;
+            if !is_unit_length(bucket) {
+                self.sample.offer(&row.keys, &row.values);
+            }
         }
     }
 
@@ -68,7 +74,8 @@ impl Census {
     pub fn memory_bytes(&self) -> usize {
         let labels = self.labels.len() * 128 + self.label_names.memory_bytes();
         let names = self.named_keys.len() * 8 + self.names.memory_bytes();
-        labels + names + self.features.memory_bytes() + self.earlier.memory_bytes()
+        let tables = labels + names + self.features.memory_bytes();
+        tables + self.sample.memory_bytes() + self.earlier.memory_bytes()
     }
 
     pub fn finish(mut self) -> Summary {
@@ -85,6 +92,7 @@ impl Census {
             features,
             names: by_key.into_iter().map(|seen| self.names.get(seen)).collect(),
             norms: self.norms.into_iter().collect(),
+            sample: self.sample,
         });
         self.earlier
     }

@@ -13,6 +13,7 @@
 mod allowance;
 mod catalogue;
 mod census;
+mod columns;
 mod csr;
 mod ingest;
 mod key_map;
@@ -25,6 +26,7 @@ mod read;
 mod record;
 mod row;
 mod s3;
+mod sample;
 mod shelf;
 mod shuffle;
 mod store;

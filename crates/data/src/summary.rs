@@ -1,11 +1,11 @@
-//! What some rows contribute to the catalogue. It holds only integers, so merging is order-free.
+//! What some rows contribute to the catalogue. It adds only integers, so merging is order-free.
 
 use std::{cmp::Ordering, collections::BTreeMap};
 
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::names::Names;
+use crate::{names::Names, sample::Sample};
 
 /// Sample weights are added in units of 2^-48.
 const WEIGHT_ONE: f64 = (1_u64 << 48) as f64;
@@ -52,6 +52,8 @@ pub struct Summary {
     /// One for each of `features` if all the rows are text, and otherwise none.
     pub(crate) names: Names,
     pub(crate) norms: BTreeMap<u32, u64>,
+    /// Of the numeric rows that are neither empty nor of unit length.
+    pub(crate) sample: Sample,
 }
 
 impl Summary {
@@ -78,6 +80,7 @@ impl Summary {
             let total = self.norms.entry(bucket).or_default();
             *total = total.saturating_add(rows);
         }
+        self.sample.merge(other.sample);
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -87,7 +90,7 @@ impl Summary {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         let sound = |summary: &Self| {
             let names = if summary.numeric_rows == 0 { summary.features.len() } else { 0 };
-            summary.names.len() == names && summary.features.is_sorted_by(|a, b| a.0 < b.0)
+            summary.names.len() == names && summary.features.is_sorted_by(|a, b| a.0 < b.0) && summary.sample.is_sound()
         };
         let summary = postcard::from_bytes(bytes).ok().filter(sound);
         summary.ok_or_else(|| Error::damaged("the summary of the rows is damaged"))
@@ -96,7 +99,8 @@ impl Summary {
     /// About how much memory it takes. A merge briefly needs as much again as both sides.
     pub fn memory_bytes(&self) -> usize {
         let labels: usize = self.labels.keys().map(|label| label.len() + 96).sum();
-        labels + self.features.len() * 16 + self.names.memory_bytes() + self.norms.len() * 24
+        let tables = labels + self.features.len() * 16 + self.norms.len() * 24;
+        tables + self.names.memory_bytes() + self.sample.memory_bytes()
     }
 
     /// The median squared norm of the rows that are not empty, to within 0.4%.
@@ -130,6 +134,11 @@ fn merge_features(a: &Summary, b: &Summary, named: bool) -> (Vec<(u64, u64)>, Na
         i += usize::from(order.is_le());
         j += usize::from(order.is_ge());
     }
+}
+
+/// Such a row has been prepared already, and says nothing about columns that have not.
+pub(crate) fn is_unit_length(bucket: u32) -> bool {
+    (0.98..=1.02).contains(&f32::from_bits(bucket << NORM_BITS_DROPPED))
 }
 
 pub(crate) fn norm_bucket(values: &[f32]) -> u32 {

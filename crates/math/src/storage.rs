@@ -3,11 +3,15 @@
 //! Counts halve the cache lines that a row must wait for. They stand for exactly the same numbers,
 //! and are given up as soon as one might not fit, so the form never changes a bit.
 
+use std::ops::Range;
+
 use bytemuck::cast_slice_mut;
 use multiversion::multiversion;
 
 use crate::{
+    MAX_WIDTH,
     lanes::Lanes,
+    rescale,
     vector::{ROUNDER, Vector},
 };
 
@@ -49,6 +53,30 @@ impl Form {
         if let Self::Counts { .. } = std::mem::replace(self, Self::Fresh) {
             widen(weights, spacing);
         }
+    }
+
+    /// [`rescale`] for one feature's row of `weights`, with the same result in every form.
+    pub fn rescale_row(
+        &mut self,
+        weights: &mut [f32],
+        row: Range<usize>,
+        scale: f32,
+        spacing: f32,
+        key: u64,
+    ) {
+        if let Self::Counts { peak } = self {
+            let counts: &mut [i16] = &mut cast_slice_mut(weights)[row.clone()];
+            let floats = &mut [0.0; MAX_WIDTH][..counts.len()];
+            floats.iter_mut().zip(&*counts).for_each(|(w, &n)| *w = f32::from(n) * spacing);
+            rescale(floats, scale, spacing, key);
+            *peak = floats.iter().fold(*peak, |peak, weight| peak.max(weight.abs()));
+            if *peak <= MAX_COUNT * spacing {
+                return counts.iter_mut().zip(&*floats).for_each(|(n, w)| *n = (w / spacing) as i16);
+            }
+            widen(weights, spacing);
+            *self = Self::Floats;
+        }
+        rescale(&mut weights[row], scale, spacing, key);
     }
 }
 

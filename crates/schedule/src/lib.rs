@@ -5,6 +5,7 @@
 //! order. Laps do not depend on each other, so who runs them, and when, cannot reach the result.
 
 mod class_block;
+mod columns;
 mod config;
 mod example_block;
 mod group;
@@ -14,6 +15,7 @@ mod recipe;
 mod shape;
 
 pub use class_block::{ClassBlock, fingerprint};
+pub use columns::Column;
 pub use config::{ClassWeight, Config, RECIPE};
 pub use example_block::{ExampleBlock, ExampleBlockBuilder, Row};
 pub use group::GROUP_FEATURES;

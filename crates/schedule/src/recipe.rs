@@ -5,8 +5,8 @@ use rotamax_math::{FeatureNumber, Form, Rates, Rows, Tile, hash_words, ln, suit_
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClassBlock, ClassWeight, Config, DataStats, ExampleBlock, Kernel, Layout, Normalizer, Shape,
-    Tally, class_block::Parts, example_block::AnyRows, packed::MAX_BLOCK_BYTES, shape::label_key,
+    ClassBlock, ClassWeight, Column, Config, DataStats, ExampleBlock, Kernel, Layout, Normalizer, Shape,
+    Tally, class_block::Parts, columns, example_block::AnyRows, packed::MAX_BLOCK_BYTES, shape::label_key,
 };
 
 /// The default `C` for rows of unit length.
@@ -76,6 +76,7 @@ pub struct Schedule {
     /// Times a row's own weight, these average 1 over the data set.
     class_weights: Vec<f32>,
     priors: Vec<f64>,
+    columns: Vec<Column>,
     kernel: Kernel,
 }
 
@@ -117,6 +118,7 @@ impl Schedule {
                 .map(|f| ((f / mean_weight) as f32).min(f32::MAX))
                 .collect(),
             priors: totals.iter().map(|class| (class / total).max(MIN_PRIOR)).collect(),
+            columns: stats.columns.clone(),
             kernel: Kernel::fastest(),
         })
     }
@@ -182,6 +184,9 @@ impl Schedule {
         normalizers: &[Normalizer],
         tallies: &mut [Tally],
     ) {
+        if self.layout.lap_position(block.index(), example_block) == 0 {
+            columns::enter_lap(&self.columns, block);
+        }
         if !(self.counts_pay() && examples.suits_counts && suit_counts(&[block.header.spacing])) {
             block.floats_mut();
             block.form = Form::Floats;
@@ -202,14 +207,15 @@ impl Schedule {
         tallies: &mut [Tally],
     ) {
         let (class_block, first_class) = (block.index(), block.classes().start);
-        let spacing = block.header.spacing;
+        let (spacing, scale_before) = (block.header.spacing, block.header.scale);
+        let key = hash_words(&[self.seed, epoch.into(), class_block.into(), example_block.into()]);
         let Parts { intercepts, weights, form, scale } = block.parts_mut();
         self.kernel.run(Tile {
             rows,
             normalizers,
             class_weights: &self.class_weights,
             rates: self.rates(epoch, self.layout.lap_position(class_block, example_block)),
-            key: hash_words(&[self.seed, epoch.into(), class_block.into(), example_block.into()]),
+            key,
             first_class,
             intercepts,
             weights,
@@ -218,6 +224,9 @@ impl Schedule {
             spacing,
             tallies,
         });
+        if std::env::var_os("NOREFUND").is_none() {
+        columns::refund_penalty(&self.columns, block, block.header.scale / scale_before, key);
+        }
     }
 
     /// Whether a lap reads each weight often enough to be worth turning it into a count and back.
@@ -249,6 +258,7 @@ impl Schedule {
     /// Ends a lap, after its last tile: the L2 factor is multiplied into the weights.
     pub fn finish_lap(&self, epoch: u32, block: &mut ClassBlock) {
         block.fold_scale(hash_words(&[self.seed, epoch.into(), block.index().into()]));
+        columns::leave_lap(&self.columns, block);
     }
 
     /// Ends an epoch for one example block. `total` holds each class block's tallies exactly once.

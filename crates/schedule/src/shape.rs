@@ -4,7 +4,7 @@ use rotamax_base::Digest;
 use rotamax_math::mix;
 use serde::{Deserialize, Serialize};
 
-use crate::example_block::{HEADER_BYTES, ROW_BYTES, feature_bytes};
+use crate::{Column, example_block::{HEADER_BYTES, ROW_BYTES, feature_bytes}};
 
 const TARGET_BLOCK_BYTES: u64 = 3 << 20;
 const MAX_EXAMPLE_BLOCKS: u64 = 4096;
@@ -60,10 +60,12 @@ pub(crate) fn label_key(label: &str) -> u64 {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DataStats {
     pub shape: Shape,
-    /// `q`: the median `‖x‖²` of the rows that are not empty.
+    /// `q`: the median `‖x‖²` of the rows that are not empty, with `columns` rescaled.
     pub typical_norm: f64,
     /// In class order.
     pub classes: Vec<ClassStats>,
+    /// Those that the example blocks hold in other units, in feature order. Usually there are none.
+    pub columns: Vec<Column>,
 }
 
 pub fn example_block_count(rows: u64, nonzeros: u64) -> u32 {

@@ -1,0 +1,109 @@
+//! A few of the rows, chosen by their hashes, so that neither their order nor the cuts matter.
+
+use std::collections::BTreeSet;
+
+use bytemuck::cast_slice;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// A row is kept if the distinct rows with smaller hashes take less than this.
+const SAMPLE_BYTES: usize = 3 << 19;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SampledRow {
+    hash: u64,
+    pub keys: Vec<u64>,
+    value_bits: Vec<u32>,
+}
+
+impl SampledRow {
+    pub fn values(&self) -> &[f32] {
+        cast_slice(&self.value_bits)
+    }
+
+    fn memory_bytes(&self) -> usize {
+        96 + 12 * self.keys.len()
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    /// How many rows it stands for.
+    pub offered: u64,
+    pub rows: BTreeSet<SampledRow>,
+    bytes: usize,
+}
+
+impl Sample {
+    pub fn offer(&mut self, keys: &[u64], values: &[f32]) {
+        self.offered += 1;
+        let hash = xxh3_64_with_seed(cast_slice(values), xxh3_64(cast_slice(keys)));
+        if !self.is_full() || self.rows.last().is_some_and(|last| hash <= last.hash) {
+            self.insert(SampledRow { hash, keys: keys.into(), value_bits: cast_slice(values).into() });
+        }
+    }
+
+    /// Associative and commutative: a row that a part has no room for, the whole has none for.
+    pub fn merge(&mut self, other: Self) {
+        self.offered = self.offered.saturating_add(other.offered);
+        other.rows.into_iter().for_each(|row| self.insert(row));
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= SAMPLE_BYTES
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn is_sound(&self) -> bool {
+        let is_whole = |row: &SampledRow| {
+            row.keys.len() == row.values().len() && row.values().iter().all(|v| v.is_finite())
+        };
+        self.rows.iter().all(is_whole)
+            && self.rows.iter().map(SampledRow::memory_bytes).sum::<usize>() == self.bytes
+    }
+
+    fn insert(&mut self, row: SampledRow) {
+        let bytes = row.memory_bytes();
+        if self.rows.insert(row) {
+            self.bytes += bytes;
+        }
+        while let Some(without_last) = self.rows.last().map(|row| self.bytes - row.memory_bytes())
+            && without_last >= SAMPLE_BYTES
+        {
+            self.rows.pop_last();
+            self.bytes = without_last;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_math::mix;
+
+    use super::*;
+
+    #[test]
+    fn neither_order_nor_cuts_change_it() {
+        // Many times what fits, with rows of very different lengths, each of them twice.
+        let sample_of = |rows: &mut dyn Iterator<Item = u64>| {
+            let mut sample = Sample::default();
+            for row in rows.map(|row| row % 3000) {
+                let keys = Vec::from_iter(0..1 << (mix(row) % 12));
+                sample.offer(&keys, &vec![row as f32; keys.len()]);
+            }
+            sample
+        };
+        let whole = sample_of(&mut (0..6000));
+        assert!(whole.is_full() && whole.is_sound() && whole.rows.len() < 1000);
+        for parts in [2, 7, 100] {
+            let mut merged = Sample::default();
+            for part in 0..parts {
+                merged.merge(sample_of(&mut (0..6000).rev().filter(|row| row % parts == part)));
+            }
+            assert_eq!(merged, whole);
+        }
+    }
+}
