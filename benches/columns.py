@@ -76,6 +76,10 @@ def make(folder, case):
         X, y = BUNDLED[base](return_X_y=True)
         order = random.permutation(len(y))
         return sparse.csr_matrix(X[order]), y[order], 1
+    if base == "table":
+        y = random.integers(0, 20, 10_000)
+        amounts = np.exp(0.5 * telling(random, y, 12)) * np.logspace(2, 6, 12)
+        return sparse.csr_matrix(np.c_[amounts, telling(random, y, 4) > 0]), y, 1
     if base == "documents":
         return *long_documents(*read_wordnet(folder, "counts.svm"), random), 1
     X, y = read_wordnet(folder, "counts.svm" if base == "counts" else "svm")
@@ -149,7 +153,7 @@ def main(arguments):
     (folder, rotamax, *cases), options = arguments[:end], arguments[end + 1 :]
     cases = cases or [
         *(f"words+{extra}" for extra in EXTRA_COLUMNS),
-        *("counts+plain", "counts+price", "documents", *BUNDLED),
+        *("counts+plain", "counts+price", "documents", "table", *BUNDLED),
     ]
     with ThreadPoolExecutor(4) as pool:
         for line in pool.map(lambda case: measure(Path(folder), rotamax, case, options), cases):

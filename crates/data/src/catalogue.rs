@@ -9,10 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     EncodedRow, Format, RawRow, ReadOptions, Summary,
-    columns::{self, Rescaler},
+    columns::{self, Rescaling},
     key_map::KeyMap,
     names::Names,
     read::text,
+    rescaler::Rescaler,
     summary::{LabelKey, label_key},
 };
 
@@ -78,11 +79,15 @@ impl Catalogue {
         let mut labels: Vec<_> = summary.labels.iter().collect();
         labels.sort_by_cached_key(|(label, _)| label_order(label));
 
-        let keys: Vec<_> = kept.iter().map(|&seen| summary.features[seen as usize].0).collect();
-        let numbers = KeyMap::from_pairs(keys.iter().enumerate().map(|(number, &key)| (key, number as u32 + 1)));
-        let (columns, typical_norm) = columns::choose(&summary, &numbers, |f| count(kept[f as usize])).unwrap_or((vec![], summary.typical_norm()));
-        let filled: u64 = columns[..Rescaler::new(&columns).filled()].iter().map(|c| rows - count(kept[c.feature as usize])).sum();
-        let nonzeros = kept.iter().fold(filled, |sum, &seen| sum.saturating_add(count(seen)));
+        let features = kept.iter().map(|&seen| summary.features[seen as usize]);
+        let Rescaling { columns, typical_norm, filled_nonzeros } =
+            columns::choose(&summary, features).unwrap_or_else(|| Rescaling {
+                columns: vec![],
+                typical_norm: summary.typical_norm(),
+                filled_nonzeros: 0,
+            });
+        let nonzeros =
+            kept.iter().map(|&seen| count(seen)).fold(filled_nonzeros, u64::saturating_add);
         let stats = DataStats {
             shape: Shape::new(rows, nonzeros, kept.len() as u32, labels.len() as u32),
             typical_norm: typical_norm.into(),
@@ -95,7 +100,7 @@ impl Catalogue {
         let contents = Contents {
             stats,
             labels: labels.into_iter().map(|(label, _)| label.clone()).collect(),
-            keys,
+            keys: kept.iter().map(|&seen| summary.features[seen as usize].0).collect(),
             vocabulary: is_text.then(|| Vocabulary {
                 ngrams: options.ngrams,
                 names: kept.iter().map(|&seen| summary.names.get(seen as usize)).collect(),
@@ -125,7 +130,8 @@ impl Catalogue {
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         let parse = || -> postcard::Result<_> {
-            let ((options, mut contents), rest) = postcard::take_from_bytes::<(_, Contents)>(bytes)?;
+            let ((options, mut contents), rest) =
+                postcard::take_from_bytes::<(_, Contents)>(bytes)?;
             if !rest.is_empty() {
                 contents.stats.columns = postcard::from_bytes(rest)?;
             }
@@ -195,7 +201,8 @@ impl Catalogue {
         let Contents { labels, keys, vocabulary, .. } = &self.contents;
         let labels: usize = labels.iter().map(|label| label.len() + 128).sum();
         let words = vocabulary.as_ref().map_or(0, |v| v.names.memory_bytes() + v.idf.len() * 4);
-        labels + keys.len() * 8 + words + self.feature_by_key.memory_bytes()
+        let columns = 2 * self.rescaler.memory_bytes();
+        labels + keys.len() * 8 + words + columns + self.feature_by_key.memory_bytes()
     }
 
     /// A row of raw text, cut into features as the training rows were. `label` may be empty.
@@ -234,19 +241,21 @@ impl Catalogue {
         }
     }
 
-    /// Turns a numbered row into what an example block holds.
-    pub(crate) fn rescale(&self, features: &mut Vec<u32>, values: &mut Vec<f32>) {
-        self.rescaler.apply(&self.contents.stats.columns, features, values);
+    /// What the last step of ingest does to a row. Queries never need it.
+    pub(crate) fn rescaler(&self) -> &Rescaler {
+        &self.rescaler
     }
-
-    pub(crate) fn most_filled(&self, rows: usize) -> usize { rows * self.rescaler.filled() }
 }
 
 impl Contents {
     fn append_to(&self, bytes: Vec<u8>) -> Vec<u8> {
         let columns = &self.stats.columns;
         let bytes = postcard::to_extend(self, bytes).expect("it can be serialized");
-        if columns.is_empty() { bytes } else { postcard::to_extend(columns, bytes).expect("they can be serialized") }
+        if columns.is_empty() {
+            bytes
+        } else {
+            postcard::to_extend(columns, bytes).expect("they can be serialized")
+        }
     }
 
     fn is_sound(&self) -> bool {

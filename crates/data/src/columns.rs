@@ -1,128 +1,226 @@
-//! Finds the columns that are out of scale with the rest. See journal/columns.md.
+//! Finds the columns that are out of scale with the rest, from the summary's sample of rows.
+//!
+//! Only exactly rounded arithmetic is used, in a fixed order. The constants are measured in
+//! journal/columns.md.
 
-use rotamax_math::ln;
+use std::f64::consts::SQRT_2;
+
+use foldhash::HashMap;
 use rotamax_schedule::Column;
 
-use crate::{Summary, key_map::KeyMap, sample::Sample};
+use crate::{Summary, rescaler::Rescaler, sample::SampledRow};
 
-fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |v| v.parse().unwrap())
+/// Fewer rows say too little about a column.
+const LEAST_SAMPLE_ROWS: usize = 16;
+/// This share of a column's values count as no more extreme than the next one.
+const OUTLIER_SHARE: f64 = 0.01;
+/// A column can be centred if this share of the rows have it. The others must then be given it.
+const DENSE_SHARE: f64 = 0.875;
+/// A column is out of scale at twice the usual size if this share of the rows have it. A rarer
+/// one does less harm and is known less well, so it must be four times the size.
+const FREQUENT_SHARE: f64 = 1.0 / 32.0;
+/// Rescaled columns may add these shares to the others' mean `‖x‖²`: each, and all together.
+const SHARE_OF_EACH: f64 = 0.05;
+const SHARE_OF_ALL: f64 = 0.5;
+/// Nothing is rescaled unless that halves `‖x‖²` in this share of the rows.
+const WORTHWHILE_SHARE: f64 = 0.005;
+/// A column that varies by less than this share of its size is as good as constant. Its weights
+/// could not be much larger, or they and the intercepts would cancel beyond an `f32`'s precision.
+const LEAST_SPREAD: f64 = 1.0 / 4096.0;
+const LEAST_FACTOR: f64 = 1e-19;
+
+pub(crate) struct Rescaling {
+    pub columns: Vec<Column>,
+    /// `q`, once they are rescaled.
+    pub typical_norm: f32,
+    /// How many non-zeros centring adds.
+    pub filled_nonzeros: u64,
+}
+
+/// `features` has the key of each feature in turn, and the number of rows that have it.
+pub(crate) fn choose(
+    summary: &Summary,
+    features: impl Iterator<Item = (u64, u64)>,
+) -> Option<Rescaling> {
+    if summary.sample.rows.len() < LEAST_SAMPLE_ROWS {
+        return None;
+    }
+    let survey = Survey::new(summary, features);
+    let scale = Scale::of(&survey.profiles)?;
+    let columns = |wanted: &dyn Fn(&Profile) -> bool| {
+        let all = survey.profiles.iter().filter(|p| wanted(p)).map(|p| scale.column(p));
+        Vec::from_iter(all.filter(|column| column.factor < 1.0 || column.centre != 0.0))
+    };
+    let norms = survey.norms(&[]).zip(survey.norms(&columns(&|p| p.exceeds(scale.usual_size))));
+    let halved = norms.filter(|(before, after)| *before > 2.0 * after).count();
+    if halved as f64 * survey.row_weight() < WORTHWHILE_SHARE * summary.rows() as f64 {
+        return None;
+    }
+    // Once any column is rescaled, it costs nothing to centre every one that can be.
+    let columns = columns(&|p| p.exceeds(scale.usual_size) || p.centre != 0.0);
+    let rescaler = Rescaler::new(&columns);
+    let missing = |column: &Column| summary.rows().saturating_sub(survey.rows_with(column.feature));
+    Some(Rescaling {
+        typical_norm: survey.typical_norm(&columns),
+        filled_nonzeros: rescaler.filled().iter().map(missing).fold(0, u64::saturating_add),
+        columns,
+    })
+}
+
+/// The sample, column by column.
+struct Survey<'a> {
+    summary: &'a Summary,
+    /// By key, for the features that are kept.
+    numbers: HashMap<u64, u32>,
+    /// In feature order.
+    profiles: Vec<Profile>,
+}
+
+impl<'a> Survey<'a> {
+    fn new(summary: &'a Summary, features: impl Iterator<Item = (u64, u64)>) -> Self {
+        let mut cells = Vec::from_iter(summary.sample.rows.iter().flat_map(SampledRow::nonzeros));
+        cells.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+        let by_key: HashMap<_, _> =
+            cells.chunk_by(|a, b| a.0 == b.0).map(|cells| (cells[0].0, cells)).collect();
+        let (mut numbers, mut profiles) = (HashMap::default(), Vec::new());
+        for (feature, (key, rows)) in (0..).zip(features) {
+            if let Some(cells) = by_key.get(&key) {
+                let values = Vec::from_iter(cells.iter().map(|&(_, value)| f64::from(value)));
+                numbers.insert(key, feature);
+                profiles.push(Profile::new(feature, rows, summary.rows(), &values));
+            }
+        }
+        Self { summary, numbers, profiles }
+    }
+
+    /// How many rows a sampled one stands for.
+    fn row_weight(&self) -> f64 {
+        self.summary.sample.offered as f64 / self.summary.sample.rows.len() as f64
+    }
+
+    fn rows_with(&self, feature: u32) -> u64 {
+        self.profiles[self.profiles.partition_point(|profile| profile.feature < feature)].rows
+    }
+
+    /// Each sampled row's `‖x‖²`, were these columns rescaled.
+    fn norms(&self, columns: &[Column]) -> impl Iterator<Item = f64> + use<'_, 'a> {
+        let rescaler = Rescaler::new(columns);
+        self.summary.sample.rows.iter().map(move |row| {
+            let known = row.nonzeros().filter_map(|(key, x)| Some((*self.numbers.get(&key)?, x)));
+            let (mut features, mut values) = known.unzip();
+            rescaler.apply(&mut features, &mut values);
+            values.iter().map(|&value| f64::from(value) * f64::from(value)).sum()
+        })
+    }
+
+    /// The median, counting the rows of unit length, which were never offered to the sample.
+    fn typical_norm(&self, columns: &[Column]) -> f32 {
+        let rows: f64 = self.summary.norms.values().map(|&rows| rows as f64).sum();
+        let sampled = self.norms(columns).filter(|&norm| norm > 0.0);
+        let mut norms = Vec::from_iter(sampled.map(|norm| (norm, self.row_weight())));
+        norms.push((1.0, rows - self.summary.sample.offered as f64));
+        norms.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let mut left = norms.iter().map(|&(_, rows)| rows).sum::<f64>() / 2.0;
+        let median = norms.iter().find(|&&(_, rows)| {
+            left -= rows;
+            left <= 0.0
+        });
+        median.map_or(1.0, |&(norm, _)| norm.min(1e38) as f32)
+    }
 }
 
 /// What the sample says of one column.
 struct Profile {
     feature: u32,
+    /// How many of all the rows have it, and what share that is.
+    rows: u64,
     density: f64,
+    /// The root mean square of its non-zeros.
     size: f64,
-    centre: f64,
+    /// Its mean if it is dense, and otherwise zero.
+    centre: f32,
+    /// Its size once it is centred.
     spread: f64,
-    constant: bool,
-}
-
-fn clipped_rms(values: &[f32], centre: f64, zeros: f64) -> f64 {
-    let mut squares: Vec<f64> = values.iter().map(|&v| (f64::from(v) - centre).powi(2)).collect();
-    squares.sort_unstable_by(f64::total_cmp);
-    let top = squares[((squares.len() - 1) as f64 * knob("CLIP", 0.99)) as usize];
-    let mean = squares.iter().map(|s| s.min(top)).sum::<f64>() / squares.len() as f64;
-    (mean * (1.0 - zeros) + centre * centre * zeros).sqrt()
 }
 
 impl Profile {
-    fn new(feature: u32, density: f64, values: &[f32]) -> Self {
-        let size = clipped_rms(values, 0.0, 0.0);
-        let mut sorted = values.to_vec();
-        sorted.sort_unstable_by(f32::total_cmp);
-        let (lo, hi) = (sorted[sorted.len() / 100], sorted[sorted.len() - 1 - sorted.len() / 100]);
-        let mean = sorted.iter().map(|v| f64::from(v.clamp(lo, hi))).sum::<f64>() / values.len() as f64;
-        let dense = density >= knob("DENSE", 0.875);
-        let centre = if dense { f64::from((mean * density) as f32) } else { 0.0 };
-        let spread = if dense { clipped_rms(values, centre, 1.0 - density) } else { size };
-        Self { feature, density, size, centre, spread: spread.max(size / 4096.0), constant: spread < size / 4096.0 }
+    /// `values` are ascending.
+    fn new(feature: u32, rows: u64, all_rows: u64, values: &[f64]) -> Self {
+        let (density, size) = (rows as f64 / all_rows as f64, mean_square(values, 0.0).sqrt());
+        if density < DENSE_SHARE {
+            return Self { feature, rows, density, size, centre: 0.0, spread: size };
+        }
+        let outliers = (values.len() as f64 * OUTLIER_SHARE) as usize;
+        let (low, high) = (values[outliers], values[values.len() - 1 - outliers]);
+        let sum: f64 = values.iter().map(|value| value.clamp(low, high)).sum();
+        let centre = density * sum / values.len() as f64;
+        let variance = density * mean_square(values, centre) + (1.0 - density) * centre * centre;
+        let spread = variance.sqrt().max(size * LEAST_SPREAD);
+        Self { feature, rows, density, size, centre: centre as f32, spread }
     }
+
+    fn exceeds(&self, usual_size: f64) -> bool {
+        self.size > usual_size * if self.density > FREQUENT_SHARE { 2.0 } else { 4.0 }
+    }
+
+    /// What it adds to the mean `‖x‖²`, once it is centred.
     fn energy(&self) -> f64 {
         self.spread * self.spread * if self.centre == 0.0 { self.density } else { 1.0 }
     }
 }
 
-/// The columns to rescale, and `q` once they are. `counts` are by feature number.
-pub(crate) fn choose(summary: &Summary, numbers: &KeyMap, count: impl Fn(u32) -> u64) -> Option<(Vec<Column>, f32)> {
-    let sample: &Sample = &summary.sample;
-    let rows: Vec<(Vec<u32>, Vec<f32>)> = sample.rows.iter().map(|row| {
-        row.keys.iter().zip(row.values()).filter_map(|(&k, &v)| Some((numbers.get(k).checked_sub(1)?, v))).unzip()
-    }).collect();
-    let mut cells: Vec<(u32, f32)> = rows.iter().flat_map(|(f, v)| f.iter().copied().zip(v.iter().copied())).collect();
-    cells.sort_by_key(|c| c.0);
-    let profiles: Vec<_> = cells.chunk_by(|a, b| a.0 == b.0).map(|c| {
-        Profile::new(c[0].0, count(c[0].0) as f64 / summary.rows() as f64, &c.iter().map(|c| c.1).collect::<Vec<_>>())
-    }).collect();
-    let mut spreads: Vec<_> = profiles.iter().filter(|p| !p.constant).map(|p| p.spread).collect();
-    spreads.sort_unstable_by(f64::total_cmp);
-    let level = *spreads.get((spreads.len().saturating_sub(1) as f64 * knob("QUANT", 0.5)) as usize)?;
-    let top = profiles.iter().filter(|p| p.spread <= level).map(Profile::energy).fold(0.0, f64::max);
-    let out = |p: &Profile| p.size > level * if p.density > 1.0 / 32.0 { knob("THRESH", 2.0) } else { knob("RARE", 4.0) };
-    let rest: f64 = profiles.iter().filter(|p| !out(p)).map(Profile::energy).sum();
-    let n: f64 = profiles.iter().filter(|p| out(p)).map(|p| p.density).sum();
-    let top = (top * knob("ENERGY", 1.0)).max(rest * knob("EACH", 0.05).min(knob("ALL", 0.5) / n));
-    let columns: Vec<_> = profiles.iter().filter(|p| out(p) || p.centre != 0.0 && knob("CENTREALL", 1.0) > 0.0).map(|p| {
-        let wanted = if !out(p) { 1.0 } else { (knob("TARGET", 1.0) * level / p.spread).min((top / p.energy()).sqrt()) };
-        let factor = f32::from_bits((((wanted * std::f64::consts::SQRT_2).clamp(1e-19, 1.0)) as f32).to_bits() & 0x7f80_0000);
-        Column { feature: p.feature, centre: p.centre as f32, factor }
-    }).filter(|c| c.factor < 1.0 || c.centre != 0.0).collect();
-    let rescaler = Rescaler::new(&columns);
-    let norm = |v: &[f32]| v.iter().map(|&v| f64::from(v).powi(2)).sum::<f64>().max(1e-37);
-    let (mut gain, mut norms) = (0.0, vec![]);
-    for (mut f, mut v) in rows {
-        let before = norm(&v);
-        rescaler.apply(&columns, &mut f, &mut v);
-        norms.push(norm(&v));
-        gain += f64::from(u8::from(ln(before / norm(&v)) > 0.69));
-    }
-    let share = sample.offered as f64 / summary.rows() as f64;
-    gain *= share / norms.len() as f64;
-    norms.sort_unstable_by(f64::total_cmp);
-    let q = if share < 0.5 { 1.0 } else { norms[norms.len() / 2] };
-    if knob("SHOW", 0.0) > 0.0 { eprintln!("level {level:.3} top {top:.4} gain {gain:.3} q {q:.3} columns {} {:?}", columns.len(), &columns[..columns.len().min(2)]); }
-    (gain > knob("GAIN", 0.0)).then_some((columns, q as f32))
+fn mean_square(values: &[f64], centre: f64) -> f64 {
+    let mut squares = Vec::from_iter(values.iter().map(|v| (v - centre) * (v - centre)));
+    squares.sort_unstable_by(f64::total_cmp);
+    let limit = quantile(&squares, 1.0 - OUTLIER_SHARE);
+    squares.iter().map(|square| square.min(limit)).sum::<f64>() / squares.len() as f64
 }
 
-/// Turns rows into what example blocks hold.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Rescaler {
-    /// One more than each feature's place among the columns.
-    places: KeyMap,
-    /// The columns up to here are given to every row, since a missing value is not at the centre.
-    filled: usize,
+fn quantile(ascending: &[f64], share: f64) -> f64 {
+    ascending[((ascending.len() - 1) as f64 * share) as usize]
 }
 
-impl Rescaler {
-    pub fn new(columns: &[Column]) -> Self {
-        let places = columns.iter().enumerate().map(|(i, c)| (c.feature.into(), i as u32 + 1));
-        let filled = columns.iter().rposition(|column| column.centre != 0.0).map_or(0, |i| i + 1);
-        Self { places: KeyMap::from_pairs(places), filled }
+/// What large columns are brought down to.
+struct Scale {
+    usual_size: f64,
+    /// A column that most rows have is learnt from far more often than a word, so it is made
+    /// smaller than one.
+    most_energy: f64,
+}
+
+impl Scale {
+    fn of(profiles: &[Profile]) -> Option<Self> {
+        let varied = profiles.iter().filter(|p| p.spread > p.size * LEAST_SPREAD);
+        let mut spreads = Vec::from_iter(varied.map(|profile| profile.spread));
+        spreads.sort_unstable_by(f64::total_cmp);
+        let usual_size = (!spreads.is_empty()).then(|| usual_size(&spreads))?;
+
+        let (large, rest): (Vec<_>, Vec<_>) = profiles.iter().partition(|p| p.exceeds(usual_size));
+        let large_in_a_row: f64 = large.iter().map(|profile| profile.density).sum();
+        let share = SHARE_OF_EACH.min(SHARE_OF_ALL / large_in_a_row);
+        let allowance = share * rest.iter().map(|profile| profile.energy()).sum::<f64>();
+        // Where all columns are dense, the large ones need only be made like the small ones.
+        let small = profiles.iter().filter(|profile| profile.spread <= usual_size);
+        Some(Self { usual_size, most_energy: small.map(Profile::energy).fold(allowance, f64::max) })
     }
 
-    pub fn filled(&self) -> usize {
-        self.filled
-    }
-
-    pub fn apply(&self, columns: &[Column], features: &mut Vec<u32>, values: &mut Vec<f32>) {
-        if columns.is_empty() {
-            return;
-        }
-        let (given, mut kept) = (features.len(), 0);
-        features.extend(columns[..self.filled].iter().map(|column| column.feature));
-        values.extend(columns[..self.filled].iter().map(|column| column.rescale(0.0)));
-        for i in 0..given {
-            let place = (self.places.get(features[i].into()) as usize).checked_sub(1);
-            let value = place.map_or(values[i], |place| columns[place].rescale(values[i]));
-            if let Some(place) = place.filter(|&place| place < self.filled) {
-                values[given + place] = value;
-            } else {
-                (features[kept], values[kept]) = (features[i], value);
-                kept += 1;
+    fn column(&self, profile: &Profile) -> Column {
+        let wanted = match profile.exceeds(self.usual_size) {
+            true => {
+                (self.usual_size / profile.spread).min((self.most_energy / profile.energy()).sqrt())
             }
-        }
-        features.drain(kept..given);
-        values.drain(kept..given);
+            false => 1.0,
+        };
+        // Clearing the mantissa then gives the nearest power of two.
+        let raised = (wanted * SQRT_2).clamp(LEAST_FACTOR, 1.0) as f32;
+        let factor = f32::from_bits(raised.to_bits() & 0x7f80_0000);
+        Column { feature: profile.feature, centre: profile.centre, factor }
     }
+}
+
+/// The median column's, unless most columns are large and would drown a few, such as flags. It is
+/// never lowered under 1 for them: at any usual `C` the penalty leaves smaller ones little to say.
+fn usual_size(spreads: &[f64]) -> f64 {
+    let (small, median) = (quantile(spreads, 0.1), quantile(spreads, 0.5));
+    if median > 8.0 * small { small.max(1.0).min(median) } else { median }
 }

@@ -24,6 +24,7 @@ mod part;
 mod piece;
 mod read;
 mod record;
+mod rescaler;
 mod row;
 mod s3;
 mod sample;

@@ -12,13 +12,13 @@ const SAMPLE_BYTES: usize = 3 << 19;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct SampledRow {
     hash: u64,
-    pub keys: Vec<u64>,
+    keys: Vec<u64>,
     value_bits: Vec<u32>,
 }
 
 impl SampledRow {
-    pub fn values(&self) -> &[f32] {
-        cast_slice(&self.value_bits)
+    pub fn nonzeros(&self) -> impl Iterator<Item = (u64, f32)> {
+        self.keys.iter().copied().zip(self.value_bits.iter().copied().map(f32::from_bits))
     }
 
     fn memory_bytes(&self) -> usize {
@@ -39,7 +39,11 @@ impl Sample {
         self.offered += 1;
         let hash = xxh3_64_with_seed(cast_slice(values), xxh3_64(cast_slice(keys)));
         if !self.is_full() || self.rows.last().is_some_and(|last| hash <= last.hash) {
-            self.insert(SampledRow { hash, keys: keys.into(), value_bits: cast_slice(values).into() });
+            self.insert(SampledRow {
+                hash,
+                keys: keys.into(),
+                value_bits: cast_slice(values).into(),
+            });
         }
     }
 
@@ -49,7 +53,7 @@ impl Sample {
         other.rows.into_iter().for_each(|row| self.insert(row));
     }
 
-    pub fn is_full(&self) -> bool {
+    fn is_full(&self) -> bool {
         self.bytes >= SAMPLE_BYTES
     }
 
@@ -58,10 +62,7 @@ impl Sample {
     }
 
     pub fn is_sound(&self) -> bool {
-        let is_whole = |row: &SampledRow| {
-            row.keys.len() == row.values().len() && row.values().iter().all(|v| v.is_finite())
-        };
-        self.rows.iter().all(is_whole)
+        self.rows.iter().flat_map(SampledRow::nonzeros).all(|(_, x)| x.is_finite() && x != 0.0)
             && self.rows.iter().map(SampledRow::memory_bytes).sum::<usize>() == self.bytes
     }
 
@@ -92,7 +93,7 @@ mod tests {
             let mut sample = Sample::default();
             for row in rows.map(|row| row % 3000) {
                 let keys = Vec::from_iter(0..1 << (mix(row) % 12));
-                sample.offer(&keys, &vec![row as f32; keys.len()]);
+                sample.offer(&keys, &vec![row as f32 + 1.0; keys.len()]);
             }
             sample
         };

@@ -106,7 +106,7 @@ pub fn assemble<'a>(
     }
 
     let mut block = ExampleBlockBuilder::new(shape.features);
-    block.reserve(rows.len(), nonzeros + catalogue.most_filled(rows.len()));
+    block.reserve(rows.len(), nonzeros + rows.len() * catalogue.rescaler().filled().len());
     let (mut features, mut values) = (Vec::new(), Vec::new());
     for (i, &(_, mut start)) in rows.iter().enumerate() {
         record::prefetch(rows.get(i + AHEAD_ROWS).map_or(&[], |&(_, start)| start));
@@ -118,7 +118,7 @@ pub fn assemble<'a>(
         if !(known && finite && class < shape.classes && (0.0..f32::MAX).contains(&row.weight)) {
             return Err(foreign_rows());
         }
-        catalogue.rescale(&mut features, &mut values);
+        catalogue.rescaler().apply(&mut features, &mut values);
         block.push(class, row.weight, &features, &values);
     }
     Ok(block.finish())

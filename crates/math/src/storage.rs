@@ -71,7 +71,10 @@ impl Form {
             rescale(floats, scale, spacing, key);
             *peak = floats.iter().fold(*peak, |peak, weight| peak.max(weight.abs()));
             if *peak <= MAX_COUNT * spacing {
-                return counts.iter_mut().zip(&*floats).for_each(|(n, w)| *n = (w / spacing) as i16);
+                return counts
+                    .iter_mut()
+                    .zip(&*floats)
+                    .for_each(|(n, w)| *n = (w / spacing) as i16);
             }
             widen(weights, spacing);
             *self = Self::Floats;

@@ -25,7 +25,10 @@ pub struct Column {
 
 impl Column {
     pub fn is_sound(&self, shape: Shape) -> bool {
-        self.feature < shape.features && self.centre.is_finite() && self.factor > 0.0 && self.factor <= 1.0
+        self.feature < shape.features
+            && self.centre.is_finite()
+            && self.factor > 0.0
+            && self.factor <= 1.0
     }
 
     /// What an example block holds in place of `value`.

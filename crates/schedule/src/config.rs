@@ -7,7 +7,7 @@ use rotamax_math::MAX_WIDTH;
 use serde::{Deserialize, Serialize};
 
 /// The version of the arithmetic. Any change to the bits of any model needs a new one.
-pub const RECIPE: u32 = 1;
+pub const RECIPE: u32 = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -67,7 +67,10 @@ impl Config {
             if holds { Ok(()) } else { Err(Error::bad_input(problem)) }
         };
         let Self { epochs, c, step, recipe, .. } = *self;
-        check(recipe == RECIPE, format!("this build has recipe {RECIPE}, not recipe {recipe}"))?;
+        check(
+            (1..=RECIPE).contains(&recipe),
+            format!("this build has recipe {RECIPE}, not recipe {recipe}"),
+        )?;
         check(
             (1..=1_000_000).contains(&epochs),
             format!("epochs is {epochs}; it must be from 1 to 1000000"),

@@ -5,8 +5,9 @@ use rotamax_math::{FeatureNumber, Form, Rates, Rows, Tile, hash_words, ln, suit_
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClassBlock, ClassWeight, Column, Config, DataStats, ExampleBlock, Kernel, Layout, Normalizer, Shape,
-    Tally, class_block::Parts, columns, example_block::AnyRows, packed::MAX_BLOCK_BYTES, shape::label_key,
+    ClassBlock, ClassWeight, Column, Config, DataStats, ExampleBlock, Kernel, Layout, Normalizer,
+    Shape, Tally, class_block::Parts, columns, example_block::AnyRows, packed::MAX_BLOCK_BYTES,
+    shape::label_key,
 };
 
 /// The default `C` for rows of unit length.
@@ -84,6 +85,7 @@ impl Schedule {
     pub fn new(config: &Config, stats: &DataStats) -> Result<Self> {
         config.validate()?;
         check_stats(stats)?;
+        check_recipe(config, stats)?;
         let layout = Layout::new(config, stats.shape);
         if layout.block_buffer_bytes > MAX_BLOCK_BYTES {
             return Err(Error::no_room("a class block would be over 16 GiB; lower block_width"));
@@ -224,9 +226,7 @@ impl Schedule {
             spacing,
             tallies,
         });
-        if std::env::var_os("NOREFUND").is_none() {
         columns::refund_penalty(&self.columns, block, block.header.scale / scale_before, key);
-        }
     }
 
     /// Whether a lap reads each weight often enough to be worth turning it into a count and back.
@@ -315,6 +315,17 @@ fn check_stats(stats: &DataStats) -> Result<()> {
     } else {
         Ok(())
     }
+}
+
+/// Recipe 2 added the rescaling of columns. On all other data it gives recipe 1's bits.
+fn check_recipe(config: &Config, stats: &DataStats) -> Result<()> {
+    if config.recipe == 1 && !stats.columns.is_empty() {
+        return Err(Error::bad_input(
+            "the data has columns that are out of scale, for which this build has recipe 2, not \
+             recipe 1; train again with recipe 2, or use the build that had recipe 1",
+        ));
+    }
+    Ok(())
 }
 
 /// What the configuration multiplies each class's sample weights by.

@@ -4,7 +4,10 @@ use rotamax_base::Digest;
 use rotamax_math::mix;
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, example_block::{HEADER_BYTES, ROW_BYTES, feature_bytes}};
+use crate::{
+    Column,
+    example_block::{HEADER_BYTES, ROW_BYTES, feature_bytes},
+};
 
 const TARGET_BLOCK_BYTES: u64 = 3 << 20;
 const MAX_EXAMPLE_BLOCKS: u64 = 4096;
