@@ -7,7 +7,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 from conftest import command
-from sklearn.datasets import dump_svmlight_file, load_digits
+from scipy.special import softmax
+from sklearn.datasets import dump_svmlight_file, load_digits, load_iris, load_wine
 from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import log_loss
 from sklearn.utils.class_weight import compute_sample_weight
@@ -32,6 +33,17 @@ def test_a_long_run_reaches_scikit_learns_objective(tmp_path):
     command("train", data, "-C", 1, "--epochs", 2000, "--threads", 1, "--out", model)
     best = converged(X, y, 1, np.ones(len(y)))
     assert command("evaluate", model, data)["objective"] == pytest.approx(best, rel=1e-3)
+
+
+@pytest.mark.parametrize(("load", "allowance"), [(load_iris, 0.005), (load_wine, 0.06)])
+def test_unscaled_columns_reach_it_too_with_coefficients_in_their_units(load, allowance):
+    X, y = load(return_X_y=True)
+    ours = SoftmaxClassifier(C=1, epochs=100).fit(X, y)
+    best = LogisticRegression(C=1, solver="newton-cg", tol=1e-9, max_iter=5000).fit(X, y)
+    found, wanted = (objective(model, X, y, 1, np.ones(len(y))) for model in (ours, best))
+    assert found == pytest.approx(wanted, rel=allowance)
+    by_hand = softmax(X @ ours.coef_.T + ours.intercept_, axis=1)
+    assert by_hand == pytest.approx(ours.predict_proba(X), abs=1e-4)
 
 
 def test_weights_mean_what_they_mean_in_scikit_learn(catalogue):
@@ -107,3 +119,12 @@ def test_awkward_rows_need_no_tuning(wordnet, plain_top1, spoil, allowance, tmp_
     found = top1(tmp_path / "spoilt.svm", wordnet / "test.svm", "-C", 30)
     print(f"top-1 is {found:.2%}, against {plain_top1:.2%}")
     assert abs(found - plain_top1) < allowance
+
+
+def test_a_raw_price_beside_the_words_needs_no_tuning(wordnet, plain_top1, tmp_path):
+    random = np.random.default_rng(0)
+    for name in ("train.svm", "test.svm"):
+        lines = (wordnet / name).read_text().splitlines()
+        priced = (f"{line} 99999:{random.lognormal(2, 1):.2f}\n" for line in lines)
+        (tmp_path / name).write_text("".join(priced))
+    assert top1(tmp_path / "train.svm", tmp_path / "test.svm") > plain_top1 - 0.01

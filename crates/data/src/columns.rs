@@ -13,7 +13,7 @@ use crate::{Summary, rescaler::Rescaler, sample::SampledRow};
 /// Fewer rows say too little about a column.
 const LEAST_SAMPLE_ROWS: usize = 16;
 /// This share of a column's values count as no more extreme than the next one.
-const OUTLIER_SHARE: f64 = 0.01;
+const OUTLIER_SHARE: f64 = 0.001;
 /// A column can be centred if this share of the rows have it. The others must then be given it.
 const DENSE_SHARE: f64 = 0.875;
 /// A column is out of scale at twice the usual size if this share of the rows have it. A rarer
@@ -28,6 +28,8 @@ const WORTHWHILE_SHARE: f64 = 0.005;
 /// could not be much larger, or they and the intercepts would cancel beyond an `f32`'s precision.
 const LEAST_SPREAD: f64 = 1.0 / 4096.0;
 const LEAST_FACTOR: f64 = 1e-19;
+/// Each rescaled column costs every tile about as much as a few non-zeros do.
+const MOST_GUESSES: usize = 1 << 15;
 
 pub(crate) struct Rescaling {
     pub columns: Vec<Column>,
@@ -40,12 +42,12 @@ pub(crate) struct Rescaling {
 /// `features` has the key of each feature in turn, and the number of rows that have it.
 pub(crate) fn choose(
     summary: &Summary,
-    features: impl Iterator<Item = (u64, u64)>,
+    features: impl Iterator<Item = (u64, u64)> + Clone,
 ) -> Option<Rescaling> {
     if summary.sample.rows.len() < LEAST_SAMPLE_ROWS {
         return None;
     }
-    let survey = Survey::new(summary, features);
+    let survey = Survey::new(summary, features.clone());
     let scale = Scale::of(&survey.profiles)?;
     let columns = |wanted: &dyn Fn(&Profile) -> bool| {
         let all = survey.profiles.iter().filter(|p| wanted(p)).map(|p| scale.column(p));
@@ -57,7 +59,9 @@ pub(crate) fn choose(
         return None;
     }
     // Once any column is rescaled, it costs nothing to centre every one that can be.
-    let columns = columns(&|p| p.exceeds(scale.usual_size) || p.centre != 0.0);
+    let mut columns = columns(&|p| p.exceeds(scale.usual_size) || p.centre != 0.0);
+    columns.extend(survey.guess_unseen(&columns, features));
+    columns.sort_unstable_by_key(|column| column.feature);
     let rescaler = Rescaler::new(&columns);
     let missing = |column: &Column| summary.rows().saturating_sub(survey.rows_with(column.feature));
     Some(Rescaling {
@@ -100,6 +104,29 @@ impl<'a> Survey<'a> {
 
     fn rows_with(&self, feature: u32) -> u64 {
         self.profiles[self.profiles.partition_point(|profile| profile.feature < feature)].rows
+    }
+
+    /// Columns of one kind usually have neighbouring indices. So a rare one that the sample missed
+    /// is taken to be large if it lies between two sparse ones that are.
+    fn guess_unseen(
+        &self,
+        columns: &[Column],
+        features: impl Iterator<Item = (u64, u64)>,
+    ) -> Vec<Column> {
+        let factor_of = |feature: u32| {
+            let place = columns.binary_search_by_key(&feature, |column| column.feature).ok();
+            place.map(|i| columns[i]).filter(|it| it.centre == 0.0).map_or(1.0, |it| it.factor)
+        };
+        let mut seen = Vec::from_iter(self.numbers.iter().map(|(&key, &f)| (key, factor_of(f))));
+        seen.sort_unstable_by_key(|&(key, _)| key);
+        let guess = |(feature, (key, rows)): (u32, (u64, u64))| {
+            let after = seen.binary_search_by_key(&key, |&(key, _)| key).err()?;
+            let neighbours = seen[after.saturating_sub(1)..].iter().take(2);
+            let factor = neighbours.map(|&(_, factor)| factor).reduce(f32::max)?;
+            let is_rare = (rows as f64) < FREQUENT_SHARE * self.summary.rows() as f64;
+            (is_rare && factor < 1.0).then_some(Column { feature, centre: 0.0, factor })
+        };
+        (0..).zip(features).filter_map(guess).take(MOST_GUESSES).collect()
     }
 
     /// Each sampled row's `‖x‖²`, were these columns rescaled.

@@ -136,3 +136,22 @@ fn a_warm_start_outlives_its_parents_job_a_restart_and_the_loss_of_its_own_weigh
     });
     assert_same_files(&cluster.path("rebuilt"), &cluster.path("reference"));
 }
+
+#[test]
+fn columns_that_are_out_of_scale() {
+    // More rows than the summary's sample holds, in parts that different nodes parse.
+    let synth = "--rows 20000 --features 900 --classes 20 --nnz 12 --parts 5";
+    let cluster = Cluster::start(synth, 3, "--memory 96MiB");
+    for part in files_under(&cluster.path("data/train")) {
+        let priced = |line: &str| format!("{line} 1001:{}\n", 100 + line.len() % 7 * 30);
+        let text: String = fs::read_to_string(&part).unwrap().lines().map(priced).collect();
+        fs::write(part, text).unwrap();
+    }
+    let job = "data/train --epochs 3 --block-width 4";
+    let reference = cluster.reference(job, "reference");
+    assert!(cluster.json("evaluate reference data/train")["top1"].as_f64() > Some(0.7));
+    let done = cluster.json(&format!("submit {job} --rings 1 --wait"));
+    assert_eq!(done["fingerprint"], reference);
+    cluster.text(&format!("export {} --out exported", done["job"]));
+    assert_same_files(&cluster.path("exported"), &cluster.path("reference"));
+}

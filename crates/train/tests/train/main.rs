@@ -1,6 +1,7 @@
 //! The one-machine trainer, held to the reference.
 
 mod audit;
+mod columns;
 mod destination;
 mod resume;
 mod rows;

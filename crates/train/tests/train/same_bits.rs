@@ -20,7 +20,7 @@ fn machines() -> Vec<Machine> {
 }
 
 /// Returns the fingerprint, which every machine must share with the reference, as it must the losses.
-fn train_every_way(bench: &Bench, config: &Config) -> String {
+pub fn train_every_way(bench: &Bench, config: &Config) -> String {
     // A model with a NaN or an infinity in it cannot be saved.
     let reference =
         bench.train(config, &Options { reference: true, ..bench.saving("model") }).unwrap();
@@ -130,7 +130,10 @@ fn weights_that_outgrow_their_counts_keep_their_bits() {
 
 #[test]
 fn handing_a_block_on_after_every_tile_changes_nothing() {
-    let bench = Bench::of(&synth_text(3000, 100, 70));
+    assert_handing_on_changes_nothing(&Bench::of(&synth_text(3000, 100, 70)));
+}
+
+pub fn assert_handing_on_changes_nothing(bench: &Bench) {
     let data = rotamax_data::ingest(&bench.data, &Default::default()).unwrap();
     for c in [None, Some(0.1)] {
         let config = Config { c, block_width: Some(32), ..Config::default() };
