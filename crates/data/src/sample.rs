@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 /// A row is kept if the distinct rows with smaller hashes take less than this.
 const SAMPLE_BYTES: usize = 3 << 19;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SampledRow {
     hash: u64,
     keys: Vec<u64>,
@@ -27,6 +27,7 @@ impl SampledRow {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "Stored", try_from = "Stored")]
 pub(crate) struct Sample {
     /// How many rows it stands for.
     pub offered: u64,
@@ -61,11 +62,6 @@ impl Sample {
         self.bytes
     }
 
-    pub fn is_sound(&self) -> bool {
-        self.rows.iter().flat_map(SampledRow::nonzeros).all(|(_, x)| x.is_finite() && x != 0.0)
-            && self.rows.iter().map(SampledRow::memory_bytes).sum::<usize>() == self.bytes
-    }
-
     fn insert(&mut self, row: SampledRow) {
         let bytes = row.memory_bytes();
         if self.rows.insert(row) {
@@ -77,6 +73,41 @@ impl Sample {
             self.rows.pop_last();
             self.bytes = without_last;
         }
+    }
+}
+
+/// A summary lies on disk beside its rows, so it should be small. Reversed, the bits of a round
+/// value make a short varint.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    offered: u64,
+    rows: Vec<Vec<(u64, u32)>>,
+}
+
+impl From<Sample> for Stored {
+    fn from(sample: Sample) -> Self {
+        let pairs = |row: SampledRow| {
+            row.keys.into_iter().zip(row.value_bits.into_iter().map(u32::reverse_bits)).collect()
+        };
+        Self { offered: sample.offered, rows: sample.rows.into_iter().map(pairs).collect() }
+    }
+}
+
+impl TryFrom<Stored> for Sample {
+    type Error = &'static str;
+
+    fn try_from(stored: Stored) -> Result<Self, Self::Error> {
+        let mut sample = Self::default();
+        for row in stored.rows {
+            let pairs =
+                row.into_iter().map(|(key, bits)| (key, f32::from_bits(bits.reverse_bits())));
+            let (keys, values): (Vec<_>, Vec<_>) = pairs.unzip();
+            if !values.iter().all(|value| value.is_finite() && *value != 0.0) {
+                return Err("a value is zero or not finite");
+            }
+            sample.offer(&keys, &values);
+        }
+        Ok(Self { offered: stored.offered, ..sample })
     }
 }
 
@@ -98,11 +129,12 @@ mod tests {
             sample
         };
         let whole = sample_of(&mut (0..6000));
-        assert!(whole.is_full() && whole.is_sound() && whole.rows.len() < 1000);
+        assert!(whole.is_full() && whole.rows.len() < 1000);
         for parts in [2, 7, 100] {
             let mut merged = Sample::default();
             for part in 0..parts {
-                merged.merge(sample_of(&mut (0..6000).rev().filter(|row| row % parts == part)));
+                let part = sample_of(&mut (0..6000).rev().filter(|row| row % parts == part));
+                merged.merge(postcard::from_bytes(&postcard::to_stdvec(&part).unwrap()).unwrap());
             }
             assert_eq!(merged, whole);
         }

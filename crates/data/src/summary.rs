@@ -90,9 +90,7 @@ impl Summary {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         let sound = |summary: &Self| {
             let names = if summary.numeric_rows == 0 { summary.features.len() } else { 0 };
-            summary.names.len() == names
-                && summary.features.is_sorted_by(|a, b| a.0 < b.0)
-                && summary.sample.is_sound()
+            summary.names.len() == names && summary.features.is_sorted_by(|a, b| a.0 < b.0)
         };
         let summary = postcard::from_bytes(bytes).ok().filter(sound);
         summary.ok_or_else(|| Error::damaged("the summary of the rows is damaged"))

@@ -66,7 +66,13 @@ fn rows_of(data: &Dataset) -> Vec<String> {
             if row.weight != 1.0 {
                 text += &format!("*{}", row.weight);
             }
-            for (feature, value) in row.nonzeros() {
+            let mut nonzeros = Vec::from_iter(row.nonzeros());
+            if !catalogue.stats().columns.is_empty() {
+                // Centred columns come last, and a value may be at the centre.
+                nonzeros.retain(|&(_, value)| value != 0.0);
+                nonzeros.sort_by_key(|&(feature, _)| catalogue.feature_keys()[feature as usize]);
+            }
+            for (feature, value) in nonzeros {
                 text += &format!(" {}:{value}", catalogue.feature_name(feature));
             }
             rows.push(text);

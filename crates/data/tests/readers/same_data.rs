@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use rotamax_data::{
-    CsrRows, IngestOptions, Parser, Piece, ReadOptions, Spill, ingest, ingest_rows,
+    Catalogue, CsrRows, IngestOptions, Parser, Piece, ReadOptions, Spill, ingest, ingest_rows,
     synth::{Spec, Synth},
 };
 
@@ -29,6 +29,18 @@ fn line(&(label, weight, ref pairs): &Row, before_weight: &str) -> String {
     format!("{label}{weight}{pairs}")
 }
 
+/// As an example block holds it, where the catalogue found columns out of scale.
+fn rescaled(row: &Row, catalogue: &Catalogue) -> Row {
+    let mut row = row.clone();
+    for column in &catalogue.stats().columns {
+        let index = catalogue.feature_keys()[column.feature as usize] as u32;
+        let value = row.2.entry(index).or_default();
+        *value = column.rescale(*value);
+    }
+    row.2.retain(|_, value| *value != 0.0);
+    row
+}
+
 /// Each value is spelled as the f64 that equals it, since that is what readers go through.
 fn libsvm(rows: &[Row]) -> String {
     let line = |(label, weight, pairs): &Row| {
@@ -47,9 +59,12 @@ proptest! {
         rows in any_rows(), per_file in 1..40_usize, piece_bytes in 1..900_u64, chunk_bytes in 0..400_usize
     ) {
         let whole = load_bytes("whole", libsvm(&rows));
-        let mut expected: Vec<_> = rows.iter().map(|row| line(row, "*")).collect();
+        let mut expected: Vec<_> = rows.iter().map(|row| line(&rescaled(row, whole.catalogue()), "*")).collect();
         expected.sort();
         prop_assert_eq!(rows_of(&whole), expected);
+        let shape = whole.catalogue().shape();
+        let stored = (0..shape.example_blocks).map(|i| whole.block(i).unwrap().nonzeros());
+        prop_assert_eq!(stored.sum::<u64>(), shape.nonzeros);
 
         let folder = Folder::new();
         for (i, rows) in rows.chunks(per_file).enumerate() {
