@@ -69,8 +69,7 @@ fn a_large_column_does_no_harm() {
         for (kind, extra) in [PRICE, HEAVY_TAIL, YEAR, SPARSE, MANY, MIXED].into_iter().enumerate()
         {
             let with = reached(extra);
-            println!("{kind} {with} {without}");
-            assert!(with < 1.2 * without, "kind {kind}, C = {c:?}: {with} against {without}");
+            assert!(with < 1.02 * without, "kind {kind}, C = {c:?}: {with} against {without}");
         }
     }
 }
@@ -90,7 +89,7 @@ fn the_bits_are_the_references_and_pinned() {
     let bench = beside_words(MIXED, 100);
     let found = [None, Some(0.1)]
         .map(|c| train_every_way(&bench, &Config { c, block_width: Some(16), ..epochs(10) }));
-    assert_eq!(found, ["", ""]);
+    assert_eq!(found, ["474f99aecdf5", "e9f1998bd362"]);
     assert_handing_on_changes_nothing(&bench);
 }
 
