@@ -6,8 +6,8 @@
 //! blocks-E/N          the packed class blocks of the last finished epoch
 //! ```
 //!
-//! Files are not synced, which would slow every epoch. They are all checked before a job resumes,
-//! so the worst that a power cut can do is to make the job start again.
+//! Files are synced only after a long epoch, since that would slow short ones. They are all checked
+//! before a job resumes, so the worst that a power cut can do otherwise is to make it start again.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -26,6 +26,9 @@ use serde::{Deserialize, Serialize};
 use crate::{EpochReport, at};
 
 const STATE: &str = "state.json";
+
+/// From this much work on, a checkpoint is synced before the one that it replaces is removed.
+const SECONDS_WORTH_SYNCING: f64 = 60.0;
 
 /// A checkpoint is of use only to the same job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,6 +54,7 @@ pub(crate) struct Checkpoint<'a> {
     identity: Identity,
     /// The epoch that `state.json` names, or 0 if there is none.
     saved_epoch: u32,
+    is_synced: bool,
     normalizer_checksums: Mutex<Vec<u32>>,
     block_checksums: Mutex<Vec<u32>>,
     _lock: File,
@@ -72,6 +76,7 @@ impl<'a> Checkpoint<'a> {
             data,
             identity,
             saved_epoch: 0,
+            is_synced: false,
             normalizer_checksums: Mutex::default(),
             block_checksums: Mutex::new(vec![0; class_blocks as usize]),
         };
@@ -80,6 +85,7 @@ impl<'a> Checkpoint<'a> {
             checkpoint.saved_epoch = saved.epochs.len() as u32;
             checkpoint.normalizer_checksums = saved.normalizer_checksums.into();
             epochs = saved.epochs;
+            checkpoint.is_synced = epochs.iter().any(|e| e.seconds >= SECONDS_WORTH_SYNCING);
         }
         checkpoint.remove_unsaved().map_err(at(&checkpoint.folder))?;
         Ok((checkpoint, epochs))
@@ -91,11 +97,7 @@ impl<'a> Checkpoint<'a> {
             tracing::warn!("an interrupted job had other data or options, so it is not resumed");
             return None;
         }
-        let epoch = saved.epochs.len() as u32;
-        let normalizers = (1..=epoch).map(|epoch| self.normalizers_path(epoch));
-        let blocks =
-            (0..self.block_checksums.lock().len() as u32).map(|b| self.block_path(epoch, b));
-        let paths: Vec<_> = normalizers.chain(blocks).collect();
+        let paths = self.files_of(saved.epochs.len() as u32);
         let found: io::Result<Vec<_>> = paths.par_iter().map(|path| checksum(path)).collect();
         if found.ok() != Some([&saved.normalizer_checksums[..], &saved.block_checksums].concat()) {
             tracing::warn!("the interrupted job's files are damaged, so it starts again");
@@ -165,7 +167,24 @@ impl<'a> Checkpoint<'a> {
         };
         let (draft, path) = (self.folder.join("state.new"), self.folder.join(STATE));
         let json = serde_json::to_vec(&saved).expect("its keys are strings");
-        fs::write(&draft, json).and_then(|()| fs::rename(&draft, &path)).map_err(at(&path))?;
+        fs::write(&draft, json).map_err(at(&path))?;
+        let seconds: f64 = epochs.iter().skip(self.saved_epoch as usize).map(|e| e.seconds).sum();
+        // Once one is safe from a power cut, so must be each that replaces it.
+        self.is_synced |= seconds >= SECONDS_WORTH_SYNCING;
+        if self.is_synced {
+            let mut paths = self.files_of(epochs.len() as u32);
+            paths.extend([
+                draft.clone(),
+                self.blocks_path(epochs.len() as u32),
+                self.folder.clone(),
+            ]);
+            paths.push(self.folder.join(".."));
+            paths.par_iter().try_for_each(|path| sync(path))?;
+        }
+        fs::rename(&draft, &path).map_err(at(&path))?;
+        if self.is_synced {
+            sync(&self.folder)?;
+        }
         let replaced = std::mem::replace(&mut self.saved_epoch, epochs.len() as u32);
         if replaced > 0 {
             // Freeing gigabytes of cached pages takes long enough to be worth all the threads.
@@ -195,6 +214,13 @@ impl<'a> Checkpoint<'a> {
             }
         }
         Ok(())
+    }
+
+    /// All that resuming after this epoch reads.
+    fn files_of(&self, epoch: u32) -> Vec<PathBuf> {
+        let normalizers = (1..=epoch).map(|epoch| self.normalizers_path(epoch));
+        let blocks = 0..self.block_checksums.lock().len() as u32;
+        normalizers.chain(blocks.map(|block| self.block_path(epoch, block))).collect()
     }
 
     fn normalizers_path(&self, epoch: u32) -> PathBuf {
@@ -227,6 +253,10 @@ fn lock(folder: &Path) -> Result<File> {
         // Where folders cannot be locked at all, it is better to train than to refuse.
         _ => Ok(handle),
     }
+}
+
+fn sync(path: &Path) -> Result<()> {
+    File::open(path).and_then(|file| file.sync_all()).map_err(at(path))
 }
 
 fn checksum(path: &Path) -> io::Result<u32> {

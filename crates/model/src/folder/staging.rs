@@ -80,7 +80,11 @@ impl Staging {
             fs::rename(&self.destination, self.workshop.join(OLD))?;
             fs::rename(&new, &self.destination)?;
         }
-        self.destination.parent().map_or(Ok(()), sync)
+        self.destination.parent().map_or(Ok(()), sync)?;
+        // The folders above may have been made for this model, which a power cut would lose with
+        // them. Those that were not may be unreadable, or on a file system that cannot sync.
+        self.destination.ancestors().skip(2).for_each(|folder| drop(sync(folder)));
+        Ok(())
     }
 
     fn restore_old(&self) -> io::Result<()> {
