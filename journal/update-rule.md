@@ -68,7 +68,8 @@ from 52.78 to 52.89, and the plain form above, with no lap starts at all, gave 0
 
 **Columns of very uneven scale.** One log-normal "price" column, with a median of 7, took top-1 on a
 split of WordNet from 50.9 to 11.8. It sets `q`, and the words then hardly move. A step for each feature
-would mend it, but the L2 factor could no longer be one number. It is documented and not fixed.
+would mend it, but the L2 factor could no longer be one number. Recipe 2 [mends it](columns.md),
+and the figures below are from before that.
 
 **Long runs on small, dense, noisy data can end slightly off.** Against L-BFGS:
 
