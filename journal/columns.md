@@ -95,7 +95,9 @@ It is now stored compactly, and admission books the summaries.
 
 - **A weak penalty takes many epochs,** rescaled or not: the digits, the long documents and the thousand columns.
   In the last, large rare columns are as good as unpenalised, and the optimum overfits badly.
-- **Wine stays 4% off,** and the Gaussian classes of [the update rule](update-rule.md) have no uneven column. WINE
+- **Wine stays 4% off,** and the Gaussian classes of [the update rule](update-rule.md) are
+  unchanged, having no uneven column. Of wine's gap of 0.0030, 0.0024 is the penalty on a vector that all classes share: the
+  drift described there. It changes no prediction, and removing it would take a sum across class blocks.
 - **Large rare columns at scattered indices,** as hashing gives, are found only if the sample has them.
 - **A column that over an eighth of the rows lack** is not centred. It does no harm, but a year then tells little.
 - **Dense rows of over 8,000 columns** are left alone, because under 16 of them fit in the sample.
