@@ -39,8 +39,9 @@ EXTRA_COLUMNS = {
     "year": lambda r, y: np.round(2010 + 5 * telling(r, y)),
     "sparse": lambda r, y: np.exp(5 + telling(r, y)) * (r.random((len(y), 1)) < 0.1),
     "standard": lambda r, y: telling(r, y, 3),
-    "twenty": lambda r, y: (3 + 0.2 * telling(r, y, 20) + r.normal(size=(len(y), 20)))
-    * np.logspace(0, 4, 20),
+    "twenty": lambda r, y: (
+        (3 + 0.2 * telling(r, y, 20) + r.normal(size=(len(y), 20))) * np.logspace(0, 4, 20)
+    ),
     "thousand": lambda r, y: one_of(r, y, 1000),
 }
 
