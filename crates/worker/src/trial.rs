@@ -31,7 +31,10 @@ impl Node {
         let normalizers = schedule.initial_normalizers(examples);
         let mut mass = vec![Tally::default(); examples.rows()];
         let weights = meters::weights_read(examples, &block);
-        let mut tile = || schedule.run_tile(1, &mut block, 0, examples, &normalizers, &mut mass);
+        // Not as a lap's first tile, which would change the units of rescaled columns each time.
+        let place = schedule.layout().lap(0).nth(1).unwrap_or(0);
+        let mut tile =
+            || schedule.run_tile(1, &mut block, place, examples, &normalizers, &mut mass);
         // The first one is slowed by page faults.
         tile();
         let began = self.runtime.now();
