@@ -59,7 +59,7 @@ length are not sampled at all, so tf-idf, text and `synth` pay nothing and can n
 
 ## What else was tried
 
-Each row changes one thing in KNOBS, where the choices are environment variables. F:
+Each row changes one thing in 069bd4a, where the choices are environment variables. F:
 
 | | Price | σ = 3 | Year | Twenty | Counts + price | Amounts | Iris | Wine | Cancer |
 |---|---|---|---|---|---|---|---|---|---|
