@@ -21,11 +21,13 @@ pub(crate) const TOP: u32 = 3;
 
 #[derive(Clone, Debug)]
 pub struct JobPlan {
-    /// These four make the data.
+    /// These five make the data.
     pub data_seed: u64,
     pub rows: u32,
     pub classes: u32,
     pub parts: u32,
+    /// For each row, besides the few that all rows share.
+    pub own_features: u32,
     pub seed: u64,
     pub epochs: u32,
     pub block_width: u32,
@@ -42,6 +44,7 @@ impl Default for JobPlan {
             rows: 48,
             classes: 12,
             parts: 2,
+            own_features: 0,
             seed: 0,
             epochs: 3,
             block_width: 2,
@@ -149,6 +152,9 @@ impl JobPlan {
             for feature in (0..FEATURES).filter(is_set) {
                 let value = 1 + (bits >> (32 + 2 * feature) & 3);
                 write!(line, " {}:{value}", feature + 1).expect("it is a string");
+            }
+            for feature in row * self.own_features..(row + 1) * self.own_features {
+                write!(line, " {}:1", FEATURES + 1 + u64::from(feature)).expect("it is a string");
             }
             line.push('\n');
         }

@@ -1,13 +1,15 @@
 //! Promise 5, and the nodes' budgets as the operating system sees them.
 
 use std::{
-    fs, thread,
+    fs,
+    process::Command,
+    thread,
     time::{Duration, Instant},
 };
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, MEDIUM, Scratch, eventually};
+use crate::harness::{Cluster, MEDIUM, Scratch, TINY, eventually};
 
 /// The options of `plan` for the data that this job was given.
 fn shape_of(status: &Value) -> String {
@@ -109,4 +111,82 @@ fn plan_cuts_a_roomy_cluster_into_rings_that_share_the_traffic() {
     assert_eq!(one["bytes_per_link"], one["weights_bytes"]);
     assert_eq!(many["bytes_per_link"], one["bytes_per_link"].as_u64().unwrap() / rings);
     assert!(many["epoch_seconds"].as_f64() < one["epoch_seconds"].as_f64());
+}
+
+/// Writes the rows of `data/train` as Parquet, with pyarrow's `options`.
+fn write_parquet(cluster: &Cluster, name: &str, options: &str) {
+    let script = format!(
+        "import glob, pyarrow as pa, pyarrow.parquet as pq
+rows = [line.split() for part in sorted(glob.glob('data/train/*')) for line in open(part)]
+lists = lambda kind, at: [[kind(pair.split(':')[at]) for pair in row[1:]] for row in rows]
+columns = dict(label=[row[0] for row in rows], indices=lists(int, 0), values=lists(float, 1))
+pq.write_table(pa.table(columns), '{name}', use_dictionary=False, {options})"
+    );
+    let wrote =
+        Command::new("python3").args(["-c", &script]).current_dir(cluster.path("")).status();
+    assert!(wrote.unwrap().success(), "python3 needs pyarrow; `make test` installs it");
+}
+
+#[test]
+fn parquet_is_read_within_a_nodes_memory_and_with_no_temporary_file() {
+    const LARGE_PAGES: &str = "data_page_size=1 << 30, max_rows_per_page=1 << 30";
+    let cluster = Cluster::start(MEDIUM, 2, "--memory 48MiB");
+    let reference = cluster.reference("data/train --epochs 1", "reference");
+    write_parquet(&cluster, "usual.parquet", "row_group_size=9000");
+    write_parquet(&cluster, "large.parquet", LARGE_PAGES);
+    let restart_with = |memory: &str| {
+        cluster.text("cluster down");
+        let mut up =
+            cluster.command(&format!("cluster up --dir cluster --nodes 2 --memory {memory}"));
+        assert!(up.env("TMPDIR", "/nowhere").output().unwrap().status.success());
+    };
+    let fingerprint =
+        |file| cluster.json(&format!("submit {file} --epochs 1 --wait"))["fingerprint"].take();
+
+    restart_with("48MiB");
+    assert_eq!(fingerprint("usual.parquet"), reference);
+    let refusal = cluster.error(3, "submit large.parquet");
+    assert!(refusal.contains("large.parquet") && refusal.contains("--memory"), "{refusal}");
+    assert!(cluster.nodes().iter().all(|node| node["state"] == "up"));
+    restart_with("96MiB");
+    assert_eq!(fingerprint("large.parquet"), reference);
+}
+
+#[test]
+fn one_file_whose_parsed_rows_fit_on_no_one_disk_is_trained() {
+    let synth = "--rows 150000 --features 4000 --classes 20 --nnz 40 --parts 1";
+    let cluster = Cluster::start(synth, 10, "--memory 96MiB --disk 28MiB --data-root data");
+    let gzip = Command::new("gzip").args(["-1", "-r"]).arg(cluster.path("data/train")).status();
+    assert!(gzip.unwrap().success());
+    let done = cluster.json("submit data/train --shared --epochs 1 --wait");
+    let plan = cluster.json(&format!("plan {} --nodes 10 --memory 96MiB", shape_of(&done)));
+    assert!(plan["data_bytes"].as_u64().unwrap() > 28 << 20, "{plan}");
+    assert_eq!(done["fingerprint"], cluster.reference("data/train --epochs 1", "reference"));
+}
+
+/// Every feature is in one row, and the weights outnumber the non-zeros by only just enough to be
+/// booked at half their dense size. A small step under no penalty made the most large weights.
+#[test]
+fn the_densest_job_that_is_booked_at_half_finishes_on_the_least_disk() {
+    const JOB: &str = "--step 0.01 --C 1e9 --block-width 8";
+    let scratch = Scratch::new();
+    let plan = |disk: u64| {
+        let shape = "--rows 8000 --nnz 8 --features 64000 --classes 80";
+        format!("plan {shape} {JOB} --nodes 2 --memory 96MiB --disk {disk}")
+    };
+    let booked = scratch.json(&plan(1 << 30));
+    let [peak, dense] =
+        ["peak_disk_bytes", "weights_bytes"].map(|key| booked[key].as_u64().unwrap());
+    let disk = peak.div_ceil(2);
+    scratch.error(3, &plan(disk - 1));
+    assert!(disk < 2 * dense, "two dense epochs must not fit");
+
+    let cluster = Cluster::start(TINY, 2, &format!("--memory 96MiB --disk {disk}"));
+    let row = |row: u32| {
+        let pairs: String = (1..=8).map(|at| format!(" {}:1", 8 * row + at)).collect();
+        format!("{}{pairs}\n", row % 80)
+    };
+    fs::write(cluster.path("sparse.svm"), (0..8000).map(row).collect::<String>()).unwrap();
+    let done = cluster.json(&format!("submit sparse.svm {JOB} --wait"));
+    assert_eq!(done["fingerprint"], cluster.reference(&format!("sparse.svm {JOB}"), "reference"));
 }

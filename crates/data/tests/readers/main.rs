@@ -8,8 +8,10 @@ mod same_data;
 mod text;
 
 use std::{
+    io::Read,
     io::Write,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use rotamax_base::{Digest, ErrorKind, Result};
@@ -82,13 +84,24 @@ fn rows_of(data: &Dataset) -> Vec<String> {
     rows
 }
 
+struct AtMost(u64);
+
+impl rotamax_data::Allowance for AtMost {
+    fn grow_to(&self, bytes: u64) -> Result<()> {
+        if bytes <= self.0 { Ok(()) } else { Err(rotamax_base::Error::no_room("no memory")) }
+    }
+}
+
 /// The four steps as a cluster takes them: through bytes, and merging in the reverse order.
 fn upload(path: &Path, piece_bytes: u64, chunk_bytes: usize, read: &ReadOptions) -> Result<Digest> {
     let pieces = cut_pieces(&list_parts(&[path])?, piece_bytes);
     let (mut chunks, mut summaries) = (Vec::new(), Vec::new());
     for piece in &pieces {
         let mut parse = |piece: &Piece| {
-            let mut parser = Parser::from_reader(piece, piece.open()?, read)?;
+            let mut sent = Vec::new();
+            piece.open()?.read_to_end(&mut sent)?;
+            let mut parser =
+                Parser::within(Arc::new(AtMost(u64::MAX)), piece, Some(Arc::new(sent)), read)?;
             while let Some(chunk) = parser.next_chunk(chunk_bytes)? {
                 chunks.push(chunk);
             }

@@ -1,11 +1,11 @@
 //! The files come from pyarrow, which `make test` installs.
 
-use std::{fs, process::Command};
+use std::{fs, process::Command, sync::Arc};
 
 use proptest::prelude::*;
 use rotamax_data::{Parser, Piece, ReadOptions, RowReader, cut_pieces, list_parts};
 
-use crate::{Folder, fuzz, gzip, load, load_with, upload};
+use crate::{AtMost, Folder, fuzz, gzip, load, load_with, upload};
 
 fn files() -> Folder {
     let folder = Folder::new();
@@ -37,7 +37,9 @@ fn every_shape_gives_the_same_data_as_text_does() {
         }
     }
     let disguised = folder.write("no-extension", gzip(fs::read(path("text.parquet")).unwrap()));
-    assert_eq!(load(disguised).unwrap().hash(), load(path("text.tsv")).unwrap().hash());
+    assert_eq!(load(&disguised).unwrap().hash(), load(path("text.tsv")).unwrap().hash());
+    let uploaded = upload(&disguised, u64::MAX, 999, &ReadOptions::default());
+    assert_eq!(uploaded, Ok(load(&disguised).unwrap().hash()));
 }
 
 #[test]
@@ -126,4 +128,19 @@ fn a_page_header_cannot_ask_for_gigabytes() {
         let message = folder.refusal(load(path));
         assert!(message.contains(complaint), "{message}");
     }
+}
+
+#[test]
+fn pages_are_asked_for_before_they_are_unpacked() {
+    let folder = files();
+    let stored = Arc::new(fs::read(folder.path().join("large-pages.parquet")).unwrap());
+    let rows_within = |bytes| {
+        let (piece, options) = (Piece::whole("a.parquet", 0), ReadOptions::default());
+        let parser =
+            Parser::within(Arc::new(AtMost(bytes)), &piece, Some(stored.clone()), &options);
+        // Without an allowance, this would refuse the pages.
+        parser?.with_longest_line(1 << 16).next_chunk(usize::MAX).map(|chunk| chunk.unwrap().rows)
+    };
+    assert_eq!(rows_within(15_000_000).unwrap_err().kind, rotamax_base::ErrorKind::NoRoom);
+    assert_eq!(rows_within(17_000_000), Ok(1000));
 }

@@ -9,7 +9,7 @@ use rotamax_base::Sabotage;
 use rotamax_schedule::{Normalizer, Tally};
 use serde::{Deserialize, Serialize};
 
-use super::{Needs, braid::MAX_STRANDS, seat_budget_bytes};
+use super::{Footprint, Needs, braid::MAX_STRANDS, seat_budget_bytes};
 use crate::{NodeSpec, record::BLOCKS_PER_PAGE};
 
 /// Each copy carries a checksum for every page, and a disk cannot be filled to its last byte.
@@ -175,8 +175,10 @@ impl Needs {
     }
 
     fn slice_mass_bytes(&self, memory_bytes: u64) -> u64 {
-        let share =
-            seat_budget_bytes(memory_bytes) as f64 / self.footprint.all_slices_bytes() as f64;
+        // By the shape alone, so that a booking does not grow once the example blocks are made.
+        let shape = self.footprint.layout.shape;
+        let all_bytes = shape.data_bytes() + Footprint::state_bytes(shape.rows);
+        let share = seat_budget_bytes(memory_bytes) as f64 / all_bytes as f64;
         (self.per_row_bytes::<Tally>() as f64 * share.min(1.0)) as u64
     }
 

@@ -39,6 +39,7 @@ fn draw_and_adjust(
         rows: within(8..=(24 * nodes).min(768)).max(nodes),
         classes: within(2..=(3 * nodes).max(12)).max(nodes / 2),
         parts: pick(&[1, 1, 2, 3, 1 + nodes / 2]),
+        own_features: 0,
         seed: random::bits(),
         epochs: if nodes > 100 { 2 } else { within(1..=4) },
         block_width: pick(&[1, 2, 4]),

@@ -11,9 +11,21 @@ use crate::{
     *,
 };
 
+/// For a story that is slow to tell.
+fn tell_briefly<F: Future<Output = ()> + 'static>(story: fn() -> F) {
+    (0..4).for_each(|seed| simulate(seed, story()).assert_clean());
+}
+
 /// Its weights are most of what it stores.
 fn heavy_job() -> JobPlan {
-    JobPlan { rows: 200, classes: 200, block_width: 1, epochs: 4, ..JobPlan::default() }
+    JobPlan {
+        rows: 200,
+        classes: 100,
+        own_features: 2,
+        block_width: 1,
+        epochs: 4,
+        ..JobPlan::default()
+    }
 }
 
 fn least_disks(needs: &Needs, count: usize) -> Vec<NodePlan> {
@@ -33,37 +45,51 @@ async fn until_committed(cluster: &Cluster, job: JobId, epoch: u32) {
     cluster.eventually("it commits", async || counter(job) >= epoch).await;
 }
 
-/// As seed 203636 did, before room was booked for a rebuild.
+/// Of each size in turn, until one is refused.
+async fn fill_with_small_jobs(cluster: &Cluster) {
+    let mut data_seeds = 1..100;
+    for rows in [2000, 200, 16] {
+        let mut was_refused = false;
+        while !was_refused {
+            let data_seed = data_seeds.next().expect("the disks fill");
+            let small = JobPlan { data_seed, rows, classes: 4, epochs: 1, ..JobPlan::default() };
+            let small = cluster.submit(&small.prepare()).await.unwrap();
+            cluster.finish_jobs().await;
+            was_refused = records(small).unwrap().progress.failure.is_some();
+        }
+    }
+}
+
 #[test]
 fn a_rebuild_fits_beside_a_half_written_epoch() {
     tell(|| async {
         let (cluster, job) = start_tightly(&heavy_job().prepare(), 2, 0).await;
         until_committed(&cluster, job, 3).await;
-        // The merge at the end of this epoch is the next to read them.
-        Moment::BeforeAccept.comes().await;
+        while cluster.look(job).await.unwrap().laps_done < 60 {
+            sleep(Duration::from_millis(20)).await;
+        }
+        // The next batch to be opened will read them.
         let normalizers = records(job).unwrap().normalizers;
-        normalizers[&3].iter().for_each(|span| damage_every_copy(span.object.digest));
+        let spans = normalizers[&2].iter().chain(&normalizers[&3]);
+        spans.for_each(|span| damage_every_copy(span.object.digest));
         assert_finishes(&cluster, job).await;
         cluster.come_to_rest().await;
         assert!(count_of("recovered: rebuilds begun") >= 3);
     });
 }
 
+/// Seed 203636 waited for ever for room to rebuild in.
 #[test]
 fn a_finished_job_is_rebuilt_though_later_jobs_have_taken_all_that_they_could() {
-    tell(|| async {
-        let (cluster, first) = start_tightly(&heavy_job().prepare(), 2, 0).await;
+    tell_briefly(|| async {
+        let job = JobPlan { rows: 300, classes: 300, own_features: 6, ..heavy_job() }.prepare();
+        let (cluster, first) = start_tightly(&job, 2, 0).await;
         assert_finishes(&cluster, first).await;
-        for data_seed in 1.. {
-            let small = JobPlan { data_seed, epochs: 1, ..JobPlan::default() };
-            let small = cluster.submit(&small.prepare()).await.unwrap();
-            cluster.finish_jobs().await;
-            if records(small).unwrap().progress.failure.is_some() {
-                break;
-            }
-        }
-        damage_every_copy(records(first).unwrap().normalizers[&4][0].object.digest);
+        fill_with_small_jobs(&cluster).await;
+        // That takes all of epochs 2 and 3 at once, beside the model.
+        damage_every_copy(records(first).unwrap().normalizers[&3][0].object.digest);
         cluster.come_to_rest().await;
+        assert!(count_of("recovered: full disks, by starting over") > 0, "it had room to spare");
     });
 }
 
@@ -81,18 +107,20 @@ fn a_job_is_refused_if_its_files_would_wait_in_the_room_of_one_that_runs() {
 }
 
 #[test]
-fn a_rebuild_and_a_running_job_take_turns_in_the_room_for_one() {
+fn two_rebuilds_take_turns_in_the_room_for_one() {
     tell(|| async {
-        let second = JobPlan { data_seed: 1, epochs: 8, ..heavy_job() }.prepare();
-        let first = heavy_job().prepare();
+        let [first, second] =
+            [0, 1].map(|data_seed| JobPlan { data_seed, ..heavy_job() }.prepare());
         let (cluster, first) = start_tightly(&first, 2, second.needs.final_disk_bytes() / 2).await;
         assert_finishes(&cluster, first).await;
-        damage_every_copy(records(first).unwrap().normalizers[&4][0].object.digest);
-        while count_of("recovered: rebuilds begun") == 0 {
-            sleep(seconds(1)).await;
+        let second = cluster.submit(&second).await.unwrap();
+        assert_finishes(&cluster, second).await;
+        fill_with_small_jobs(&cluster).await;
+        for job in [first, second] {
+            damage_every_copy(records(job).unwrap().normalizers[&4][0].object.digest);
         }
-        assert_finishes(&cluster, cluster.submit(&second).await.unwrap()).await;
         cluster.come_to_rest().await;
+        assert_eq!(count_of("recovered: full disks, by starting over"), 0);
     });
 }
 

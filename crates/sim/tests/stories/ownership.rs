@@ -100,15 +100,20 @@ fn a_suspect_whose_merge_fails_loses_its_seat() {
         let mut nodes = NodePlan::roomy(3);
         nodes[0].seat_bytes = 0;
         let cluster = Cluster::start(nodes).await;
-        [1, 2].into_iter().for_each(|node| cluster.crash(node));
+        (1..3).for_each(|node| cluster.crash(node));
         cluster.eventually("the small node leads", async || cluster.leader().await == 0).await;
-        [1, 2].into_iter().for_each(|node| cluster.boot(node));
+        (1..3).for_each(|node| cluster.boot(node));
         sleep(seconds(5)).await;
-        let plan = JobPlan { rows: 400, classes: 48, rings: Some(2), ..JobPlan::default() };
+        let plan =
+            JobPlan { rows: 400, classes: 48, epochs: 5, rings: Some(2), ..JobPlan::default() };
         let job = cluster.submit(&plan.prepare()).await.unwrap();
         Moment::BeforeAccept.comes().await;
-        assert_eq!(records(job).unwrap().rings.len(), 2);
-        let _cut = network::cut(&[1], &[2]);
+        let rings = records(job).unwrap().rings;
+        assert_eq!(Vec::from_iter(rings.values().map(Vec::len)), [1, 1]);
+        let cut = network::cut(&[1], &[2]);
+        cluster.eventually("a ring is fenced", async || records(job).unwrap().rings != rings).await;
+        assert!(records(job).unwrap().is_active(), "both kept their seats to the end");
+        drop(cut);
         assert_finishes(&cluster, job).await;
     });
 }
