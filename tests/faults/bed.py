@@ -1,5 +1,6 @@
 """A cluster to do harm to: six nodes and three etcd members, each a machine of its own."""
 
+import json
 import random
 import re
 import signal
@@ -71,6 +72,7 @@ class Bed:
                 host.command += ["--listen", f"{host.address}:7470", "--link-rate", link_rate]
                 host.command += ["--name", host.name, "--host", host.name, "--threads", 1]
                 host.command += ["--memory", memory_bytes, "--disk", disk_bytes]
+                host.command += ["--data-root", self._scratch]
                 about = {"node": host.name, "host": host.name, "memory_bytes": memory_bytes}
                 self.recorder.add("machine", **about)
             host.start()
@@ -85,6 +87,7 @@ class Bed:
     def finish(self):
         self.expect_all_up()
         self.traffic.finish()
+        self.expect_no_litter(".saved")
         self.traffic.read_out()
         for node in self.nodes:
             node.signal(signal.SIGSTOP)
@@ -196,6 +199,18 @@ class Bed:
             "every etcd member has caught up",
             lambda: all(seen > goal for seen in self.history.seen.values()),
         )
+
+    def expect_no_litter(self, kind: str):
+        """What a deleted job or a replaced epoch had is collected, whatever came between."""
+
+        def litter():
+            named = json.dumps(self.history.state())
+            copies = (name for watcher in self.watchers.values() for name in watcher.copies())
+            return [name for name in copies if kind in name and digest_of(name) not in named]
+
+        wait_for(lambda: not litter(), PROGRESS_LIMIT_SECONDS, every=0.3)
+        left = litter()
+        self.expect(f"no copy stays that etcd does not name: {len(left)}, {left[:3]}", not left)
 
     @contextmanager
     def listening(self, source, listener):

@@ -2,8 +2,9 @@
 
 import hashlib
 import json
+import re
 import subprocess
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
 from .record import Recorder
@@ -22,6 +23,16 @@ class Spec:
     seed: int = 0
     block_width: int = 16
     nnz: int = 20
+    text: int = 0  # With 1, the rows are raw text.
+    warm: int = 0  # With 1, it starts from its `parent`.
+
+    @property
+    def parent(self) -> "Spec":
+        return replace(self, classes=self.classes * 3 // 4, epochs=2, warm=0)
+
+    @property
+    def last_epoch(self) -> int:
+        return self.epochs + self.warm
 
     @property
     def name(self) -> str:
@@ -48,6 +59,13 @@ def summarise_folder(model: Path) -> dict:
     return summarise({"epoch": manifest["epoch"], "fingerprint": manifest["fingerprint"], **hashes})
 
 
+def _rewrite_as_text(folder: Path):
+    for path in folder.rglob("*.svm"):
+        rows = re.sub(r"^(\S+) ", r"\1\t", path.read_text(), flags=re.M)
+        path.with_suffix(".tsv").write_text(re.sub(r"(\d+):\S+", r"w\1", rows))
+        path.unlink()
+
+
 class Catalogue:
     def __init__(self, binary: Path, folder: Path, seed: int):
         self._binary, self._folder = binary, folder
@@ -59,8 +77,9 @@ class Catalogue:
         return done.stdout
 
     def data(self, spec: Spec) -> Path:
-        """A folder with train/ and query-0.svm, query-1.svm..."""
-        folder = self._folder / f"data-{spec.rows}-{spec.features}-{spec.classes}-{spec.nnz}"
+        """A folder with train/ and the queries."""
+        name = f"data-{spec.rows}-{spec.features}-{spec.classes}-{spec.nnz}-{spec.text}"
+        folder = self._folder / name
         if not folder.exists():
             shape = ["--rows", spec.rows, "--features", spec.features, "--classes", spec.classes]
             shape += ["--nnz", spec.nnz, "--seed", self._data_seed]
@@ -68,7 +87,12 @@ class Catalogue:
             lines = (folder / "test.svm").read_text().splitlines(keepends=True)
             for query, rows in enumerate(QUERY_ROWS):
                 (folder / f"query-{query}.svm").write_text("".join(lines[query : query + rows]))
+            if spec.text:
+                _rewrite_as_text(folder)
         return folder
+
+    def query(self, spec: Spec, number: int) -> Path:
+        return self.data(spec) / f"query-{number}.{'tsv' if spec.text else 'svm'}"
 
     def record_references(self, recorder: Recorder, calls: list[dict]):
         """Trains every job that was submitted, and asks it everything that the cluster answered."""
@@ -90,8 +114,12 @@ class Catalogue:
     def _train(self, recorder: Recorder, spec: Spec) -> Path:
         models = self._folder / f"reference-{spec.name}"
         how = ["--reference", "--keep-epochs", models, "--out", models.with_suffix(".last")]
+        if spec.warm:
+            how += ["--warm-start", parent := models.with_suffix(".parent")]
+            rows = self.data(spec.parent) / "train"
+            self._run("train", rows, *spec.parent.options(), "--reference", "--out", parent)
         self._run("train", self.data(spec) / "train", *spec.options(), *how)
-        for epoch in range(1, spec.epochs + 1):
+        for epoch in range(1, spec.last_epoch + 1):
             manifest = json.loads((models / f"epoch-{epoch}/manifest.json").read_text())
             recorder.add(
                 "reference",
@@ -109,5 +137,4 @@ class Catalogue:
     def _ask(self, spec: Spec, model: Path, op: str, query: int | None) -> dict:
         if op == "export":
             return summarise_folder(model)
-        rows = self.data(spec) / f"query-{query}.svm"
-        return summarise(json.loads(self._run(op, model, rows, "--json")))
+        return summarise(json.loads(self._run(op, model, self.query(spec, query), "--json")))

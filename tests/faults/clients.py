@@ -10,7 +10,7 @@ import tempfile
 import threading
 import time
 import uuid
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from .catalogue import QUERY_ROWS, Catalogue, Spec, summarise, summarise_folder
@@ -21,6 +21,8 @@ CALL_LIMIT_SECONDS = 180
 # Once everything is healed, every job must end within this time.
 FINISH_LIMIT_SECONDS = 180
 ENDED = ("done", "failed", "cancelled")
+# Each node runs in a folder of its own, so this one path shows each of them different files.
+LOCAL_PARTS = "/proc/self/cwd/parts"
 
 
 @dataclass
@@ -71,9 +73,10 @@ class Client:
         return self.recorder.add("call", t=start, op=op, args=command[1:], **outcome, **context)
 
     def submit(self, spec: Spec, key: str, *options, too_large=False) -> dict:
-        data = self.catalogue.data(spec) / "train"
+        data = [LOCAL_PARTS if "--local-parts" in options else self.catalogue.data(spec) / "train"]
+        data = [] if "--data-of" in options else data
         user = key.split("/")[0]
-        args = [data, *spec.options(), "--user", user, "--key", key, "--name", key, *options]
+        args = [*data, *spec.options(), "--user", user, "--key", key, "--name", key, *options]
         return self._call("submit", args, spec=spec.name, key=key, too_large=too_large)
 
     def status(self, job: Job) -> dict:
@@ -81,6 +84,9 @@ class Client:
         if view := call["answer"]:
             job.epoch, job.state = view["committed_epoch"], view["state"]
         return call
+
+    def wait(self, job: Job) -> dict:
+        return self._call("wait", [job.number], job=job.number)
 
     def jobs(self) -> dict:
         return self._call("jobs", [], lambda answer: {"jobs": list(map(_view, answer["jobs"]))})
@@ -90,7 +96,7 @@ class Client:
 
     def ask(self, op: str, job: Job, query: int, epoch: int | None = None) -> dict:
         model = job.number if epoch is None else f"{job.number}@{epoch}"
-        rows = self.catalogue.data(job.spec) / f"query-{query}.svm"
+        rows = self.catalogue.query(job.spec, query)
         about = {"job": job.number, "spec": job.spec.name, "query": query, "asked_epoch": epoch}
         return self._call(op, [model, rows], summarise, **about)
 
@@ -129,6 +135,14 @@ class Traffic:
         self._users = [spawn(self._use, f"user-{user}", specs) for user in range(users)]
         self._observers = [spawn(self._observe, *each) for each in enumerate(observers)]
 
+    def add_heir(self, spec: Spec, shared_files: bool):
+        """One more user, whose jobs live on what a job that was then deleted had stored."""
+        specs = [spec, replace(spec, text=1)]
+        for each in specs:
+            self.client.catalogue.data(each)
+            self.client.catalogue.data(each.parent)
+        self._users.append(spawn(self._inherit, specs, shared_files))
+
     def submit(self, spec: Spec, key: str, *options) -> Job | None:
         """Retries under one key, as a script would. None means refused."""
         while not self._stop.is_set():
@@ -163,6 +177,26 @@ class Traffic:
                 finished.append(job)
             if self._no_more_jobs.wait(0 if job else 1):
                 return
+
+    def _inherit(self, specs: list[Spec], shared_files: bool):
+        rng = random.Random(f"{self._seed} heir")
+        for serial in range(100_000):
+            spec = rng.choice(specs)
+            shared = ["--shared"] if shared_files and rng.random() < 0.5 else []
+            if not (elder := self.submit(spec.parent, f"heir/{serial}-elder", *shared)):
+                return
+            self.follow(elder)
+            if rng.random() < 0.5:
+                spec, options = replace(spec, warm=1), ["--warm-start", elder.number, *shared]
+            else:
+                spec, options = replace(spec.parent, epochs=4), ["--data-of", elder.number]
+            if not (job := self.submit(spec, f"heir/{serial}", *options)):
+                return
+            self._delete(elder)
+            self.follow(job)
+            if self._no_more_jobs.is_set():
+                return
+            self._delete(job)
 
     def _delete(self, job: Job):
         for _ in range(5):

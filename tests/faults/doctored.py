@@ -82,6 +82,11 @@ def a_block_has_one_copy(events):
 
 
 @caught_by("saved_means_two_machines")
+def uploads_are_not_saved(events):
+    _forget_copies(events, lambda _, name: ".upload-" in name)
+
+
+@caught_by("saved_means_two_machines")
 def both_copies_are_on_one_machine(events):
     for event in events:
         if event["kind"] == "machine":

@@ -178,13 +178,19 @@ def flip_bit(bed: Bed, node: Host, name: str) -> bool:
     return True
 
 
-def lose_every_copy(bed: Bed, digests: list[str], **note):
-    """Every node is down meanwhile, so that none is left with the object in its memory."""
+def lose_every_copy(bed: Bed, digests: list[str], but_on: Host | None = None, **note):
+    """Every node is down meanwhile, so that none is left with the object in its memory.
+
+    The node `but_on` keeps its copies, and stays down.
+    """
     freeze(bed.nodes)
     bed.note("every copy lost", digests=digests, **note)
-    with _down(bed.nodes), bed.changing_disks(bed.nodes):
+    losers = [node for node in bed.nodes if node is not but_on]
+    if but_on:
+        but_on.kill()
+    with _down(losers), bed.changing_disks(losers):
         for digest in digests:
-            for node in bed.nodes:
+            for node in losers:
                 paths = list(bed.objects(node).glob(f"{digest}.*"))
                 bed.note_destroyed(node, [path.name for path in paths], by_restart=True)
                 for path in paths:

@@ -148,6 +148,8 @@ class Host:
     def __init__(self, name: str, network: Network, disks: Path, logs: Path, recorder: Recorder):
         self.name, self.address = name, network.attach(name)
         self.disk = Disk(disks, name)
+        self.home = disks / f"{name}-home"
+        self.home.mkdir()
         self.log = logs / f"{name}.log"
         self.command = []
         self._recorder = recorder
@@ -169,7 +171,7 @@ class Host:
                 command = ["nice", f"-n{HEAD_START}", "nsenter", f"--net=/run/netns/{self.name}"]
                 command += map(str, self.command)
                 self._process = subprocess.Popen(
-                    command, stdout=log, stderr=log, start_new_session=True
+                    command, stdout=log, stderr=log, cwd=self.home, start_new_session=True
                 )
 
     def _supervise(self):

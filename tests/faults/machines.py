@@ -36,7 +36,9 @@ def traffic(args):
     client = Client(args.binary, args.credentials / "connection.toml", catalogue, recorder)
     lone = [client.through(address, scratch) for address in args.through]
     users = Traffic(client, args.seed)
-    users.start(list(map(Spec.named, args.spec)), args.users, [client, client, *lone])
+    specs = list(map(Spec.named, args.spec))
+    users.start(specs, args.users, [client, client, *lone])
+    users.add_heir(specs[-1], shared_files=False)
     wait_for(args.until.exists, args.seconds, every=0.5)
     users.finish()
     users.read_out()

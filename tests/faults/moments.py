@@ -64,6 +64,15 @@ def during_ingest(bed: Bed, choose):
     return _in_etcd(bed, "a job is being loaded", admitted, choose, lambda: _submit_one(bed))
 
 
+def once_written(bed: Bed, kind: str, user: str, choose, first):
+    """As soon as one of this user's jobs gets such a record, which `first` brings about."""
+
+    def written(job, found, _):
+        return found == kind and (bed.job_state(job, "submission") or {}).get("user") == user
+
+    return _in_etcd(bed, f"a job of {user} has its {kind}", written, choose, first)
+
+
 def mid_lap(bed: Bed, choose):
     def some_left(job, kind, batch):
         return kind == "batches" and _laps_to_go(bed, job, batch["epoch"]) > 0

@@ -4,10 +4,11 @@ import functools
 import time
 from dataclasses import replace
 
-from . import capacity, harm, moments
+from . import capacity, harm, moments, seats
 from .bed import SPECS, Bed
 from .clients import Job
-from .record import spawn, wait_for
+from .record import wait_for
+from .steps import expect_done, expect_repair, trained, victims
 
 SCENARIOS = {}
 
@@ -15,18 +16,6 @@ SCENARIOS = {}
 def scenario(function):
     SCENARIOS[function.__name__] = function
     return function
-
-
-def victims(bed: Bed, who: str) -> list:
-    """Never waits, so that it can be called in the moment."""
-    match who:
-        case "worker":
-            return [bed.worker()]
-        case "leader":
-            return [bed.node(bed.history.leader()) or bed.worker()]
-        case "member":
-            return [bed.rng.choice(bed.members)]
-    return bed.hosts
 
 
 def crash_at_every_moment(crash, who: str, bed: Bed):
@@ -154,16 +143,6 @@ def nodes_return_with_empty_and_old_disks(bed: Bed):
         expect_repair(bed)
 
 
-def expect_repair(bed: Bed):
-    def repaired():
-        status = bed.client.cluster_status()
-        return status and not status["copies_to_repair"] and not status["objects_unavailable"]
-
-    bed.expect_all_up()
-    bed.expect_progress("after copies were lost")
-    bed.expect_soon("lost copies are made again", repaired, every=0.3)
-
-
 @scenario
 def members_return_with_empty_and_old_disks(bed: Bed):
     """Last, it and a lagging member are a majority that never saw the latest commits."""
@@ -204,14 +183,6 @@ def member_loses_its_disk_as_another_restarts(bed: Bed):
         bed.expect_progress("with one disk lost")
         bed.expect_members_caught_up()
         time.sleep(3)
-
-
-def trained(bed: Bed, spec, key: str, *options) -> Job:
-    accepted = []
-    spawn(lambda: accepted.append(bed.traffic.submit(spec, key, *options)))
-    (job,) = bed.expect_soon(f"{key} is accepted", lambda: accepted)
-    bed.expect_soon(f"{key} is done", lambda: bed.client.status(job) and job.state == "done", 0.3)
-    return job
 
 
 @scenario
@@ -312,6 +283,20 @@ def both_copies_lost(bed: Bed):
 
 
 @scenario
+def results_stay_away(bed: Bed):
+    """What can be computed again is not waited for, though the node that has it may yet return."""
+    bed.start_with_traffic()
+    for seed, kind in ((10, "blocks/{}/0"), (11, "normalizers/{}")):
+        job = _frozen_in_training(bed, replace(SPECS[2], seed=seed, epochs=15), f"away/{seed}")
+        digest = bed.job_state(job.number, kind.format(job.epoch))[1]["object"]["digest"]
+        away, _ = bed.copies_of(digest)[0]
+        harm.lose_every_copy(bed, [digest], but_on=away)
+        expect_done(bed, job, f"without {away}")
+        away.start()
+        expect_repair(bed)
+
+
+@scenario
 def three_copies(bed: Bed):
     """With `--replicas 3` the checker demands three machines, and any two disks may go at once."""
     bed.start()
@@ -352,3 +337,5 @@ def _frozen_in_training(bed: Bed, spec, key: str, *options) -> Job:
 
 scenario(capacity.just_over_and_just_under)
 scenario(capacity.memory_under_churn)
+scenario(seats.every_way_in)
+scenario(seats.faults_in_the_trial)

@@ -3,8 +3,8 @@
 from contextlib import ExitStack
 
 from . import harm, moments
-from .bed import Bed
-from .scenarios import expect_repair, victims
+from .bed import SPECS, Bed
+from .steps import expect_repair, victims
 
 
 def _anyone(bed: Bed) -> list:
@@ -39,6 +39,7 @@ def _to_a_disk(bed: Bed):
 def soak(bed: Bed, faults: int):
     """Copies are destroyed on one machine at a time, with a repair between: two is what is kept."""
     bed.start_with_traffic()
+    bed.traffic.add_heir(SPECS[2], shared_files=True)
     while bed.faults < faults:
         kinds = bed.rng.choice(
             [[_to_processes]] * 3
@@ -55,3 +56,5 @@ def soak(bed: Bed, faults: int):
             bed.expect_members_caught_up()
         elif bed.rng.random() < 0.5:
             bed.expect_progress("between faults")
+    bed.traffic.finish()
+    bed.expect_no_litter(".upload-")

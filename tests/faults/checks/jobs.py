@@ -77,7 +77,8 @@ def jobs_finish_and_can_be_read(run: Run):
         if deleting[job] < math.inf or job in doomed:
             continue
         state, epoch = (final.get(job, {}).get(key) for key in ("state", "committed_epoch"))
-        if state != "cancelled" and (state, epoch) != ("done", Spec.named(submit["spec"]).epochs):
+        last_epoch = Spec.named(submit["spec"]).last_epoch
+        if state != "cancelled" and (state, epoch) != ("done", last_epoch):
             yield f"job {job} was left {state} at epoch {epoch}: {final.get(job)}"
         elif epoch and job not in exported:
             yield f"job {job} was never read out"

@@ -29,10 +29,17 @@ class Commit:
 class Job:
     number: int
     submit: dict | None  # A call that asked for it.
+    submission: dict
+    submitted_revision: int
     commits: dict[int, Commit] = field(default_factory=dict)
     data: dict | None = None
     data_revision: int | None = None
+    stopped_revision: int | None = None  # It was cancelled, or it failed.
     deleted_revision: int | None = None
+
+    def option(self, flag: str) -> str | None:
+        args = self.submit["args"] if self.submit else []
+        return args[args.index(flag) + 1] if flag in args else None
 
 
 def job_key(key: str) -> tuple[int | None, str, list[str]]:
@@ -83,7 +90,7 @@ class Run:
 
     def views(self):
         """Every (call, job number, view of the job) that a client was given."""
-        for call in self.calls("submit", "status", "cancel", "jobs"):
+        for call in self.calls("submit", "status", "cancel", "jobs", "wait"):
             if call["answer"]:
                 for view in call["answer"].get("jobs", [call["answer"]]):
                     yield call, view["job"], view
@@ -111,7 +118,8 @@ class Run:
             changes = [(*job_key(key), value) for key, value in revision.changes.items()]
             for number, kind, rest, value in changes:
                 if kind == "submission" and value is not None:
-                    jobs.setdefault(number, Job(number, submits.get(value["name"])))
+                    job = Job(number, submits.get(value["name"]), value, revision.number)
+                    jobs.setdefault(number, job)
                 elif kind == "submission":
                     jobs[number].deleted_revision = revision.number
                 elif kind == "blocks":
@@ -119,6 +127,8 @@ class Run:
             for number, kind, rest, value in changes:
                 if kind == "data" and value and not jobs[number].data:
                     jobs[number].data, jobs[number].data_revision = value, revision.number
+                elif kind == "progress" and value and (value["cancelled"] or value["failure"]):
+                    jobs[number].stopped_revision = jobs[number].stopped_revision or revision.number
                 elif kind == "epochs" and value:
                     epoch = int(rest[0])
                     blocks = [b for _, page in sorted(pages[number, epoch].items()) for b in page]

@@ -31,12 +31,25 @@ class Need:
 
     @property
     def replicas(self) -> int:
-        args = self.job.submit["args"] if self.job.submit else []
-        return int(args[args.index("--replicas") + 1]) if "--replicas" in args else 2
+        return int(self.job.option("--replicas") or 2)
+
+
+def _inputs(run: Run, job: Job):
+    """What a job is made from cannot be made again, so it is needed from the submission on."""
+    since, deleted = job.submitted_revision, job.deleted_revision
+    stored = min(filter(None, [job.data_revision, job.stopped_revision, deleted]), default=None)
+    source = job.submission["source"]
+    for piece, upload in source.get("Uploaded", []) if isinstance(source, dict) else []:
+        yield Need(job, f"upload of {piece['name']}", upload["digest"], since, stored, False)
+    if parent := job.option("--warm-start"):
+        commits = run.jobs[int(parent)].commits
+        for block in commits[max(commits)].blocks:
+            yield Need(job, "parent", block["object"]["digest"], since, deleted, False)
 
 
 def _needs(run: Run):
     for job in run.jobs.values():
+        yield from _inputs(run, job)
         deleted = job.deleted_revision
         keeps_all = job.submit and "--keep-epochs" in job.submit["args"]
         for epoch, commit in job.commits.items():

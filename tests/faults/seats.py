@@ -1,0 +1,78 @@
+"""Faults at how a job gets under way and goes round: its sources, its trial, and its hops."""
+
+import shutil
+import time
+from dataclasses import replace
+
+from . import harm, moments
+from .bed import SPECS, Bed
+from .clients import Job
+from .record import spawn
+from .steps import expect_done, trained, victims
+
+
+def _struck(bed: Bed, kind: str, choose, spec, key: str, *options) -> tuple[list, list[Job]]:
+    """Submits a job, and freezes victims once it has that record. The list will hold the job."""
+    accepted = []
+
+    def submit():
+        spawn(lambda: accepted.append(bed.traffic.submit(spec, key, *options)))
+
+    return moments.once_written(bed, kind, key.split("/")[0], choose, submit), accepted
+
+
+def every_way_in(bed: Bed):
+    """Each source of data or weights, with a power loss as its job is submitted."""
+    bed.start_with_traffic()
+    shared, local, text = (replace(SPECS[2], rows=rows, epochs=4) for rows in (2300, 2400, 2500))
+    parts = sorted((bed.catalogue.data(local) / "train").iterdir())
+    for node, part in zip(bed.nodes, parts, strict=True):
+        (node.home / "parts").mkdir()
+        shutil.copy(part, node.home / "parts")
+    elder = trained(bed, shared.parent, "elder/0")
+    ways = [
+        (shared, ["--shared"]),
+        (local, ["--local-parts", len(parts)]),
+        (replace(text, text=1), []),
+        (replace(shared.parent, epochs=4), ["--data-of", elder.number]),
+        (replace(shared, warm=1), ["--warm-start", elder.number]),
+    ]
+    for serial, (spec, options) in enumerate(ways):
+        who = bed.rng.choice(["worker", "leader", "everything"][: 2 if spec is local else 3])
+        key, choose = f"way-{serial}/0", lambda who=who: victims(bed, who)
+        frozen, accepted = _struck(bed, "submission", choose, spec, key, *options)
+        with harm.power_loss(bed, frozen):
+            time.sleep(5 if spec is local else 1)  # Long enough for a part's node to be missed.
+        (job,) = bed.expect_soon(f"{key} is accepted", lambda accepted=accepted: accepted)
+    bed.client.delete(elder)
+    _expect_wait_to_outlast_a_blackout(bed, job)
+
+
+def _expect_wait_to_outlast_a_blackout(bed: Bed, job: Job):
+    """It lasts longer than the 20 s after which other commands give up."""
+    calls = []
+    with harm.power_loss(bed, bed.hosts):
+        spawn(lambda: calls.append(bed.client.wait(job)))
+        time.sleep(22)
+    (call,) = bed.expect_soon("`wait` returns", lambda: calls)
+    state = (call["answer"] or {}).get("state")
+    bed.expect(f"`wait` ends with the job: {state} {call['error']}", state == "done")
+
+
+def faults_in_the_trial(bed: Bed):
+    """Nodes are timed between the storing of a job's data and its first ring, if it looks long."""
+    bed.start(link_rate="15Mbit")
+    spec = replace(SPECS[0], rows=3000, features=20_000, epochs=1)
+    faults = [(harm.kill, "worker"), (harm.pause, "worker"), (harm.pause, "leader")]
+    for serial, (fault, who) in enumerate([*faults, (harm.partition, "worker")]):
+        key, choose = f"trial-{serial}/0", lambda who=who: victims(bed, who)
+        frozen, accepted = _struck(bed, "data", choose, spec, key, "--rings", 1)
+        bed.expect("the fault comes before the first ring", not bed.rings())
+        with fault(bed, frozen):
+            if fault is harm.partition:
+                harm.thaw(frozen)
+            (job,) = bed.expect_soon(f"{key} is accepted", lambda accepted=accepted: accepted)
+            expect_done(bed, job, f"despite a {fault.__name__} of a {who} in its trial")
+        bed.expect_all_up()
+        bed.client.ask("predict", job, 4)
+        bed.client.delete(job)
