@@ -5,6 +5,7 @@ import random
 import re
 import signal
 import time
+from collections import defaultdict
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -26,6 +27,8 @@ SPECS = [
     Spec(rows=12_000, features=3000, classes=256, epochs=5, seed=1, block_width=8),
     Spec(rows=3_000, features=1000, classes=100, epochs=12, block_width=4),
 ]
+# Its data (26 MB) takes two nodes to hold, so six make a braid.
+BRAIDED = Spec(rows=100_000, features=20_000, classes=512, epochs=12, block_width=4, nnz=40)
 
 
 class Bed:
@@ -84,6 +87,13 @@ class Bed:
         self.traffic.start(SPECS, users=2, observers=[self.client, *lone])
         self.expect_progress("at first")
 
+    def start_with_braids(self):
+        """One user, so that each job has every node, and the choice of rings left to the leader."""
+        self.start(link_rate="300Mbit")
+        lone = [self.client_of(node) for node in self.nodes[:2]]
+        self.traffic.start([BRAIDED], users=1, observers=[self.client, *lone], sets_rings=False)
+        self.expect_progress("at first")
+
     def finish(self):
         self.expect_all_up()
         self.traffic.finish()
@@ -137,6 +147,18 @@ class Bed:
     def rings(self) -> list[list[Host]]:
         rings = [value for key, value in self.history.state().items() if "/rings/" in key]
         return [[self.node(name) for name, _ in ring["members"]] for ring in rings]
+
+    def braids(self, job: int | None = None) -> list[list[list[Host]]]:
+        """The holders of each slice, for each ring with several slices and several strands."""
+        found = []
+        for key, ring in self.history.state().items():
+            if f"{job or ''}/rings/" in key:
+                holders = defaultdict(list)
+                for name, blocks in ring["members"]:
+                    holders[blocks["start"]].append(self.node(name))
+                if 1 < len(holders) < len(ring["members"]):
+                    found.append(list(holders.values()))
+        return found
 
     def worker(self) -> Host:
         """A node that does not lead, and is in a ring if any is."""

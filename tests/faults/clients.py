@@ -129,10 +129,10 @@ class Traffic:
         self._users, self._observers = [], []
         self._no_more_jobs, self._stop = threading.Event(), threading.Event()
 
-    def start(self, specs: list[Spec], users: int, observers: list[Client]):
+    def start(self, specs: list[Spec], users: int, observers: list[Client], sets_rings=True):
         for spec in specs:
             self.client.catalogue.data(spec)
-        self._users = [spawn(self._use, f"user-{user}", specs) for user in range(users)]
+        self._users = [spawn(self._use, f"user-{user}", specs, sets_rings) for user in range(users)]
         self._observers = [spawn(self._observe, *each) for each in enumerate(observers)]
 
     def add_heir(self, spec: Spec, shared_files: bool):
@@ -158,13 +158,13 @@ class Traffic:
         while job.state not in ENDED and not job.deleted and not self._stop.wait(0.3):
             self.client.status(job)
 
-    def _use(self, user: str, specs: list[Spec]):
+    def _use(self, user: str, specs: list[Spec], sets_rings: bool):
         rng = random.Random(f"{self._seed} {user}")
         finished = []
         for serial in range(100_000):
             # Few specs, so identical jobs store the same hashes while others delete them.
             spec, key = _zipf(rng, specs), f"{user}/{serial}"
-            options = ["--rings", rng.choice([1, 1, 2])] if rng.random() < 0.8 else []
+            options = ["--rings", rng.choice([1, 1, 2])] if rng.random() < 0.8 * sets_rings else []
             options += ["--keep-epochs"] if rng.random() < 0.3 else []
             if job := self.submit(spec, key, *options):
                 if rng.random() < 0.2:

@@ -80,6 +80,15 @@ def mid_lap(bed: Bed, choose):
     return _in_etcd(bed, "an epoch is under way", some_left, choose)
 
 
+def mid_hop(bed: Bed, choose):
+    """Here `choose` is given the holders of each slice of a braid."""
+
+    def some_left(job, kind, batch):
+        return kind == "batches" and _laps_to_go(bed, job, batch["epoch"]) > 0 and bed.braids(job)
+
+    return _in_etcd(bed, "a braid is at work", some_left, lambda: choose(bed.braids()[0]))
+
+
 def between_copies(bed: Bed, choose):
     """One node's fsyncs are held up, until something that it is writing is saved on another."""
 

@@ -5,10 +5,11 @@ import time
 from dataclasses import replace
 
 from . import harm, moments
-from .bed import SPECS, Bed
+from .bed import MIB, SPECS, Bed
+from .catalogue import Spec
 from .clients import Job
 from .record import spawn
-from .steps import expect_done, trained, victims
+from .steps import expect_done, expect_repair, trained, victims
 
 
 def _struck(bed: Bed, kind: str, choose, spec, key: str, *options) -> tuple[list, list[Job]]:
@@ -61,12 +62,12 @@ def _expect_wait_to_outlast_a_blackout(bed: Bed, job: Job):
 
 def faults_in_the_trial(bed: Bed):
     """Nodes are timed between the storing of a job's data and its first ring, if it looks long."""
-    bed.start(link_rate="15Mbit")
-    spec = replace(SPECS[0], rows=3000, features=20_000, epochs=1)
+    bed.start(memory_bytes=128 * MIB, link_rate="2Gbit")
+    spec = Spec(rows=100_000, features=2000, classes=25_000, epochs=1, block_width=32, nnz=120)
     faults = [(harm.kill, "worker"), (harm.pause, "worker"), (harm.pause, "leader")]
     for serial, (fault, who) in enumerate([*faults, (harm.partition, "worker")]):
         key, choose = f"trial-{serial}/0", lambda who=who: victims(bed, who)
-        frozen, accepted = _struck(bed, "data", choose, spec, key, "--rings", 1)
+        frozen, accepted = _struck(bed, "data", choose, spec, key)
         bed.expect("the fault comes before the first ring", not bed.rings())
         with fault(bed, frozen):
             if fault is harm.partition:
@@ -76,3 +77,21 @@ def faults_in_the_trial(bed: Bed):
         bed.expect_all_up()
         bed.client.ask("predict", job, 4)
         bed.client.delete(job)
+
+
+def faults_in_a_braid(bed: Bed):
+    """A block may hop to any holder of the next slice, so each fault is aimed at such holders."""
+    bed.start_with_braids()
+    for fault, choose in (
+        (harm.power_loss, lambda slices: slices[0][:1]),
+        (harm.pause, lambda slices: slices[-1][-1:]),
+        (harm.kill, lambda slices: slices[0]),
+    ):
+        with fault(bed, moments.mid_hop(bed, choose)):
+            time.sleep(5)
+        expect_repair(bed)
+    for ways in ("both", "out"):
+        slices = bed.expect_soon("there is a braid", bed.braids)[0]
+        with harm.partition(bed, slices[0][:1], slices[1][-1:], ways):
+            time.sleep(3)
+            bed.expect_progress(f"while a link between two strands is cut, {ways}")

@@ -87,6 +87,7 @@ impl Machine for Unmetered {
 #[derive(Clone)]
 pub struct Cluster {
     plans: Rc<[NodePlan]>,
+    timeouts: Timeouts,
     processes: Rc<RefCell<Vec<Option<Process>>>>,
     pub client: Client,
 }
@@ -100,7 +101,11 @@ impl Cluster {
         plans.iter().for_each(|plan| disk::install(plan.host));
         executor::set_tick(Duration::from_micros(25) * plans.len() as u32);
         let processes = Rc::new(RefCell::new(vec![None; plans.len()]));
-        let cluster = Self { plans: plans.into(), processes, client };
+        // The clock stands still during work, so a trial of any length would never end. One of no
+        // length is held for every job, and one of an hour for none.
+        let trial = if random::aside() { Duration::ZERO } else { Duration::from_secs(3600) };
+        let timeouts = Timeouts { trial, ..Timeouts::default() };
+        let cluster = Self { plans: plans.into(), timeouts, processes, client };
         cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
         let all_up = async || {
             let view = cluster.client.cluster().await;
@@ -145,9 +150,8 @@ impl Cluster {
             etcd: Arc::new(Session { node, process }),
             machine: Arc::new(Unmetered),
         };
+        let timeouts = self.timeouts;
         process.spawn(async move {
-            // The clock stands still during work. With no length, a trial is held for every job.
-            let timeouts = Timeouts { trial: Duration::ZERO, ..Timeouts::default() };
             let started = Node::start(spec, timeouts, host).await;
             network::listen(node, process, started.expect("its disk can be read"));
         });

@@ -15,6 +15,11 @@ pub fn bits() -> u64 {
     rotamax_math::mix(STATE.get())
 }
 
+/// A toss that leaves every later draw as it would have been.
+pub fn aside() -> bool {
+    rotamax_math::mix(!STATE.get()).is_multiple_of(2)
+}
+
 pub fn below(count: usize) -> usize {
     ((u128::from(bits()) * count as u128) >> 64) as usize
 }
