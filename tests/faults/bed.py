@@ -27,8 +27,8 @@ SPECS = [
     Spec(rows=12_000, features=3000, classes=256, epochs=5, seed=1, block_width=8),
     Spec(rows=3_000, features=1000, classes=100, epochs=12, block_width=4),
 ]
-# Its data (26 MB) takes two nodes to hold, so six make a braid.
-BRAIDED = Spec(rows=100_000, features=20_000, classes=512, epochs=12, block_width=4, nnz=40)
+# No node holds its data (26 MB), and its weights are too large for one ring of six to be best.
+BRAIDED = Spec(rows=100_000, features=20_000, classes=256, epochs=8, block_width=8, nnz=40)
 
 
 class Bed:

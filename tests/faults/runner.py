@@ -14,7 +14,7 @@ from . import checks, record
 from .bed import Bed
 from .controls import DOCTORED_SCENARIO, SABOTAGES, uncaught_doctorings
 from .hosts import HEAD_START
-from .scenarios import SCENARIOS
+from .scenarios import LONG_SCENARIOS, SCENARIOS
 from .soak import soak
 
 # When a scenario's process ends, however it does, the kernel ends its nodes and takes away its
@@ -46,9 +46,9 @@ def play(name: str, binary: Path, folder: Path, seed: int):
         if name in SABOTAGES:
             SABOTAGES[name][0](bed)
         elif name.startswith("soak-"):
-            soak(bed, faults=int(name.split("-")[1]))
+            soak(bed, faults=int(name.split("-")[1]), braids=name.endswith("-braids"))
         else:
-            SCENARIOS[name](bed)
+            (SCENARIOS | LONG_SCENARIOS)[name](bed)
         if name not in SABOTAGES:
             bed.finish()
     except Exception:

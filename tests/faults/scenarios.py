@@ -10,7 +10,9 @@ from .clients import Job
 from .record import wait_for
 from .steps import expect_done, expect_repair, trained, victims
 
-SCENARIOS = {}
+SCENARIOS = {each.__name__: each for each in (seats.every_way_in, seats.faults_in_a_braid)}
+# These keep six cores busy, so they run only when they are named, as `make soak` does.
+LONG_SCENARIOS = {"faults_in_the_trial": seats.faults_in_the_trial}
 
 
 def scenario(function):
@@ -337,6 +339,3 @@ def _frozen_in_training(bed: Bed, spec, key: str, *options) -> Job:
 
 scenario(capacity.just_over_and_just_under)
 scenario(capacity.memory_under_churn)
-scenario(seats.every_way_in)
-scenario(seats.faults_in_the_trial)
-scenario(seats.faults_in_a_braid)

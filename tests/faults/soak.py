@@ -36,10 +36,13 @@ def _to_a_disk(bed: Bed):
     return fault(bed, bed.rng.choice(bed.nodes if fault is harm.failing_fsync else bed.hosts))
 
 
-def soak(bed: Bed, faults: int):
+def soak(bed: Bed, faults: int, braids: bool):
     """Copies are destroyed on one machine at a time, with a repair between: two is what is kept."""
-    bed.start_with_traffic()
-    bed.traffic.add_heir(SPECS[2], shared_files=True)
+    if braids:
+        bed.start_with_braids()
+    else:
+        bed.start_with_traffic()
+        bed.traffic.add_heir(SPECS[2], shared_files=True)
     while bed.faults < faults:
         kinds = bed.rng.choice(
             [[_to_processes]] * 3
