@@ -4,6 +4,7 @@ import hashlib
 import json
 import re
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
@@ -96,20 +97,21 @@ class Catalogue:
 
     def record_references(self, recorder: Recorder, calls: list[dict]):
         """Trains every job that was submitted, and asks it everything that the cluster answered."""
-        for name in {
-            call["spec"] for call in calls if call["op"] == "submit" and call["exit"] != 3
-        }:
-            spec = Spec.named(name)
-            models = self._train(recorder, spec)
-            questions = {
-                (call["op"], call.get("query"), call["answer"]["epoch"])
-                for call in calls
-                if call.get("spec") == name and "sha256" in (call["answer"] or {})
-            }
-            for op, query, epoch in questions:
-                if (model := models / f"epoch-{epoch}").exists():
-                    answer = self._ask(spec, model, op, query)
-                    recorder.add("reference", spec=name, op=op, query=query, **answer)
+        names = {call["spec"] for call in calls if call["op"] == "submit" and call["exit"] != 3}
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda name: self._record(recorder, Spec.named(name), calls), names))
+
+    def _record(self, recorder: Recorder, spec: Spec, calls: list[dict]):
+        models = self._train(recorder, spec)
+        questions = {
+            (call["op"], call.get("query"), call["answer"]["epoch"])
+            for call in calls
+            if call.get("spec") == spec.name and "sha256" in (call["answer"] or {})
+        }
+        for op, query, epoch in questions:
+            if (model := models / f"epoch-{epoch}").exists():
+                answer = self._ask(spec, model, op, query)
+                recorder.add("reference", spec=spec.name, op=op, query=query, **answer)
 
     def _train(self, recorder: Recorder, spec: Spec) -> Path:
         models = self._folder / f"reference-{spec.name}"
