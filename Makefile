@@ -53,7 +53,7 @@ test-faults: build .venv/ready
 soak: build .venv/ready
 	cd tests && ../.venv/bin/python -m faults soak --faults 200
 	cd tests && ../.venv/bin/python -m faults soak --faults 60 --braids
-	cd tests && ../.venv/bin/python -m faults aimed faults_in_the_trial
+	cd tests && ../.venv/bin/python -m faults aimed faults_in_the_trial faults_on_tight_disks
 
 tools:
 	@scripts/install-tools

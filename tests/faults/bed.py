@@ -230,9 +230,12 @@ class Bed:
             copies = (name for watcher in self.watchers.values() for name in watcher.copies())
             return [name for name in copies if kind in name and digest_of(name) not in named]
 
-        wait_for(lambda: not litter(), PROGRESS_LIMIT_SECONDS, every=0.3)
-        left = litter()
-        self.expect(f"no copy stays that etcd does not name: {len(left)}, {left[:3]}", not left)
+        # Our view of etcd may be a moment behind a `delete` that has just returned.
+        self.expect_members_caught_up()
+        time.sleep(0.3)
+        clean = wait_for(lambda: not litter(), PROGRESS_LIMIT_SECONDS, every=0.3)
+        left = [] if clean else litter()
+        self.expect(f"no copy stays that etcd does not name: {len(left)}, {left[:3]}", clean)
 
     @contextmanager
     def listening(self, source, listener):

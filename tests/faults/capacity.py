@@ -11,6 +11,7 @@ from .bed import MIB, Bed
 from .catalogue import Spec
 from .hosts import run
 from .record import spawn
+from .steps import expect_done, struck
 
 # Neither its data (39 MB) nor its weights (31 MB) fit in what a node has to spare.
 SPEC = Spec(rows=150_000, features=20_000, classes=384, epochs=3, nnz=40)
@@ -49,6 +50,23 @@ def _stored_bytes(bed: Bed, node) -> int:
     return total
 
 
+def _watch_disks(bed: Bed, disk_bytes: int):
+    """Returns the function that ends the watch, and judges it."""
+    peaks, over = [0], threading.Event()
+
+    def measure():
+        while not over.wait(0.02):
+            peaks.append(max(_stored_bytes(bed, node) for node in bed.nodes))
+
+    def judge():
+        over.set()
+        most = max(peaks)
+        bed.expect(f"no disk held over {disk_bytes} bytes; the most was {most}", most <= disk_bytes)
+
+    spawn(measure)
+    return judge
+
+
 def just_over_and_just_under(bed: Bed):
     """One job, and budgets 2% either side of the least that `rotamax plan` accepts."""
     least = _least_budgets(bed)
@@ -61,13 +79,7 @@ def just_over_and_just_under(bed: Bed):
         bed.expect(f"with 2% too little {lacking} it is refused: {call['error']}", refused)
 
     bed.start(memory, disk, link_rate="1Gbit")
-    peaks, over = [0], threading.Event()
-
-    def measure():
-        while not over.wait(0.02):
-            peaks.append(max(_stored_bytes(bed, node) for node in bed.nodes))
-
-    spawn(measure)
+    expect_disks_kept_their_budget = _watch_disks(bed, disk)
     job = bed.traffic.submit(SPEC, "under/0")
     assert bed.expect(f"with {memory} bytes of memory and {disk} of disk it is accepted", job)
 
@@ -84,10 +96,27 @@ def just_over_and_just_under(bed: Bed):
         "a deleted job's copies are collected",
         lambda: not any(".saved" in n for w in bed.watchers.values() for n in w.copies()),
     )
-    over.set()
-    bed.expect(
-        f"no disk held more than {disk} bytes; the most was {max(peaks)}", max(peaks) <= disk
-    )
+    expect_disks_kept_their_budget()
+
+
+def faults_on_tight_disks(bed: Bed):
+    """What a fault leaves half done, and a rebuild, must fit in the least that `plan` accepts."""
+    memory, disk = (int(budget * (1 + MARGIN)) for budget in _least_budgets(bed))
+    bed.start(memory, disk, link_rate="300Mbit")
+    expect_disks_kept_their_budget = _watch_disks(bed, disk)
+    for serial, kind in enumerate(("submission", "data", "batches", "epochs")):
+        who = bed.rng.choice(["worker", "leader"])
+        frozen, accepted = struck(bed, kind, who, SPEC, f"tight-{serial}/0")
+        with harm.kill(bed, frozen):
+            time.sleep(5)
+        expect_done(bed, job := accepted(), f"though a {who} was killed at its {kind}")
+        if kind != "epochs":
+            bed.client.delete(job)
+            bed.expect_no_litter(".")
+    lost = bed.job_state(job.number, f"blocks/{SPEC.epochs}/0")[2]["object"]["digest"]
+    harm.lose_every_copy(bed, [lost])
+    bed.expect_soon("a lost block is rebuilt", lambda: len(bed.copies_of(lost)) >= 2)
+    expect_disks_kept_their_budget()
 
 
 def memory_under_churn(bed: Bed):

@@ -11,8 +11,10 @@ from .record import wait_for
 from .steps import expect_done, expect_repair, trained, victims
 
 SCENARIOS = {each.__name__: each for each in (seats.every_way_in, seats.faults_in_a_braid)}
-# These keep six cores busy, so they run only when they are named, as `make soak` does.
-LONG_SCENARIOS = {"faults_in_the_trial": seats.faults_in_the_trial}
+# These keep many cores busy, so they run only when they are named, as `make soak` does.
+LONG_SCENARIOS = {
+    each.__name__: each for each in (seats.faults_in_the_trial, capacity.faults_on_tight_disks)
+}
 
 
 def scenario(function):

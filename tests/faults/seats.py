@@ -9,17 +9,7 @@ from .bed import MIB, SPECS, Bed
 from .catalogue import Spec
 from .clients import Job
 from .record import spawn
-from .steps import expect_done, expect_repair, trained, victims
-
-
-def _struck(bed: Bed, kind: str, choose, spec, key: str, *options) -> tuple[list, list[Job]]:
-    """Submits a job, and freezes victims once it has that record. The list will hold the job."""
-    accepted = []
-
-    def submit():
-        spawn(lambda: accepted.append(bed.traffic.submit(spec, key, *options)))
-
-    return moments.once_written(bed, kind, key.split("/")[0], choose, submit), accepted
+from .steps import expect_done, expect_repair, struck, trained
 
 
 def every_way_in(bed: Bed):
@@ -40,11 +30,10 @@ def every_way_in(bed: Bed):
     ]
     for serial, (spec, options) in enumerate(ways):
         who = bed.rng.choice(["worker", "leader", "everything"][: 2 if spec is local else 3])
-        key, choose = f"way-{serial}/0", lambda who=who: victims(bed, who)
-        frozen, accepted = _struck(bed, "submission", choose, spec, key, *options)
+        frozen, accepted = struck(bed, "submission", who, spec, f"way-{serial}/0", *options)
         with harm.power_loss(bed, frozen):
             time.sleep(5 if spec is local else 1)  # Long enough for a part's node to be missed.
-        (job,) = bed.expect_soon(f"{key} is accepted", lambda accepted=accepted: accepted)
+        job = accepted()
     bed.client.delete(elder)
     _expect_wait_to_outlast_a_blackout(bed, job)
 
@@ -66,13 +55,12 @@ def faults_in_the_trial(bed: Bed):
     spec = Spec(rows=100_000, features=2000, classes=25_000, epochs=1, block_width=32, nnz=120)
     faults = [(harm.kill, "worker"), (harm.pause, "worker"), (harm.pause, "leader")]
     for serial, (fault, who) in enumerate([*faults, (harm.partition, "worker")]):
-        key, choose = f"trial-{serial}/0", lambda who=who: victims(bed, who)
-        frozen, accepted = _struck(bed, "data", choose, spec, key)
+        frozen, accepted = struck(bed, "data", who, spec, f"trial-{serial}/0")
         bed.expect("the fault comes before the first ring", not bed.rings())
         with fault(bed, frozen):
             if fault is harm.partition:
                 harm.thaw(frozen)
-            (job,) = bed.expect_soon(f"{key} is accepted", lambda accepted=accepted: accepted)
+            job = accepted()
             expect_done(bed, job, f"despite a {fault.__name__} of a {who} in its trial")
         bed.expect_all_up()
         bed.client.ask("predict", job, 4)

@@ -1,5 +1,6 @@
 """Steps that many scenarios share."""
 
+from . import moments
 from .bed import Bed
 from .clients import Job
 from .record import spawn
@@ -23,6 +24,20 @@ def trained(bed: Bed, spec, key: str, *options) -> Job:
     (job,) = bed.expect_soon(f"{key} is accepted", lambda: accepted)
     expect_done(bed, job, f"({key})")
     return job
+
+
+def struck(bed: Bed, kind: str, who: str, spec, key: str, *options):
+    """Submits a job, and freezes `who` as soon as the job has a record of that kind.
+
+    Returns the victims, and a function that waits for the job to be accepted.
+    """
+    jobs = []
+
+    def submit():
+        spawn(lambda: jobs.append(bed.traffic.submit(spec, key, *options)))
+
+    frozen = moments.once_written(bed, kind, key.split("/")[0], lambda: victims(bed, who), submit)
+    return frozen, lambda: bed.expect_soon(f"{key} is accepted", lambda: jobs and jobs[0])
 
 
 def expect_done(bed: Bed, job: Job, how: str):
