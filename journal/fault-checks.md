@@ -127,3 +127,35 @@ The simulator's 100,000 seeds were run before its three allowances were taken ba
 7b05b04, which changes only the order of a ring's members round a suspect, came after the check above. With it,
 the 30 aimed scenarios and sabotages pass, and so do two soaks of 40 faults with new seeds (9101 and 9102). The
 run on separate machines was not repeated.
+
+## The release check
+
+Braids, trials, disk accounting and recipe 2 came after all of the above, so the check was made again. The
+promises were listed afresh from the design, the README and `docs/`, before the harness was read and without the
+implementation. Most had a check. These had none on real processes under faults:
+
+| Promise | Now |
+|---|---|
+| What cannot be made again is never lost: an upload, a warm start's parent | `saved_means_two_machines` demands both, from the submission on |
+| What can be made again is not waited for | `results_stay_away` |
+| `delete` leaves nothing, old epochs go, and so do abandoned uploads | Every scenario ends with no saved copy that etcd does not name, and a soak with no upload |
+| Every way in gives the same bits, and a job outlives the one whose data or weights it took | `every_way_in`, and one more user in each soak. Some of its data is raw text, and some has a column out of scale |
+| `wait` outlasts a restart of everything | `every_way_in` |
+| An accepted job fits, with what faults leave behind and with a rebuild | `faults_on_tight_disks` |
+| The five promises, in a braid and during a trial | `faults_in_a_braid`, `soak --braids`, `faults_in_the_trial`. Four jobs in five had asked for plain rings, and none was long enough for a trial |
+
+Three guesses of ours were wrong. A trial cannot be provoked with slow links or many weights, only with
+arithmetic, which is why that scenario is heavy. Six nodes with small weights seldom form a braid. And the check for
+litter once failed 10 ms after a `delete`: it had looked first at a view of etcd that still had the job, and then
+again. It now waits for that view to catch up, which also keeps it from passing for that reason.
+
+Every fault test and simulator rule that was changed since e059f9a was reviewed:
+
+| The change | Was the original wrong? | Is the new one as strict? |
+|---|---|---|
+| After a blackout the member with the shortest log resumes behind a write, and not as a learner | Yes: the launcher now must keep a good disk's vote | Yes: it still may not be chosen at the roll call, and the write must survive |
+| Simulator: every job has a trial, of no length | No | **No:** the way that short jobs take was no longer simulated. Now half of the clusters have no trial |
+| Simulator: tight disks lose their floor, and half of them get no shared folder | The floor hid a gap in admission | Stricter, with 1,000 more such seeds |
+| The story of disks that fill keeps 40 epochs | Yes: its job came to fit on two disks | Yes, and the job must now say what it lacks |
+| Simulator: each step of a thread takes its own time | It had no such steps | Yes: no check or limit changed |
+| The story of a braid that loses two members keeps three copies | Yes: two copies do not survive that | **Not quite:** nothing was left of the case with two. Added, with one member coming back |

@@ -7,10 +7,12 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass, replace
 from pathlib import Path
+from zlib import crc32
 
 from .record import Recorder
 
 QUERY_ROWS = [1, 3, 10, 40, 150]
+PLAIN, TEXT, PRICED = range(3)  # The last has a column that is far out of scale.
 
 
 @dataclass(frozen=True)
@@ -24,7 +26,7 @@ class Spec:
     seed: int = 0
     block_width: int = 16
     nnz: int = 20
-    text: int = 0  # With 1, the rows are raw text.
+    form: int = PLAIN
     warm: int = 0  # With 1, it starts from its `parent`.
 
     @property
@@ -67,6 +69,12 @@ def _rewrite_as_text(folder: Path):
         path.unlink()
 
 
+def _add_prices(folder: Path, index: int):
+    for path in folder.rglob("*.svm"):
+        rows = path.read_text().splitlines()
+        path.write_text("".join(f"{row} {index}:{crc32(row.encode()) % 500}\n" for row in rows))
+
+
 class Catalogue:
     def __init__(self, binary: Path, folder: Path, seed: int):
         self._binary, self._folder = binary, folder
@@ -79,7 +87,7 @@ class Catalogue:
 
     def data(self, spec: Spec) -> Path:
         """A folder with train/ and the queries."""
-        name = f"data-{spec.rows}-{spec.features}-{spec.classes}-{spec.nnz}-{spec.text}"
+        name = f"data-{spec.rows}-{spec.features}-{spec.classes}-{spec.nnz}-{spec.form}"
         folder = self._folder / name
         if not folder.exists():
             shape = ["--rows", spec.rows, "--features", spec.features, "--classes", spec.classes]
@@ -88,12 +96,14 @@ class Catalogue:
             lines = (folder / "test.svm").read_text().splitlines(keepends=True)
             for query, rows in enumerate(QUERY_ROWS):
                 (folder / f"query-{query}.svm").write_text("".join(lines[query : query + rows]))
-            if spec.text:
+            if spec.form == TEXT:
                 _rewrite_as_text(folder)
+            elif spec.form == PRICED:
+                _add_prices(folder, spec.features + 1)
         return folder
 
     def query(self, spec: Spec, number: int) -> Path:
-        return self.data(spec) / f"query-{number}.{'tsv' if spec.text else 'svm'}"
+        return self.data(spec) / f"query-{number}.{'tsv' if spec.form == TEXT else 'svm'}"
 
     def record_references(self, recorder: Recorder, calls: list[dict]):
         """Trains every job that was submitted, and asks it everything that the cluster answered."""

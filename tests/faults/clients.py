@@ -13,7 +13,7 @@ import uuid
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from .catalogue import QUERY_ROWS, Catalogue, Spec, summarise, summarise_folder
+from .catalogue import PLAIN, PRICED, QUERY_ROWS, TEXT, Catalogue, Spec, summarise, summarise_folder
 from .record import Recorder, spawn, wait_for
 
 # Commands promise to give up after 20 s without an answer. One that takes this long has hung.
@@ -137,7 +137,7 @@ class Traffic:
 
     def add_heir(self, spec: Spec, shared_files: bool):
         """One more user, whose jobs live on what a job that was then deleted had stored."""
-        specs = [spec, replace(spec, text=1)]
+        specs = [replace(spec, form=form) for form in (PLAIN, TEXT, PRICED)]
         for each in specs:
             self.client.catalogue.data(each)
             self.client.catalogue.data(each.parent)

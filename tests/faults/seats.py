@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from . import harm, moments
 from .bed import MIB, SPECS, Bed
-from .catalogue import Spec
+from .catalogue import PRICED, TEXT, Spec
 from .clients import Job
 from .record import spawn
 from .steps import expect_done, expect_repair, struck, trained
@@ -15,7 +15,8 @@ from .steps import expect_done, expect_repair, struck, trained
 def every_way_in(bed: Bed):
     """Each source of data or weights, with a power loss as its job is submitted."""
     bed.start_with_traffic()
-    shared, local, text = (replace(SPECS[2], rows=rows, epochs=4) for rows in (2300, 2400, 2500))
+    local = replace(SPECS[2], rows=2400, epochs=4)
+    shared, text = replace(local, form=PRICED), replace(local, form=TEXT)
     parts = sorted((bed.catalogue.data(local) / "train").iterdir())
     for node, part in zip(bed.nodes, parts, strict=True):
         (node.home / "parts").mkdir()
@@ -24,7 +25,7 @@ def every_way_in(bed: Bed):
     ways = [
         (shared, ["--shared"]),
         (local, ["--local-parts", len(parts)]),
-        (replace(text, text=1), []),
+        (text, []),
         (replace(shared.parent, epochs=4), ["--data-of", elder.number]),
         (replace(shared, warm=1), ["--warm-start", elder.number]),
     ]

@@ -51,6 +51,19 @@ fn a_braid_loses_one_member_after_another() {
 }
 
 #[test]
+fn with_two_copies_it_needs_only_one_of_two_lost_members_back() {
+    tell(|| async {
+        let (cluster, job, members) = braided_job(2).await;
+        cluster.lose_power(members[0]);
+        Moment::AfterCommit.comes().await;
+        cluster.lose_power(members[3]);
+        sleep(seconds(20)).await;
+        cluster.boot(members[0]);
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
 fn a_braid_is_formed_again_round_a_member_that_is_cut_off_from_the_other_strands() {
     tell(|| async {
         let (cluster, job, members) = braided_job(2).await;
