@@ -159,3 +159,6 @@ Every fault test and simulator rule that was changed since e059f9a was reviewed:
 | The story of disks that fill keeps 40 epochs | Yes: its job came to fit on two disks | Yes, and the job must now say what it lacks |
 | Simulator: each step of a thread takes its own time | It had no such steps | Yes: no check or limit changed |
 | The story of a braid that loses two members keeps three copies | Yes: two copies do not survive that | **Not quite:** nothing was left of the case with two. Added, with one member coming back |
+| The story of a suspect whose merge fails demands a fence, and then mends the link | It did not show the fence | **No:** the job had had to finish with the link still cut. It must again, and does |
+| Two rebuilds take turns, where a rebuild and a running job did | It did not need the remedy that it was written for | **No:** it is another case. Both are kept |
+| The story of a finished job's rebuild is larger, and has 4 seeds for 20 | It had room to spare | Yes: it now demands the remedy. All 20 passed when run once, in 75 s |

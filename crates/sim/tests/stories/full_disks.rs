@@ -107,6 +107,22 @@ fn a_job_is_refused_if_its_files_would_wait_in_the_room_of_one_that_runs() {
 }
 
 #[test]
+fn a_rebuild_and_a_running_job_take_turns_in_the_room_for_one() {
+    tell(|| async {
+        let second = JobPlan { data_seed: 1, epochs: 8, ..heavy_job() }.prepare();
+        let first = heavy_job().prepare();
+        let (cluster, first) = start_tightly(&first, 2, second.needs.final_disk_bytes() / 2).await;
+        assert_finishes(&cluster, first).await;
+        damage_every_copy(records(first).unwrap().normalizers[&4][0].object.digest);
+        while count_of("recovered: rebuilds begun") == 0 {
+            sleep(seconds(1)).await;
+        }
+        assert_finishes(&cluster, cluster.submit(&second).await.unwrap()).await;
+        cluster.come_to_rest().await;
+    });
+}
+
+#[test]
 fn two_rebuilds_take_turns_in_the_room_for_one() {
     tell(|| async {
         let [first, second] =

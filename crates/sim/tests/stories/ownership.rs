@@ -110,10 +110,9 @@ fn a_suspect_whose_merge_fails_loses_its_seat() {
         Moment::BeforeAccept.comes().await;
         let rings = records(job).unwrap().rings;
         assert_eq!(Vec::from_iter(rings.values().map(Vec::len)), [1, 1]);
-        let cut = network::cut(&[1], &[2]);
+        let _cut = network::cut(&[1], &[2]);
         cluster.eventually("a ring is fenced", async || records(job).unwrap().rings != rings).await;
         assert!(records(job).unwrap().is_active(), "both kept their seats to the end");
-        drop(cut);
         assert_finishes(&cluster, job).await;
     });
 }
