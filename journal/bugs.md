@@ -33,5 +33,21 @@ Seeds 200,000 to 219,999 at ee4cbb7 gave two hangs and no wrong answer.
 - **213650, fixed.** A ring needed all five nodes, and one link stayed cut. Only the two suspects were
   reshuffled, while the rest kept their seats, so the two were neighbours every time. Now all are reseated.
   The seed is the regression test, and the same 20,000 seeds then left only the next one.
-- **203636, open.** Both copies of an object were destroyed on two disks of 13 KB that only just fitted the job, and
-  the rebuild waits for room for ever. Admission reserves none for a rebuild.
+- **203636, fixed.** Both copies of an object were destroyed on two disks of 13 KB that only just fitted the job, and
+  the rebuild waited for room for ever. It is 13 below.
+
+## With tight disks
+
+Found while [booking disk](room.md) for everything. The numbered seeds after the first are those of `--tight-disks`.
+
+| | Symptom | Seed | Cause | Fix | Story |
+|---|---|---|---|---|---|
+| 13 | A rebuild waited for room for ever | 203636 | Admission booked none for it | 140b60d | `a_finished_job_is_rebuilt_though_later_jobs_have_taken_all_that_they_could` |
+| 14 | Ingest stopped, with no reason shown | 7254 | The catalogue was lost while steps that assemble held every node. Nothing collected them until there was a catalogue | 140b60d | `a_catalogue_that_is_lost_while_every_node_assembles_is_made_again` |
+| 15 | A job that fits was refused, by 92 bytes | 27477 | Another's booking grew once its example blocks were measured | 956fc32 | None. Every calm seed checks it |
+| 16 | A job waited for data on six live nodes of sixteen | – | Only the leader was cut off from them, and it had a majority | 68c29b8: it steps down once it has run nothing for five silences | `a_braid_is_formed_again_round_a_member_that_is_cut_off_from_the_other_strands` |
+| 17 | A query failed just after a blackout, with every node back | – | The client's idle connections to both holders were dead, and silent | 70ad5e6: a slow answer closes them | `a_commit_that_its_leader_never_hears_of_survives_a_blackout` |
+
+16 and 17 were older stories, which met them when ingest's timing changed.
+
+c79b6f1 unseats a suspect whose merge fails, and its story passed without that. `a_suspect_whose_merge_fails_loses_its_seat` does not.

@@ -64,7 +64,7 @@ the system. The stricter checks pass the 12 soak records of 467e24d to 9e9abb2 t
 | Simulator: a sabotage may break another promise first | Only for `fencing-off` | **No:** it was allowed for all four. Now only for that one |
 | Simulator: dark machines, late transactions, the timers' tick | They were less like real machines | Yes: no check or time limit changed |
 | Simulator, on tight disks: no copies destroyed, no slow nodes, room for uploads | **No** | **No.** All three are taken back. 8,000 seeds, with tight disks wherever the plot allows, pass without them |
-| Simulator, on tight disks: room for a piece and the catalogue | **No: admission does not count them** | **No, and it stays so.** Without it, 6 of 7,000 such seeds fail: 5 jobs were refused on a calm cluster, and one waited for ever, on disks of 1 to 9 KB in the two that were read. It is listed in `guarantees.md` |
+| Simulator, on tight disks: room for a piece and the catalogue | **No: admission does not count them** | **No.** Without it, 6 of 7,000 such seeds fail: 5 jobs were refused on a calm cluster, and one waited for ever, on disks of 1 to 9 KB in the two that were read. It was [taken back later](room.md), with the cause |
 | The harness replaces a connection file atomically (f30f61f) | Yes: a command read it half written, once, and the new check of exit status 2 said so | Yes: no check changed |
 
 Comparing the documents with the checks afresh found that no test on real processes held these: that `--replicas 3` makes

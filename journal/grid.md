@@ -37,5 +37,5 @@ million features was refused for want of 45.3 GiB of disk; let in, it stored 0.8
 counted beforehand, but large weights can be bounded: all the updates of a job together move the weights by at
 most about `16 × epochs²` spacings for each non-zero. That assumes that a row's gradients add up to 2 at most,
 which stale normalizers can break, so it is an argument and not a proof. The floor is therefore half the dense
-size, where a block with no zero rows and no large weights takes a quarter. Were it ever wrong, the job would
-wait for room and say so.
+size, where a block with no zero rows and no large weights takes a quarter. It has since been
+[tested at its limit](room.md#half-the-dense-size), and the leader checks it.

@@ -74,7 +74,4 @@ Only about a fifth of the faults met their moment. The others were not aimed, or
 - Sockets have no back pressure, and objects fit in one piece. Nothing takes real memory or CPU time.
 - etcd is one correct store behind a faulty network. Its members' own disks are tested on real processes.
 - `--local-parts` and `export` need real folders for each node, and are not run.
-- Admission reserves no disk for a rebuild, which may need two more epochs of weights, nor for the
-  uploads of a job that is queued, nor for one very large piece being parsed on one node. On disks
-  that only just fit, any of these makes a job wait, and it says that it waits for room. Seeds with
-  such disks leave room for the last. Two more allowances [proved needless](fault-checks.md#a-second-look).
+- Tiny jobs book much more disk than they use, so few seeds fill their disks. [Stories](room.md#the-evidence) aim at that.
