@@ -55,7 +55,12 @@ demands that the job say what it lacks.
 Those 25,000 seeds found three things. Two are bugs 14 and 15 in [bugs.md](bugs.md). The third, 25761, is reported as a hang and is not
 one: three jobs of 33 s an epoch took turns, and were still committing when the checker's 300 s ran out. The limit was left as it is.
 
-SWEEP
+Then, on seeds that had never been run:
+
+| Commit | Seeds | Result |
+|---|---|---|
+| 956fc32 | 1,000,000 to 1,099,999: 600 simulated hours | No wrong answer. 1085161 runs out of time as 25761 does, with 11 of its 12 epochs committed at 25 s each |
+| edb414c | 2,000,000 to 2,014,999, `--tight-disks` | No violation |
 
 **A wrong guess.** We expected any rebuild to need two old epochs at once. One that ends at the last epoch frees each
 block as its successor appears, and three attempts at a story passed without the fix. Only the lost normalizers

@@ -79,7 +79,7 @@ includes the page cache, so it is only a bound: a median of 44% of 4 GiB.
 | A node of 1 GiB peaked 6 MB over, with an old job's slice cached. The rlimit does not count the program's own pages | The process's reserve grows with the node (22d5d46) |
 | A leader takes 17 KB for each node, and nothing budgeted for that or for its CPU | From 100 nodes up it gets no seat (31e29c2). Not measured alone |
 | The planner took hand-offs to be nearly free, and would have made rings of 37 on 1,000 nodes | It counts repacking, and a virtual machine's cost for a byte (54e3cd2) |
-| A dead link between members of *different* rings failed the merge. The batch was revoked and run again, and the merge failed again, three times before we destroyed the machines | A suspect whose merge fails loses its seat (c79b6f1). No test isolates this, and it was not tried on those machines |
+| A dead link between members of *different* rings failed the merge. The batch was revoked and run again, and the merge failed again, three times before we destroyed the machines | A suspect whose merge fails loses its seat (c79b6f1). A story [now isolates this](bugs.md#with-tight-disks), but it was not tried on those machines |
 | The story written for that showed another fault: of two nodes that cannot reach each other, the same one was suspected every time, even when it was the sound one. A job of 28 s took 120 s to over 330 | If working round one has not helped, the other is suspected too (c79b6f1). The job takes at most 40 s on the seeds timed |
 
 ## `plan`
