@@ -86,11 +86,23 @@ impl Cluster {
     /// Waits until every job has ended.
     pub async fn finish_jobs(&self) {
         let unfinished = async || Some(format!("job {} is not done", promises::unfinished_job()?));
-        if is_there_still(PATIENCE, unfinished).await.is_some() {
+        let limit = PATIENCE.max(self.slowest_nodes_work_left().mul_f64(1.5));
+        if is_there_still(limit, unfinished).await.is_some() {
             let job = promises::unfinished_job().expect("there was one");
             let view = self.client.job(job).await.map(|it| (it.committed_epoch, it.waiting_for));
             diary::violate(format_args!("hang: job {job} is stuck at {view:?}"));
         }
+    }
+
+    /// How long the slowest node would take to run one visit of every lap that is still to run. It
+    /// may have to: with little memory there is one ring, which needs every node.
+    fn slowest_nodes_work_left(&self) -> Duration {
+        let jobs = promises::job_ids().into_iter().filter_map(records).filter(|it| it.is_active());
+        let laps = jobs.map(|it| {
+            let epochs = it.job.epochs() - it.progress.committed_epoch;
+            epochs * it.job.needs.footprint.layout.class_blocks
+        });
+        self.slowest_visit() * laps.sum()
     }
 
     /// The end of every story: the jobs finish, their models answer, and the disks hold just what

@@ -40,6 +40,12 @@ fn the_ends_of_a_cut_link_do_not_stay_neighbours() {
     run_seed(213_650).assert_clean();
 }
 
+/// Three jobs take turns on one ring, whose slowest member alone has 270 s of arithmetic.
+#[test]
+fn slow_jobs_in_turn_are_not_taken_for_a_hang() {
+    run_seed(1_085_161).assert_clean();
+}
+
 #[test]
 fn a_thousand_nodes_keep_every_promise() {
     run_seed_on(1000, 0).assert_clean();
