@@ -5,14 +5,13 @@ Every figure is from one run. The scripts are in `benches/fleet`.
 | Target | Measured | |
 |---|---|---|
 | 1,000 processes on one machine give the reference's fingerprint | They do | met |
-| `fleet` on 50 and 200 machines gives `train`'s | `ee9aa88b65dd` in all five runs | met |
-| Work per node-second at 200, at least 85% of that at 50 | 86% over the epochs, on 197. From submission, 73% | met only for the epochs |
-| 1% of them 3× slow and two destroyed, at most 1.3× | 1.07× from submission, 1.10× over the epochs | met |
-| `fleet` on 1,000 machines, at least 70% | **Not run** | |
-| `plan` within 25% | 14% and 22% under, before it was fitted to these runs | met, at 50 and 197 |
+| `fleet` on 50 and 200 machines gives `train`'s | `ee9aa88b65dd` in all eight runs | met |
+| Work per node-second at 200, at least 85% of that at 50 | 86% over the epochs. From submission, 76% | met only for the epochs |
+| 1% of them 3× slow and two destroyed, at most 1.3× | 1.09× from submission, 1.13× over the epochs | met |
+| `fleet` on 1,000 machines, at least 70% | **Not run.** A rehearsal of its shape on 200 gave 66%, so we expect a miss | |
+| `plan` within 25% | 19% over at 50, 7% over at 200 | met |
 
-We could not get 1,000 machines in the time that we had. A request for 53 was refused, and of the 208
-workers that we got later, 11 had dead links or could not be set up. That is also why the clean runs have 197 nodes.
+**We could not get 1,000 machines.** We asked once 200 worked, and after 20 minutes the provider had started none.
 
 ## 1,000 processes on one machine
 
@@ -25,6 +24,9 @@ time-outs of 15 s. The 32 cores had a load of over 100 from other work, so wall 
 | 300 | 73 (144) | 18.3 (21.2) | 334, 22.4, 1.8 | 126, 55, 0.3, 4.7 | 40 |
 | 1,000 | 60 (298) | 17.9 (21.3) | 1,127, 36.1, 4.2 | 355, 69, 0.5, 5.8 | 34 |
 
+At a99d655, with `fleet`'s 2,500 class blocks in 49 rings of 20, the leader used 4.6 s and 38 MiB, and 25 transactions.
+Three tenths of its time went on writing to sockets, an order at a time. Waiting orders now go together (1965a08; not timed alone).
+
 A node's memory and etcd's traffic stay flat. The leader and etcd hold one connection for each node. One
 thing does grow as nodes × rings: at the end of an epoch each member reads mass from its counterpart in
 every ring, and the leader has to name them all. The planner now charges for it, so it chooses 49 rings
@@ -32,9 +34,36 @@ for `fleet` on 1,000 nodes, where memory would allow over 100.
 
 ## `fleet` on separate machines
 
+The latest runs, at daaa061. The machines are as described in the next section, and the 50 ran beside the 200, on others.
+
+| Run | Nodes | First tile, s | Epochs, s | arithmetic + waiting + tail + commit | Work per node-second: epochs | from submission |
+|---|---|---|---|---|---|---|
+| calm | 50 | 23.6 | 113.1, 111.5, 107.0 | 88.4 + 20.2 + 1.0 + 0.9 | 100% | 100% |
+| calm | 200 | 20.2 | 32.6, 31.6, 31.7 | 22.4 + 7.5 + 1.4 + 0.7 | 86% | 76% |
+| 2 slow, 2 destroyed | 200 | 17.6 | 40.9, 37.6, 30.0 | 22.7 + 9.5 + 3.0 + 0.9 | 76% | 70% |
+
+![Scaling](../docs/images/scaling.png)
+
+From submission the job takes 0.78× as long as in the first runs at 50, and 0.73× at 200. Not all of that is ours: the
+arithmetic alone took 0.87× and 0.89× as long with the same kernel, so these machines were faster. What changed is in
+[uneven-machines.md](uneven-machines.md), and braids are in [retrain.md](retrain.md). Loading slices at 200 fell from 20 s to 10.
+
+On 200 the leader used 14 s of CPU in 117 s, 95 MiB and 179 transactions, and the two etcd members that we read about 4 s and 58 MiB each. No node
+passed 939 MiB of its 1,024. The hosts' own meters gave a median CPU use of 83% in the second epoch, where we counted 72%
+(200) and 79% (50) for arithmetic alone; theirs includes TLS and the tunnels.
+
+**A rehearsal for 1,000.** With a fifth of the classes, 200 machines have as few laps each as 1,000 would: 2.5 an epoch, in
+rings of 22. Epochs took 8.0, 8.4 and 8.8 s, of which 4.9 s was arithmetic. If 1,000 machines did as well, that would be 66% of the
+work per node-second at 50. They would do worse, with five times as many rings to exchange mass among and orders for the
+leader to give. The cause is the sequential lap: through 22 members one takes 3 s even if it never queues, so rings spend much of an
+8 s epoch filling and draining. Shorter rings would help the epochs, but `plan` rightly prefers long ones: in a job of three
+epochs, loading larger slices costs more than it saves.
+
+## The first runs of `fleet`
+
 One-core virtual machines (AMD EPYC), 1 GiB a node under an rlimit, TLS, default time-outs, and three more
 machines for etcd. Their traffic goes through tunnels that use the same core, and their speeds vary.
-Each node made and read its own part. The first four runs are at 54e3cd2. So is `train --no-save`, which
+Each node made and read its own part. Of 208 workers, 11 had dead links or could not be set up, hence 197. The first four runs are at 54e3cd2. So is `train --no-save`, which
 took 25 minutes on one machine of 8 cores.
 
 | Run | Nodes | First tile, s | Epochs, s | arithmetic + waiting + tail + commit | Work per node-second: epochs | from submission |
@@ -45,13 +74,11 @@ took 25 minutes on one machine of 8 cores.
 | 3 with dead links, destroyed later | 200 | 54.9 | 47.9, 77.7, 48.2 | 26.5 + 24.1 + 5.5 + 1.8 | 61% | 50% |
 | calm, rings by speed | 195 | 29.8 | 41.1, 38.3, 34.6 | 23.9 + 9.2 + 4.1 + 0.8 | 96% | 81% |
 
-![Scaling](../docs/images/scaling.png)
-
 **Where the rest goes.** Arithmetic is about 5,000 node-seconds an epoch at both sizes. Three things do
 not shrink with more nodes:
 
 - Loading a slice. Every node takes in about 650 MB at any size, which was 13 to 18 s of the time to the
-  first tile. It is why three epochs reach only 73% from submission.
+  first tile. It is why three epochs reach only 73% from submission. (Half of it was a hot spot, found later.)
 - The tail, 4 to 5 s, which is the time that a full ring takes to drain.
 - Cutting the slices again, which the calm 197 did after both epochs. Once, no lap ended for 10 s.
 
@@ -94,6 +121,9 @@ thread, from 1.2 to 1.0 × 10¹⁰ weights a second. So the first prediction is 
 | 197 | 42.1 | 33.0 (−22%) | 38.8 (−8%) |
 | 1,000 | not run | 9.0 | 10.3, which would be 69% of the work per node-second |
 
+With nothing fitted again, `plan` at 71787b5 gives 131.7 s for the latest run at 50 (+19%), 34.4 s at 200 (+7%), and 9.3 s for
+the rehearsal (+10%). For 1,000 it gives 9.6 s, which would be 58%.
+
 That pace holds only while a class block fits in the cache. For other shapes, give `--weights-per-second`.
 
 ## A projection of the full job
@@ -104,9 +134,9 @@ non-zeros, 3M features and 1,024 classes.
 
 | Width | Measured ns a non-zero | Laps | One lap, s | Cores in use | `plan`: an epoch, s | 10 epochs, after ingest |
 |---|---|---|---|---|---|---|
-| 32, the default | 9.5 | 2,500 | 230 | 16% | 350 | 59 min |
-| 16 | 5.8 | 5,000 | 140 | 31% | 213 | 36 min |
-| 8 | 6.3 | 10,000 | 150 | 63% | 228 | 38 min |
+| 32, the default | 9.5 | 2,500 | 230 | 16% | 350 | 58 min |
+| 16 | 5.8 | 5,000 | 140 | 31% | 216 | 36 min |
+| 8 | 6.3 | 10,000 | 150 | 63% | 233 | 39 min |
 
 **The sequential lap is what binds.** There are fewer laps than cores, so an epoch takes one lap's time
 however many machines there are, and `plan` adds half as much again for filling and draining. Links carry

@@ -30,8 +30,13 @@ tiles on a real example block for 0.3 s before any slice is cut (d2708ec). Takin
 The first epoch gains a fifth. The first run with it lost that again, to a slow ingest and a bad second epoch: drift
 is as large as the gain in a single run. A job whose epochs should take under 3 s has no trial.
 
+**It lost on one computer.** Among 24 processes, 0.3 s shows only which processor each was given, and `small` was cut by
+that noise and took 5 s longer. Nodes that all share one address now have no trial (b008db9).
+
 We did not use the speed of ingest as a free substitute. A node runs two of its steps at once, and parsing does not
 depend on the cache as tiles do.
+
+No cut can follow the drift. That takes braids, in which a block goes to the least busy holder of the next slice (`retrain.md`).
 
 ## A thin first wave (kept, on weak evidence)
 
@@ -45,4 +50,4 @@ without it and 27.4 s with it. That is within the noise; with two rings and 15 l
 Every ring has a member that loads the same example blocks, and they all read them in the same order, from the three
 nodes that one assembler had saved them to. At any moment about 30 of 197 nodes were serving. **We had put the 13 to
 20 s down to the links' speed.** Members now start at different places, and a large cluster spreads the blocks over
-all its nodes (2e52960). `scale.md` has the times at 200 machines.
+all its nodes (2e52960). On 200 machines, loading then took 7 to 10 s, the trial included.
