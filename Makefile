@@ -8,9 +8,9 @@ unexport MAKEFLAGS
 # build, the tests, the wheel and the sabotages share one build of each crate.
 FEATURES := --features rotamax-python/extension
 
-.PHONY: build demo test lint build-tests install-package test-rust test-python test-faults soak tools
+.PHONY: build demo test lint build-tests install-package test-rust test-python test-faults soak build-tools tools
 
-build: tools
+build: build-tools
 	cargo build --release
 
 demo: build
@@ -55,8 +55,11 @@ soak: build .venv/ready
 	cd tests && ../.venv/bin/python -m faults soak --faults 60 --braids
 	cd tests && ../.venv/bin/python -m faults aimed faults_in_the_trial faults_on_tight_disks
 
-tools:
+build-tools:
 	@scripts/install-tools
+
+tools: build-tools
+	@scripts/install-tools --test
 
 .venv/ready: requirements-test.txt | tools
 	python3 -m venv .venv

@@ -5,6 +5,7 @@ that would take 10 MiB from every `--memory` budget.
 """
 
 import json
+import os
 import subprocess
 
 import maturin
@@ -18,6 +19,9 @@ from maturin import (  # noqa: F401
 )
 
 PROGRAM = "python/rotamax/rotamax"
+
+# `make tools` installs Rust there, and leaves the user's PATH alone.
+os.environ["PATH"] += os.pathsep + os.path.expanduser("~/.cargo/bin")
 
 
 def _build_program(settings):
