@@ -40,10 +40,16 @@ fn the_ends_of_a_cut_link_do_not_stay_neighbours() {
     run_seed(213_650).assert_clean();
 }
 
-/// Three jobs take turns on one ring, whose slowest member alone has 270 s of arithmetic.
+/// Three jobs take turns on one ring, whose slowest member makes that last 340 s.
 #[test]
 fn slow_jobs_in_turn_are_not_taken_for_a_hang() {
     run_seed(1_085_161).assert_clean();
+}
+
+/// Two jobs each combine their summaries again, for a node that then comes back with the first ones.
+#[test]
+fn a_step_that_is_no_longer_needed_frees_its_core() {
+    run_tight_seed(9_107_067).assert_clean();
 }
 
 #[test]

@@ -13,6 +13,12 @@ impl Ingest {
         cluster: &mut Cluster,
         submission: &Submission,
     ) -> Result<Option<Catalogued>> {
+        // Even one that is no longer needed, since it takes a core of its node until it is collected.
+        for Slot { claim, output } in self.combined.iter_mut().flatten() {
+            if let Some(Outcome::Combined(summary)) = self.foreman.collect(cluster, claim)? {
+                *output = Some(summary);
+            }
+        }
         if let Some(Outcome::Catalogued(catalogued)) =
             self.foreman.collect(cluster, &mut self.catalogue.claim)?
         {
@@ -69,10 +75,7 @@ impl Ingest {
             }
             return Ok(summary);
         }
-        let slot = &mut self.combined[level - 1][index];
-        if let Some(Outcome::Combined(summary)) = self.foreman.collect(cluster, &mut slot.claim)? {
-            slot.output = Some(summary);
-        }
+        let slot = &self.combined[level - 1][index];
         let summary = slot.output.filter(|summary| cluster.has(&summary.object));
         if summary.is_some() || slot.claim.is_some() {
             return Ok(summary);
