@@ -119,7 +119,7 @@ impl Cluster {
         (0..self.plans.len()).collect()
     }
 
-    /// The mean time between the ends of two visits, on the node where that is longest.
+    /// About the time between the ends of two visits, on the node where that is longest.
     pub(crate) fn slowest_visit(&self) -> Duration {
         self.plans.iter().map(|it| it.longest_work / 2 / it.threads).max().unwrap_or_default()
     }

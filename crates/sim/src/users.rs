@@ -16,6 +16,8 @@ use crate::{
 
 /// With no fault in its way, anything that a tiny job needs is done well within this.
 const PATIENCE: Duration = Duration::from_secs(300);
+/// Jobs with more arithmetic than that allows get this much more at a time, while they keep committing.
+const OVERTIME: Duration = Duration::from_secs(60);
 /// How long the cluster keeps an upload that was never submitted, and a little more.
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(900);
 
@@ -86,11 +88,19 @@ impl Cluster {
     /// Waits until every job has ended.
     pub async fn finish_jobs(&self) {
         let unfinished = async || Some(format!("job {} is not done", promises::unfinished_job()?));
-        let limit = PATIENCE.max(self.slowest_nodes_work_left().mul_f64(1.5));
-        if is_there_still(limit, unfinished).await.is_some() {
-            let job = promises::unfinished_job().expect("there was one");
-            let view = self.client.job(job).await.map(|it| (it.committed_epoch, it.waiting_for));
-            diary::violate(format_args!("hang: job {job} is stuck at {view:?}"));
+        let deadline = now() + PATIENCE.max(self.slowest_nodes_work_left().mul_f64(1.5));
+        let mut left = is_there_still(PATIENCE - OVERTIME, unfinished).await;
+        while left.is_some() {
+            let commits = diary::count_of("epochs committed");
+            left = is_there_still(OVERTIME.min(deadline.saturating_sub(now())), unfinished).await;
+            let has_stalled = diary::count_of("epochs committed") == commits;
+            if let Some(job) =
+                promises::unfinished_job().filter(|_| has_stalled || now() > deadline)
+            {
+                let view =
+                    self.client.job(job).await.map(|it| (it.committed_epoch, it.waiting_for));
+                return diary::violate(format_args!("hang: job {job} is stuck at {view:?}"));
+            }
         }
     }
 
