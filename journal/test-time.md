@@ -30,3 +30,18 @@ build was timed in a second clone, beside the rest.
 
 We did not run the tests themselves side by side. Those with real clusters have time-outs, and would
 then be testing the machine's load.
+
+## On a bare Debian
+
+A minimal Debian 12 in a chroot had only `git`, `make` and a copy of Rust 1.95, so `rustup`'s step in
+`scripts/install-tools` went untried. The crates were those of 71787b5. One run each, on the same busy machine.
+
+`make demo` took 237 s, at a load of about 100. It used to install all that the tests need, a browser included: 249
+packages and 1.1 GB. Now it installs 73, and 343 MB.
+
+`make test` then passed from a second fresh clone in **945 s**, which still misses the aim. Cargo had every core, and
+the load was from 6 to 224. It used 131 minutes of processor time, so two cores would need over an hour.
+
+| Packages and builds | Rust tests | Python tests | Fault tests |
+|---|---|---|---|
+| 280 s | 234 s | 185 s | 245 s |
