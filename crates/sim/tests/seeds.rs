@@ -34,12 +34,6 @@ fn admitted_jobs_finish_on_the_least_disk_that_admits_them() {
     assert!(total.violations.is_empty(), "{total}");
 }
 
-/// Its ring needs all five nodes, and the link between two of them stays cut.
-#[test]
-fn the_ends_of_a_cut_link_do_not_stay_neighbours() {
-    run_seed(213_650).assert_clean();
-}
-
 /// Three jobs take turns on one ring, whose slowest member makes that last 340 s.
 #[test]
 fn slow_jobs_in_turn_are_not_taken_for_a_hang() {

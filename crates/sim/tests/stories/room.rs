@@ -7,7 +7,7 @@ use rotamax_protocol::{
     Durability, Pin, Source,
     plan::{Needs, Taken, Verdict, admit},
 };
-use rotamax_sim::{Moment, sleep};
+use rotamax_sim::{Moment, network, sleep};
 
 use crate::*;
 
@@ -29,6 +29,23 @@ pub fn least_nodes(
 fn least_memory(needs: &Needs, count: usize) -> Vec<NodePlan> {
     let empty = NodePlan::roomy(count).into_iter().map(|plan| NodePlan { seat_bytes: 0, ..plan });
     least_nodes(needs, empty.collect(), |node| node.seat_bytes += 8)
+}
+
+#[test]
+fn a_ring_that_needs_every_node_parts_the_ends_of_a_cut_link() {
+    tell(|| async {
+        let job = JobPlan { rows: 200, epochs: 8, ..JobPlan::default() }.prepare();
+        let cluster = Cluster::start(least_memory(&job.needs, 5)).await;
+        let job = cluster.submit(&job).await.unwrap();
+        Moment::AfterCommit.comes().await;
+        let ring = records(job).unwrap().rings.pop_first().unwrap().1;
+        assert_eq!(ring.len(), 5);
+        // A node that cannot reach the leader is down, and is waited for.
+        let leader = cluster.leader().await;
+        let ends = ring.windows(2).find(|ends| !ends.contains(&leader)).unwrap();
+        let _cut = network::cut(&ends[..1], &ends[1..]);
+        assert_finishes(&cluster, job).await;
+    });
 }
 
 pub fn with_disks(count: usize, disk_bytes: u64) -> Vec<NodePlan> {
