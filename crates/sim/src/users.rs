@@ -88,19 +88,17 @@ impl Cluster {
     /// Waits until every job has ended.
     pub async fn finish_jobs(&self) {
         let unfinished = async || Some(format!("job {} is not done", promises::unfinished_job()?));
-        let deadline = now() + PATIENCE.max(self.slowest_nodes_work_left().mul_f64(1.5));
-        let mut left = is_there_still(PATIENCE - OVERTIME, unfinished).await;
-        while left.is_some() {
-            let commits = diary::count_of("epochs committed");
-            left = is_there_still(OVERTIME.min(deadline.saturating_sub(now())), unfinished).await;
-            let has_stalled = diary::count_of("epochs committed") == commits;
-            if let Some(job) =
-                promises::unfinished_job().filter(|_| has_stalled || now() > deadline)
-            {
-                let view =
-                    self.client.job(job).await.map(|it| (it.committed_epoch, it.waiting_for));
+        let deadline = now() + self.slowest_nodes_work_left().mul_f64(1.5);
+        let (mut limit, mut commits) = (PATIENCE, None);
+        while is_there_still(limit, unfinished).await.is_some() {
+            let has_stalled = commits.replace(diary::count_of("epochs committed")) == commits;
+            if has_stalled || now() >= deadline {
+                let job = promises::unfinished_job().expect("there was one");
+                let view = self.client.job(job).await;
+                let view = view.map(|it| (it.committed_epoch, it.waiting_for));
                 return diary::violate(format_args!("hang: job {job} is stuck at {view:?}"));
             }
+            limit = OVERTIME.min(deadline - now());
         }
     }
 
