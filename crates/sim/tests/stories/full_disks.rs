@@ -174,3 +174,19 @@ fn a_piece_is_parsed_though_the_only_disks_that_have_it_are_full() {
         assert_finishes(&cluster, job.unwrap()).await;
     });
 }
+
+#[test]
+fn a_job_that_is_not_yet_admitted_outlasts_disks_that_fail_for_a_while() {
+    tell(|| async {
+        let cluster = Cluster::start(NodePlan::roomy(2)).await;
+        let fail = async {
+            Moment::Submitted.comes().await;
+            (0..2).for_each(|node| disk::fail_writes(node, Some(ErrorKind::Io)));
+            sleep(seconds(30)).await;
+            (0..2).for_each(|node| disk::fail_writes(node, None));
+        };
+        let job = JobPlan::default().prepare();
+        let ((), job) = futures::join!(fail, cluster.submit(&job));
+        assert_finishes(&cluster, job.unwrap()).await;
+    });
+}

@@ -32,6 +32,8 @@ use crate::{
 
 /// Faults with no peer to blame, in a row, after which a job that is not yet admitted fails.
 const MAX_OWN_FAULTS: u32 = 40;
+/// A failing disk gives that many in seconds, so it must also have failed for this many graces.
+const GRACES_FOR_A_DISK: u32 = 20;
 
 /// A step that may be running, and its output once it has run.
 struct Slot<T> {
@@ -74,6 +76,7 @@ struct Foreman {
     /// No step gets less memory than this. It doubles when one runs out.
     least_memory_bytes: u64,
     own_faults: u32,
+    first_own_fault_at: Duration,
     scratch: Scratch,
     admitted: bool,
     resting_until: Duration,
@@ -264,6 +267,7 @@ impl Foreman {
             chunk_bytes,
             least_memory_bytes: 1 << 20,
             own_faults: 0,
+            first_own_fault_at: Duration::ZERO,
             scratch: Scratch::OwnDisk,
             admitted: false,
             resting_until: Duration::ZERO,
@@ -367,6 +371,9 @@ impl Foreman {
             self.least_memory_bytes = self.least_memory_bytes.max(wanted_bytes + wanted_bytes / 2);
         } else if !matches!(error.kind, ErrorKind::Unavailable | ErrorKind::NotFound) {
             // A peer that is down, or a copy that has just been moved, is not the job's fault.
+            if self.own_faults == 0 {
+                self.first_own_fault_at = cluster.now;
+            }
             self.own_faults += 1;
             let is_full = error.kind == ErrorKind::NoRoom && self.scratch != Scratch::OwnDisk;
             self.scratch = if is_full { Scratch::SummariesOnly } else { Scratch::AnyDisk };
@@ -375,9 +382,17 @@ impl Foreman {
         if cluster.is_up(&fault.node) {
             self.resting_until = cluster.now + cluster.timeouts.beat() / 2;
         }
-        if self.own_faults > MAX_OWN_FAULTS && !self.admitted {
+        if self.own_faults > MAX_OWN_FAULTS && !self.admitted && !self.may_pass(cluster, error) {
             return Err(error.clone().at(&fault.node));
         }
         Ok(())
+    }
+
+    /// The disk may recover, or a node that is down may return with a sound one.
+    fn may_pass(&self, cluster: &Cluster, error: &Error) -> bool {
+        let patience = GRACES_FOR_A_DISK * cluster.timeouts.grace();
+        error.kind == ErrorKind::Io
+            && (cluster.now < self.first_own_fault_at + patience
+                || cluster.members.values().any(|member| !member.up))
     }
 }
