@@ -12,6 +12,7 @@ Every figure is from one run. The scripts are in `benches/fleet`.
 | `plan` within 25% | 19% over at 50, 7% over at 200 | met |
 
 **We could not get 1,000 machines.** We asked once 200 worked, and after 20 minutes the provider had started none.
+It told us to wait and ask for fewer. We did, for 500, and got none of those either. The most that we have had at once is 256.
 
 ## 1,000 processes on one machine
 
@@ -29,7 +30,7 @@ Three tenths of its time went on writing to sockets, an order at a time. Waiting
 
 A node's memory and etcd's traffic stay flat. The leader and etcd hold one connection for each node. One
 thing does grow as nodes × rings: at the end of an epoch each member reads mass from its counterpart in
-every ring, and the leader has to name them all. The planner now charges for it, so it chooses 49 rings
+every ring, and the leader has to name them all. The planner now charges for it, so it chooses 47 rings
 for `fleet` on 1,000 nodes, where memory would allow over 100.
 
 ## `fleet` on separate machines
@@ -147,3 +148,8 @@ split among threads, which is not built.
 The projection could be wrong either way. With so few classes, more of the measured rows were updated and
 more time went on packing than in the full job. But one core had the memory to itself, where 3 to 10 would share it.
 Ingest is not counted.
+
+    rotamax plan --rows 400000000 --nnz 60 --features 3000000 --classes 80000 --nodes 1000 \
+        --threads 16 --memory 64GB --link-rate 10Gbit --weights-per-second 3.4e9
+
+For width 16, add `--block-width 16` and give 2.76e9. The default pace is that of class blocks which fit in the cache, and would flatter this job.
