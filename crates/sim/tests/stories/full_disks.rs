@@ -176,14 +176,16 @@ fn a_piece_is_parsed_though_the_only_disks_that_have_it_are_full() {
 }
 
 #[test]
-fn a_job_that_is_not_yet_admitted_outlasts_disks_that_fail_for_a_while() {
+fn a_job_that_is_not_yet_admitted_outlasts_the_failing_disk_of_the_only_node_that_is_up() {
     tell(|| async {
         let cluster = Cluster::start(NodePlan::roomy(2)).await;
         let fail = async {
-            Moment::Submitted.comes().await;
-            (0..2).for_each(|node| disk::fail_writes(node, Some(ErrorKind::Io)));
+            let leader = Moment::Submitted.comes().await;
+            cluster.crash(1 - leader);
+            disk::fail_writes(leader, Some(ErrorKind::Io));
             sleep(seconds(30)).await;
-            (0..2).for_each(|node| disk::fail_writes(node, None));
+            disk::fail_writes(leader, None);
+            cluster.boot(1 - leader);
         };
         let job = JobPlan::default().prepare();
         let ((), job) = futures::join!(fail, cluster.submit(&job));
