@@ -32,7 +32,7 @@ Seeds 200,000 to 219,999 at ee4cbb7 gave two hangs and no wrong answer.
 
 - **213650, fixed.** A ring needed all five nodes, and one link stayed cut. Only the two suspects were
   reshuffled, while the rest kept their seats, so the two were neighbours every time. Now all are reseated.
-  The seed is the regression test, and the same 20,000 seeds then left only the next one.
+  The same 20,000 seeds then left only the next one. The story is `a_ring_that_needs_every_node_parts_the_ends_of_a_cut_link`.
 - **203636, fixed.** Both copies of an object were destroyed on two disks of 13 KB that only just fitted the job, and
   the rebuild waited for room for ever. It is 13 below.
 
@@ -47,6 +47,8 @@ Found while [booking disk](room.md) for everything. The numbered seeds after the
 | 15 | A job that fits was refused, by 92 bytes | 27477 | Another's booking grew once its example blocks were measured | 956fc32 | None. Every calm seed checks it |
 | 16 | A job waited for data on six live nodes of sixteen | – | Only the leader was cut off from them, and it had a majority | 68c29b8: it steps down once it has run nothing for five silences | `a_braid_is_formed_again_round_a_member_that_is_cut_off_from_the_other_strands` |
 | 17 | A query failed just after a blackout, with every node back | – | The client's idle connections to both holders were dead, and silent | 70ad5e6: a slow answer closes them | `a_commit_that_its_leader_never_hears_of_survives_a_blackout` |
+| 18 | Ingest stopped, with no reason shown | 9107067 | Summaries were combined again while a node was away. It came back, so nothing collected that step, and two such held its cores for ever | 57fa8bd | None: the seed is pinned |
+| 19 | A job that fits failed for a passing fault | 9320954 | The only node that was up had a failing disk, and gave the 40 faults that end a job before admission in six seconds | 566fb81: a disk gets a minute, and nodes that are down are waited for | `a_job_that_is_not_yet_admitted_outlasts_the_failing_disk_of_the_only_node_that_is_up` |
 
 16 and 17 were older stories, which met them when ingest's timing changed.
 

@@ -162,3 +162,5 @@ Every fault test and simulator rule that was changed since e059f9a was reviewed:
 | The story of a suspect whose merge fails demands a fence, and then mends the link | It did not show the fence | **No:** the job had had to finish with the link still cut. It must again, and does |
 | Two rebuilds take turns, where a rebuild and a running job did | It did not need the remedy that it was written for | **No:** it is another case. Both are kept |
 | The story of a finished job's rebuild is larger, and has 4 seeds for 20 | It had room to spare | Yes: it now demands the remedy. All 20 passed when run once, in 75 s |
+| Simulator: the 300 s for a hang grow with the slowest node's arithmetic | Yes: that seed committed every 25 to 40 s | **No:** it also excused a stall. Now the extra time comes a minute at a time, each with a commit. Our first version of that cut the 300 s short by the last wait between two looks, and failed seed 9325850, which had passed. They are counted as before again |
+| Seed 213650 is pinned, for the ends of a cut link | | **No longer:** it passed with its fix taken out. It is now a story that does not. A first draft cut a link of the leader's, and found that a job which needs every node then waits: that breaks no promise, and is in `guarantees.md` |
