@@ -3,66 +3,100 @@
 `python3 benches/retrain` trains `small` for 6 epochs on 24 nodes of 256 MiB, with TLS and links capped at
 625 Mbit/s, and checks the fingerprint against `train`'s. Every run below that finished had the right one.
 
-The figures come from three virtual machines of 32 cores that ran nothing else: **A** and **B** at 75688e3, and
-**C** at 80f0fd1. Later changes to the leader (`scale.md`) were not timed here. The hosts had other tenants, and
-the job is bound by a cache that it shares with them: undisturbed, it took from 63.7 to 75.7 s. So each ratio is
-within one machine, and one that rests on a single run may be out by a tenth.
+The figures come from virtual machines of 32 cores that ran nothing else: **A** and **B** at 75688e3, **C** at 80f0fd1,
+and, with braids, **D** at d80cd65, **E** at 956fc32, **F** at 9babeb6 and **G** at 4ecec93. Their hosts had other tenants, and
+the job is bound by a cache that it shares with them: `train`'s epoch took from 4.8 to 7.7 s on D to G. So each run is set
+against the last undisturbed one on its machine, and a single ratio may be out by a tenth.
 
 ## The targets
 
-| What | Target | Measured | Runs | |
-|---|---|---|---|---|
-| An epoch against `train` on 24 threads | 1.25× | median 1.23×, from 1.11× to 1.38× | 5 | **missed in 2 of 5**, the quietest machine's included |
-| From submission to the first tile | one epoch | 7.4 to 8.2 s, at most 0.8 of an epoch | 5 | met |
-| One node 3× slow in CPU | 1.15× | 1.10× | 1 | met |
-| One node 3× slow in its link | 1.15× | 1.07× | 1 | met |
-| A different node 3× slow every 3 s | 1.3× | 1.17× | 1 | met |
-| One node killed mid-epoch | 9.9 s more | 3.7 s; 6.0 s while serving queries | 2 | met |
-| The leader killed mid-epoch | 9.9 s more | 5.0 s | 1 | met |
-| A node killed and restarted twice in every epoch | 2× | 1.30× | 1 | met |
-| Three jobs together, against their sum | 1.1× | 0.85× | 1 | met |
-| Single-row queries during training | none wrong, none over 5 s | p50 16 to 17 ms, p99 28 ms, worst 98 ms | 2 | met |
-| The same, as a node is killed | | p50 11 ms, p99 24 ms, worst 27 ms | 1 | met |
-| The same, as a node hangs | | p50 11 ms, p99 217 ms, worst 217 ms | 1 | met |
+Every run on D to G with default settings is here.
 
-Queries while the leader is killed were measured only on a reduced job (`queries.md`).
+| What | Target | Measured | |
+|---|---|---|---|
+| From submission to the last commit | | 58.4, 60.7, 59.1, 59.6, 54.3, 54.7, 52.5, 53.5 s | |
+| An epoch against `train` on 24 threads | 1.25× | 1.20× to 1.63×, median 1.26× | **missed in 5 of 8** |
+| From submission to the first tile | one epoch | 5.9 to 6.3 s, at most 0.8 of an epoch | met |
+| One node 3× slow in CPU | 1.15× | 1.08×, 1.19×, 1.14× | **missed in 1 of 3** |
+| One node 3× slow in its link | 1.15× | 1.15×, over half of it in loading | just met |
+| A different node 3× slow every 3 s | 1.3× | 1.06×, 0.97×, 1.06× | met |
+| One node killed mid-epoch | 9 s more | 1.3, 1.6, 6.9 s | met |
+| The leader killed mid-epoch | 9 s more | 0.3, 2.8 s | met |
+| A node killed and restarted twice in every epoch | 2× | 1.62×, 1.67× | met |
+| Three jobs together, against their sum | 1.1× | 0.96× | met |
+| Single-row queries during training | none wrong, none over 5 s | p50 14 ms, p99 42 ms, worst 76 ms | met |
+| The same, as a node hangs | | p50 9 ms, p99 214 ms, worst 220 ms | met |
+
+The 1.19× came while the host was withholding cores, and the 0.97× is against such a run. Queries as a node is killed were timed
+only before braids (p50 11 ms, p99 24 ms), and as the leader is killed only on a reduced job (`queries.md`).
 
 ### The miss: an epoch against `train`
 
-| Machine | `train`, s | Cluster, s | Ratio | Arithmetic | Waiting | Tail | Commit | Whole job, s |
-|---|---|---|---|---|---|---|---|---|
-| A | 7.05 | 9.72 | **1.38** | 8.24 | 0.02 | 1.10 | 0.34 | 65.9 |
-| B | 8.82 | 10.45 | 1.19 | 8.83 | 0.09 | 1.20 | 0.34 | 71.4 |
-| C | 8.45 | 11.27 | **1.33** | 9.76 | 0.00 | 1.20 | 0.31 | 75.7 |
-| C | | 10.43 | 1.23 | 8.84 | 0.09 | 1.15 | 0.35 | 70.9 |
-| C | | 9.37 | 1.11 | 7.67 | 0.48 | 0.88 | 0.32 | 63.7 |
+On D to G, `train` ran just before each row's job. On C it ran once.
 
-`train` ran once on each machine, so the ratio also carries the host's drift. A was the steadiest, and we count
-the target as not met. What does not drift is 1.4 to 1.7 s an epoch outside the arithmetic, about a fifth of
-`train`'s epoch: rings draining, packing and unpacking at each hop (which the leader counts as waiting or tail), and
-a commit that is 0.13 s without the cap. That uses nearly all the allowance. On A the arithmetic itself also took
-17% longer than `train`'s whole epoch, and **we have not found out why**.
+| Machine | `train`, s | Cluster, s | Ratio | Arithmetic | Waiting and tail | Commit | Whole job, s |
+|---|---|---|---|---|---|---|---|
+| A | 7.05 | 9.72 | **1.38** | 8.24 | 1.12 | 0.34 | 65.9 |
+| B | 8.82 | 10.45 | 1.19 | 8.83 | 1.29 | 0.34 | 71.4 |
+| C | 8.45 | 11.27 | **1.33** | 9.76 | 1.20 | 0.31 | 75.7 |
+| C | | 10.43 | 1.23 | 8.84 | 1.24 | 0.35 | 70.9 |
+| C | | 9.37 | 1.11 | 7.67 | 1.36 | 0.32 | 63.7 |
+| D | 7.23 | 8.65 | 1.20 | 7.19 | 1.13 | 0.33 | 58.4 |
+| E | 7.27 | 9.06 | 1.25 | 7.73 | 0.97 | 0.36 | 60.7 |
+| E | 6.93 | 8.80 | **1.27** | 7.34 | 1.11 | 0.35 | 59.1 |
+| F | 7.23 | 8.86 | 1.23 | 7.45 | 1.07 | 0.34 | 59.6 |
+| F | 6.35 | 7.99 | **1.26** | 6.62 | 1.02 | 0.35 | 54.3 |
+| G | 4.95 | 8.05 | **1.63** | 6.72 | 0.99 | 0.34 | 54.7 |
+| G | 5.65 | 7.70 | **1.36** | 6.30 | 1.08 | 0.32 | 52.5 |
+| G | 5.35 | 7.87 | **1.47** | 6.42 | 1.12 | 0.33 | 53.5 |
+
+The quieter the host, the worse the ratio, so the target is **not met**. About 1.4 s an epoch lies outside the arithmetic, which
+alone is more than the allowance once `train` takes under 5.6 s. And the arithmetic, which matches `train`'s on a busy host,
+takes 12% to 36% longer on a quiet one.
+
+To see why, we logged the times of every visit, on two more machines with jobs of 3 epochs. `train` took about 6.0 s on the first,
+and plain rings 8.9:
+
+| Part of an epoch | Then, s | What was done |
+|---|---|---|
+| Tiles | 7.0 | Not explained in full: see below |
+| The tile thread waiting for a processor | 0.23 | Each visit woke a thread of a pool. Now one thread goes from visit to visit (0342b5b), and waits 0.04 to 0.09 s. Arithmetic, this wait included, fell 4% to 5% on both machines |
+| Unpacking, narrowing, widening, packing, a lap's digest | 0.45 | Counts are packed directly, to the same bytes (de1b6cc). By itself a hop's repacking takes 1.07 ms, not 2.1 |
+| Members idle | 0.5 to 0.8 | Braids, below |
+| From the last tile to the next epoch's first | 0.5 | Nothing. About 0.35 s is the merge, in which each node reads some 12 MB of mass over its link. Adding up early batches beforehand might save 0.1 s |
+
+**Wrong guesses about the tiles.** Each was tried once or twice.
+
+- *`train`'s threads share one copy of the data.* No: 24 processes of one thread did an epoch's work in 5.1 s, and 4 of six in 5.6,
+  where one of 24 took 5.1 to 6.9 in six runs. The cluster's arithmetic took 6.3 and 6.6 there.
+- *Huge pages.* Both use the same buffers, and rounding them up to whole pages helped neither.
+- *Example blocks push the weights out of the cache.* Non-temporal prefetches of them made `train` 3% to 7% slower.
+- *Idle virtual processors fall asleep and are moved.* Keeping all 32 spinning gained nothing.
+
+What is left is a cold block at every hop, and the cache and cores that TLS and copying take from the tiles. These machines
+have no hardware counters, and **we have not told the two apart**.
 
 ## The baseline
 
-The tag `baseline` is a33456c, the first commit at which the benchmark passed. On C, taking turns with 80f0fd1:
+The tag `baseline` is a33456c, the first commit at which the benchmark passed. On G, taking turns with 4ecec93:
 
-| | Submission to last commit, s | An epoch, s | `train`'s epoch, s | A link, MB an epoch | Peak, MiB |
-|---|---|---|---|---|---|
-| `baseline` | 130.5, 124.6, 128.1 | 20.2, 19.2, 20.0 | 12.7 | 368 | 233 |
-| 80f0fd1 | 75.7, 70.9, 63.7 | 11.3, 10.4, 9.4 | 8.5 | 95 | 220 |
+| | Submission to last commit, s | First tile, s | An epoch, s | `train`'s epoch, s | A link, MB an epoch | Peak, MiB |
+|---|---|---|---|---|---|---|
+| `baseline` | 112.5, 106.6, 101.9 | 8.4, 7.4, 8.0 | 17.3, 16.5, 15.5 | 11.1 | 374 | 247 |
+| 4ecec93 | 54.7, 52.5, 53.5 | 6.0, 5.9, 6.0 | 8.1, 7.7, 7.9 | 5.3 | 112 | 221 |
 
-The medians differ by **1.8×**, and the pairs by 1.72, 1.76 and 2.01. The host grew quieter as they ran, and in the last
-pair it took much more time from the baseline. On another machine and without the cap, the baseline took 91.8 s in
-one run (epochs of 13.8 to 15.1 s; `train`'s 13.7 to 15.3). What changed in between, not timed one by one here:
+The medians differ by **2.0×**, and the pairs by 2.06, 2.03 and 1.90. Earlier, on C, the baseline took 130.5, 124.6 and 128.1 s
+against 80f0fd1's 75.7, 70.9 and 63.7, which is 1.8×. What changed in between, not timed one by one here:
 
 - Weights lie on a grid, and pack to a quarter (e8dbb6f, `grid.md`).
 - The kernel reads them as 16-bit counts (69eaf43). **We had expected links to bind this job; cache misses on
   weights did.** This is most of the gain: arithmetic fell from 16 s an epoch to 9.
-- A ring has 3.5 laps in flight for each member rather than 2.5, and a batch is a twelfth of an epoch rather than an
-  eighth. In a throwaway queueing model of 6 members and 62 laps, an epoch took 1.147, 1.094, 1.091, 1.048 and 1.024
-  times the ideal at 1.5, 2, 2.5, 3 and 4 laps a member. Serving the block with most work left first gained about 2%
-  in that model, and was not built.
+- A ring has 3.5 laps in flight for each member rather than 2.5. In a throwaway queueing model of 6 members and 62 laps, an epoch
+  took 1.147, 1.094, 1.091, 1.048 and 1.024 times the ideal at 1.5, 2, 2.5, 3 and 4 laps a member.
+- Braids, the changes in the table above, and slices that load from every holder at once (2e52960).
+
+Of the 6 s to the first tile, 1.4 are parsing and scattering, 2.0 assembling, and the rest loading slices, which the link's cap
+holds to 2 s at least.
 
 ## One ring against several
 
@@ -73,45 +107,57 @@ On A, one run each (`--submit "--shared --rings 1"`):
 | Four rings of 6, the default | 65.9 | 7.4 | 9.72 | 1.10 | 0.34 | 94 | 220 |
 | One ring of 24 | 64.0 | 4.0 | 9.95 | 1.57 | 0.07 | 372 | 103 |
 
-Since blocks became small, it is a tie: one ring loads a quarter of the data, and several have slightly shorter
-epochs. Several stay the default. They use a quarter of the link, and a fault or a slow node touches one ring in four.
+Since blocks became small, it was a tie: one ring loads a quarter of the data, and several have slightly shorter
+epochs. Several stayed the default. They use a quarter of the link, and only they can be braided.
 
-## Stragglers
+## Stragglers, and braids
 
-75688e3 has all three designs, chosen by `ROTAMAX_STRAGGLERS=queue` or `hop`; the next commit takes those two out.
-Times are against the undisturbed default on the same machine, one run each.
+**The tail was not a drain.** We had meant to serve the block with most work left first. But in a queueing model a first-come
+ring took only 1.01 times its busiest member's work, with 6 members or with 20, and priorities gained about 1% at best. The logs agreed:
+one epoch's laps took 8.40 s, and its members were busy for 6.53 to 8.19 s. Equal cores differ from second to second, and a ring
+goes at its slowest member's pace. So every node is a straggler now and then, and no cut can follow that.
+
+Three designs were built. 75688e3 has the first two, chosen by `ROTAMAX_STRAGGLERS=queue`, and they ran once each:
 
 | | One node slow all along | A different one every 3 s |
 |---|---|---|
 | The lap queue alone (B) | 1.18× (84.6 s) | 1.17× (83.4 s) |
-| **The queue, and re-cutting between epochs** (A) | 1.10× (72.4 s) | 1.17× (76.9 s) |
-| Hopping to the least busy holder of the next slice (B) | did not finish | did not finish |
+| The queue, and re-cutting between epochs (A) | 1.10× (72.4 s) | 1.17× (76.9 s) |
 
-With the queue alone, a slow node holds back its five ring mates in every epoch, and the target is missed.
-Re-cutting made three rings of 8 after the first epoch, and gave the slow node 18 example blocks against its mates' 58.
-It does nothing for slowness that moves: it cut twice, each time for a node that had recovered, to no visible gain or loss.
-A slow link needed neither, since 95 MB an epoch fits in 208 Mbit/s; two thirds of its cost was in loading.
+The third lets a block hop to the least busy holder of the next slice. **At 75688e3 it deadlocked** on `small`, four times in four,
+and we wrongly gave it up. A block chose a holder and then queued for its room, holding the sender's link, and any number of laps
+could have one home. So a few full members could wait on one another while the rest had room. With those rules put back, the
+story `a_crowded_braid_keeps_moving` hangs. Now a block waits only for its home, and fewer laps start at a member than it has
+buffers. Either rule alone passes that story; the argument that both together suffice is in `plan/braid.rs`.
 
-**Hopping lost to a stall, not to a timing.** All four runs on `small` (these two, an undisturbed one and one meant to kill a
-node) were stopped at 125 s, having used the CPU time of about one epoch. A reduced job (1M rows, 4,096 classes, 24 nodes)
-finishes with the right fingerprint. The cause is not established. We suspect deadlock: a ring is safe because it has fewer laps
-than buffers, but with hopping the laps of all rings can fill one short cycle. So its speed is unknown. We did not pursue
-it, as it puts all rings' mass in one batch, and any failure then loses everybody's open laps.
+Up to four rings are joined into such a **braid** (29734d7), and slices are still cut again between epochs. `--rings 4` gives plain
+rings. Seconds for the job, each pair on one machine and back to back, but for D's:
 
-Two cautions. The slow node shares a core with two busy loops and with its own other threads: its busiest thread ran for only
-0.19 of the time that it wanted to in the first epoch, loading included, and the leader put its pace at about 0.31. And on one machine
+| | Undisturbed (D, E, F) | One node slow (E, F) | A different one every 3 s (E) |
+|---|---|---|---|
+| Plain rings | 59.0, 68.7, 63.4 | 69.3, 69.1 | 65.3 |
+| **A braid** | 58.4, 60.7, 59.6 | 72.5, 68.0 | 58.7 |
+
+The host's drift is in these, both ways. Waiting and tail drift less: undisturbed, 1.70, 1.21 and 1.65 s an epoch against 1.13, 0.97
+and 1.07, and with roaming slowness 3.15 against 1.50. For a node that is always slow it is a tie, since cutting again answers that as well.
+Braids are the default. They matter more on separate machines (`scale.md`). In the model, with 20 slices and speeds that differ by a fifth,
+an epoch took 1.57, 1.39, 1.32 and 1.23 times the ideal with 1, 2, 4 and 8 strands.
+
+**The price** is that one fault stops every strand, so braids are made smaller after faults. Even so, twelve kills and restarts now take
+94.4 and 90.8 s, where plain rings took 85.9 s (1.30×) on a slower machine. Where nodes die every few seconds, give `--rings`.
+
+Two cautions. The slow node shares a core with two busy loops and with its own other threads, and got 0.27 to 0.30 of it. And on one machine
 idle nodes leave their cache to the others, which flatters every figure here and in the next section.
 
 ## Failures
 
-On A, against 65.9 s:
+The totals in the first table drift with the host. The epoch in which a fault falls, against the one before it, is steadier:
 
-- **A worker killed** in the third epoch: 69.6 s. Its five ring mates cannot hold the data, and idle until the epoch ends; then
-  23 nodes are cut into three rings. That epoch and the next each took about 1.6 s longer. On B, under queries: 77.4 s against 71.4.
-- **The leader killed:** 70.9 s, nearly all of the cost in that epoch, as every ring's open batches are run again. A leader whose
-  port refuses connections is replaced at once (e746452); one that hangs costs its lease too, and was not timed.
-- **Twelve kills and restarts,** one of them the leader's: 85.9 s, about 1.7 s each.
-- **Three jobs:** 168.3 s. It is less than three times one, largely because their loading overlaps.
+- **A worker killed:** 3.0, 3.3 and 4.3 s longer. The braid's open batches are run again, and the other 23 nodes are cut at once into
+  a braid of 2 × 8 and a ring of 7. Plain rings lost 1.6 s in that epoch, and as much in the next.
+- **The leader killed:** 4.7 and 4.3 s longer. A leader whose port refuses connections is replaced at once (e746452); one that hangs
+  costs its lease too, and was not timed.
+- **A worker that hangs:** 7.1 s longer, once.
 
-A job's own report forgets what an earlier leader timed: it then has no time to the first tile, and the interrupted epoch
-counts only from the take-over (7.3 s where the log shows 14.4). The totals above are timed from outside.
+A job's report used to forget what an earlier leader had timed. The time to the first tile is now in etcd, and nodes tell a new leader
+how long they have been on the epoch (d80cd65). If the leader changes before the first tile, that time is still unknown.
