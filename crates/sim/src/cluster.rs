@@ -119,9 +119,10 @@ impl Cluster {
         (0..self.plans.len()).collect()
     }
 
-    /// About the time between the ends of two visits, on the node where that is longest.
+    /// The mean time between the ends of two visits, on the node where that is longest. The mean of
+    /// [`random::up_to`] is a third of its limit.
     pub(crate) fn slowest_visit(&self) -> Duration {
-        self.plans.iter().map(|it| it.longest_work / 2 / it.threads).max().unwrap_or_default()
+        self.plans.iter().map(|it| it.longest_work / 3 / it.threads).max().unwrap_or_default()
     }
 
     pub fn others(&self, nodes: &[usize]) -> Vec<usize> {

@@ -1,6 +1,6 @@
 //! What users do, through the production client. Whatever they are told goes to the checker.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use rotamax_base::{ErrorKind, Result};
 use rotamax_client::{Data, ModelName, NewJob};
@@ -16,7 +16,7 @@ use crate::{
 
 /// With no fault in its way, anything that a tiny job needs is done well within this.
 const PATIENCE: Duration = Duration::from_secs(300);
-/// Jobs with more arithmetic than that allows get this much more at a time, while they keep committing.
+/// Jobs with more arithmetic than that allows may go on for this long after each commit.
 const OVERTIME: Duration = Duration::from_secs(60);
 /// How long the cluster keeps an upload that was never submitted, and a little more.
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(900);
@@ -87,18 +87,24 @@ impl Cluster {
 
     /// Waits until every job has ended.
     pub async fn finish_jobs(&self) {
-        let unfinished = async || Some(format!("job {} is not done", promises::unfinished_job()?));
-        let deadline = now() + self.slowest_nodes_work_left().mul_f64(1.5);
-        let (mut limit, mut commits) = (PATIENCE, None);
+        // The other half is for merging, saving, and waiting for the rest of the ring.
+        let deadline = now() + 2 * self.slowest_nodes_work_left();
+        let (commits, last_commit) = (Cell::new(0), Cell::new(now()));
+        let unfinished = async || {
+            if commits.replace(diary::count_of("epochs committed")) != commits.get() {
+                last_commit.set(now());
+            }
+            Some(format!("job {} is not done", promises::unfinished_job()?))
+        };
+        let mut limit = PATIENCE;
         while is_there_still(limit, unfinished).await.is_some() {
-            let has_stalled = commits.replace(diary::count_of("epochs committed")) == commits;
-            if has_stalled || now() >= deadline {
+            limit = deadline.min(last_commit.get() + OVERTIME).saturating_sub(now());
+            if limit.is_zero() {
                 let job = promises::unfinished_job().expect("there was one");
                 let view = self.client.job(job).await;
                 let view = view.map(|it| (it.committed_epoch, it.waiting_for));
                 return diary::violate(format_args!("hang: job {job} is stuck at {view:?}"));
             }
-            limit = OVERTIME.min(deadline - now());
         }
     }
 
