@@ -222,6 +222,13 @@ class Bed:
             lambda: all(seen > goal for seen in self.history.seen.values()),
         )
 
+    def expect_fresh_view(self):
+        """Afterwards the history has all that etcd had committed before this call."""
+        history, now = self.history, time.time()
+        self.expect_soon("etcd takes a write", lambda: history.last_tick[0] > now)
+        _, revision = history.last_tick
+        self.expect_soon("our watch shows it", lambda: history.revision >= revision)
+
     def expect_no_litter(self, kind: str):
         """What a deleted job or a replaced epoch had is collected, whatever came between."""
 
@@ -231,8 +238,8 @@ class Bed:
             return [name for name in copies if kind in name and digest_of(name) not in named]
 
         # Our view of etcd may be a moment behind a `delete` that has just returned.
+        self.expect_fresh_view()
         self.expect_members_caught_up()
-        time.sleep(0.3)
         clean = wait_for(lambda: not litter(), PROGRESS_LIMIT_SECONDS, every=0.3)
         left = [] if clean else litter()
         self.expect(f"no copy stays that etcd does not name: {len(left)}, {left[:3]}", clean)

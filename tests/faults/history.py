@@ -78,6 +78,7 @@ class History:
         self._state = {}
         self.revision = 1
         self.seen = dict.fromkeys(members, 1)
+        self.last_tick = (0.0, 1)  # When it was sent, and its revision.
         self.listeners = []
         for member in members:
             spawn(self._follow, member)
@@ -133,6 +134,7 @@ class History:
                         header = _fields(put(_field(1, _TICK), timeout=1))[1][0]
                         revision = _fields(header)[3][0]
                         self._recorder.add("tick", t=start, end=time.time(), revision=revision)
+                        self.last_tick = start, revision
                         time.sleep(0.1)
             except grpc.RpcError:
                 time.sleep(0.1)
