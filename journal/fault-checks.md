@@ -164,3 +164,7 @@ Every fault test and simulator rule that was changed since e059f9a was reviewed:
 | The story of a finished job's rebuild is larger, and has 4 seeds for 20 | It had room to spare | Yes: it now demands the remedy. All 20 passed when run once, in 75 s |
 | Simulator: the 300 s for a hang grow with the slowest node's arithmetic | Yes: that seed committed every 25 to 40 s | **No:** it also excused a stall. Now the extra time comes a minute at a time, each with a commit. Our first version of that cut the 300 s short by the last wait between two looks, and failed seed 9325850, which had passed. They are counted as before again |
 | Seed 213650 is pinned, for the ends of a cut link | | **No longer:** it passed with its fix taken out. It is now a story that does not. A first draft cut a link of the leader's, and found that a job which needs every node then waits: that breaks no promise, and is in `guarantees.md` |
+
+A third reader checked the changes that this review had itself made. The old tests were indeed wrong, and the cut link's story hangs with its fix
+taken out, where seed 213650 passes. Two replacements were laxer than they needed to be: the first minute of overtime needed no commit before it and its cap
+was 2.25 times the slowest node's visits (now it does, and the cap is twice), and the check for litter trusted 0.3 s to make its view of etcd fresh (now it waits to see a later write).

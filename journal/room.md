@@ -62,8 +62,9 @@ Then, on seeds that had never been run:
 | 956fc32 | 1,000,000 to 1,099,999: 600 simulated hours | No wrong answer. 1085161 runs out of time as 25761 does, with 11 of its 12 epochs committed at 25 s each |
 | edb414c | 2,000,000 to 2,014,999, `--tight-disks` | No violation |
 
-There the checker was wrong. In 1085161 the one ring needs a slow node, and three jobs take turns on it for 340 s. Jobs now get more than 300 s,
-up to 1.5 times an estimate of the slowest node's arithmetic, but only while they commit an epoch every minute.
+There the checker was wrong. In 1085161 the one ring needs a slow node, and three jobs take turns on it for 336 s, with a commit every 22 to 40 s.
+Jobs now get more than 300 s, up to twice the slowest node's visits, but only while they commit an epoch every minute. We first wrote that those
+visits took 270 s, so that no scheduler could finish in 300. They average 180 s, and the node's one thread was busy for 207: the run is slow, not hung.
 
 **A wrong guess.** We expected any rebuild to need two old epochs at once. One that ends at the last epoch frees each
 block as its successor appears, and three attempts at a story passed without the fix. Only the lost normalizers
