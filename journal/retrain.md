@@ -144,7 +144,11 @@ Braids are the default. They matter more on separate machines (`scale.md`). In t
 an epoch took 1.57, 1.39, 1.32 and 1.23 times the ideal with 1, 2, 4 and 8 strands.
 
 **The price** is that one fault stops every strand, so braids are made smaller after faults. Even so, twelve kills and restarts now take
-94.4 and 90.8 s, where plain rings took 85.9 s (1.30×) on a slower machine. Where nodes die every few seconds, give `--rings`.
+94.4 and 90.8 s, where plain rings took 85.9 s (1.30×) on a slower machine. Taking turns on one machine at 7be4d31, the default took
+86.7, 89.4 and 92.9 s, and `--rings 4` took 85.3, 75.1 and 69.5: **the default is 1.19× slower under such churn**. Where nodes die every few seconds, give `--rings`.
+Braids themselves should be gone after the third fault, so they may not be the whole cause. The default's links carried 165 MB an epoch against 120, as
+three rings of 8 would. We suspect that a broken braid is cut at once for the nodes that are left, and that loading other slices costs more than
+waiting for a restart. That has not been tested.
 
 Two cautions. The slow node shares a core with two busy loops and with its own other threads, and got 0.27 to 0.30 of it. And on one machine
 idle nodes leave their cache to the others, which flatters every figure here and in the next section.
