@@ -168,3 +168,41 @@ Every fault test and simulator rule that was changed since e059f9a was reviewed:
 A third reader checked the changes that this review had itself made. The old tests were indeed wrong, and the cut link's story hangs with its fix
 taken out, where seed 213650 passes. Two replacements were laxer than they needed to be: the first minute of overtime needed no commit before it and its cap
 was 2.25 times the slowest node's visits (now it does, and the cap is twice), and the check for litter trusted 0.3 s to make its view of etcd fresh (now it waits to see a later write).
+Both were read once more, and are stricter than what they replaced.
+
+### Results of the release check
+
+Each run has its own seeds, and on real processes its own data. The machine was busy. The check began at 71787b5, and was
+made again after each of its two fixes. **8816665 has the program of 566fb81, the last to change it**, with the stricter rules above.
+
+| Run | Commit | Seeds | Faults | Jobs | Commits | Answers | Result |
+|---|---|---|---|---|---|---|---|
+| Aimed: 31 scenarios and 4 sabotages | 71787b5 | 4201 | 149 | 314 | 2,126 | 1,949 | All pass |
+| Soak: 2 clusters, and 1 with braids | 71787b5 | 4211, 4212, 4221 | 301 | 447 | 2,990 | 2,063 | No violation |
+| 16 real machines | 71787b5 | 4231 | 20 | 214 | 1,121 | 1,200 | No violation. The highest peak was 85.4 MiB of 96 |
+| Simulator: 50,000, and 10,000 with tight disks | 71787b5 | from 9,000,000 and 9,100,000 | | | | | **One hang**, 9107067: [bug 18](bugs.md) |
+| Aimed | ae3242f | 4301 | 149 | 296 | 2,166 | 1,827 | All pass |
+| Soak | ae3242f | 4311, 4312, 4321 | 301 | 415 | 2,877 | 1,860 | No violation |
+| Simulator: 50,000, and 30,000 tight | ae3242f | from 9,200,000 and 9,300,000 | | | | | **A job failed**, 9320954: bug 19. And the false alarm of 9325850, above |
+| Aimed | 566fb81 | 4401 | 149 | 295 | 1,992 | 2,033 | All pass |
+| Soak | 566fb81 | 4411, 4412, 4421 | 301 | 383 | 2,576 | 1,927 | No violation |
+| Simulator: 50,000, and 50,000 tight | 566fb81 | from 9,400,000 and 9,300,000 | | | | | No violation. 30,000 of the tight seeds are those of the run before |
+| Aimed | 8816665 | 4501 | 149 | 327 | 2,154 | 2,090 | All pass |
+| Soak | 8816665 | 4511, 4512, 4521 | 183 | 255 | 1,705 | 1,417 | No violation |
+| 16 real machines | 8816665 | 4531 | 20 | 99 | 491 | 1,095 | No violation. The highest peak was 82.4 MiB of 96 |
+| Simulator: the same 50,000, and 30,000 tight | 8816665 | from 9,400,000 and 9,300,000 | | | | | No violation |
+
+No run gave a wrong answer, lost a committed epoch, or had a second writer. Both bugs came from the seeds with tight disks,
+though neither is about room: those have few nodes and several jobs.
+
+The real machines were one-core VMs as before. The largest jobs had 360,000 rows × 1,800 classes, and 300,000 × 30,000, which is meant
+to be long enough for a trial. The first run formed 95 braids. In 230 s each run had:
+
+- five power losses: one worker three times, every worker, and everything at once;
+- three disks wiped, two of workers and one of an etcd member, and one machine destroyed;
+- four partitions: in halves, one way, some links only, and etcd without a quorum;
+- four pauses, two of them of the leader, and a leader killed;
+- a link that lost, repeated and reordered packets, and a disk of 20 operations a second.
+
+Their nodes logged 162 and 140 rejections, and none panicked. Peaks were again read only at the end, and cover the time
+since each node last started. Litter is not checked there.
