@@ -85,7 +85,16 @@ The tag `baseline` is a33456c, the first commit at which the benchmark passed. O
 | `baseline` | 112.5, 106.6, 101.9 | 8.4, 7.4, 8.0 | 17.3, 16.5, 15.5 | 11.1 | 374 | 247 |
 | 4ecec93 | 54.7, 52.5, 53.5 | 6.0, 5.9, 6.0 | 8.1, 7.7, 7.9 | 5.3 | 112 | 221 |
 
-The medians differ by **2.0×**, and the pairs by 2.06, 2.03 and 1.90. Earlier, on C, the baseline took 130.5, 124.6 and 128.1 s
+The medians differ by **2.0×**, and the pairs by 2.06, 2.03 and 1.90. After the release check's fixes we took turns again, on another machine:
+
+| | Submission to last commit, s | First tile, s | An epoch, s | `train`'s epoch, s | A link, MB an epoch | Peak, MiB |
+|---|---|---|---|---|---|---|
+| `baseline` | 101.5, 110.5, 105.2 | 8.5, 7.6, 8.1 | 15.5, 17.1, 16.0 | 10.9 | 370 | 234 |
+| 7c1c761 | 52.4, 54.6, 57.7 | 5.7, 5.9, 6.2 | 7.7, 8.1, 8.5 | 5.9 | 109 | 224 |
+
+That is **1.9×**, and 1.94, 2.03 and 1.82 by pairs. Its epochs took 1.32, 1.37 and 1.45 times `train`'s, which ran once: three more misses.
+
+Earlier, on C, the baseline took 130.5, 124.6 and 128.1 s
 against 80f0fd1's 75.7, 70.9 and 63.7, which is 1.8×. What changed in between, not timed one by one here:
 
 - Weights lie on a grid, and pack to a quarter (e8dbb6f, `grid.md`).
