@@ -45,3 +45,5 @@ the load was from 6 to 224. It used 131 minutes of processor time, so two cores 
 | Packages and builds | Rust tests | Python tests | Fault tests |
 |---|---|---|---|
 | 280 s | 234 s | 185 s | 245 s |
+
+On the same machine with nothing else running, and Debian's packages already there, a fresh clone of 8c7cf69 passed in **774 s**.
