@@ -83,13 +83,17 @@ impl Ring {
         (!self.retiring && self.batches[newest].seals.is_empty()).then_some(newest)
     }
 
+    fn strand_length(&self) -> usize {
+        strand_length(self.places.iter().map(|place| &place.plan.slice))
+    }
+
     pub fn strands(&self) -> std::slice::Chunks<'_, Place> {
-        self.places.chunks(strand_length(self.places.iter().map(|place| &place.plan.slice)))
+        self.places.chunks(self.strand_length())
     }
 
     /// Those to whom the member at `index` hands class blocks, starting in its own strand.
     pub fn next_after(&self, index: usize) -> Vec<Peer> {
-        let length = self.places.len() / self.strands().len();
+        let length = self.strand_length();
         let next = self.strands().map(|strand| strand[(index + 1) % length].peer.clone());
         let mut next: Vec<Peer> = next.collect();
         next.rotate_left(index / length);
@@ -162,7 +166,7 @@ impl Ring {
     pub fn seal_idle_batches(&mut self, cluster: &mut Cluster, laps_remain: bool, mass_bytes: u64) {
         let feeding = self.feeding().filter(|_| laps_remain);
         let wanted = laps_remain && !self.retiring;
-        let length = (self.places.len() / self.strands().len()) as u64;
+        let length = self.strand_length() as u64;
         for (index, batch) in self.batches.iter_mut().enumerate() {
             if Some(index) == feeding || !batch.running.is_empty() || !batch.seals.is_empty() {
                 continue;

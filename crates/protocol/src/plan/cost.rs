@@ -89,8 +89,8 @@ impl RingCost {
     /// single wave starts thin, and is filled half a lap later, when the ring's pace is known.
     pub fn window_for(&self, laps: f64, elapsed_seconds: f64) -> u32 {
         let waves = (laps / f64::from(self.window)).ceil().max(1.0);
-        let is_on_trial = waves == 1.0 && elapsed_seconds < self.latency_seconds / 2.0;
-        let most = if is_on_trial { self.least_window } else { self.window };
+        let starts_thin = waves == 1.0 && elapsed_seconds < self.latency_seconds / 2.0;
+        let most = if starts_thin { self.least_window } else { self.window };
         ((laps / waves).ceil() as u32).clamp(1, most)
     }
 
