@@ -30,7 +30,11 @@ class Job:
     """The hash of the committed epoch's weights."""
     error: errors.RotamaxError | None
     epochs: list[dict[str, Any]] = field(repr=False)
-    """Each committed epoch's `seconds`, `loss` and `fingerprint`."""
+    """Each committed epoch's `seconds`, `loss` and `fingerprint`.
+
+    `loss` is the running loss, which is measured while the epoch is still changing the weights.
+    `Model.evaluate` measures the finished model.
+    """
 
     @classmethod
     def _of(cls, view: dict[str, Any]) -> "Job":
@@ -130,7 +134,10 @@ class Client:
     def model(self, job: Job | int, epoch: int | None = None) -> Model:
         """One committed epoch, by default the latest, to be queried where it lies."""
         native = self._native.model(_id(job), epoch)
-        return Model(native, f"{_id(job)}@{json.loads(native.provenance())['epoch']}")
+        opened = json.loads(native.provenance())["epoch"]
+        return Model(
+            native, f"{_id(job)}@{opened}", reopen=lambda: self._native.model(_id(job), opened)
+        )
 
     def export(self, job: Job | int, folder: StrPath, epoch: int | None = None) -> Model:
         """Writes the very files that `train` would have, and opens them."""

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import tempfile
+import warnings
 import weakref
 from collections.abc import Callable
 from functools import cached_property
@@ -46,8 +47,15 @@ class Model:
     It comes from `Model.load`, `train` or `Client.model`. One in a folder can be pickled.
     """
 
-    def __init__(self, native: _native.Model, name: str, folder: Path | None = None) -> None:
-        self._native = native
+    def __init__(
+        self,
+        native: _native.Model,
+        name: str,
+        folder: Path | None = None,
+        reopen: Callable[[], _native.Model] | None = None,
+    ) -> None:
+        self._opened = os.getpid(), native
+        self._reopen = reopen
         self._folder = folder
         self.name = name
         provenance = json.loads(native.provenance())
@@ -56,11 +64,33 @@ class Model:
         self.data_hash: str = provenance["data_hash"]
         self.config: dict[str, Any] = provenance["config"]
 
+    @property
+    def _native(self) -> "_native.Model":
+        # A forked child has none of its parent's threads, so it needs its own connection.
+        if self._reopen is not None and self._opened[0] != os.getpid():
+            native = self._reopen()
+            if json.loads(native.provenance())["fingerprint"] != self.fingerprint:
+                raise BadInputError(f"{self.name} is another model now")
+            self._opened = os.getpid(), native
+        return self._opened[1]
+
     @classmethod
     def load(cls, folder: StrPath, *, memory: int | str | None = None) -> "Model":
-        """Opens a model's folder. Weights that do not fit in `memory` are streamed from it."""
+        """Opens a model's folder.
+
+        `memory` is three quarters of the machine's free memory by default. Weights that do not fit
+        in it are read from disk again for every call, and a `RuntimeWarning` says so.
+        """
         path = Path(folder).absolute()
-        return cls(_native.Model(path, _size(memory)), os.fspath(folder), path)
+        native = _native.Model(path, _size(memory))
+        if streamed := native.streamed_bytes():
+            warnings.warn(
+                f"{os.fspath(folder)} does not fit in memory, so every call will read "
+                f"{streamed / 2**20:,.0f} MiB from disk; use large batches, or raise `memory`",
+                RuntimeWarning,
+                stacklevel=2,
+            )
+        return cls(native, os.fspath(folder), path)
 
     @classmethod
     def _temporary(cls, write: Callable[[Path], object]) -> "Model":
@@ -120,7 +150,7 @@ class Model:
         files = (path for path in sorted(self._folder.rglob("*")) if path.is_file())
         contents = {str(path.relative_to(self._folder)): path.read_bytes() for path in files}
         # Checked afterwards: the folder may have been replaced at any time since it was opened.
-        if Model.load(self._folder).fingerprint != self.fingerprint:
+        if Model.load(self._folder, memory=2**62).fingerprint != self.fingerprint:
             raise BadInputError(f"{self._folder} holds another model now")
         return _unpickle, (contents,)
 

@@ -1,3 +1,4 @@
+import multiprocessing
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -125,3 +126,20 @@ def test_the_examples_in_the_documentation(client, tmp_path, monkeypatch):
     for title, code in examples("python.md").items():
         exec(compile(code, title, "exec"), namespace)
     assert (tmp_path / "this-week/manifest.json").exists()
+
+
+def test_a_cluster_model_works_on_both_sides_of_a_fork(client, catalogue):
+    job = client.wait(client.submit(catalogue.train, **catalogue.OPTIONS), progress=False)
+    model = client.model(job)
+    expected = model.predict(catalogue.X_test).labels
+
+    def check():
+        assert (model.predict(catalogue.X_test).labels == expected).all()
+        assert client.status(job).state == "done"
+
+    child = multiprocessing.get_context("fork").Process(target=check, daemon=True)
+    child.start()
+    child.join(60)
+    child.kill()
+    assert child.exitcode == 0
+    check()

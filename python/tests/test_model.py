@@ -1,10 +1,13 @@
 import multiprocessing
 import shutil
+import warnings
+from contextlib import suppress
 
 import numpy as np
 import pandas as pd
 import pytest
 from conftest import command, examples, files
+from scipy import sparse
 
 import rotamax
 from rotamax import Model, errors
@@ -88,3 +91,16 @@ def test_a_model_works_after_a_fork(catalogue):
     child.start()
     child.join(120)
     assert child.exitcode == 0
+
+
+def test_it_warns_if_every_call_would_read_the_weights_again(tmp_path):
+    rows = 20_000
+    X, y = sparse.eye_array(rows, format="csr") + sparse.eye_array(rows, k=1), np.arange(rows) % 640
+    rotamax.train(X, y, epochs=1, out=tmp_path / "model")
+    with pytest.warns(RuntimeWarning, match="every call will read"):
+        for mebibytes in range(30, 60):
+            with suppress(errors.NoRoomError):
+                Model.load(tmp_path / "model", memory=f"{mebibytes}MiB")
+    with warnings.catch_warnings():
+        warnings.simplefilter("error")
+        Model.load(tmp_path / "model")

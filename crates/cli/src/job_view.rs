@@ -68,7 +68,10 @@ pub fn follow(cluster: &Blocking, job: JobId, until: Until) -> Result<JobView> {
 fn headline(job: &JobView) -> String {
     let mut text = state_name(job.state).to_owned();
     if let Some(last) = job.epochs.last() {
-        text += &format!(", epoch {} of {}, loss {:.4}", last.epoch, job.planned_epochs, last.loss);
+        text += &format!(
+            ", epoch {} of {}, running loss {:.4}",
+            last.epoch, job.planned_epochs, last.loss
+        );
     }
     if let Some(reason) = &job.waiting_for {
         text += &format!(", waiting for {reason}");
@@ -133,11 +136,14 @@ fn write_epochs(f: &mut fmt::Formatter<'_>, epochs: &[EpochView]) -> fmt::Result
     if epochs.is_empty() {
         return Ok(());
     }
-    writeln!(f, "\nepoch     loss  seconds = arithmetic + waiting +   tail + commit    per link")?;
+    writeln!(
+        f,
+        "\nepoch running loss  seconds = arithmetic + waiting +   tail + commit    per link"
+    )?;
     epochs.iter().try_for_each(|EpochView { epoch, seconds, loss, time, .. }| {
         writeln!(
             f,
-            "{epoch:>5} {loss:>8.4} {seconds:>8.2} {:>12.2} {:>9.2} {:>8.2} {:>8.2} {:>11}",
+            "{epoch:>5} {loss:>12.4} {seconds:>8.2} {:>12.2} {:>9.2} {:>8.2} {:>8.2} {:>11}",
             time.arithmetic_seconds,
             time.waiting_seconds,
             time.tail_seconds,

@@ -22,7 +22,8 @@ pub struct ScoreArgs {
     /// [default: one for each core]
     #[arg(long, value_name = "T")]
     threads: Option<usize>,
-    /// The most memory to use. Weights that do not fit are streamed from disk [default: 2GiB]
+    /// The most memory to use. Weights that do not fit are streamed from disk [default: most of
+    /// what is free]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
 }

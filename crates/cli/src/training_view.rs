@@ -78,8 +78,11 @@ impl TrainingView {
         let held_out = report.validation.map_or_else(String::new, |metrics| {
             format!(", validation loss {:.4}, top-1 {:.2}%", metrics.log_loss, 100.0 * metrics.top1)
         });
-        self.say(format!("epoch {epoch}/{}: {seconds:.1} s, loss {loss:.4}{held_out}", job.epochs));
-        self.bar.set_message(format!(", loss {loss:.4}"));
+        self.say(format!(
+            "epoch {epoch}/{}: {seconds:.1} s, running loss {loss:.4}{held_out}",
+            job.epochs
+        ));
+        self.bar.set_message(format!(", running loss {loss:.4}"));
         self.bar.set_position(u64::from(epoch - job.resumed_epoch) * job.rows);
     }
 

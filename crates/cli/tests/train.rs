@@ -73,6 +73,8 @@ fn a_killed_job_resumes() {
     let mut child = folder.command(&saving).stderr(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
     assert!(lines.any(|line| line.unwrap().starts_with("epoch 2/")));
+    let third = lines.next().unwrap().unwrap();
+    assert!(third.contains("running loss"), "it must not pass for the model's loss: {third}");
     child.kill().unwrap();
     child.wait().unwrap();
 

@@ -17,7 +17,7 @@ pub use folder::{
     Shard,
 };
 pub use inherit::Inheritance;
-pub use local::LocalModel;
+pub use local::{LocalModel, default_memory};
 pub use scorer::{Answer, Answers, Batch, Batches, Scorer, row_bytes};
 pub use scoring::{
     Partial, Query, ReadAt, Scored, Selection, Weights, fill_scores, packed_squared_norm, score,

@@ -11,8 +11,6 @@ use rotamax_data::Catalogue;
 
 use crate::{Folder, Partial, Provenance, Query, Scorer, Shard, fill_scores, score};
 
-const DEFAULT_MEMORY_BYTES: u64 = 2 << 30;
-
 /// For the program itself, its threads and its readers.
 const OVERHEAD_BYTES: u64 = 24 << 20;
 
@@ -22,34 +20,34 @@ pub struct LocalModel {
     folder: Folder,
     /// Class blocks that fit in memory together.
     groups: Vec<Range<u32>>,
+    weight_bytes: u64,
     batch_bytes: u64,
     resident: OnceLock<Vec<Shard>>,
 }
 
 impl LocalModel {
-    /// `memory` is for the whole process. By default it is 2 GiB, or the least that will do.
+    /// `memory` is for the whole process. By default it is [`default_memory`], or the least that
+    /// will do if that is more.
     pub fn open(path: &Path, memory: Option<ByteSize>) -> Result<Self> {
         let folder = Folder::open(path)?;
         let layout = folder.manifest().layout();
         let blocks = folder.manifest().class_blocks.iter();
         let sizes: Vec<_> = blocks.map(|b| Shard::memory_bytes(&layout, b.stored_rows)).collect();
-        let (total, largest) = (sizes.iter().sum(), sizes.iter().copied().max().unwrap_or(0));
-
         let fixed = OVERHEAD_BYTES + folder.catalogue().memory_bytes() as u64;
-        let least = fixed + largest + SMALL_BATCH_BYTES;
-        let memory = memory.unwrap_or(ByteSize(DEFAULT_MEMORY_BYTES.max(least)));
-        if memory.0 < least {
-            let least = ByteSize(least.next_multiple_of(1 << 20));
-            let problem = format!("scoring it takes {least} of memory, and {memory} is allowed");
-            return Err(Error::no_room(problem).at(path.display()));
-        }
-        let spare = memory.0 - fixed;
-        let batch_bytes = match spare - SMALL_BATCH_BYTES >= total {
-            true => SMALL_BATCH_BYTES,
-            false => (spare / 2).clamp(SMALL_BATCH_BYTES, spare - largest),
-        };
-        let groups = group(&sizes, spare - batch_bytes);
-        Ok(Self { folder, groups, batch_bytes, resident: OnceLock::new() })
+        let (groups, batch_bytes) =
+            plan(&sizes, fixed, memory).map_err(|e| e.at(path.display()))?;
+        Ok(Self {
+            folder,
+            groups,
+            weight_bytes: sizes.iter().sum(),
+            batch_bytes,
+            resident: OnceLock::new(),
+        })
+    }
+
+    /// How many bytes of weights every batch reads from disk. `None` if they stay in memory.
+    pub fn streamed_bytes(&self) -> Option<u64> {
+        (self.groups.len() > 1).then_some(self.weight_bytes)
     }
 
     pub fn folder(&self) -> &Folder {
@@ -116,6 +114,34 @@ impl Scorer for LocalModel {
     }
 }
 
+/// Divides `memory`, less the `fixed` bytes, between class blocks of these `sizes` and a batch of
+/// rows. Returns the groups of blocks that are in memory together, and the bytes of a batch.
+fn plan(sizes: &[u64], fixed: u64, memory: Option<ByteSize>) -> Result<(Vec<Range<u32>>, u64)> {
+    let (total, largest) = (sizes.iter().sum(), sizes.iter().copied().max().unwrap_or(0));
+
+    let least = fixed + largest + SMALL_BATCH_BYTES;
+    let memory = memory.unwrap_or_else(|| ByteSize(default_memory().0.max(least)));
+    if memory.0 < least {
+        let least = ByteSize(least.next_multiple_of(1 << 20));
+        let problem = format!("scoring it takes {least} of memory, and {memory} is allowed");
+        return Err(Error::no_room(problem));
+    }
+    let spare = memory.0 - fixed;
+    let batch_bytes = match spare - SMALL_BATCH_BYTES >= total {
+        true => SMALL_BATCH_BYTES,
+        false => (spare / 2).clamp(SMALL_BATCH_BYTES, spare - largest),
+    };
+    Ok((group(sizes, spare - batch_bytes), batch_bytes))
+}
+
+/// Three quarters of the machine's free memory, or of the limit of the container that this runs in.
+pub fn default_memory() -> ByteSize {
+    let mut system = sysinfo::System::new();
+    system.refresh_memory();
+    let limit = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
+    ByteSize(system.available_memory().min(limit) / 4 * 3)
+}
+
 /// Many rows to a task find a block's common features in the cache; two tasks to a thread even out.
 fn rows_per_task(queries: &[Query]) -> usize {
     queries.len().div_ceil(2 * rayon::current_num_threads()).clamp(1, 2048)
@@ -133,4 +159,17 @@ fn group(sizes: &[u64], limit: u64) -> Vec<Range<u32>> {
     }
     groups.push(start..sizes.len() as u32);
     groups
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn by_default_a_model_stays_in_memory_if_the_machine_has_room() {
+        let sizes = [default_memory().0 / 200; 100];
+        assert_eq!(plan(&sizes, OVERHEAD_BYTES, None).unwrap().0.len(), 1);
+        let sizes = [default_memory().0 / 20; 100];
+        assert!(plan(&sizes, OVERHEAD_BYTES, None).unwrap().0.len() > 1);
+    }
 }

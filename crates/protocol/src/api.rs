@@ -130,6 +130,7 @@ pub struct JobView {
 pub struct EpochView {
     pub epoch: u32,
     pub seconds: f64,
+    /// The running loss: each training row is scored just before it is learnt from.
     pub loss: f64,
     pub fingerprint: Digest,
     pub time: EpochTime,

@@ -18,7 +18,9 @@ use tempfile::TempDir;
 
 use crate::{
     data::TrainingData,
-    exception, from_json,
+    exception,
+    fork::ProcessLocal,
+    from_json,
     model::{Home, Model},
     task::{Task, carry_on},
     to_json,
@@ -33,7 +35,7 @@ const MOST_PARTS: usize = 2000;
 const CANCEL_LIMIT: Duration = Duration::from_secs(3);
 
 #[pyclass(frozen, module = "rotamax._native")]
-pub struct Cluster(Blocking);
+pub struct Cluster(ProcessLocal<Blocking>);
 
 #[derive(Deserialize)]
 struct Submission {
@@ -50,7 +52,8 @@ struct Submission {
 impl Cluster {
     #[new]
     fn new(path: PathBuf) -> PyResult<Self> {
-        Ok(Self(Blocking::connect(&path).map_err(exception)?.interrupted_by(carry_on)))
+        let cluster = Blocking::connect(&path).map_err(exception)?.interrupted_by(carry_on);
+        Ok(Self(ProcessLocal::new(cluster)))
     }
 
     fn submit(
@@ -86,38 +89,41 @@ impl Cluster {
     }
 
     fn job(&self, py: Python, job: JobId) -> PyResult<String> {
-        self.ask(py, || self.0.job(job))
+        self.ask(py, |cluster| cluster.job(job))
     }
 
     fn jobs(&self, py: Python) -> PyResult<String> {
-        self.ask(py, || self.0.jobs())
+        self.ask(py, |cluster| cluster.jobs())
     }
 
     fn view(&self, py: Python) -> PyResult<String> {
-        self.ask(py, || self.0.cluster())
+        self.ask(py, |cluster| cluster.cluster())
     }
 
     fn cancel(&self, py: Python, job: JobId) -> PyResult<String> {
-        self.ask(py, || self.0.cancel(job))
+        self.ask(py, |cluster| cluster.cancel(job))
     }
 
     fn delete(&self, py: Python, job: JobId) -> PyResult<()> {
-        self.ask(py, || self.0.delete(job)).map(drop)
+        self.ask(py, |cluster| cluster.delete(job)).map(drop)
     }
 
     fn model(&self, py: Python, job: JobId, epoch: Option<u32>) -> PyResult<Model> {
-        let model = Task::run(py, 1, None, |_| self.0.open_model(ModelName { job, epoch }))?;
-        Ok(Model(Home::Cluster(Box::new(model))))
+        let model = Task::run(py, 1, None, |_| self.0.get()?.open_model(ModelName { job, epoch }))?;
+        Ok(Model(Home::Cluster(Box::new(ProcessLocal::new(model)))))
     }
 }
 
 impl Cluster {
-    fn ask<T: Serialize, F: Future<Output = Result<T>>>(
-        &self,
+    fn ask<'a, T: Serialize, F: Future<Output = Result<T>>>(
+        &'a self,
         py: Python,
-        question: impl FnOnce() -> F + Send,
+        question: impl FnOnce(&'a Blocking) -> F + Send,
     ) -> PyResult<String> {
-        Task::run(py, 1, None, |_| Ok(to_json(&self.0.run(question())?)))
+        Task::run(py, 1, None, |_| {
+            let cluster = self.0.get()?;
+            Ok(to_json(&cluster.run(question(cluster))?))
+        })
     }
 
     fn send(&self, task: &Task, job: &NewJob, data: &Data) -> Result<JobId> {
@@ -132,12 +138,14 @@ impl Cluster {
                 (sent.fetch_add(bytes, Relaxed) + bytes) as f64 / total.max(1) as f64,
             );
         };
-        Ok(self.0.run(self.0.submit(job, data, &show))?.job)
+        let cluster = self.0.get()?;
+        Ok(cluster.run(cluster.submit(job, data, &show))?.job)
     }
 
     fn follow(&self, task: &Task, job: JobId, until: Until) -> Result<JobView> {
         let mut share = 0.0;
-        let view = self.0.run(self.0.wait(job, until, |seen| match seen {
+        let cluster = self.0.get()?;
+        let view = cluster.run(cluster.wait(job, until, |seen| match seen {
             Ok(view) => {
                 let laps = f64::from(view.laps_done) / f64::from(view.class_blocks.max(1));
                 share = (f64::from(view.committed_epoch) + laps)
@@ -152,7 +160,8 @@ impl Cluster {
     /// The caller was interrupted before it learnt the job's number, so nobody would collect it.
     fn abandon(&self, job: JobId) {
         let deadline = Instant::now() + CANCEL_LIMIT;
-        let cluster = self.0.clone().interrupted_by(move || match Instant::now() < deadline {
+        let Ok(cluster) = self.0.get() else { return };
+        let cluster = cluster.clone().interrupted_by(move || match Instant::now() < deadline {
             true => Ok(()),
             false => Err(Error::cancelled("it took too long")),
         });
@@ -164,7 +173,10 @@ fn stage(view: &JobView) -> String {
     match (&view.waiting_for, view.state, view.epochs.last()) {
         (Some(what), ..) => format!("waiting for {what}"),
         (None, JobState::Training | JobState::Done, Some(last)) => {
-            format!("epoch {} of {}, loss {:.4}", last.epoch, view.planned_epochs, last.loss)
+            format!(
+                "epoch {} of {}, running loss {:.4}",
+                last.epoch, view.planned_epochs, last.loss
+            )
         }
         (None, state, _) => format!("{state:?}").to_lowercase(),
     }

@@ -5,6 +5,7 @@
 
 mod cluster;
 mod data;
+mod fork;
 mod model;
 mod task;
 mod train;

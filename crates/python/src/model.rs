@@ -15,6 +15,7 @@ use rotamax_model::{
 use crate::{
     data::Matrix,
     exception,
+    fork::ProcessLocal,
     task::{Task, carry_on},
     to_json,
 };
@@ -24,7 +25,7 @@ const SCORES_PER_THREAD: usize = 200_000;
 
 pub enum Home {
     Folder(Box<LocalModel>),
-    Cluster(Box<ClusterModel>),
+    Cluster(Box<ProcessLocal<ClusterModel>>),
 }
 
 #[pyclass(frozen, module = "rotamax._native")]
@@ -55,6 +56,11 @@ impl Model {
     #[pyo3(name = "provenance")]
     fn provenance_json(&self) -> String {
         to_json(self.provenance())
+    }
+
+    /// How many bytes of weights each call reads from disk, if they do not fit in memory.
+    fn streamed_bytes(&self) -> Option<u64> {
+        self.local().ok()?.streamed_bytes()
     }
 
     fn labels(&self) -> &[String] {
@@ -148,16 +154,24 @@ impl Model {
     fn save(&self, py: Python, folder: PathBuf) -> PyResult<()> {
         Task::run(py, 0, None, |_| match &self.0 {
             Home::Folder(model) => model.folder().copy_to(&folder),
-            Home::Cluster(model) => model.export(&folder),
+            Home::Cluster(model) => model.get()?.export(&folder),
         })
     }
 }
 
 impl Model {
-    fn scorer(&self) -> &dyn Scorer {
+    /// For what is known without asking the cluster.
+    fn description(&self) -> &dyn Scorer {
         match &self.0 {
             Home::Folder(model) => &**model,
-            Home::Cluster(model) => &**model,
+            Home::Cluster(model) => model.fields(),
+        }
+    }
+
+    fn scorer(&self) -> Result<&dyn Scorer> {
+        match &self.0 {
+            Home::Folder(model) => Ok(&**model),
+            Home::Cluster(model) => Ok(model.get()?),
         }
     }
 
@@ -198,24 +212,24 @@ impl Model {
 /// The model itself, but for stopping between batches after Ctrl-C.
 impl Scorer for Model {
     fn provenance(&self) -> &Provenance {
-        self.scorer().provenance()
+        self.description().provenance()
     }
 
     fn catalogue(&self) -> &Catalogue {
-        self.scorer().catalogue()
+        self.description().catalogue()
     }
 
     fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
         carry_on()?;
-        self.scorer().score(queries, top)
+        self.scorer()?.score(queries, top)
     }
 
     fn squared_norm(&self) -> Result<f64> {
-        self.scorer().squared_norm()
+        self.scorer()?.squared_norm()
     }
 
     fn batch_bytes(&self) -> usize {
-        self.scorer().batch_bytes()
+        self.description().batch_bytes()
     }
 }
 

@@ -25,7 +25,8 @@ impl fmt::Display for Report {
         if self.jobs.is_empty() {
             return f.write_str("no jobs");
         }
-        let header = ["job", "name", "user", "state", "epoch", "loss", "fingerprint", "note"];
+        let header =
+            ["job", "name", "user", "state", "epoch", "running loss", "fingerprint", "note"];
         let rows: Vec<_> =
             [header.map(str::to_owned)].into_iter().chain(self.jobs.iter().map(cells)).collect();
         let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();

@@ -57,7 +57,10 @@ fn a_browser_and_prometheus_see_a_job_and_a_dead_node() {
         }
     });
     let loss = job["epochs"][2]["loss"].as_f64().unwrap();
-    assert!(metrics.contains(&format!("rotamax_job_loss{{job_id=\"1\"}} {loss}\n")), "{metrics}");
+    assert!(
+        metrics.contains(&format!("rotamax_job_running_loss{{job_id=\"1\"}} {loss}\n")),
+        "{metrics}"
+    );
 
     let page = render(address, &cluster.path("chromium"));
     let fingerprint = job["fingerprint"].as_str().unwrap();

@@ -40,7 +40,7 @@ const JOB: [Metric<JobView>; 10] = [
     ("job_planned_epochs", "The epochs that it will run.", |j| Some(j.planned_epochs.into())),
     ("job_waiting", "1 while it cannot go on.", |j| Some(j.waiting_for.is_some().into())),
     ("job_rings", "The rings that it runs on.", |j| Some(j.rings.len() as f64)),
-    ("job_loss", "The last epoch's training loss.", |j| Some(j.epochs.last()?.loss)),
+    ("job_running_loss", "The mean loss during the last epoch, while its weights changed.", |j| Some(j.epochs.last()?.loss)),
     ("job_epoch_seconds", "The last epoch's wall time.", |j| Some(j.epochs.last()?.seconds)),
     ("job_epoch_arithmetic_seconds", "Of that, in tiles.", |j| Some(time(j)?.arithmetic_seconds)),
     ("job_epoch_waiting_seconds", "Of that, awaiting blocks.", |j| Some(time(j)?.waiting_seconds)),

@@ -66,7 +66,7 @@ function jobRow(job) {
 
 function jobTable(jobs) {
   if (!jobs.length) return span("quiet", "None yet. Start one with: rotamax submit DATA");
-  const titles = ["Job", "User", "State", "Epochs saved", "", "Loss", "Fingerprint", "Note"];
+  const titles = ["Job", "User", "State", "Epochs saved", "", "Running loss", "Fingerprint", "Note"];
   return html("table", {}, html("tr", {}, titles.map((title) => html("th", {}, title))), jobs.map(jobRow));
 }
 
@@ -92,7 +92,7 @@ function lossCurve({ epochs, planned_epochs }) {
   );
   return svg(
     "svg",
-    { viewBox: "0 0 360 160", role: "img", "aria-label": "Training loss by epoch" },
+    { viewBox: "0 0 360 160", role: "img", "aria-label": "Running loss by epoch" },
     levels,
     svg("polyline", { points: epochs.map(({ epoch, loss }) => `${x(epoch)},${y(loss)}`).join(" ") }),
     dots,
@@ -148,7 +148,7 @@ function detail(job, nodes) {
     html(
       "div",
       { class: "columns" },
-      panel("Training loss", lossCurve(job)),
+      panel("Running loss", lossCurve(job)),
       panel("The last epoch's time", ...epochTime(job)),
       panel("Rings", ...rings(job, nodes)),
     ),
