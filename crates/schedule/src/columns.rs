@@ -59,6 +59,8 @@ fn move_intercepts(columns: &[Column], block: &mut ClassBlock, sign: f64) {
     if centred().next().is_none() {
         return;
     }
+    // A block that has come from the store or from a peer may hold its weights as integer counts.
+    block.floats_mut();
     let mut sums: Vec<f64> = block.intercepts().iter().map(|&c| c.into()).collect();
     for column in centred() {
         for (sum, &weight) in sums.iter_mut().zip(block.row(column.feature)) {

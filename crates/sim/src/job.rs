@@ -19,9 +19,44 @@ use crate::promises;
 const FEATURES: u64 = 12;
 pub(crate) const TOP: u32 = 3;
 
+/// The kind of numbers in a job's shared features.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Values {
+    /// Small positive integers, in about a quarter of the columns of each row.
+    Counts,
+    /// As sparse as `Counts`, but half of the numbers are negative.
+    Signed,
+    /// Every row has the same four columns, and each number is near 10.
+    Dense,
+    /// As sparse as `Counts`, but one column is a thousand times larger than the others.
+    OutOfScale,
+}
+
+impl Values {
+    /// Picks a kind from a job's data seed. Half of all seeds give `Counts`.
+    pub(crate) fn of_seed(data_seed: u64) -> Self {
+        let others = [Self::Signed, Self::Dense, Self::OutOfScale];
+        *others.get((data_seed % 6) as usize).unwrap_or(&Self::Counts)
+    }
+
+    /// The number in one column of a row, if it has one. `bits` are the row's random bits.
+    fn cell(self, bits: u64, class: u32, feature: u64) -> Option<f32> {
+        let is_typical = feature == u64::from(class) % FEATURES;
+        let count = (1 + (bits >> (32 + 2 * feature) & 3)) as f32;
+        let sparse = (is_typical || bits >> (2 * feature) & 3 == 0).then_some(count);
+        match self {
+            Self::Counts => sparse,
+            Self::Signed => sparse.map(|count| count - 2.5),
+            Self::Dense => (feature < 4).then_some(7.5 + count + f32::from(is_typical)),
+            Self::OutOfScale => sparse.map(|it| if feature == 0 { 1000.0 * it } else { it }),
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct JobPlan {
-    /// These five make the data.
+    /// These six make the data.
+    pub values: Values,
     pub data_seed: u64,
     pub rows: u32,
     pub classes: u32,
@@ -40,6 +75,7 @@ pub struct JobPlan {
 impl Default for JobPlan {
     fn default() -> Self {
         Self {
+            values: Values::Counts,
             data_seed: 0,
             rows: 48,
             classes: 12,
@@ -148,10 +184,10 @@ impl JobPlan {
             let class = row % self.classes;
             let line = &mut parts[(row * self.parts / self.rows) as usize];
             write!(line, "{class}").expect("it is a string");
-            let is_set = |f: &u64| bits >> (2 * f) & 3 == 0 || *f == u64::from(class) % FEATURES;
-            for feature in (0..FEATURES).filter(is_set) {
-                let value = 1 + (bits >> (32 + 2 * feature) & 3);
-                write!(line, " {}:{value}", feature + 1).expect("it is a string");
+            for feature in 0..FEATURES {
+                if let Some(value) = self.values.cell(bits, class, feature) {
+                    write!(line, " {}:{value}", feature + 1).expect("it is a string");
+                }
             }
             for feature in row * self.own_features..(row + 1) * self.own_features {
                 write!(line, " {}:1", FEATURES + 1 + u64::from(feature)).expect("it is a string");

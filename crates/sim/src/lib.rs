@@ -20,7 +20,7 @@ mod world;
 
 pub use cluster::{Cluster, NodePlan};
 pub use diary::{Counts, Run, count_of};
-pub use job::{JobPlan, TinyJob};
+pub use job::{JobPlan, TinyJob, Values};
 pub use moments::Moment;
 pub use promises::{JobRecords, records};
 pub use scenario::{run_seed, run_seed_on, run_tight_seed};

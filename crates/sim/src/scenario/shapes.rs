@@ -8,7 +8,7 @@ use rotamax_protocol::{
 };
 
 use crate::{
-    JobPlan, NodePlan, TinyJob,
+    JobPlan, NodePlan, TinyJob, Values,
     random::{self, below, chance, pick, within},
 };
 
@@ -35,6 +35,7 @@ fn draw_and_adjust(
     adjust: impl Fn(JobPlan) -> JobPlan,
 ) -> Vec<Rc<TinyJob>> {
     let draw = || JobPlan {
+        values: Values::Counts,
         data_seed: random::bits(),
         rows: within(8..=(24 * nodes).min(768)).max(nodes),
         classes: within(2..=(3 * nodes).max(12)).max(nodes / 2),
@@ -48,14 +49,17 @@ fn draw_and_adjust(
         keep_epochs: chance(0.25),
         user: pick(&["ada", "bo"]),
     };
-    let draw = || adjust(draw());
+    let draw = || {
+        let plan = draw();
+        adjust(JobPlan { values: Values::of_seed(plan.data_seed), ..plan })
+    };
     let mut plans = vec![draw()];
     for _ in 0..pick(&[0, 0, 0, 1, 1, 2]) {
         // The same job again stores the same hashes, so one's clean-up races with the other's saves.
-        let JobPlan { data_seed, rows, classes, parts, .. } = plans[0];
+        let JobPlan { values, data_seed, rows, classes, parts, .. } = plans[0];
         plans.push(match below(3) {
             0 => plans[0].clone(),
-            1 => JobPlan { data_seed, rows, classes, parts, ..draw() },
+            1 => JobPlan { values, data_seed, rows, classes, parts, ..draw() },
             _ => draw(),
         });
     }

@@ -1,6 +1,7 @@
 //! Requests at the edge of what is allowed.
 
 use rotamax_model::Query;
+use rotamax_sim::Values;
 
 use crate::*;
 
@@ -27,4 +28,18 @@ fn senseless_queries_harm_no_node() {
         }
         assert_eq!(query(&cluster, job).await, Ok(3));
     });
+}
+
+/// Dense columns far from zero are centred for each lap, which once made workers panic.
+#[test]
+fn dense_signed_and_out_of_scale_columns_train_to_the_reference_s_bits() {
+    for values in [Values::Dense, Values::Signed, Values::OutOfScale] {
+        let story = async move {
+            let plan =
+                JobPlan { values, rows: 1000, classes: 3, block_width: 16, ..JobPlan::default() };
+            let (cluster, job) = start_job(NodePlan::roomy(3), plan).await;
+            assert_finishes(&cluster, job).await;
+        };
+        simulate(0, story).assert_clean();
+    }
 }
