@@ -6,6 +6,7 @@ mod digest;
 mod error;
 mod sabotage;
 mod size;
+mod version;
 
 pub use allocator::tame_allocator;
 pub use buffer::Buffer;
@@ -13,3 +14,4 @@ pub use digest::{Digest, Hasher};
 pub use error::{Error, ErrorKind, Result};
 pub use sabotage::Sabotage;
 pub use size::ByteSize;
+pub use version::{FormatVersion, RELEASE};

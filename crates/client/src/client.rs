@@ -11,7 +11,7 @@ use std::{
 
 use rotamax_base::{Error, Result};
 use rotamax_host::{Dialer, Network, Runtime};
-use rotamax_protocol::{Answer, Question, Request};
+use rotamax_protocol::{Answer, Question, Request, versions::PROTOCOL};
 
 use crate::hedge::{Backoff, first_answer, is_passing};
 
@@ -44,7 +44,8 @@ impl Client {
         assert!(!nodes.is_empty(), "a client needs a node to ask");
         Self {
             dialer: Arc::new(
-                Dialer::new(network, runtime.clone(), SILENCE).keeping_idle(IDLE_CONNECTIONS),
+                Dialer::new(network, runtime.clone(), PROTOCOL, SILENCE)
+                    .keeping_idle(IDLE_CONNECTIONS),
             ),
             nodes: nodes.into(),
             favourite: Arc::new((runtime.random() as usize % nodes.len()).into()),

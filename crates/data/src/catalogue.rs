@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use foldhash::HashMap;
 use rotamax_base::{Digest, Error, Hasher, Result};
-use rotamax_schedule::{ClassStats, Column, DataStats, Shape, example_block_count};
+use rotamax_schedule::{ClassStats, Column, DataStats, MAX_EXAMPLE_BLOCKS, Shape};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -266,7 +266,7 @@ impl Contents {
             && self.keys.len() == features
             && self.stats.columns.iter().all(|column| column.is_sound(shape))
             && self.vocabulary.as_ref().is_none_or(named)
-            && shape.example_blocks == example_block_count(shape.rows, shape.nonzeros)
+            && (1..=MAX_EXAMPLE_BLOCKS).contains(&shape.example_blocks.into())
     }
 }
 

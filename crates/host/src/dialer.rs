@@ -8,7 +8,7 @@ use std::{
 };
 
 use async_trait::async_trait;
-use rotamax_base::Result;
+use rotamax_base::{FormatVersion, Result};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Connection, Runtime, Stream};
@@ -35,14 +35,28 @@ struct Idle {
 pub struct Dialer {
     network: Arc<dyn Network>,
     runtime: Arc<dyn Runtime>,
+    protocol: FormatVersion,
     patience: Duration,
     idle: Mutex<VecDeque<Idle>>,
     most_idle: usize,
 }
 
 impl Dialer {
-    pub fn new(network: Arc<dyn Network>, runtime: Arc<dyn Runtime>, patience: Duration) -> Self {
-        Self { network, runtime, patience, idle: Mutex::default(), most_idle: MAX_IDLE_CONNECTIONS }
+    /// Every connection offers `protocol` in its handshake.
+    pub fn new(
+        network: Arc<dyn Network>,
+        runtime: Arc<dyn Runtime>,
+        protocol: FormatVersion,
+        patience: Duration,
+    ) -> Self {
+        Self {
+            network,
+            runtime,
+            protocol,
+            patience,
+            idle: Mutex::default(),
+            most_idle: MAX_IDLE_CONNECTIONS,
+        }
     }
 
     /// For a caller that talks to many peers in turn, and has the memory.
@@ -53,7 +67,9 @@ impl Dialer {
 
     pub async fn connect(&self, address: &str) -> Result<Connection> {
         let stream = self.runtime.within(self.patience, self.network.connect(address)).await?;
-        Ok(Connection::new(stream, self.runtime.clone(), self.patience))
+        let mut connection = Connection::new(stream, self.runtime.clone(), self.patience);
+        connection.offer_version(self.protocol);
+        Ok(connection)
     }
 
     pub async fn is_refused(&self, address: &str) -> bool {

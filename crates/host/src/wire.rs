@@ -3,10 +3,14 @@
 //! A message is `length, CRC-32, postcard`. Bulk bytes follow the message that announces them, in
 //! pieces of `bytes, CRC-32`, and are read straight into memory that the receiver has set aside.
 //! Each piece must move within the connection's patience, so no wait here is unbounded.
+//!
+//! A caller's first message is a handshake that gives its protocol version. It travels with the
+//! first request, so it costs no round trip. The frame, the handshake and the encoding of a reply
+//! that is a `BadInput` error must never change: they are how two versions refuse each other.
 
 use std::{sync::Arc, time::Duration};
 
-use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_base::{Error, ErrorKind, FormatVersion, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
 
@@ -15,6 +19,13 @@ use crate::Runtime;
 const MAX_FRAME_BYTES: usize = 8 << 20;
 /// Both ends cut bulk bytes at multiples of this.
 pub const PIECE_BYTES: usize = 128 << 10;
+
+/// The handshake is these bytes and then the version.
+const HANDSHAKE_MAGIC: [u8; 7] = *b"rotamax";
+/// The version of callers that send no handshake.
+const UNNUMBERED_VERSION: u32 = 1;
+/// A peer that is alive may still be stuck, so it may say "wait" for only this long.
+pub const LONGEST_WAIT: Duration = Duration::from_secs(600);
 
 pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
@@ -45,6 +56,8 @@ impl Patience {
 
 pub struct Sender {
     stream: WriteHalf<Stream>,
+    /// The handshake, until it is sent with the first message.
+    unsent: Vec<u8>,
     patience: Patience,
 }
 
@@ -55,7 +68,7 @@ impl Sender {
 
     /// In as few writes as their size allows: a write costs far more than a short message does.
     pub async fn send_all<T: Serialize>(&mut self, messages: &[T]) -> Result<()> {
-        let mut frames = Vec::new();
+        let mut frames = std::mem::take(&mut self.unsent);
         for (index, message) in messages.iter().enumerate() {
             frames = append_frame(frames, message)?;
             if frames.len() >= PIECE_BYTES || index + 1 == messages.len() {
@@ -105,6 +118,11 @@ impl Receiver {
 
     /// Waits up to `silence` for the message to begin.
     pub async fn receive_within<T: DeserializeOwned>(&mut self, silence: Duration) -> Result<T> {
+        let body = self.receive_frame(silence).await?;
+        postcard::from_bytes(&body).map_err(|error| Error::damaged(error).at("a frame"))
+    }
+
+    async fn receive_frame(&mut self, silence: Duration) -> Result<Vec<u8>> {
         let first = Patience { limit: silence, ..self.patience.clone() };
         let mut header = [[0; 4]; 2];
         first.allow(self.stream.read_exact(header.as_flattened_mut())).await?;
@@ -121,7 +139,7 @@ impl Receiver {
             self.patience.allow(self.stream.read_exact(&mut body[filled..])).await?;
         }
         verify(&body, checksum)?;
-        postcard::from_bytes(&body).map_err(|error| Error::damaged(error).at("a frame"))
+        Ok(body)
     }
 
     pub async fn receive_bytes(&mut self, into: &mut [u8]) -> Result<()> {
@@ -155,9 +173,33 @@ impl Connection {
         let patience = Patience { runtime, limit: patience };
         let (read, write) = tokio::io::split(stream);
         Self {
-            sender: Sender { stream: write, patience: patience.clone() },
+            sender: Sender { stream: write, unsent: Vec::new(), patience: patience.clone() },
             receiver: Receiver { stream: read, patience },
         }
+    }
+
+    /// The caller's side of the handshake. Call it before sending anything.
+    pub fn offer_version(&mut self, protocol: FormatVersion) {
+        let frame = append_frame(Vec::new(), &(HANDSHAKE_MAGIC, protocol.number()));
+        self.sender.unsent = frame.expect("a handshake is small");
+    }
+
+    /// The server's side of the handshake. A caller with another version is told both versions, as
+    /// the reply to its first request. Waits up to `silence` for the caller to begin.
+    pub async fn accept_version(
+        &mut self,
+        protocol: FormatVersion,
+        silence: Duration,
+    ) -> Result<()> {
+        let version = match postcard::from_bytes(&self.receiver.receive_frame(silence).await?) {
+            Ok((HANDSHAKE_MAGIC, version)) => version,
+            _ => UNNUMBERED_VERSION,
+        };
+        let Err(refusal) = protocol.check(version) else { return Ok(()) };
+        self.reply::<()>(Err(refusal.clone().at("the node refuses this program"))).await?;
+        // Closing a socket that has unread bytes resets it, and the caller could lose the refusal.
+        let _ = self.receiver.receive::<()>().await;
+        Err(refusal)
     }
 
     /// If it is too big to send, the peer is told so. Hanging up would only have it ask again.
@@ -187,9 +229,16 @@ impl Connection {
 
     /// The outer error is the connection's, and the inner one is the peer's answer.
     pub async fn await_reply<T: DeserializeOwned>(&mut self) -> Result<Result<T>> {
+        let runtime = self.receiver.patience.runtime.clone();
+        let deadline = runtime.now() + LONGEST_WAIT;
         loop {
             if let Reply::Done(result) = self.receiver.receive().await? {
                 return Ok(result);
+            }
+            if runtime.now() > deadline {
+                return Err(Error::unavailable(format!(
+                    "the peer is alive, but has not replied in {LONGEST_WAIT:?}"
+                )));
             }
         }
     }

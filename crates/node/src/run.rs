@@ -51,6 +51,7 @@ impl Settings {
             },
             host: self.host.clone(),
             zone: self.zone.clone(),
+            version: rotamax_base::RELEASE.into(),
             incarnation: host.runtime.random(),
             pid: std::process::id(),
             threads: self.threads,

@@ -11,6 +11,7 @@ mod score;
 mod session;
 mod settings;
 mod task;
+pub mod versions;
 
 pub use api::*;
 pub use names::*;

@@ -41,6 +41,8 @@ pub struct NodeSpec {
     pub host: String,
     /// Copies are spread over zones where there are several.
     pub zone: Option<String>,
+    /// The release of the program that it runs.
+    pub version: String,
     /// Changes at every start of the process.
     pub incarnation: u64,
     pub pid: u32,

@@ -69,6 +69,7 @@ fn joining(session: u64) -> [Event; 3] {
         peer: Peer { name: name.as_str().into(), address: format!("{name}.example:7470").into() },
         host: name,
         zone: None,
+        version: rotamax_base::RELEASE.into(),
         incarnation: 0,
         pid: 0,
         threads: 1,

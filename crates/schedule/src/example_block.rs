@@ -5,10 +5,12 @@
 //! ```
 
 use bytemuck::{Pod, Zeroable, cast_slice};
-use rotamax_base::{Buffer, Error, Result};
+use rotamax_base::{Buffer, Error, FormatVersion, Result};
 use rotamax_math::{FeatureNumber, RowHead, Rows, suit_counts};
 
 const MAGIC: [u8; 8] = *b"rmxrows1";
+/// The last byte of `MAGIC`.
+const VERSION: FormatVersion = FormatVersion::new("the example block format", 1);
 pub(crate) const HEADER_BYTES: usize = size_of::<Header>();
 pub(crate) const ROW_BYTES: usize = size_of::<RowHead>();
 
@@ -52,6 +54,7 @@ impl ExampleBlock {
     pub fn from_buffer(buffer: Buffer) -> Result<Self> {
         let damaged = || Error::damaged("these bytes are not an example block");
         let header: Header = *bytemuck::from_bytes(buffer.get(..HEADER_BYTES).ok_or_else(damaged)?);
+        VERSION.check_magic(&MAGIC[..7], &header.magic)?;
         if header.magic != MAGIC || header.block_bytes() != buffer.len() as u128 {
             return Err(damaged());
         }

@@ -23,7 +23,10 @@ pub use layout::Layout;
 pub use packed::{PackedGroup, PackedHeader};
 pub use recipe::{LossSum, Schedule};
 pub use rotamax_math::{Kernel, Normalizer, Tally};
-pub use shape::{ClassStats, DataStats, Shape, example_block_count, example_block_of, shuffle_key};
+pub use shape::{
+    ClassStats, DataStats, MAX_EXAMPLE_BLOCKS, Shape, example_block_count, example_block_of,
+    shuffle_key,
+};
 
 #[cfg(target_endian = "big")]
 compile_error!("blocks are stored as they lie in memory, which must be little-endian");

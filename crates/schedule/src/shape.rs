@@ -10,7 +10,8 @@ use crate::{
 };
 
 const TARGET_BLOCK_BYTES: u64 = 3 << 20;
-const MAX_EXAMPLE_BLOCKS: u64 = 4096;
+/// No stored data set has more. It may be raised, but lowering it would refuse stored data.
+pub const MAX_EXAMPLE_BLOCKS: u64 = 4096;
 
 /// Small data is still cut this finely, so that it can be spread over many nodes.
 const SMALL_DATA_BLOCKS: u64 = 96;

@@ -2,8 +2,9 @@
 
 use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
-use rotamax_base::Result;
+use rotamax_base::{FormatVersion, Result};
 use rotamax_client::Client;
+use rotamax_host::{Connection, Dialer};
 use rotamax_protocol::{NodeSpec, Peer, Timeouts, plan::seat_budget_bytes};
 use rotamax_worker::{Host, Machine, Node};
 
@@ -58,6 +59,7 @@ impl NodePlan {
             },
             host: format!("host{}", self.host),
             zone: self.zone.map(|zone| format!("zone{zone}")),
+            version: rotamax_base::RELEASE.into(),
             incarnation: random::bits(),
             pid: index as u32,
             threads: self.threads,
@@ -113,6 +115,13 @@ impl Cluster {
         };
         cluster.eventually("every node joins", all_up).await;
         cluster
+    }
+
+    /// A connection to a node for requests that the client library would not make.
+    pub async fn dial(&self, node: usize, protocol: FormatVersion) -> Result<Connection> {
+        let (network, runtime) = (Arc::new(Interface(CLIENTS)), Arc::new(Process::WORLD));
+        let dialer = Dialer::new(network, runtime, protocol, self.timeouts.silence);
+        dialer.connect(&network::address(node)).await
     }
 
     pub fn nodes(&self) -> Vec<usize> {

@@ -7,7 +7,7 @@ use std::{
 
 use rotamax_base::{Error, Result};
 use rotamax_host::{Connection, Dialer, Disk, Etcd, Network, Runtime, Stream};
-use rotamax_protocol::{Answer, NodeSpec, Pin, Question, Request, Timeouts};
+use rotamax_protocol::{Answer, NodeSpec, Pin, Question, Request, Timeouts, versions::PROTOCOL};
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -20,6 +20,9 @@ const IDLE_LIMIT: Duration = Duration::from_secs(30);
 /// Each takes a piece or two of memory. Further peers wait their turn.
 const READS_AT_ONCE: usize = 12;
 const WRITES_AT_ONCE: usize = 8;
+/// Clients have permits of their own, so that those on slow links cannot hold up training.
+const DOWNLOADS_AT_ONCE: usize = 8;
+const UPLOADS_AT_ONCE: usize = 8;
 
 pub struct Host {
     pub runtime: Arc<dyn Runtime>,
@@ -61,6 +64,8 @@ pub struct Node {
     pub(crate) scorers: Arc<Semaphore>,
     pub(crate) reads: Semaphore,
     pub(crate) writes: Semaphore,
+    downloads: Semaphore,
+    pub(crate) uploads: Semaphore,
     pub(crate) counters: Counters,
     pub(crate) tasks: Tasks,
     pub(crate) allegiance: Mutex<Allegiance>,
@@ -77,7 +82,7 @@ impl Node {
         let disk = watchdog.watch(disk);
         let store = runtime.blocking(move || Store::open(disk, capacity_bytes, random)).await?;
         let node = Arc::new(Self {
-            dialer: Dialer::new(network, runtime.clone(), timeouts.silence),
+            dialer: Dialer::new(network, runtime.clone(), PROTOCOL, timeouts.silence),
             store: Arc::new(store),
             watchdog,
             memory: Arc::new(Memory::new(spec.memory_bytes)),
@@ -85,6 +90,8 @@ impl Node {
             scorers: Arc::new(Semaphore::new(spec.threads.div_ceil(2) as usize)),
             reads: Semaphore::new(READS_AT_ONCE),
             writes: Semaphore::new(WRITES_AT_ONCE),
+            downloads: Semaphore::new(DOWNLOADS_AT_ONCE),
+            uploads: Semaphore::new(UPLOADS_AT_ONCE),
             counters: Counters::default(),
             tasks: Tasks::default(),
             allegiance: Mutex::default(),
@@ -103,6 +110,9 @@ impl Node {
     /// Serves one connection until it closes, falls idle or misbehaves.
     pub async fn serve(self: &Arc<Self>, stream: Stream, caller: Caller) {
         let mut connection = Connection::new(stream, self.runtime.clone(), self.timeouts.silence);
+        if let Err(error) = connection.accept_version(PROTOCOL, IDLE_LIMIT).await {
+            return tracing::debug!("a handshake failed: {error}");
+        }
         while let Ok(request) = connection.receiver.receive_within(IDLE_LIMIT).await {
             if let Err(error) = self.converse(&mut connection, request, caller).await {
                 return tracing::debug!("a conversation ended early: {error}");
@@ -133,7 +143,8 @@ impl Node {
                 connection.reply(answer).await
             }
             Request::Read(ranges) => {
-                Box::pin(self.watchdog.guard(self.serve_read(connection, ranges))).await
+                let permits = if caller == Caller::Node { &self.reads } else { &self.downloads };
+                Box::pin(self.watchdog.guard(self.serve_read(connection, ranges, permits))).await
             }
             Request::Write { object, durability, pin } => {
                 Box::pin(self.watchdog.guard(self.serve_write(connection, object, durability, pin)))

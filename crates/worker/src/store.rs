@@ -9,7 +9,7 @@ use std::{
 
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Hasher, Result, Sabotage};
 use rotamax_host::{Disk, NewFile, OpenFile, PIECE_BYTES};
-use rotamax_protocol::{Durability, Object, Pin, Report, StoredCopy};
+use rotamax_protocol::{Durability, Object, Pin, Report, StoredCopy, versions::NODE_FOLDER};
 
 use crate::{
     follow::Reports,
@@ -17,6 +17,7 @@ use crate::{
 };
 
 const CLUSTER_FILE_PREFIX: &str = "cluster.";
+const FORMAT_FILE_PREFIX: &str = "format.";
 const COPIES_PER_REPORT: usize = 4096;
 
 pub(crate) struct Store {
@@ -39,7 +40,9 @@ struct State {
 impl Store {
     pub fn open(disk: Arc<dyn Disk>, capacity_bytes: u64, random: u64) -> Result<Self> {
         let mut state = State { next_number: random >> 1, ..State::default() };
-        for (name, bytes) in disk.list()? {
+        let files = disk.list()?;
+        check_format(&files).map_err(|error| error.at("the node's --dir"))?;
+        for (name, bytes) in files {
             if let Some(cluster) = name.strip_prefix(CLUSTER_FILE_PREFIX) {
                 state.cluster = u64::from_str_radix(cluster, 16).ok();
             }
@@ -61,6 +64,8 @@ impl Store {
     }
 
     pub fn join_cluster(&self, cluster: u64) -> Result<()> {
+        let format = format!("{FORMAT_FILE_PREFIX}{}", NODE_FOLDER.number());
+        self.disk.create()?.finish(&format, true)?;
         self.disk.create()?.finish(&format!("{CLUSTER_FILE_PREFIX}{cluster:x}"), true)?;
         self.state.lock().unwrap().cluster = Some(cluster);
         Ok(())
@@ -176,6 +181,16 @@ impl Store {
             drop(state);
             self.unlink(copy);
         }
+    }
+}
+
+/// The format file is written before the cluster file. Version 1 had only the cluster file.
+fn check_format(files: &[(String, u64)]) -> Result<()> {
+    let find = |prefix| files.iter().find_map(|(name, _)| name.strip_prefix(prefix));
+    match (find(FORMAT_FILE_PREFIX), find(CLUSTER_FILE_PREFIX)) {
+        (Some(version), _) => NODE_FOLDER.check(version.parse().map_err(Error::damaged)?),
+        (None, Some(_)) => NODE_FOLDER.check(1),
+        (None, None) => Ok(()),
     }
 }
 

@@ -12,6 +12,7 @@ use rotamax_host::{Connection, PIECE_BYTES};
 use rotamax_protocol::{
     Destination, Durability, Failure, Located, Object, Peer, Pin, Request, Ticket,
 };
+use tokio::sync::Semaphore;
 
 use crate::{Node, store::Writer};
 
@@ -242,8 +243,9 @@ impl Node {
         &self,
         connection: &mut Connection,
         ranges: Ranges,
+        permits: &Semaphore,
     ) -> Result<()> {
-        let _turn = connection.keep_waiting(self.reads.acquire()).await?;
+        let _turn = connection.keep_waiting(permits.acquire()).await?;
         connection.reply(Ok(())).await?;
         let mut piece = Vec::new();
         for (digest, range) in ranges {
@@ -282,7 +284,8 @@ impl Node {
                 .reply::<()>(Err(self.reject(format!("a write under ticket {ticket}"))))
                 .await;
         }
-        let _turn = connection.keep_waiting(self.writes.acquire()).await?;
+        let permits = if matches!(pin, Pin::Upload(_)) { &self.uploads } else { &self.writes };
+        let _turn = connection.keep_waiting(permits.acquire()).await?;
         let mut writer =
             match connection.keep_waiting(self.begin_write(object, durability, pin)).await? {
                 Ok(writer) => writer,

@@ -144,6 +144,7 @@ impl ClusterArgs {
             peer: Peer { name: number.to_string().into(), address: "".into() },
             host: number.to_string(),
             zone: None,
+            version: rotamax_base::RELEASE.into(),
             incarnation: 0,
             pid: 0,
             threads: self.threads,

@@ -2,7 +2,7 @@
 
 use std::io::{self, BufReader, Read};
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, FormatVersion, Result};
 
 use super::{Decoder, Position, read_error};
 use crate::{
@@ -12,6 +12,9 @@ use crate::{
 };
 
 pub const MAGIC: &[u8; 16] = b"\0rotamax rows 1\n";
+/// The part of `MAGIC` that every version has.
+pub const MAGIC_PREFIX: &[u8] = b"\0rotamax rows ";
+const VERSION: FormatVersion = FormatVersion::new("the rows file format", 1);
 
 pub(super) struct RowsFile<'a> {
     stream: BufReader<Stream<'a>>,
@@ -28,6 +31,7 @@ impl<'a> RowsFile<'a> {
             .read_exact(&mut magic)
             .and_then(|()| stream.read_exact(&mut rows))
             .map_err(cut_short)?;
+        VERSION.check_magic(MAGIC_PREFIX, &magic)?;
         if &magic != MAGIC {
             return Err(Error::bad_input("this is not a file of rows"));
         }

@@ -110,7 +110,7 @@ fn format(name: &str, head: &[u8]) -> Format {
     if head.strip_prefix(b"PAR1").and_then(|rest| rest.first()).is_some_and(|&byte| byte == 0x15) {
         return Format::Parquet;
     }
-    if head.starts_with(rows_file::MAGIC) {
+    if head.starts_with(rows_file::MAGIC_PREFIX) {
         return Format::Rows;
     }
     let name = name.trim_end_matches(".gz").trim_end_matches(".zst").trim_end_matches(".bz2");

@@ -15,7 +15,7 @@ use std::{
 };
 
 pub use daemon::Daemon;
-use rotamax_base::{ByteSize, Error, Result};
+use rotamax_base::{ByteSize, Error, FormatVersion, Result};
 use rotamax_net::{ConnectionFile, Credentials, Holder, write_private};
 use rotamax_node::{Address, EtcdTls, FolderLock};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,7 @@ use self::ports::Ports;
 use crate::member;
 
 const SETTINGS_FILE: &str = "cluster.json";
+const SETTINGS_VERSION: FormatVersion = FormatVersion::new("the local cluster settings", 1);
 const ETCD_MEMBERS: usize = 3;
 /// The first few nodes serve the web page, so that it outlives any one of them.
 const WEB_NODES: usize = 3;
@@ -43,6 +44,22 @@ pub struct Settings {
     pub data_roots: Vec<String>,
     pub every_node: NodeOptions,
     pub nodes: Vec<LocalNode>,
+}
+
+impl Settings {
+    fn parse(bytes: &[u8]) -> Result<Self> {
+        let json: serde_json::Value = serde_json::from_slice(bytes).map_err(Error::bad_input)?;
+        // The first release did not write the number.
+        let version = json.get("version").map_or(Ok(1), u32::deserialize);
+        SETTINGS_VERSION.check(version.map_err(Error::bad_input)?)?;
+        Self::deserialize(json).map_err(Error::bad_input)
+    }
+
+    fn to_json(&self) -> String {
+        let mut json = serde_json::to_value(self).expect("keys are strings");
+        json["version"] = SETTINGS_VERSION.number().into();
+        format!("{json:#}")
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,8 +83,7 @@ impl LocalCluster {
         if !path.exists() {
             return Ok(None);
         }
-        let settings = serde_json::from_slice(&fs::read(&path)?);
-        let settings = settings.map_err(|error| Error::bad_input(error).at(path.display()))?;
+        let settings = Settings::parse(&fs::read(&path)?).map_err(|e| e.at(path.display()))?;
         Ok(Some(Self { folder: folder.canonicalize()?, settings }))
     }
 
@@ -161,8 +177,7 @@ impl LocalCluster {
         for folder in ["logs", "pids"] {
             fs::create_dir_all(self.folder.join(folder))?;
         }
-        let settings = serde_json::to_string_pretty(&self.settings).expect("keys are strings");
-        write_private(&self.folder.join(SETTINGS_FILE), &settings)?;
+        write_private(&self.folder.join(SETTINGS_FILE), &self.settings.to_json())?;
         let nodes = self.settings.nodes.iter().take(NODES_IN_CONNECTION_FILE);
         let file = ConnectionFile {
             nodes: nodes.map(|node| Address::loopback(node.port).to_string()).collect(),

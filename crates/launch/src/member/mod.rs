@@ -29,7 +29,7 @@ use std::{
 
 use etcd_client::{Client, Member, MemberAddOptions};
 use futures::future::{join_all, select_ok};
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, FormatVersion, Result};
 use rotamax_host::{Connection, Dialer};
 use rotamax_net::{Credentials, Holder, Link, Listener, ServerTls, TcpNetwork, TokioRuntime};
 use rotamax_node::{Address, EtcdTls, FolderLock, connect_to_member};
@@ -48,6 +48,9 @@ pub(crate) use server::check_version;
 pub const PORTS: u16 = 3;
 const PEER_PORT_OFFSET: u16 = 1;
 const ROLL_CALL_PORT_OFFSET: u16 = 2;
+
+/// The launchers' own protocol: a caller sends `()`, and the reply is a [`Standing`].
+const ROLL_CALL: FormatVersion = FormatVersion::new("the etcd launchers' protocol", 2);
 
 const BARRIER_KEY: &str = "rotamax/restarted";
 
@@ -144,7 +147,7 @@ impl Launcher {
             store: Store(settings.folder.clone()),
             running: Arc::default(),
             etcd_tls,
-            dialer: Dialer::new(Arc::new(network), TokioRuntime::current(), CALL_TIME),
+            dialer: Dialer::new(Arc::new(network), TokioRuntime::current(), ROLL_CALL, CALL_TIME),
             settings,
         })
     }
@@ -157,7 +160,13 @@ impl Launcher {
         let answer = move |stream, _| {
             let standing = Standing { running: running.load(Relaxed), disk: store.inspect() };
             let mut connection = Connection::new(stream, TokioRuntime::current(), CALL_TIME);
-            async move { drop(connection.sender.send(&standing).await) }
+            async move {
+                if connection.accept_version(ROLL_CALL, CALL_TIME).await.is_ok()
+                    && connection.receiver.receive::<()>().await.is_ok()
+                {
+                    let _ = connection.reply(Ok(standing)).await;
+                }
+            }
         };
         tokio::spawn(Listener::bind(address, tls, Link::new(None))?.run(answer));
         Ok(())
@@ -166,7 +175,10 @@ impl Launcher {
     async fn call_roll(&self) -> Vec<Option<Standing>> {
         let ask = async |member: &Address| {
             let address = Address { port: member.port + ROLL_CALL_PORT_OFFSET, ..member.clone() };
-            self.dialer.connect(&address.to_string()).await.ok()?.receiver.receive().await.ok()
+            let mut connection = self.dialer.connect(&address.to_string()).await.ok()?;
+            connection.sender.send(&()).await.ok()?;
+            let standing = connection.await_reply().await.ok()?;
+            standing.inspect_err(|refusal| tracing::error!("{member}: {refusal}")).ok()
         };
         let mut roll = join_all(self.others.iter().map(ask)).await;
         roll.insert(self.me, Some(Standing { running: false, disk: self.store.inspect() }));

@@ -73,6 +73,10 @@ pub fn render(overview: Option<&Overview>) -> String {
     family(&mut text, "jobs", "Jobs in each state.", counts);
     families(&mut text, &CLUSTER, std::slice::from_ref(cluster), |_| String::new());
     families(&mut text, &NODE, &cluster.nodes, |node| label("node", &node.spec.peer.name));
+    let versions = cluster.nodes.iter().map(|node| {
+        (labels(&[("node", &node.spec.peer.name), ("version", &node.spec.version)]), 1.0)
+    });
+    family(&mut text, "node_info", "Always 1. The label gives the node's release.", versions);
     // Prometheus keeps the label `job` for itself.
     families(&mut text, &JOB, jobs, |job| label("job_id", &job.job.to_string()));
     text
@@ -98,6 +102,13 @@ fn family(
 }
 
 fn label(name: &str, value: &str) -> String {
-    let value = value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
-    format!("{{{name}=\"{value}\"}}")
+    labels(&[(name, value)])
+}
+
+fn labels(pairs: &[(&str, &str)]) -> String {
+    let quote = |(name, value): &(&str, &str)| {
+        let value = value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+        format!("{name}=\"{value}\"")
+    };
+    format!("{{{}}}", Vec::from_iter(pairs.iter().map(quote)).join(","))
 }

@@ -222,9 +222,14 @@ fn open(caller: usize, server: usize, recording: Option<Vec<u8>>) -> Option<Sock
     Some(near)
 }
 
+/// The request that these bytes begin with, after any handshake, and where it ends.
 fn request_in(frame: &[u8]) -> Option<(Request, usize)> {
     let end = FRAME_HEADER_BYTES + u32::from_le_bytes(*frame.first_chunk()?) as usize;
-    Some((postcard::from_bytes(frame.get(FRAME_HEADER_BYTES..end)?).ok()?, end))
+    let body = frame.get(FRAME_HEADER_BYTES..end)?;
+    if body.starts_with(b"rotamax") {
+        return request_in(&frame[end..]).map(|(request, length)| (request, end + length));
+    }
+    Some((postcard::from_bytes(body).ok()?, end))
 }
 
 /// Sends a finished connection's requests again, as a retry that was long delayed would.

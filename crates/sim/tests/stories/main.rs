@@ -2,6 +2,7 @@
 //! particular to it.
 
 mod braids;
+mod connections;
 mod full_disks;
 mod losses;
 mod ownership;

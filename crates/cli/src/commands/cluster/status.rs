@@ -44,6 +44,8 @@ struct Node {
     address: String,
     host: String,
     zone: Option<String>,
+    /// The release that it ran when it last joined a leader.
+    version: Option<String>,
     web: Option<String>,
     job: Option<JobId>,
     straggler: bool,
@@ -162,6 +164,7 @@ impl From<NodeView> for Node {
             address: spec.peer.address.to_string(),
             host: spec.host,
             zone: spec.zone,
+            version: Some(spec.version),
             web: None,
             job,
             straggler,
@@ -181,13 +184,14 @@ impl From<NodeView> for Node {
 
 fn text(status: &Status) -> String {
     let width = status.nodes.iter().map(|node| node.name.len()).fold(4, usize::max);
-    let line = |[name, state, pid, job, memory, peak, stored, sent]: [&str; 8]| {
+    let line = |[name, state, pid, job, memory, peak, stored, sent, version]: [&str; 9]| {
         format!(
             "{name:width$}  {state:11}  {pid:>7}  {job:>4}  {memory:>10}  {peak:>10}  {stored:>10}  \
-             {sent:>10}\n"
+             {sent:>10}  {version}\n"
         )
     };
-    let mut text = line(["NODE", "STATE", "PID", "JOB", "MEMORY", "PEAK", "STORED", "SENT"]);
+    let mut text =
+        line(["NODE", "STATE", "PID", "JOB", "MEMORY", "PEAK", "STORED", "SENT", "VERSION"]);
     for node in &status.nodes {
         let state = if node.straggler && node.state == "up" { "straggler" } else { node.state };
         let [pid, job] = [node.pid.map(u64::from), node.job]
@@ -195,7 +199,8 @@ fn text(status: &Status) -> String {
         let [memory, peak, stored, sent] =
             [node.memory_bytes, node.peak_memory_bytes, node.stored_bytes, node.sent_bytes]
                 .map(|bytes| ByteSize(bytes).to_string());
-        text += &line([&node.name, state, &pid, &job, &memory, &peak, &stored, &sent]);
+        let version = node.version.as_deref().unwrap_or("-");
+        text += &line([&node.name, state, &pid, &job, &memory, &peak, &stored, &sent, version]);
     }
     let leader = status.leader.as_ref().or(status.trouble.as_ref());
     let _ = writeln!(text, "\nLeader:  {}", leader.map_or("", String::as_str));
