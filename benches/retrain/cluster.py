@@ -1,29 +1,41 @@
 """A workload and a local cluster, driven through the command line alone."""
 
+import hashlib
 import json
 import os
 import shutil
 import subprocess
-from dataclasses import dataclass
+from dataclasses import asdict, astuple, dataclass
 from pathlib import Path
 
 CORES = sorted(os.sched_getaffinity(0))
 
 
-@dataclass
-class Workload:
-    binary: Path
-    scratch: Path
+@dataclass(frozen=True)
+class Size:
+    """What `rotamax synth` is asked for."""
+
     rows: int
     features: int
     classes: int
-    nnz: int
-    seed: int
+    nnz: int = 40
+    seed: int = 0
+
+
+@dataclass
+class Workload:
+    """One job on one data set, run by one build of rotamax."""
+
+    binary: Path
+    scratch: Path
+    size: Size
     job_options: list[str]
+    data: Path | None = None
 
     @property
     def folder(self) -> Path:
-        return self.scratch / f"{self.rows}x{self.features}x{self.classes}x{self.nnz}-{self.seed}"
+        """Holds `train/` and `test.svm`."""
+        return self.data or self.scratch / "x".join(map(str, astuple(self.size)))
 
     def output(self, *arguments: object) -> str:
         done = subprocess.run([self.binary, *map(str, arguments)], capture_output=True, text=True)
@@ -34,13 +46,19 @@ class Workload:
     def call(self, *arguments: object) -> dict:
         return json.loads(self.output(*arguments, "--json"))
 
+    def make_exact(self) -> None:
+        """Builds from before screening have no `--exact`, because they always score every class."""
+        if "--exact" in self.output("train", "--help"):
+            self.job_options = [*self.job_options, "--exact"]
+
     def trained(self, threads: int) -> dict:
-        """What `train` reports on one machine. It is remembered until the binary changes."""
+        """What `train` reports on one machine. It is remembered for each build, data set and job."""
         if not (self.folder / "test.svm").exists():
-            shape = ["--rows", self.rows, "--features", self.features, "--classes", self.classes, "--nnz", self.nnz]
-            self.output("synth", *shape, "--seed", self.seed, "--out", self.folder)
-        memo = self.folder / f"train{''.join(self.job_options)}.json"
-        if not memo.exists() or memo.stat().st_mtime < self.binary.stat().st_mtime:
+            options = [word for name, value in asdict(self.size).items() for word in (f"--{name}", value)]
+            self.output("synth", *options, "--out", self.folder)
+        key = hashlib.sha256(self.binary.read_bytes() + repr([self.folder, self.job_options]).encode())
+        memo = self.scratch / f"train-{key.hexdigest()[:16]}.json"
+        if not memo.exists():
             threads = min(threads, len(CORES))
             report = self.call("train", self.folder / "train", *self.job_options, "--no-save", "--threads", threads)
             memo.write_text(json.dumps(report))
@@ -60,8 +78,10 @@ class Cluster:
         shutil.rmtree(self.folder, ignore_errors=True)
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, failure: type | None, *_: object) -> None:
         self.call("cluster", "down")
+        if failure is None:
+            shutil.rmtree(self.folder / "nodes")
 
     def call(self, *arguments: object) -> dict:
         return self.workload.call(*arguments, "--cluster", self.folder)
