@@ -87,6 +87,11 @@ impl Input {
         Ok(Self { piece, content: Content::Spooled(Arc::new(spool)) })
     }
 
+    /// Whether it is lines of plain text, in a file that can be read again.
+    pub(crate) fn is_text_file(&self) -> bool {
+        matches!(self.content, Content::Text)
+    }
+
     /// Reads it through to name it by its hash. It blocks.
     pub(crate) fn measure(mut self) -> Result<(Self, Object)> {
         let mut reader = self.open()?;

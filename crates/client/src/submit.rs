@@ -4,7 +4,7 @@ use std::{sync::Mutex, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
-use rotamax_data::{ReadOptions, locate_error};
+use rotamax_data::{Bounds, LeastSize, ReadOptions, locate_error};
 use rotamax_protocol::{
     Answer, Destination, JobView, Object, Peer, Pin, Question, Request, Source, Submission,
 };
@@ -27,6 +27,9 @@ const ABANDON_LIMIT: Duration = Duration::from_secs(2);
 /// Uploads that go missing are sent again, but not for ever.
 const MOST_ROUNDS: u32 = 10;
 const PIN_RENEWAL: Duration = Duration::from_secs(2);
+/// Smaller files are sent and parsed so soon that they are judged by their exact size.
+const SAMPLED_FROM_BYTES: u64 = 64 << 20;
+const SAMPLE_BYTES: u64 = 16 << 20;
 
 pub enum Data {
     /// The client sends these.
@@ -52,6 +55,8 @@ pub struct NewJob {
     pub name: Option<String>,
     pub config: Config,
     pub options: ReadOptions,
+    /// The job is refused if these would not fit, and fails if its data passes them.
+    pub bounds: Bounds,
     pub rings: Option<u32>,
     pub replicas: u8,
     pub keep_epochs: bool,
@@ -67,6 +72,7 @@ impl NewJob {
             name: None,
             config,
             options: ReadOptions::default(),
+            bounds: Bounds::default(),
             rings: None,
             replicas: 2,
             keep_epochs: false,
@@ -80,9 +86,23 @@ impl NewJob {
     }
 
     fn question(&self, key: u64, nonce: u64, source: Source) -> Question {
-        let Self { user, name, config, options, rings, replicas, keep_epochs, parent, key: _ } =
-            self.clone();
-        Question::Submit(Box::new(Submission {
+        Question::Submit(self.submission(key, nonce, source))
+    }
+
+    fn submission(&self, key: u64, nonce: u64, source: Source) -> Box<Submission> {
+        let Self {
+            user,
+            name,
+            config,
+            options,
+            bounds,
+            rings,
+            replicas,
+            keep_epochs,
+            parent,
+            key: _,
+        } = self.clone();
+        Box::new(Submission {
             key,
             nonce,
             user,
@@ -90,15 +110,46 @@ impl NewJob {
             config,
             source,
             options,
+            bounds,
             rings,
             replicas,
             keep_epochs,
             parent: parent.map(|parent| parent.job),
-        }))
+        })
     }
 }
 
 impl Client {
+    /// Fails if the job's declared bounds cannot fit. [`Self::submit`] checks that too, but this
+    /// can be called before any file is opened.
+    pub async fn check_bounds(&self, job: &NewJob) -> Result<()> {
+        match job.bounds.is_empty() {
+            true => Ok(()),
+            false => self.check_size(job, LeastSize::default(), 0).await,
+        }
+    }
+
+    async fn check_size(&self, job: &NewJob, sampled: LeastSize, upload_bytes: u64) -> Result<()> {
+        let key = job.key.unwrap_or_else(|| self.runtime.random());
+        let submission = job.submission(key, 0, Source::Uploaded(Vec::new()));
+        self.ask(Question::CheckSize { submission, sampled, upload_bytes }).await.map(drop)
+    }
+
+    /// Fails if the sizes of the files, and a sample of them, show that the job cannot fit.
+    async fn check_inputs(&self, job: &NewJob, inputs: &[Input]) -> Result<()> {
+        if inputs.iter().map(|input| input.piece.bytes).sum::<u64>() < SAMPLED_FROM_BYTES {
+            return self.check_bounds(job).await;
+        }
+        let (text, other): (Vec<&Input>, Vec<_>) = inputs.iter().partition(|it| it.is_text_file());
+        let pieces = Vec::from_iter(text.into_iter().map(|input| input.piece.clone()));
+        let options = job.options.clone();
+        let sample = move || LeastSize::sample(&pieces, &options, SAMPLE_BYTES);
+        let sampled = self.runtime.blocking(sample).await;
+        // Only these are sent as they are stored, so only their size on the nodes is known.
+        let whole = other.iter().filter(|input| input.piece.range.is_none());
+        self.check_size(job, sampled, whole.map(|input| input.piece.bytes).sum()).await
+    }
+
     /// Returns once the cluster has recorded the job, which is before it knows that the job fits.
     /// `sent` is told each piece's size as it is stored.
     pub async fn submit(
@@ -126,6 +177,7 @@ impl Client {
                 Ok(*view)
             }
             Data::Streamed(inputs) => {
+                self.check_inputs(&job, inputs).await?;
                 let upload = Upload { client: self, job: &job, key };
                 let submitted = tokio::select! {
                     biased;

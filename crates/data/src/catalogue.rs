@@ -64,7 +64,7 @@ impl Catalogue {
     pub fn from_summary(summary: Summary, options: &ReadOptions) -> Result<Self> {
         check_trainable(&summary, options)?;
         let (rows, is_text) = (summary.rows(), summary.text_rows > 0);
-        let min_count = options.min_count.unwrap_or(if is_text { TEXT_MIN_COUNT } else { 1 });
+        let min_count = min_count(options, is_text);
         let count = |seen: u32| summary.features[seen as usize].1;
 
         // Frequent features come first, so that the weights which most rows touch share pages.
@@ -268,6 +268,11 @@ impl Contents {
             && self.vocabulary.as_ref().is_none_or(named)
             && (1..=MAX_EXAMPLE_BLOCKS).contains(&shape.example_blocks.into())
     }
+}
+
+/// The fewest rows that must have a feature for it to be kept.
+pub(crate) fn min_count(options: &ReadOptions, is_text: bool) -> u64 {
+    options.min_count.unwrap_or(if is_text { TEXT_MIN_COUNT } else { 1 })
 }
 
 fn check_trainable(summary: &Summary, options: &ReadOptions) -> Result<()> {

@@ -13,7 +13,10 @@ use rotamax_base::{Buffer, ByteSize, Digest, Error, Result};
 use rotamax_schedule::ExampleBlock;
 
 use crate::{
-    Catalogue, CsrRows, Parser, ReadOptions, Summary, assemble, cut_pieces, data_hash, list_parts,
+    Bounds, Catalogue, CsrRows, Parser, Piece, ReadOptions, Summary, assemble,
+    bounds::ExcessSearch,
+    cut_pieces, data_hash, list_parts,
+    record::Record,
     scatter,
     shelf::{Item, Shelf},
     shuffle::section_range,
@@ -36,6 +39,8 @@ type Progress<'a> = &'a (dyn Fn(Step, f64) -> Result<()> + Sync);
 #[derive(Clone, Default)]
 pub struct IngestOptions<'a> {
     pub read: ReadOptions,
+    /// Data that passes one of these is an error.
+    pub bounds: Bounds,
     /// Without it, everything stays in memory: briefly about twice the example blocks' size.
     pub spill: Option<Spill>,
     pub progress: Option<Progress<'a>>,
@@ -114,6 +119,9 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
     let piece_bytes = (total_bytes / (8 * job.threads as u64)).clamp(1 << 20, 256 << 20);
     let pieces = cut_pieces(&parts, piece_bytes);
     let (chunks, summary) = job.parse(pieces.len(), |i| Parser::open(&pieces[i], &options.read))?;
+    if let Some((piece, row, error)) = job.first_excess(&chunks, &summary)? {
+        return Err(locate_row(&pieces[piece], row, &options.read, error));
+    }
     let names: Vec<_> = paths.iter().take(3).map(|p| p.as_ref().display().to_string()).collect();
     let place = names.join(", ") + if paths.len() > names.len() { ", ..." } else { "" };
     let catalogue = Catalogue::from_summary(summary, &options.read).map_err(|e| e.at(place))?;
@@ -126,7 +134,20 @@ pub fn ingest_rows(rows: CsrRows, options: &IngestOptions) -> Result<Dataset> {
     let share = rows.rows().div_ceil(job.threads).max(4096);
     let open = |i: usize| Ok(Parser::new(rows.source(i * share..rows.rows().min((i + 1) * share))));
     let (chunks, summary) = job.parse(rows.rows().div_ceil(share), open)?;
+    if let Some((piece, row, error)) = job.first_excess(&chunks, &summary)? {
+        return Err(error.at(format_args!("row {}", (piece * share) as u64 + row)));
+    }
     job.shuffle(chunks, Catalogue::from_summary(summary, &options.read)?)
+}
+
+/// Adds to an error the file and line of a piece's row, which is counted from 0.
+fn locate_row(piece: &Piece, row: u64, options: &ReadOptions, error: Error) -> Error {
+    let mut rows = 0..row;
+    let stop_at_row = |_: &_| rows.next().map(drop).ok_or_else(|| error.clone());
+    // A pipe has no size, and cannot be read again.
+    let parser = (piece.bytes > 0).then(|| Parser::open(piece, options).ok()).flatten();
+    let located = parser.and_then(|mut parser| parser.check_rows(stop_at_row).err());
+    located.unwrap_or_else(|| error.at(format_args!("{}, row {}", piece.name, row + 1)))
 }
 
 struct Ingest<'a> {
@@ -137,10 +158,10 @@ struct Ingest<'a> {
     census_bytes: usize,
 }
 
-/// Every chunk, in row order, with its number of rows.
+/// Every chunk, in row order and piece by piece, with its number of rows.
 struct Chunks {
     shelf: Shelf,
-    items: Vec<(u64, Item)>,
+    by_piece: Vec<Vec<(u64, Item)>>,
 }
 
 impl<'a> Ingest<'a> {
@@ -188,12 +209,43 @@ impl<'a> Ingest<'a> {
         let idle = idle.into_inner().expect("no thread panicked");
         idle.into_par_iter().try_for_each(|census| self.merge_into(&merged, census.finish()))?;
         let summary = merged.into_inner().expect("no thread panicked").unwrap_or_default();
-        Ok((Chunks { shelf, items: by_piece.into_iter().flatten().collect() }, summary))
+        Ok((Chunks { shelf, by_piece }, summary))
+    }
+
+    /// If the data passes a declared bound: the first piece and row to do so, and the error.
+    fn first_excess(
+        &self,
+        chunks: &Chunks,
+        summary: &Summary,
+    ) -> Result<Option<(usize, u64, Error)>> {
+        let IngestOptions { read, bounds, .. } = self.options;
+        if !bounds.are_passed_by(summary, read) {
+            return Ok(None);
+        }
+        let mut search = ExcessSearch::after(*bounds, Summary::default(), read);
+        let (mut keys, mut values) = (Vec::new(), Vec::new());
+        for (piece, items) in chunks.by_piece.iter().enumerate() {
+            let mut row = 0;
+            for (_, item) in items {
+                let chunk = chunks.shelf.get(item, 0..item.len())?;
+                let mut rest = &chunk[..];
+                while !rest.is_empty() {
+                    let record = Record::take(&mut rest)?;
+                    record.unpack(&mut keys, &mut values);
+                    if let Err(error) = search.add(record.tag, &keys, summary.text_rows > 0) {
+                        return Ok(Some((piece, row, error)));
+                    }
+                    row += 1;
+                }
+            }
+        }
+        Err(Error::damaged("rows went missing from the scratch files"))
     }
 
     fn shuffle(&self, chunks: Chunks, catalogue: Catalogue) -> Result<Dataset> {
         let mut rows_before = 0;
-        let numbered = chunks.items.into_iter().map(|(rows, item)| {
+        let items = Vec::from_iter(chunks.by_piece.into_iter().flatten());
+        let numbered = items.into_iter().map(|(rows, item)| {
             rows_before += rows;
             (rows_before - rows, item)
         });

@@ -11,10 +11,12 @@
 //! pieces, chunks or formats. [`ingest`] runs the steps on one machine, and a cluster runs the same.
 
 mod allowance;
+mod bounds;
 mod catalogue;
 mod census;
 mod columns;
 mod csr;
+mod estimate;
 mod ingest;
 mod key_map;
 mod names;
@@ -35,8 +37,10 @@ mod summary;
 pub mod synth;
 
 pub use allowance::{Allowance, StoredBytes};
+pub use bounds::Bounds;
 pub use catalogue::{Catalogue, data_hash};
 pub use csr::CsrRows;
+pub use estimate::LeastSize;
 pub use ingest::{Dataset, IngestOptions, Spill, Step, ingest, ingest_rows};
 pub use options::{Format, ReadOptions};
 pub use parser::{Chunk, Parser};

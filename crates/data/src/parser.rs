@@ -91,6 +91,18 @@ impl<'a> Parser<'a> {
         Ok((chunk.rows > 0).then_some(chunk))
     }
 
+    /// Gives `check` every remaining row, in place of making chunks. If it fails, its error is
+    /// returned with the row's file and line.
+    pub(crate) fn check_rows(
+        &mut self,
+        mut check: impl FnMut(&RawRow) -> Result<()>,
+    ) -> Result<()> {
+        while self.source.next_row(&mut self.row)? {
+            check(&self.row).map_err(|error| self.source.blame(error))?;
+        }
+        Ok(())
+    }
+
     /// About how much memory the summary takes so far. It grows with the number of distinct features.
     pub fn summary_memory_bytes(&self) -> usize {
         self.census.memory_bytes()

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use rotamax_base::{Digest, Error};
-use rotamax_data::{Piece, ReadOptions};
+use rotamax_data::{Bounds, LeastSize, Piece, ReadOptions};
 use rotamax_schedule::{Config, Shape};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,15 @@ pub enum Question {
     },
     /// The upload with this key will not be submitted, so its pieces can go.
     Abandon(u64),
+    /// Fails if this submission is certain to be refused, so that its data need not be sent. Its
+    /// source is not looked at, and no job is made.
+    CheckSize {
+        submission: Box<Submission>,
+        /// What a sample of the files has shown.
+        sampled: LeastSize,
+        /// The least that the client would upload, for one copy.
+        upload_bytes: u64,
+    },
     /// Answered with the job. It is `loading` and not yet `admitted` until its data has been sized.
     Submit(Box<Submission>),
     Job(JobId),
@@ -70,6 +79,9 @@ pub struct Submission {
     pub config: Config,
     pub source: Source,
     pub options: ReadOptions,
+    /// The job is refused if these would not fit, and fails if its data passes them.
+    #[serde(default)]
+    pub bounds: Bounds,
     /// Fixes the number of rings, which is otherwise chosen from memory.
     pub rings: Option<u32>,
     pub replicas: u8,

@@ -6,7 +6,7 @@
 use std::{ops::Range, sync::Arc};
 
 use rotamax_base::{Digest, Error};
-use rotamax_data::{Part, Piece, ReadOptions};
+use rotamax_data::{Bounds, LeastSize, Part, Piece, ReadOptions};
 use rotamax_schedule::{Config, Layout, LossSum, Shape};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,12 @@ pub enum IngestStep {
     List {
         paths: Vec<String>,
     },
+    /// Find a size that these pieces are sure to reach, by reading only `sample_bytes` of them.
+    Sample {
+        pieces: Vec<Piece>,
+        options: ReadOptions,
+        sample_bytes: u64,
+    },
     Parse(Box<Parse>),
     Combine {
         summaries: Vec<Located>,
@@ -45,6 +51,14 @@ pub enum IngestStep {
     },
     Catalogue {
         summary: Located,
+        options: ReadOptions,
+        bounds: Bounds,
+        to: Destination,
+    },
+    /// Add up the pieces' summaries in order, until they pass a declared bound.
+    FindExcess {
+        summaries: Vec<Located>,
+        bounds: Bounds,
         options: ReadOptions,
         to: Destination,
     },
@@ -73,6 +87,9 @@ pub struct Parse {
     pub chunk_bytes: u64,
     /// If not, they are only named and measured.
     pub keep_chunks: bool,
+    /// If the piece is known to pass these bounds, the summary of all the rows before it. The step
+    /// then fails, with the line that passes them.
+    pub excess: Option<(Bounds, Located)>,
     pub to: Destination,
 }
 
@@ -167,9 +184,17 @@ pub struct SavedBlock {
 pub enum Outcome {
     Done,
     Listed(Vec<Part>),
+    Sampled(LeastSize),
     Parsed(Parsed),
     Combined(Table),
     Catalogued(Catalogued),
+    /// No catalogue was made, because the data passes a declared bound.
+    PassedBounds,
+    /// The first piece with which it does, and the summary of those before.
+    ExcessIn {
+        piece: u32,
+        before: Table,
+    },
     /// A run for each chunk.
     Scattered(Vec<Object>),
     /// Each example block, with its number of rows.

@@ -30,6 +30,7 @@ fn submission(epochs: u32) -> Submission {
         config: Config { epochs, block_width: Some(2), ..Config::default() },
         source: Source::Shared(Vec::new()),
         options: Default::default(),
+        bounds: Default::default(),
         rings: Some(2),
         replicas: 2,
         keep_epochs: false,

@@ -87,7 +87,7 @@ fn check(
 
     let (budget, scratch) = (Budget::new(options.machine.memory_bytes)?, std::env::temp_dir());
     let read = ReadOptions { format: options.format, ..folder.catalogue().options().clone() };
-    let data = source.ingest(&read, &budget, &scratch, progress)?;
+    let data = source.ingest(&read, Default::default(), &budget, &scratch, progress)?;
     let schedule = Schedule::new(&provenance.config, data.catalogue().stats())?
         .with_kernel(options.machine.kernel.unwrap_or_else(Kernel::fastest));
     check_inputs(&folder, &data, &schedule)?;

@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_data::{Dataset, Spill};
-use rotamax_schedule::{Layout, Normalizer, Tally};
+use rotamax_data::{Bounds, Dataset, Spill};
+use rotamax_schedule::{Config, Layout, Normalizer, Tally};
 
 use crate::parent::Parent;
 
@@ -39,6 +39,16 @@ impl Budget {
         }
         let budget = Self { bytes: memory_bytes.unwrap_or_else(|| available_bytes() / 4 * 3) };
         budget.spare(PROCESS_BYTES + MIN_INGEST_BYTES).map(|_| budget)
+    }
+
+    /// Refuses a job whose declared bounds leave no room for the catalogue and one class block.
+    pub fn check_bounds(&self, bounds: &Bounds, config: &Config) -> Result<()> {
+        bounds.validate()?;
+        let shape = bounds.least_shape();
+        let catalogue_bytes = 20 * u64::from(shape.features) + 128 * u64::from(shape.classes);
+        let block_bytes = Layout::new(config, shape).block_buffer_bytes;
+        let spare = self.spare(PROCESS_BYTES + catalogue_bytes + block_bytes);
+        spare.map(drop).map_err(|error| error.at("going by the declared bounds"))
     }
 
     pub fn spill(&self, folder: &Path) -> Spill {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use rotamax_base::{Buffer, Result};
-use rotamax_data::{CsrRows, Dataset, IngestOptions, ReadOptions, ingest, ingest_rows};
+use rotamax_data::{Bounds, CsrRows, Dataset, IngestOptions, ReadOptions, ingest, ingest_rows};
 use rotamax_schedule::{Config, Kernel, Schedule};
 
 use crate::{
@@ -33,12 +33,14 @@ impl Source<'_> {
     pub(crate) fn ingest(
         self,
         read: &ReadOptions,
+        bounds: Bounds,
         budget: &Budget,
         scratch: &Path,
         progress: Progress,
     ) -> Result<Dataset> {
         let options = IngestOptions {
             read: read.clone(),
+            bounds,
             spill: Some(budget.spill(scratch)),
             progress: Some(&|step, share| progress(Event::Ingest(step, share))),
         };
@@ -59,6 +61,7 @@ pub fn train(
     config.validate()?;
     let options = &options.checked()?;
     let budget = Budget::new(options.machine.memory_bytes)?;
+    budget.check_bounds(&options.bounds, config)?;
     let parent = open_parent(options.warm_start.as_deref(), config.parent)?;
     let parent_fingerprint = parent.as_ref().map(|folder| folder.manifest().provenance.fingerprint);
     let config = Config { parent: parent_fingerprint, ..config.clone() };
@@ -66,7 +69,7 @@ pub fn train(
 
     options.machine.thread_pool()?.install(|| {
         let started = Instant::now();
-        let data = source.ingest(&options.read, &budget, &scratch, progress)?;
+        let data = source.ingest(&options.read, options.bounds, &budget, &scratch, progress)?;
         let ingest_seconds = started.elapsed().as_secs_f64();
         let parent = parent.map(|folder| Parent::new(folder, data.catalogue())).transpose()?;
         let schedule = Schedule::new(&config, data.catalogue().stats())?

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
-use rotamax_data::{ReadOptions, Step};
+use rotamax_data::{Bounds, ReadOptions, Step};
 use rotamax_model::{Metrics, ModelWriter};
 use rotamax_schedule::{Kernel, Layout};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,8 @@ impl Machine {
 #[derive(Clone, Debug, Default)]
 pub struct Options {
     pub read: ReadOptions,
+    /// The job is refused if these would not fit in memory, and fails if its data passes them.
+    pub bounds: Bounds,
     pub machine: Machine,
     /// Where the model goes. Without it none is saved, and the job cannot be resumed.
     pub out: Option<PathBuf>,

@@ -4,7 +4,9 @@ use std::{ops::Range, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_base::{Buffer, Error, ErrorKind};
-use rotamax_data::{Catalogue, ReadOptions, Summary, assemble, list_parts, scatter};
+use rotamax_data::{
+    Bounds, Catalogue, LeastSize, Piece, ReadOptions, Summary, assemble, list_parts, scatter,
+};
 use rotamax_protocol::{
     Catalogued, Destination, Failure, IngestStep, Located, Outcome, RunsAt, Table, Ticket,
 };
@@ -52,13 +54,19 @@ impl Node {
             Step { node: self.clone(), ticket, lease: self.memory.lease(memory_bytes).await? };
         match step {
             IngestStep::List { paths } => self.runtime.blocking(move || work.list(&paths)).await,
+            IngestStep::Sample { pieces, options, sample_bytes } => {
+                self.runtime.blocking(move || work.sample(&pieces, &options, sample_bytes)).await
+            }
             IngestStep::Parse(step) => self.parse(ticket, *step, work.lease).await,
             IngestStep::Inherit(step) => {
                 self.inherit(ticket, &step, work.lease).await.map(Outcome::Inherited)
             }
             IngestStep::Combine { summaries, to } => work.combine(&summaries, &to).await,
-            IngestStep::Catalogue { summary, options, to } => {
-                work.catalogue(&summary, options, &to).await
+            IngestStep::Catalogue { summary, options, bounds, to } => {
+                work.catalogue(&summary, options, bounds, &to).await
+            }
+            IngestStep::FindExcess { summaries, bounds, options, to } => {
+                work.find_excess(&summaries, bounds, Arc::new(options), &to).await
             }
             IngestStep::Scatter { chunks, first_row, catalogue, to } => {
                 let catalogue = work.read_catalogue(&catalogue).await?;
@@ -79,6 +87,45 @@ impl Step {
         // A link inside a data root may lead out of it.
         parts.iter().try_for_each(|part| self.node.machine.readable(&part.name))?;
         Ok(Outcome::Listed(parts))
+    }
+
+    fn sample(
+        &self,
+        pieces: &[Piece],
+        options: &ReadOptions,
+        sample_bytes: u64,
+    ) -> Result<Outcome, Failure> {
+        let readable = |piece: &Piece| self.node.machine.readable(&piece.name);
+        pieces.iter().try_for_each(readable).map_err(unreadable)?;
+        Ok(Outcome::Sampled(LeastSize::sample(pieces, options, sample_bytes)))
+    }
+
+    async fn find_excess(
+        mut self,
+        summaries: &[Located],
+        bounds: Bounds,
+        options: Arc<ReadOptions>,
+        to: &Destination,
+    ) -> Result<Outcome, Failure> {
+        let (node, mut total) = (self.node.clone(), Summary::default());
+        for (piece, summary) in (0..).zip(summaries) {
+            let (bytes, options) = (node.fetch(summary).await?, options.clone());
+            let merge = move || -> Result<_, Failure> {
+                let mut merged = Summary::from_bytes(&bytes)?;
+                drop(bytes);
+                self.lease.grow_to(3 * (total.memory_bytes() + merged.memory_bytes()) as u64)?;
+                merged.merge(total.clone());
+                let passed = bounds.are_passed_by(&merged, &options);
+                Ok((self, if passed { total } else { merged }, passed))
+            };
+            let passed;
+            (self, total, passed) = node.runtime.blocking(merge).await?;
+            if passed {
+                let before = node.save_summary(total, to, self.ticket).await?;
+                return Ok(Outcome::ExcessIn { piece, before });
+            }
+        }
+        Err(Error::bad_input("a file changed while it was being read").into())
     }
 
     async fn combine(
@@ -105,18 +152,25 @@ impl Step {
         mut self,
         summary: &Located,
         options: ReadOptions,
+        bounds: Bounds,
         to: &Destination,
     ) -> Result<Outcome, Failure> {
         let (node, bytes) = (self.node.clone(), self.node.fetch(summary).await?);
         let make = move || -> Result<_, Failure> {
             let summary = Summary::from_bytes(&bytes)?;
             drop(bytes);
+            if bounds.are_passed_by(&summary, &options) {
+                return Ok(None);
+            }
             self.lease.grow_to(4 * summary.memory_bytes() as u64)?;
             let catalogue = Catalogue::from_summary(summary, &options)?;
             let stats = postcard::to_stdvec(catalogue.stats()).expect("stats are plain data");
-            Ok((self, catalogue.to_bytes(), stats, catalogue.digest(), catalogue))
+            Ok(Some((self, catalogue.to_bytes(), stats, catalogue.digest(), catalogue)))
         };
-        let (step, bytes, stats, digest, catalogue) = node.runtime.blocking(make).await?;
+        let Some((step, bytes, stats, digest, catalogue)) = node.runtime.blocking(make).await?
+        else {
+            return Ok(Outcome::PassedBounds);
+        };
         let (object, stats) = futures::try_join!(
             node.save(Arc::new(bytes), to, step.ticket),
             node.save(Arc::new(stats), to, step.ticket)

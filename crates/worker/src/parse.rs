@@ -3,7 +3,9 @@
 use std::sync::{Arc, Mutex};
 
 use rotamax_base::{Error, Result};
-use rotamax_data::{Allowance, Chunk, Parser, StoredBytes, decompressor_bytes, locate_error};
+use rotamax_data::{
+    Allowance, Chunk, Parser, StoredBytes, Summary, decompressor_bytes, locate_error,
+};
 use rotamax_protocol::{Failure, Object, Outcome, Parse, Parsed, StoredCopy, Ticket};
 
 use crate::{Node, ingest::unreadable, memory::Lease, store::Reader};
@@ -74,6 +76,18 @@ impl Node {
         let opening = work.clone();
         let open = move || opening.open().map_err(|error| opening.explain(error));
         let mut parser = self.runtime.blocking(open).await?;
+        if let Some((bounds, before)) = work.step.excess.clone() {
+            let before = self.fetch(&before).await?;
+            let explainer = work.clone();
+            let mut search = move || {
+                let before = Summary::from_bytes(&before)?;
+                work.budget
+                    .change(|shares| shares.row_bytes += 4 * before.memory_bytes() as u64)?;
+                Err(bounds.find_excess(before, &mut parser, &work.step.options))
+            };
+            let search = move || search().map_err(|error| explainer.explain(error));
+            return self.runtime.blocking(search).await;
+        }
 
         let (mut chunks, mut rows, Parse { piece, keep_chunks, to, .. }) =
             (Vec::new(), 0, &work.step);

@@ -7,6 +7,7 @@ use rotamax_protocol::{JobId, JobView, Source};
 
 use crate::{
     Global,
+    bounds_args::BoundsArgs,
     job_args::JobArgs,
     job_view::{follow, progress_bar},
     read_args::ReadArgs,
@@ -51,6 +52,8 @@ pub struct Args {
     job: JobArgs,
     #[command(flatten)]
     read: ReadArgs,
+    #[command(flatten)]
+    bounds: BoundsArgs,
 }
 
 /// What a job takes of a cluster. None of it changes the model.
@@ -71,16 +74,25 @@ pub struct RoomArgs {
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let config = args.job.config()?;
     let cluster = global.connect()?;
-    let data = args.data()?;
+    let source = args.source()?;
     let job = NewJob {
         key: args.key.map(|key| NewJob::key_of(&args.user, &key)),
         name: args.name,
         parent: args.warm_start,
         options: args.read.into(),
+        bounds: args.bounds.into(),
         rings: args.room.rings,
         replicas: args.room.replicas,
         keep_epochs: args.room.keep_epochs,
         ..NewJob::new(&args.user, config)
+    };
+    let data = match source {
+        Some(source) => Data::InPlace(source),
+        None => {
+            // Listing reads the start of every file, and all of a pipe.
+            cluster.run(cluster.check_bounds(&job))?;
+            Data::Streamed(Input::list(&args.data)?)
+        }
     };
     let bar = upload_bar(&data);
     let submitted = cluster.run(cluster.submit(&job, &data, &|bytes| bar.inc(bytes)));
@@ -96,13 +108,14 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
 }
 
 impl Args {
-    fn data(&self) -> Result<Data> {
+    /// Where the nodes find the data, unless it is to be streamed to them.
+    fn source(&self) -> Result<Option<Source>> {
         let paths = || self.data.iter().map(|path| for_nodes(path)).collect::<Result<Vec<_>>>();
-        Ok(Data::InPlace(match (self.data_of, self.local_parts) {
+        Ok(Some(match (self.data_of, self.local_parts) {
             (Some(job), _) => Source::SameAs(job),
             (_, Some(parts)) => Source::Local { paths: paths()?, parts },
             _ if self.shared => Source::Shared(paths()?),
-            _ => return Input::list(&self.data).map(Data::Streamed),
+            _ => return Ok(None),
         }))
     }
 }

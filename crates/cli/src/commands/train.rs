@@ -5,8 +5,8 @@ use rotamax_train::{Options, Report, Source, train};
 use serde::Serialize;
 
 use crate::{
-    Global, job_args::JobArgs, machine_args::MachineArgs, read_args::ReadArgs,
-    training_view::TrainingView,
+    Global, bounds_args::BoundsArgs, job_args::JobArgs, machine_args::MachineArgs,
+    read_args::ReadArgs, training_view::TrainingView,
 };
 
 /// Train a model on this machine
@@ -42,6 +42,8 @@ pub struct Args {
     machine: MachineArgs,
     #[command(flatten)]
     read: ReadArgs,
+    #[command(flatten)]
+    bounds: BoundsArgs,
 }
 
 #[derive(Serialize)]
@@ -56,6 +58,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let config = args.job.config()?;
     let options = Options {
         read: args.read.into(),
+        bounds: args.bounds.into(),
         machine: args.machine.into(),
         out: args.out,
         keep_epochs: args.keep_epochs,

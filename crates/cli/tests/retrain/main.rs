@@ -1,5 +1,6 @@
 //! Retrains from submission to committed model, through the command, on real processes and etcd.
 
+mod early_refusal;
 mod guide;
 mod harness;
 mod jobs;

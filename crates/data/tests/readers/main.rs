@@ -1,6 +1,7 @@
 //! Files go in through the public interface, and rows or errors come out.
 
 mod bad_input;
+mod bounds;
 mod fuzz;
 mod libsvm;
 mod parquet;

@@ -5,6 +5,7 @@
 mod archive;
 mod cluster;
 mod copies;
+mod early_refusal;
 mod history;
 mod ingest;
 mod job;
@@ -180,6 +181,7 @@ impl Leader {
         self.jobs.values_mut().for_each(|job| job.collect(&mut self.cluster));
         self.admit_jobs();
         if review_is_due {
+            self.refuse_sampled_jobs();
             self.review();
         }
         self.share_nodes();

@@ -27,6 +27,7 @@ impl Leader {
         let depends_on_copies = matches!(
             question,
             Question::Place { .. }
+                | Question::CheckSize { .. }
                 | Question::Submit(_)
                 | Question::Model { .. }
                 | Question::Normalizers { .. }
@@ -42,6 +43,9 @@ impl Leader {
             Question::Abandon(upload) => {
                 cluster.uploads.insert(upload, cluster.now);
                 Ok(Answer::Done)
+            }
+            Question::CheckSize { submission, sampled, upload_bytes } => {
+                self.check_size(&submission, sampled, upload_bytes).map(|()| Answer::Done)
             }
             Question::Submit(submission) => self.submit(*submission),
             Question::Job(id) => self.jobs.get(&id).map(view).ok_or_else(|| no_such_job(id)),
@@ -130,6 +134,9 @@ impl Leader {
             return Err(Error::not_found("the job was submitted, and has been deleted since"));
         }
         let data = self.check(&submission)?;
+        if !submission.bounds.is_empty() {
+            self.check_size(&submission, Default::default(), 0)?;
+        }
         let parent = submission.parent.zip(submission.config.parent);
         let parent =
             parent.map(|(id, fingerprint)| self.parent_model(id, fingerprint)).transpose()?;
@@ -195,6 +202,9 @@ impl Leader {
             }
             _ if submission.parent.is_some() != submission.config.parent.is_some() => {
                 "a warm start needs the job that has the parent model; give --warm-start JOB"
+            }
+            Submission { source: Source::SameAs(_), bounds, .. } if !bounds.is_empty() => {
+                "--rows, --features and --classes cannot apply to data that is stored already"
             }
             Submission { source: Source::SameAs(id), .. } => {
                 let data = self.jobs.get(id).ok_or_else(|| no_such_job(*id))?.data.clone();

@@ -10,7 +10,7 @@ use rotamax_base::ByteSize;
 use super::{Leader, cluster::Cluster, job::Job, training::Training};
 use crate::{
     JobId, NodeName, NodeSpec,
-    plan::{Verdict, admit},
+    plan::{Needs, Verdict, admit},
 };
 
 /// From this many nodes up, the leader is given a seat only if no ring can do without it. It is
@@ -75,12 +75,16 @@ impl Leader {
 
     /// `None` while a refusal would only be for want of a node that may be restarting.
     fn verdict(&self, job: &Job) -> Option<Verdict> {
+        self.verdict_for(job.id, job.needs(job.shape()?))
+    }
+
+    /// The verdict on a job if these were its needs.
+    pub(super) fn verdict_for(&self, job: JobId, mut needs: Needs) -> Option<Verdict> {
         let cluster = &self.cluster;
-        let mut needs = job.needs(job.shape()?);
         // Data that is stored already is judged as it would be if it were sent again.
         needs.footprint = needs.footprint.evened().unwrap_or(needs.footprint);
         let up: Vec<&NodeSpec> = cluster.up().map(|member| &member.spec).collect();
-        let verdict = admit(&needs, &up, self.taken(Some(job.id), &up));
+        let verdict = admit(&needs, &up, self.taken(Some(job), &up));
         let restarting = cluster.members.values().any(|member| {
             !member.up && cluster.now < member.down_since + 3 * cluster.timeouts.grace()
         });

@@ -7,16 +7,21 @@
 mod inherit;
 mod listing;
 mod shuffle;
+mod size;
 mod summaries;
 
 use std::time::Duration;
 
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_data::{Piece, data_hash};
+use rotamax_data::{LeastSize, Piece, data_hash};
 use rotamax_schedule::Shape;
 
 pub(super) use self::inherit::Inheriting;
-use self::{listing::Listing, shuffle::Assembling};
+use self::{
+    listing::Listing,
+    shuffle::Assembling,
+    size::{Excess, Sampling},
+};
 use super::{
     cluster::Cluster,
     members::Member,
@@ -87,6 +92,9 @@ pub(super) struct Ingest {
     foreman: Foreman,
     listing: Listing,
     pieces: Vec<PieceState>,
+    sampling: Sampling,
+    /// Present once the data is known to pass a declared bound.
+    excess: Option<Slot<Excess>>,
     /// A tree over the pieces' summaries, lowest level first.
     combined: Vec<Vec<Slot<Table>>>,
     catalogue: Slot<Catalogued>,
@@ -102,6 +110,8 @@ impl Ingest {
             foreman: Foreman::new(cluster),
             listing: Listing::default(),
             pieces: Vec::new(),
+            sampling: Sampling::default(),
+            excess: None,
             combined: Vec::new(),
             catalogue: Slot::default(),
             assembling: Vec::new(),
@@ -112,6 +122,11 @@ impl Ingest {
 
     pub fn shape(&self) -> Option<Shape> {
         self.catalogue.output.map(|catalogued| catalogued.shape)
+    }
+
+    /// What samples of the files show, if any have been taken.
+    pub fn least_size(&self) -> Option<LeastSize> {
+        self.sampling.least_size()
     }
 
     pub fn measured(&self) -> Measured {
@@ -135,6 +150,7 @@ impl Ingest {
             return Ok(None);
         }
         self.collect_pieces(cluster)?;
+        self.sample(cluster, submission)?;
         let Some(catalogued) = self.make_catalogue(cluster, submission)? else {
             // Nothing would collect them, and they would keep the catalogue from every node's cores.
             self.assembling.clear();
@@ -173,7 +189,11 @@ impl Ingest {
         if self.catalogue.output.is_none() {
             let leaves = self.pieces.iter().flat_map(|it| &it.parsed.output).map(|it| &it.summary);
             let summaries = self.combined.iter().flatten().flat_map(|slot| &slot.output);
-            wanted.add(leaves.chain(summaries).map(|summary| &summary.object), Want::KEPT);
+            let before = self.excess.iter().flat_map(|slot| &slot.output).map(|(_, it)| it);
+            wanted.add(
+                leaves.chain(summaries).chain(before).map(|summary| &summary.object),
+                Want::KEPT,
+            );
         }
         if let Some(Catalogued { catalogue, stats, .. }) = &self.catalogue.output {
             wanted.add([&catalogue.object], Want::KEPT);
@@ -244,6 +264,7 @@ impl Ingest {
                     .at(&piece.name));
             }
         };
+        let excess = self.excess.as_ref().and_then(|slot| slot.output).filter(|it| it.0 == index);
         parsed.claim = node.map(|node| {
             let step = IngestStep::Parse(Box::new(Parse {
                 piece: piece.clone(),
@@ -251,6 +272,7 @@ impl Ingest {
                 options: submission.options.clone(),
                 chunk_bytes,
                 keep_chunks: self.foreman.keeps_chunks(),
+                excess: excess.map(|(_, it)| (submission.bounds, cluster.locate(it.object))),
                 to: self.foreman.scratch(cluster, &node),
             }));
             self.foreman.start(cluster, &node, step, memory_bytes)

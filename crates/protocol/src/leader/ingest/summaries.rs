@@ -19,10 +19,13 @@ impl Ingest {
                 *output = Some(summary);
             }
         }
-        if let Some(Outcome::Catalogued(catalogued)) =
-            self.foreman.collect(cluster, &mut self.catalogue.claim)?
-        {
-            self.catalogue.output = Some(catalogued);
+        match self.foreman.collect(cluster, &mut self.catalogue.claim)? {
+            Some(Outcome::Catalogued(catalogued)) => self.catalogue.output = Some(catalogued),
+            Some(Outcome::PassedBounds) => self.excess = Some(Slot::default()),
+            _ => {}
+        }
+        if self.excess.is_some() {
+            return self.find_excess(cluster, submission).map(|()| None);
         }
         let present =
             |made: &Catalogued| cluster.has(&made.catalogue.object) && cluster.has(&made.stats);
@@ -47,6 +50,7 @@ impl Ingest {
             let step = IngestStep::Catalogue {
                 summary: cluster.locate(root.object),
                 options: submission.options.clone(),
+                bounds: submission.bounds,
                 to: cluster.destination(
                     &node,
                     root.object.bytes,
@@ -60,7 +64,7 @@ impl Ingest {
     }
 
     /// One summary of the tree if it is there. Otherwise whatever can be done towards it is started.
-    fn summary(
+    pub(super) fn summary(
         &mut self,
         cluster: &mut Cluster,
         level: usize,
