@@ -23,7 +23,7 @@ class Job:
     id: int
     name: str | None
     user: str
-    state: Literal["queued", "loading", "training", "done", "failed", "cancelled"]
+    state: Literal["queued", "loading", "training", "stalled", "done", "failed", "cancelled"]
     waiting_for: str | None
     committed_epoch: int
     fingerprint: str | None

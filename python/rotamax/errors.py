@@ -63,6 +63,12 @@ class IoError(RotamaxError, OSError):
     kind = "io"
 
 
+class InternalError(RotamaxError):
+    """A bug in rotamax: some work panicked, or kept crashing nodes."""
+
+    kind = "internal"
+
+
 _KINDS = {exception.kind: exception for exception in RotamaxError.__subclasses__()}
 
 

@@ -111,7 +111,7 @@ class Bed:
     def _unexplained_panics(self, host: Host) -> list[str]:
         """A panic is how etcd refuses a full disk, and one that is behind what it acknowledged."""
         log = host.log.read_text(errors="replace")
-        ours = re.findall(r"panicked at.*\n.*", log)
+        ours = re.findall(r"panicked at.*\n.*|.*\n.*crashed this node", log)
         etcd = re.findall(r"^.*\npanic:.*", log, re.M)
         behind = [each for each in etcd if "panic: tocommit(" in each]
         full = [each for each in etcd if "no space left" in each and host in self.filled]

@@ -23,6 +23,8 @@ pub enum ErrorKind {
     Fenced,
     Cancelled,
     Io,
+    /// A bug in rotamax: some work panicked, or crashed its node. Trying again is unlikely to help.
+    Internal,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -47,7 +49,7 @@ impl Error {
 
     constructors!(
         bad_input => BadInput, no_room => NoRoom, damaged => Damaged, not_found => NotFound,
-        unavailable => Unavailable, fenced => Fenced, cancelled => Cancelled
+        unavailable => Unavailable, fenced => Fenced, cancelled => Cancelled, internal => Internal
     );
 
     /// Says where it happened: a file, a line, a node.

@@ -15,6 +15,11 @@ pub enum Sabotage {
     MassTwice,
     /// Admission takes the weights to pack into a tenth of what it should.
     Underbooked,
+    /// On a node's threads for arithmetic, job 1's work panics and job 2's asks for more memory than
+    /// there is. In the leader, job 3's steps panic.
+    FaultyJobs,
+    /// Every query panics.
+    FaultyQueries,
 }
 
 #[cfg(not(debug_assertions))]
@@ -41,6 +46,8 @@ mod switch {
             "fsync-off" => Sabotage::FsyncOff,
             "mass-twice" => Sabotage::MassTwice,
             "underbooked" => Sabotage::Underbooked,
+            "faulty-jobs" => Sabotage::FaultyJobs,
+            "faulty-queries" => Sabotage::FaultyQueries,
             other => panic!("ROTAMAX_SABOTAGE has no switch named `{other}`"),
         })
     }

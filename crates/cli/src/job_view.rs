@@ -32,6 +32,7 @@ pub fn state_name(state: JobState) -> &'static str {
         JobState::Queued => "queued",
         JobState::Loading => "loading",
         JobState::Training => "training",
+        JobState::Stalled => "stalled",
         JobState::Done => "done",
         JobState::Failed => "failed",
         JobState::Cancelled => "cancelled",

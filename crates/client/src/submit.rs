@@ -158,7 +158,8 @@ impl Client {
         data: &Data,
         sent: &(dyn Fn(u64) + Sync),
     ) -> Result<JobView> {
-        job.config.validate()?;
+        // The nodes check it too, but only after the data has been sent.
+        job.submission(0, 0, Source::Uploaded(Vec::new())).check()?;
         // The lease keeps the parent's weights until the submission does.
         let (mut job, mut _lease) = (job.clone(), None);
         if let Some(parent) = job.parent {

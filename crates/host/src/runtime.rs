@@ -1,9 +1,9 @@
 //! Time, tasks and threads.
 
-use std::time::Duration;
+use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use futures::future::{AbortHandle, BoxFuture, FutureExt, abortable};
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, JobScope, Panic, Result, Sabotage};
 use tokio::sync::oneshot;
 
 pub trait Runtime: Send + Sync + 'static {
@@ -23,6 +23,9 @@ pub trait Runtime: Send + Sync + 'static {
     }
 
     fn random(&self) -> u64;
+
+    /// Is told of each panic that is caught. The simulator uses it to fail the test.
+    fn note_panic(&self, _panic: &Panic) {}
 }
 
 /// A task that runs until it ends or this handle is dropped.
@@ -36,23 +39,64 @@ impl Drop for Spawned {
 }
 
 impl dyn Runtime {
+    /// Starts a task that works for the same job as the caller. A panic in it ends the process,
+    /// unless the task uses [`isolate`](Self::isolate).
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> Spawned {
+        let (job, mut task) = (JobScope::current().job(), Box::pin(task));
+        let task = poll_fn(move |context| JobScope::enter(job, || task.as_mut().poll(context)));
         let (task, handle) = abortable(task);
         self.spawn_boxed(task.map(drop).boxed());
         Spawned(handle)
     }
 
+    /// Runs `work` for `job`, and turns a panic in it into an error of the kind `Internal`. That
+    /// includes panics in the work that it passes to other threads with [`blocking`](Self::blocking).
+    pub async fn isolate<T>(&self, job: Option<u64>, work: impl Future<Output = T>) -> Result<T> {
+        let mut work = pin!(work);
+        poll_fn(|context| match JobScope::catch(job, || work.as_mut().poll(context)) {
+            Ok(progress) => progress.map(Ok),
+            Err(panic) => {
+                self.note_panic(&panic);
+                Poll::Ready(Err(Error::internal(format!(
+                    "a bug in rotamax stopped the work ({}). The node is still running, and its \
+                     log has the details",
+                    panic.message()
+                ))))
+            }
+        })
+        .await
+    }
+
+    /// Prepares `work` to be run on another thread, in the caller's [`JobScope`]. If it returns a
+    /// panic, the code that waited for the work must resume that panic.
+    pub fn in_current_scope<T, F: FnOnce() -> T>(
+        self: &Arc<Self>,
+        work: F,
+    ) -> impl FnOnce() -> Result<T, Panic> + use<T, F> {
+        let (runtime, scope) = (self.clone(), JobScope::current());
+        move || {
+            let result = scope.run(|| {
+                if Sabotage::FaultyJobs.is_on() {
+                    misbehave(scope.job());
+                }
+                work()
+            });
+            result.inspect_err(|panic| runtime.note_panic(panic))
+        }
+    }
+
     /// The work starts at once, and runs to its end even if the future is dropped.
-    pub fn blocking<T, F>(&self, work: F) -> impl Future<Output = T> + use<T, F>
+    pub fn blocking<T, F>(self: &Arc<Self>, work: F) -> impl Future<Output = T> + use<T, F>
     where
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
         let (done, result) = oneshot::channel();
+        let work = self.in_current_scope(work);
         self.spawn_blocking(Box::new(move || drop(done.send(work()))));
         async {
             match result.await {
-                Ok(value) => value,
+                Ok(result) => result.unwrap_or_else(|panic| panic.resume()),
                 // The work was dropped unrun, so the process is on its way out.
                 Err(_) => std::future::pending().await,
             }
@@ -71,5 +115,14 @@ impl dyn Runtime {
                 Err(Error::unavailable(format!("no answer within {limit:.1?}")))
             }
         }
+    }
+}
+
+/// The failpoints of [`Sabotage::FaultyJobs`].
+fn misbehave(job: Option<u64>) {
+    match job {
+        Some(1) => panic!("the failpoint of job 1"),
+        Some(2) => drop(std::hint::black_box(Vec::<u8>::with_capacity(1 << 60))),
+        _ => {}
     }
 }

@@ -2,6 +2,7 @@
 //! It makes no decision about a job.
 
 mod address;
+mod crash;
 mod disk;
 mod etcd;
 mod lock;

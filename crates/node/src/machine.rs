@@ -7,9 +7,10 @@ use std::{
 
 use rotamax_base::{Error, Result};
 use rotamax_net::Link;
+use rotamax_protocol::JobId;
 use rotamax_worker::Machine;
 
-use crate::process;
+use crate::{crash, process};
 
 const S3: &str = "s3://";
 
@@ -29,6 +30,10 @@ impl Machine for ThisMachine {
 
     fn memory_bytes(&self) -> (u64, u64) {
         process::resident_bytes(std::process::id()).unwrap_or_default()
+    }
+
+    fn crashed_by(&self) -> Option<JobId> {
+        crash::crashed_by()
     }
 }
 

@@ -14,7 +14,7 @@ const THREADS_PER_NETWORK_THREAD: usize = 6;
 
 /// Call it before any thread is started.
 pub fn prepare(threads: usize) -> Result<Runtime> {
-    end_on_panic();
+    crate::crash::install()?;
     rotamax_base::tame_allocator();
     allow_many_sockets();
     let mut builder = match threads.div_ceil(THREADS_PER_NETWORK_THREAD) {
@@ -29,19 +29,6 @@ pub fn prepare(threads: usize) -> Result<Runtime> {
     // A thread that has ended may not be startable again once the budget is nearly used.
     builder.thread_stack_size(STACK_BYTES).thread_keep_alive(Duration::from_secs(24 * 3600));
     Ok(builder.build()?)
-}
-
-/// tokio would end only the task, and leave a node that beats but does not work.
-fn end_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        // Printing a backtrace deadlocks if memory runs out, so the process ends either way.
-        // SAFETY: `alarm` takes no pointer.
-        unsafe { libc::alarm(2) };
-        report(panic);
-        // SAFETY: `_exit` takes no pointer, and runs no code of ours.
-        unsafe { libc::_exit(101) }
-    }));
 }
 
 /// A leader has a socket for each node, and the usual soft limit is 1,024.

@@ -109,6 +109,8 @@ pub enum JobState {
     Queued,
     Loading,
     Training,
+    /// It cannot go on until something changes, such as a node coming back. `waiting_for` says what.
+    Stalled,
     Done,
     Failed,
     Cancelled,

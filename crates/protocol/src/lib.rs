@@ -3,6 +3,7 @@
 
 mod api;
 pub mod leader;
+pub mod limits;
 mod names;
 pub mod plan;
 pub mod record;

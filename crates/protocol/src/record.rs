@@ -70,6 +70,9 @@ pub struct Progress {
     /// From submission to the first tile, if one leader saw both.
     #[serde(default)]
     pub loading_seconds: Option<f64>,
+    /// The crashes that its work has caused: each node, and the incarnation that reported the crash.
+    #[serde(default)]
+    pub crashes: Vec<(NodeName, u64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -24,6 +24,8 @@ pub struct Hello {
     pub slice: Option<(Digest, Range<u32>)>,
     /// The epoch that it last worked on, and how long ago it began to.
     pub epoch: Option<(JobId, u32, Duration)>,
+    /// The job whose work crashed the node's previous process, if one did.
+    pub crashed_by: Option<JobId>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -36,7 +38,8 @@ pub struct Welcome {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
     Beat,
-    Start(Ticket, Box<Task>),
+    /// Run a task. A panic or a crash in it is charged to the job, if there is one.
+    Start(Ticket, Option<JobId>, Box<Task>),
     /// Stop the task if it is running, and free what it holds.
     Release(Ticket),
     /// Delete the copies with these numbers.

@@ -28,7 +28,7 @@ fn submission(epochs: u32) -> Submission {
         user: "ada".into(),
         name: None,
         config: Config { epochs, block_width: Some(2), ..Config::default() },
-        source: Source::Shared(Vec::new()),
+        source: Source::Shared(vec!["/data".into()]),
         options: Default::default(),
         bounds: Default::default(),
         rings: Some(2),
@@ -77,7 +77,15 @@ fn joining(session: u64) -> [Event; 3] {
         memory_bytes: 1 << 30,
         disk_bytes: 1 << 40,
     };
-    let hello = Hello { spec, cluster: None, term: 0, held: Vec::new(), slice: None, epoch: None };
+    let hello = Hello {
+        spec,
+        cluster: None,
+        term: 0,
+        held: Vec::new(),
+        slice: None,
+        epoch: None,
+        crashed_by: None,
+    };
     let copy =
         StoredCopy { number: 0, object: object(), durability: Durability::Fsynced, pin: Pin::None };
     [

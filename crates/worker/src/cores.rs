@@ -39,13 +39,14 @@ impl Cores {
     /// First come, first served. Work whose future is dropped before its turn is never begun.
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let (done, result) = oneshot::channel();
+        let work = self.runtime.in_current_scope(work);
         self.submit(Box::new(move || {
             if !done.is_closed() {
                 let _ = done.send(work());
             }
         }));
         match result.await {
-            Ok(value) => value,
+            Ok(result) => result.unwrap_or_else(|panic| panic.resume()),
             // The work was dropped unrun, so the process is on its way out.
             Err(_) => std::future::pending().await,
         }

@@ -134,6 +134,7 @@ impl Node {
                 term,
                 held: self.tasks.open_batches(),
                 slice,
+                crashed_by: self.machine.crashed_by(),
                 epoch: allegiance.epoch.map(|(job, epoch, began)| {
                     (job, epoch, self.runtime.now().saturating_sub(began))
                 }),

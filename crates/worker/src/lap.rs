@@ -224,10 +224,9 @@ impl Node {
         let (node, visited) = (self.clone(), batch.clone());
         let pass_through = async move {
             let slice = batch.seat.slice.clone();
-            let passed = match node
-                .visit(&batch, class_block, Arrival::Packed(buffer), slice, ClassBlock::pack)
-                .await
-            {
+            let visit =
+                node.visit(&batch, class_block, Arrival::Packed(buffer), slice, ClassBlock::pack);
+            let passed = match node.runtime.isolate(Some(batch.seat.job), visit).await.flatten() {
                 Ok(packed) => node.hand_on(&batch, class_block, &home, berth, packed).await,
                 Err(error) => Err(error.into()),
             };

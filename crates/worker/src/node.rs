@@ -5,9 +5,11 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, Result, Sabotage};
 use rotamax_host::{Connection, Dialer, Disk, Etcd, Network, Runtime, Stream};
-use rotamax_protocol::{Answer, NodeSpec, Pin, Question, Request, Timeouts, versions::PROTOCOL};
+use rotamax_protocol::{
+    Answer, JobId, NodeSpec, Pin, Question, Request, Timeouts, versions::PROTOCOL,
+};
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -40,6 +42,11 @@ pub trait Machine: Send + Sync + 'static {
 
     /// Now, and at the peak.
     fn memory_bytes(&self) -> (u64, u64);
+
+    /// The job whose work crashed this node just before it started, if one did.
+    fn crashed_by(&self) -> Option<JobId> {
+        None
+    }
 }
 
 /// What a connection's credentials show it to be.
@@ -114,7 +121,17 @@ impl Node {
             return tracing::debug!("a handshake failed: {error}");
         }
         while let Ok(request) = connection.receiver.receive_within(IDLE_LIMIT).await {
-            if let Err(error) = self.converse(&mut connection, request, caller).await {
+            // A session is part of the leader, which must not carry on after a panic.
+            let is_session = matches!(request, Request::Join(_));
+            let conversation = self.converse(&mut connection, request, caller);
+            let ended = match is_session {
+                true => Ok(conversation.await),
+                false => self.runtime.isolate(None, conversation).await,
+            };
+            if let Err(panic) = &ended {
+                let _ = connection.reply::<()>(Err(panic.clone().at(&self.spec.peer.name))).await;
+            }
+            if let Err(error) = ended.flatten() {
                 return tracing::debug!("a conversation ended early: {error}");
             }
         }
@@ -133,6 +150,9 @@ impl Node {
         };
         if for_nodes_only && caller != Caller::Node {
             return connection.reply::<()>(Err(Error::bad_input("only a node may ask that"))).await;
+        }
+        if let Err(error) = request.check() {
+            return connection.reply::<()>(Err(error)).await;
         }
         // Boxed, so that an idle connection does not carry the state of the largest conversation.
         match request {
@@ -157,6 +177,7 @@ impl Node {
                 connection.reply(self.tasks.seats.get(generation).map(|seat| seat.backlog())).await
             }
             Request::Score(request) => {
+                assert!(!Sabotage::FaultyQueries.is_on(), "the failpoint of queries");
                 Box::pin(self.watchdog.guard(self.serve_score(connection, request))).await
             }
         }

@@ -72,10 +72,11 @@ impl Node {
     pub(crate) fn obey(self: &Arc<Self>, order: Order, reports: &Reports) {
         match order {
             Order::Beat => {}
-            Order::Start(ticket, task) => {
+            Order::Start(ticket, job, task) => {
                 let (node, reports) = (self.clone(), reports.clone());
                 let run = async move {
-                    if let Err(failure) = node.run(ticket, *task, &reports).await {
+                    let ended = node.runtime.isolate(job, node.run(ticket, *task, &reports)).await;
+                    if let Err(failure) = ended.unwrap_or_else(|panic| Err(panic.into())) {
                         reports.send(Report::Finished(ticket, Err(failure)));
                     }
                 };

@@ -95,6 +95,13 @@ impl Cluster {
         cluster
     }
 
+    /// Starts the nodes again with one of the failpoints that `ROTAMAX_SABOTAGE` names.
+    pub fn restart_with_failpoint(&self, name: &str) {
+        self.text("cluster down");
+        let output = self.command("cluster up").env("ROTAMAX_SABOTAGE", name).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+
     /// Restarts what is down, and adds nodes until there are this many.
     pub fn up(&self, nodes: usize) {
         self.text(&format!("cluster up --dir cluster --nodes {nodes} {}", self.options));

@@ -1,6 +1,7 @@
 //! Retrains from submission to committed model, through the command, on real processes and etcd.
 
 mod early_refusal;
+mod faulty_jobs;
 mod guide;
 mod harness;
 mod jobs;

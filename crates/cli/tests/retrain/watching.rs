@@ -15,7 +15,7 @@ pub fn web_address(status: &Value) -> &str {
     status["nodes"][0]["web"].as_str().unwrap().trim_start_matches("http://").trim_end_matches('/')
 }
 
-fn http(address: &str, request: &str, host: &str) -> String {
+pub fn http(address: &str, request: &str, host: &str) -> String {
     let mut stream = TcpStream::connect(address).unwrap();
     stream.write_all(format!("{request} HTTP/1.1\r\nHost: {host}\r\n\r\n").as_bytes()).unwrap();
     let mut response = String::new();
@@ -24,7 +24,7 @@ fn http(address: &str, request: &str, host: &str) -> String {
 }
 
 /// The page as Chromium has it once its script has run.
-fn render(address: &str, profile: &Path) -> String {
+pub fn render(address: &str, profile: &Path) -> String {
     let mut chromium = Command::new("chromium");
     chromium.args(["--headless", "--disable-gpu", "--no-first-run", "--disable-sync"]);
     chromium.args([

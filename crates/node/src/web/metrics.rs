@@ -35,10 +35,11 @@ const NODE: [Metric<NodeView>; 11] = [
 ];
 
 #[rustfmt::skip]
-const JOB: [Metric<JobView>; 10] = [
+const JOB: [Metric<JobView>; 11] = [
     ("job_committed_epoch", "The last epoch that is saved.", |j| Some(j.committed_epoch.into())),
     ("job_planned_epochs", "The epochs that it will run.", |j| Some(j.planned_epochs.into())),
     ("job_waiting", "1 while it cannot go on.", |j| Some(j.waiting_for.is_some().into())),
+    ("job_stalled", "1 while its state is stalled.", |j| Some((j.state == JobState::Stalled).into())),
     ("job_rings", "The rings that it runs on.", |j| Some(j.rings.len() as f64)),
     ("job_running_loss", "The mean loss during the last epoch, while its weights changed.", |j| Some(j.epochs.last()?.loss)),
     ("job_epoch_seconds", "The last epoch's wall time.", |j| Some(j.epochs.last()?.seconds)),
@@ -48,10 +49,11 @@ const JOB: [Metric<JobView>; 10] = [
     ("job_epoch_commit_seconds", "Of that, committing.", |j| Some(time(j)?.commit_seconds)),
 ];
 
-const STATES: [(JobState, &str); 6] = [
+const STATES: [(JobState, &str); 7] = [
     (JobState::Queued, "queued"),
     (JobState::Loading, "loading"),
     (JobState::Training, "training"),
+    (JobState::Stalled, "stalled"),
     (JobState::Done, "done"),
     (JobState::Failed, "failed"),
     (JobState::Cancelled, "cancelled"),

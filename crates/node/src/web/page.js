@@ -1,7 +1,7 @@
 // Draws overview.json every two seconds. Names come from users, so they are only ever set as text.
 
 const REFRESH_MS = 2000;
-const ORDER = ["training", "loading", "queued"];
+const ORDER = ["stalled", "training", "loading", "queued"];
 
 function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
@@ -42,6 +42,7 @@ function summary({ cluster, jobs }) {
     ["Stragglers", stragglers, stragglers && "warning"],
     ["Jobs running", count("training", "loading")],
     ["Jobs queued", count("queued")],
+    ["Jobs stalled", count("stalled"), count("stalled") && "warning"],
     ["Copies to repair", cluster.copies_to_repair, cluster.copies_to_repair && "warning"],
     ["Objects unavailable", cluster.objects_unavailable, cluster.objects_unavailable && "failed"],
   ].map(([title, value, kind]) =>

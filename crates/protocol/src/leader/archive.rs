@@ -1,12 +1,18 @@
 //! A bound on what the jobs keep in etcd. Every new leader must read all of it before it can lead,
 //! and only a leader can delete any, so too much would stop the cluster for good.
 
-use rotamax_base::{ByteSize, Error};
+use rotamax_base::{ByteSize, Error, Result};
 use rotamax_schedule::Layout;
 
 use super::{Leader, job::Job};
+use crate::Submission;
 
 const MAX_RECORD_BYTES: u64 = 128 << 20;
+/// With these limits, the list of all jobs fits in one message, and their submissions in a leader's
+/// memory. One user may have a quarter of each, so that nobody can keep the others from submitting.
+const MAX_JOBS: usize = 4000;
+const MAX_SUBMISSIONS_BYTES: usize = 64 << 20;
+const USERS_TO_FILL: usize = 4;
 
 /// As JSON, with some to spare.
 const EPOCH_BYTES: u64 = 500;
@@ -15,6 +21,27 @@ const SPAN_BYTES: u64 = 140;
 const OBJECT_BYTES: u64 = 100;
 
 impl Leader {
+    /// Refuses a submission if the cluster, or its user, has as many jobs as it may keep.
+    pub(super) fn check_number_of_jobs(&self, submission: &Submission) -> Result<()> {
+        for (owner, divisor) in [(Some(&submission.user), USERS_TO_FILL), (None, 1)] {
+            let owned = |job: &&Job| owner.is_none_or(|owner| job.submission.user == *owner);
+            let jobs = self.jobs.values().filter(owned);
+            let (count, bytes) =
+                (jobs.clone().count(), jobs.map(|job| job.submission_bytes).sum::<usize>());
+            let (most_jobs, most_bytes) = (MAX_JOBS / divisor, MAX_SUBMISSIONS_BYTES / divisor);
+            if count >= most_jobs || bytes >= most_bytes {
+                return Err(Error::no_room(format!(
+                    "{} has {count} jobs, whose options and lists of files take {}. The limits are \
+                     {most_jobs} jobs and {}; delete some old jobs",
+                    owner.map_or("the cluster", String::as_str),
+                    ByteSize(bytes as u64),
+                    ByteSize(most_bytes as u64)
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Why a job that is not yet admitted must be refused, if its records would be too many.
     pub(super) fn excess_of_records(&self, job: &Job) -> Option<Error> {
         if job.progress.shape.is_some() {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use rotamax_base::{Digest, ErrorKind};
+use rotamax_base::{Digest, ErrorKind, JobScope};
 
 use super::{
     Action, SessionId,
@@ -91,7 +91,7 @@ impl Cluster {
         self.turn
     }
 
-    /// Gives a task to a node that is up.
+    /// Gives a task to a node that is up. The task belongs to the job of the current [`JobScope`].
     pub fn start(&mut self, node: &NodeName, task: Task, memory_bytes: u64) -> Claim {
         // Releases go first, so that the node has freed their memory when it reads this.
         self.release_retired();
@@ -102,7 +102,8 @@ impl Cluster {
         member.ingest_tasks += u32::from(is_ingest);
         let claim =
             self.tickets.issue(Some(Post { node: node.clone(), session, memory_bytes, is_ingest }));
-        self.actions.push(Action::Order(session, Order::Start(claim.ticket, Box::new(task))));
+        let order = Order::Start(claim.ticket, JobScope::current().job(), Box::new(task));
+        self.actions.push(Action::Order(session, order));
         claim
     }
 

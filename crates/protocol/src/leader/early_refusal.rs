@@ -3,7 +3,7 @@
 //! Both give a shape that the job is known to reach. If a job of that shape cannot fit, neither
 //! can the real one. If it can, nothing is decided, and admission judges the job once it is parsed.
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, JobScope, Result};
 use rotamax_data::LeastSize;
 
 use super::{Leader, job::Job};
@@ -22,15 +22,16 @@ impl Leader {
         sampled: LeastSize,
         upload_bytes: u64,
     ) -> Result<()> {
-        submission.config.validate()?;
-        submission.bounds.validate()?;
         // A submission that is repeated must not be refused for the room that its own job takes.
         let is_repeated = self.jobs.values().any(|job| job.submission.key == submission.key);
-        if is_repeated || submission.replicas < 2 || submission.rings == Some(0) {
+        if is_repeated {
             return Ok(());
         }
         let job = Job::new(self.record.next_job, submission.clone(), Progress::default());
-        self.early_refusal(&job, sampled, upload_bytes).map_or(Ok(()), Err)
+        // The numbers are the client's, and there is no job yet to charge a crash to. Nothing is
+        // changed here, so it is safe to carry on after a panic.
+        let refusal = JobScope::catch(None, || self.early_refusal(&job, sampled, upload_bytes));
+        refusal.map_err(|panic| Error::internal(panic.message()))?.map_or(Ok(()), Err)
     }
 
     /// Fails each job whose files are being parsed, if the samples of them show that it cannot fit.

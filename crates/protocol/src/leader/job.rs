@@ -7,6 +7,7 @@ use rotamax_schedule::{Layout, Shape};
 
 use super::{
     cluster::Cluster,
+    health::Motion,
     history::History,
     ingest::{Ingest, Inheriting},
     training::Training,
@@ -14,6 +15,7 @@ use super::{
 };
 use crate::{
     JobId, JobState, Object, Source, Submission,
+    limits::printable,
     plan::{Footprint, Measured, Needs},
     record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, ParentRecord, Progress},
 };
@@ -21,6 +23,8 @@ use crate::{
 pub(super) struct Job {
     pub id: JobId,
     pub submission: Submission,
+    /// The size of the submission's record.
+    pub submission_bytes: usize,
     pub progress: Progress,
     pub data: Option<DataRecord>,
     pub parent: Option<ParentRecord>,
@@ -37,6 +41,7 @@ pub(super) struct Job {
     /// Why it has no room even with right of way.
     pub short_of_room: Option<String>,
     pub submitted_at: Option<Duration>,
+    pub motion: Motion,
 }
 
 impl Job {
@@ -44,6 +49,7 @@ impl Job {
         let Submission { replicas, keep_epochs, .. } = submission;
         Self {
             id,
+            submission_bytes: submission.stored_bytes(),
             submission,
             progress,
             data: None,
@@ -63,6 +69,7 @@ impl Job {
             giving_way_to: None,
             short_of_room: None,
             submitted_at: None,
+            motion: Motion::Unblocked,
         }
     }
 
@@ -91,6 +98,7 @@ impl Job {
             Progress { failure: Some(_), .. } => JobState::Failed,
             Progress { cancelled: true, .. } => JobState::Cancelled,
             _ if !self.is_active() => JobState::Done,
+            _ if self.motion == Motion::Stalled => JobState::Stalled,
             _ if has_begun => JobState::Training,
             Progress { shape: None, .. } => JobState::Loading,
             Progress { started: true, .. } if self.data.is_none() || has_nodes => JobState::Loading,
@@ -153,6 +161,8 @@ impl Job {
     }
 
     pub fn fail(&mut self, cluster: &mut Cluster, error: Error) {
+        // The message may quote the job's data, and every user will see it.
+        let error = Error::new(error.kind, printable(&error.message));
         cluster.log.announce(format!("job {} failed: {error}", self.id));
         self.progress.failure = Some(error);
         self.stop(cluster);
@@ -178,7 +188,8 @@ impl Job {
         let other = self.giving_way_to.filter(|_| self.is_active());
         let giving_way = other.map(|job| format!("room on the disks, where job {job} goes first"));
         let room = giving_way.or_else(|| self.short_of_room.clone());
-        room.filter(|_| self.progress.failure.is_none()).or_else(|| self.waiting_for.clone())
+        let room = room.filter(|_| self.progress.failure.is_none());
+        room.as_deref().or(self.waiting_for.as_deref()).map(printable)
     }
 
     /// The submission goes first: from then on a new leader would only tidy up the rest.

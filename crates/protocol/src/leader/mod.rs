@@ -6,6 +6,7 @@ mod archive;
 mod cluster;
 mod copies;
 mod early_refusal;
+mod health;
 mod history;
 mod ingest;
 mod job;
@@ -28,7 +29,7 @@ mod views;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, JobScope, Result};
 
 pub use self::log::Write;
 use self::{
@@ -178,17 +179,30 @@ impl Leader {
 
     fn advance_jobs(&mut self, review_is_due: bool) {
         self.cluster.collect_copies(false);
-        self.jobs.values_mut().for_each(|job| job.collect(&mut self.cluster));
+        self.for_each_job(Job::collect);
         self.admit_jobs();
         if review_is_due {
             self.refuse_sampled_jobs();
             self.review();
         }
         self.share_nodes();
-        for job in self.jobs.values_mut() {
+        self.for_each_job(|job, cluster| {
             if let Some(training) = &mut job.training {
-                training.dispatch(&mut self.cluster, &job.history);
+                training.dispatch(cluster, &job.history);
             }
+        });
+        if review_is_due {
+            self.find_stalled_jobs();
+        }
+    }
+
+    /// Runs one step for each job. The tasks that it starts, and any crash, are charged to that job.
+    fn for_each_job(&mut self, mut step: impl FnMut(&mut Job, &mut Cluster)) {
+        for job in self.jobs.values_mut() {
+            JobScope::enter(Some(job.id), || {
+                health::leader_failpoint(job);
+                step(job, &mut self.cluster)
+            });
         }
     }
 
@@ -196,7 +210,7 @@ impl Leader {
     fn review(&mut self) {
         self.make_room();
         let mut wanted = Wanted::default();
-        self.jobs.values_mut().for_each(|job| job.review(&mut self.cluster, &mut wanted));
+        self.for_each_job(|job, cluster| job.review(cluster, &mut wanted));
         self.cluster.keep_up(&wanted);
         let (now, timeouts) = (self.cluster.now, self.cluster.timeouts);
         self.next_review =
@@ -224,7 +238,7 @@ impl Leader {
     }
 
     fn join(&mut self, session: SessionId, hello: Hello) -> Result<Welcome> {
-        let Hello { spec, cluster, term, held, slice, epoch } = hello;
+        let Hello { spec, cluster, term, held, slice, epoch, crashed_by } = hello;
         let name = spec.peer.name.clone();
         if cluster.is_some_and(|cluster| cluster != self.record.id) {
             return Err(Error::bad_input(format!(
@@ -244,6 +258,9 @@ impl Leader {
         if let Some(old) = self.cluster.members.get(&name).and_then(|member| member.session) {
             self.leave(old);
             self.cluster.actions.push(Action::Close(old));
+        }
+        if let Some(job) = crashed_by {
+            self.count_crash(job, &spec);
         }
         held.into_iter().for_each(|ticket| self.reject(&name, ticket));
         if let Some((job, epoch, age)) = epoch
@@ -285,6 +302,10 @@ impl Leader {
             Report::Finished(ticket, result) => (ticket, result),
             Report::Broke(batch, failure) => (batch, Err(failure)),
         };
+        if let Err(failure) = &result {
+            self.fail_job_if_panicked(ticket, &node, failure);
+        }
+        let cluster = &mut self.cluster;
         let succeeded = result.is_ok();
         let result = result.map_err(|failure| Fault { node: node.clone(), failure });
         if !cluster.tickets.settle(ticket, session, result) && succeeded {

@@ -5,17 +5,16 @@ use rotamax_schedule::Layout;
 
 use super::{Leader, history::Committed, job::Job, log::put, upkeep::UPLOAD_LEASE};
 use crate::{
-    Answer, Durability, JobId, NodeName, Question, Source, Submission,
+    Answer, Durability, JobId, NodeName, Object, Question, Source, Submission,
     record::{DataRecord, JobKey, Key, ParentRecord, Progress},
 };
 
-/// It has to fit in one etcd request, with the data record of `Source::SameAs` beside it.
-const MAX_SUBMISSION_BYTES: usize = 1 << 20;
-/// Their list goes in the same request.
+/// Their list goes in one etcd request with the submission.
 const MAX_PARENT_BLOCKS: usize = 4096;
 /// A copy of a submission may lie in a paused node for as long as it is paused.
 const DELETIONS_REMEMBERED: usize = 256;
 const MAX_PLACES: u32 = 4096;
+const MAX_UPLOADS: usize = 100_000;
 
 fn no_such_job(id: JobId) -> Error {
     Error::not_found(format!("there is no job {id}; `rotamax jobs` lists them"))
@@ -41,7 +40,7 @@ impl Leader {
                 self.place(upload, count, bytes, replicas)
             }
             Question::Abandon(upload) => {
-                cluster.uploads.insert(upload, cluster.now);
+                cluster.uploads.entry(upload).and_modify(|until| *until = cluster.now);
                 Ok(Answer::Done)
             }
             Question::CheckSize { submission, sampled, upload_bytes } => {
@@ -49,7 +48,7 @@ impl Leader {
             }
             Question::Submit(submission) => self.submit(*submission),
             Question::Job(id) => self.jobs.get(&id).map(view).ok_or_else(|| no_such_job(id)),
-            Question::Jobs => Ok(Answer::Jobs(self.jobs.values().map(Job::view).collect())),
+            Question::Jobs => Ok(Answer::Jobs(self.job_list())),
             Question::Cancel(id) => {
                 let job = self.jobs.get_mut(&id).ok_or_else(|| no_such_job(id))?;
                 if job.is_active() {
@@ -103,6 +102,9 @@ impl Leader {
 
     fn place(&mut self, upload: u64, count: u32, bytes: u64, replicas: u8) -> Result<Answer> {
         let cluster = &mut self.cluster;
+        if cluster.uploads.len() >= MAX_UPLOADS && !cluster.uploads.contains_key(&upload) {
+            return Err(Error::unavailable("too many uploads are in progress"));
+        }
         cluster.uploads.insert(upload, cluster.now + UPLOAD_LEASE);
         let mut places = Vec::new();
         let first = rotamax_math::mix(cluster.next_turn() as u64) as u32 as usize;
@@ -137,6 +139,7 @@ impl Leader {
         if !submission.bounds.is_empty() {
             self.check_size(&submission, Default::default(), 0)?;
         }
+        self.check_number_of_jobs(&submission)?;
         let parent = submission.parent.zip(submission.config.parent);
         let parent =
             parent.map(|(id, fingerprint)| self.parent_model(id, fingerprint)).transpose()?;
@@ -147,6 +150,12 @@ impl Leader {
             let missing: Vec<_> = unsaved.map(|(_, object)| object.digest).collect();
             if !missing.is_empty() {
                 return Ok(Answer::UploadsMissing(missing));
+            }
+            let is_misstated = |object: &Object| {
+                self.cluster.copies[&object.digest].iter().any(|(_, copy)| copy.object != *object)
+            };
+            if let Some((piece, _)) = pieces.iter().find(|(_, object)| is_misstated(object)) {
+                return Err(Error::bad_input("its size is not that of the upload").at(&piece.name));
             }
         }
         let progress = Progress { turn: self.next_turn(&submission.user), ..Progress::default() };
@@ -192,14 +201,7 @@ impl Leader {
 
     /// Returns the stored data set, if the submission names one.
     fn check(&self, submission: &Submission) -> Result<Option<DataRecord>> {
-        submission.config.validate()?;
-        let size = serde_json::to_vec(submission).map_err(Error::bad_input)?.len();
         let problem = match submission {
-            Submission { replicas: 0 | 1, .. } => "--replicas must be at least 2",
-            Submission { rings: Some(0), .. } => "--rings must be at least 1",
-            _ if size > MAX_SUBMISSION_BYTES => {
-                "the submission names too many files; join them, or use --shared"
-            }
             _ if submission.parent.is_some() != submission.config.parent.is_some() => {
                 "a warm start needs the job that has the parent model; give --warm-start JOB"
             }

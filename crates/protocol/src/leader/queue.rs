@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rotamax_base::ByteSize;
+use rotamax_base::{ByteSize, JobScope};
 
 use super::{Leader, cluster::Cluster, job::Job, training::Training};
 use crate::{
@@ -49,7 +49,8 @@ impl Leader {
         {
             let shape = self.jobs[&id].shape().expect("it was filtered for");
             let excess = self.excess_of_records(&self.jobs[&id]).map(Verdict::Never);
-            let verdict = excess.or_else(|| self.verdict(&self.jobs[&id]));
+            let verdict =
+                excess.or_else(|| JobScope::enter(Some(id), || self.verdict(&self.jobs[&id])));
             let (job, cluster) = (self.jobs.get_mut(&id).expect("it exists"), &mut self.cluster);
             let was_admitted = job.progress.shape.is_some();
             job.waiting_for = match verdict {
@@ -155,17 +156,23 @@ impl Leader {
             }
             let at_boundary = std::mem::take(&mut training.at_boundary);
             let first = |nodes: &[NodeName]| nodes[..room.min(nodes.len())].to_vec();
-            if at_boundary
-                && !training.rings.is_empty()
-                && training.rings.iter().all(|ring| !ring.retiring)
-            {
-                training.recut(cluster, &job.history, &first(&sound));
-            } else if room > 0 && cluster.now >= training.resting_until {
-                training.add_rings(cluster, &job.history, &first(&sound));
-                if training.rings.is_empty() && !benched.is_empty() {
-                    training.add_rings(cluster, &job.history, &first(&[sound, benched].concat()));
+            JobScope::enter(Some(share.job), || {
+                if at_boundary
+                    && !training.rings.is_empty()
+                    && training.rings.iter().all(|ring| !ring.retiring)
+                {
+                    training.recut(cluster, &job.history, &first(&sound));
+                } else if room > 0 && cluster.now >= training.resting_until {
+                    training.add_rings(cluster, &job.history, &first(&sound));
+                    if training.rings.is_empty() && !benched.is_empty() {
+                        training.add_rings(
+                            cluster,
+                            &job.history,
+                            &first(&[sound, benched].concat()),
+                        );
+                    }
                 }
-            }
+            });
         }
     }
 

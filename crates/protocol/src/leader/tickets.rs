@@ -1,12 +1,15 @@
 //! The tickets that are live. Dropping a [`Claim`] retires its ticket, so a ring, a batch or a job
 //! is fenced off, and its workers told to stop, simply by being dropped.
 
-use std::{collections::BTreeMap, sync::mpsc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::mpsc,
+};
 
-use rotamax_base::Error;
+use rotamax_base::{Error, JobScope};
 
 use super::SessionId;
-use crate::{Failure, NodeName, Outcome, Term, Ticket};
+use crate::{Failure, JobId, NodeName, Outcome, Term, Ticket};
 
 pub(super) struct Claim {
     pub ticket: Ticket,
@@ -42,6 +45,7 @@ impl Fault {
 }
 
 struct Live {
+    job: Option<JobId>,
     post: Option<Post>,
     result: Option<Result<Outcome, Fault>>,
 }
@@ -61,12 +65,24 @@ impl Tickets {
 
     pub fn issue(&mut self, post: Option<Post>) -> Claim {
         self.last.serial += 1;
-        self.live.insert(self.last, Live { post, result: None });
+        self.live.insert(self.last, Live { job: JobScope::current().job(), post, result: None });
         Claim { ticket: self.last, retire: self.retire.clone() }
     }
 
     pub fn is_live(&self, ticket: Ticket) -> bool {
         self.live.contains_key(&ticket)
+    }
+
+    /// The job that a live ticket was issued for.
+    pub fn job_of(&self, ticket: Ticket) -> Option<JobId> {
+        self.live.get(&ticket)?.job
+    }
+
+    /// The jobs that have a task running on some node.
+    pub fn jobs_with_running_tasks(&self) -> BTreeSet<JobId> {
+        let running =
+            self.live.values().filter(|live| live.post.is_some() && live.result.is_none());
+        running.filter_map(|live| live.job).collect()
     }
 
     /// `None` while the task runs.

@@ -11,6 +11,9 @@ use super::{
 };
 use crate::{ClusterView, JobView, Located, ModelView, NodeView, READ_LEASE, RingView, Span};
 
+/// The most epochs in the list of all jobs, which has to fit in one message.
+const MAX_LISTED_EPOCHS: usize = 16_000;
+
 impl Training {
     /// Why a job that has nodes is not getting on, if it is not.
     pub fn waiting_for(&self, cluster: &Cluster, history: &History) -> Option<String> {
@@ -130,6 +133,18 @@ impl Job {
 }
 
 impl Leader {
+    /// Every job. If together they have too many epochs, only the latest of each job's are listed.
+    pub(super) fn job_list(&self) -> Vec<JobView> {
+        let mut jobs: Vec<JobView> = self.jobs.values().map(Job::view).collect();
+        if jobs.iter().map(|job| job.epochs.len()).sum::<usize>() > MAX_LISTED_EPOCHS {
+            let share = (MAX_LISTED_EPOCHS / jobs.len()).max(1);
+            for job in &mut jobs {
+                job.epochs.drain(..job.epochs.len().saturating_sub(share));
+            }
+        }
+        jobs
+    }
+
     pub(super) fn cluster_view(&self) -> ClusterView {
         let cluster = &self.cluster;
         let (mut seated, mut stragglers) = (BTreeMap::new(), BTreeSet::new());

@@ -328,4 +328,8 @@ impl Runtime for Process {
     fn random(&self) -> u64 {
         random::bits()
     }
+
+    fn note_panic(&self, panic: &rotamax_base::Panic) {
+        diary::violate(format_args!("panic: {}", panic.message()));
+    }
 }

@@ -9,6 +9,7 @@ mod ownership;
 mod reports;
 mod requests;
 mod room;
+mod stalls;
 
 use std::time::Duration;
 

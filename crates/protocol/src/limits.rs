@@ -1,0 +1,257 @@
+//! Limits on what a client may send. A node checks every request against them before it acts, so
+//! that no user can make the cluster store, allocate or print something unreasonable.
+
+use std::{fmt::Display, ops::RangeInclusive};
+
+use rotamax_base::{Error, Result};
+use serde_json::Value;
+
+use crate::{Question, Request, ScoreWork, Source, Submission};
+
+/// The most characters in the name of a job.
+pub const MAX_JOB_NAME_CHARS: usize = 100;
+/// The most characters in the name of a user.
+pub const MAX_USER_NAME_CHARS: usize = 64;
+/// The most characters in any other text, such as a path, a column's name or a label.
+const MAX_TEXT_CHARS: usize = 4096;
+/// The most bytes of an error message that are kept with a job.
+const MAX_MESSAGE_BYTES: usize = 1000;
+/// A submission has to fit in one etcd request, with the data record of `Source::SameAs` beside it.
+const MAX_SUBMISSION_BYTES: usize = 1 << 20;
+/// Far above the size of any real file, and low enough that sums of sizes cannot overflow.
+const MAX_FILE_BYTES: u64 = 1 << 46;
+const MAX_NONZEROS: u64 = 1 << 50;
+const REPLICAS: RangeInclusive<u8> = 2..=5;
+const MAX_RINGS: u32 = 4096;
+const MAX_LOCAL_PARTS: u32 = 1 << 20;
+/// The most objects that one read or one query may name.
+const MAX_OBJECTS_PER_REQUEST: usize = 1 << 17;
+
+impl Request {
+    /// Refuses a request in which any field that a client can set is out of bounds.
+    pub fn check(&self) -> Result<()> {
+        match self {
+            Self::Ask { question, .. } => question.check(),
+            Self::Read(ranges) => {
+                within("the number of ranges", ranges.len(), 0..=MAX_OBJECTS_PER_REQUEST)?;
+                ranges.iter().try_for_each(|(_, range)| check_byte_range(range.start, range.end))
+            }
+            Self::Write { object, .. } => check_size(object.bytes),
+            Self::Score(request) => {
+                within("the number of blocks", request.blocks.len(), 0..=MAX_OBJECTS_PER_REQUEST)?;
+                match request.work {
+                    // The node reserves memory for the rows and answers, and refuses if it has too little.
+                    ScoreWork::Queries { bytes, .. } => check_size(bytes),
+                    ScoreWork::SquaredNorms => Ok(()),
+                }
+            }
+            // The other requests are accepted from nodes only.
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Question {
+    /// Refuses a question in which any field is out of bounds.
+    pub fn check(&self) -> Result<()> {
+        match self {
+            Self::Place { bytes, replicas, .. } => {
+                check_size(*bytes)?;
+                within("--replicas", *replicas, REPLICAS)
+            }
+            Self::CheckSize { submission, sampled, upload_bytes } => {
+                submission.check()?;
+                let shape = sampled.shape(&submission.bounds);
+                within(
+                    "the estimate of non-zeros",
+                    shape.nonzeros.max(shape.rows),
+                    0..=MAX_NONZEROS,
+                )?;
+                check_size(*upload_bytes)
+            }
+            Self::Submit(submission) => submission.check(),
+            Self::Forget(node) => check_text("the node's name", node, MAX_TEXT_CHARS),
+            // The others hold only numbers that are looked up.
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Submission {
+    /// Refuses a submission in which any field is out of bounds. A client calls it too, before it
+    /// uploads anything.
+    pub fn check(&self) -> Result<()> {
+        check_name("the user's name", &self.user, MAX_USER_NAME_CHARS)?;
+        self.name.iter().try_for_each(|name| check_name("--name", name, MAX_JOB_NAME_CHARS))?;
+        within("--replicas", self.replicas, REPLICAS)?;
+        self.rings.map_or(Ok(()), |rings| within("--rings", rings, 1..=MAX_RINGS))?;
+        if self.stored_bytes() > MAX_SUBMISSION_BYTES {
+            return Err(Error::bad_input(
+                "the submission names too many files or labels; join the files, or use --shared",
+            ));
+        }
+        // Going through the JSON form covers every text, including those in fields added later.
+        check_all_texts("submission", &serde_json::to_value(self).map_err(Error::bad_input)?)?;
+        self.config.validate()?;
+        self.options.validate()?;
+        self.bounds.validate()?;
+        self.bounds.rows.map_or(Ok(()), |rows| within("--rows", rows, 0..=MAX_NONZEROS))?;
+        self.source.check()
+    }
+
+    /// The size of its record in etcd.
+    pub fn stored_bytes(&self) -> usize {
+        serde_json::to_vec(self).map_or(usize::MAX, |json| json.len())
+    }
+}
+
+impl Source {
+    fn check(&self) -> Result<()> {
+        match self {
+            Self::Uploaded(pieces) => pieces.iter().try_for_each(|(piece, object)| {
+                piece.range.map_or(Ok(()), |(start, end)| check_byte_range(start, end))?;
+                check_size(piece.bytes.max(object.bytes))
+            }),
+            Self::Shared(paths) | Self::Local { paths, .. } if paths.is_empty() => {
+                Err(Error::bad_input("the submission names no data"))
+            }
+            Self::Local { parts, .. } => within("--local-parts", *parts, 1..=MAX_LOCAL_PARTS),
+            Self::Shared(_) | Self::SameAs(_) => Ok(()),
+        }
+    }
+}
+
+/// Makes a message safe to store and to print: control characters are escaped, and the middle of
+/// a long message is left out.
+pub fn printable(message: &str) -> String {
+    let mut text = String::new();
+    for character in message.chars() {
+        match is_control(character) {
+            true => text.extend(character.escape_default()),
+            false => text.push(character),
+        }
+    }
+    if text.len() > MAX_MESSAGE_BYTES {
+        let start = text.floor_char_boundary(MAX_MESSAGE_BYTES / 2);
+        let end = text.ceil_char_boundary(text.len() - MAX_MESSAGE_BYTES / 2);
+        text.replace_range(start..end, " ... ");
+    }
+    text
+}
+
+/// Whether a terminal or a browser would act on the character, breaking a line or changing the
+/// direction of text, and not show it.
+fn is_control(character: char) -> bool {
+    character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+fn within<T: PartialOrd + Display>(what: &str, value: T, bounds: RangeInclusive<T>) -> Result<()> {
+    if bounds.contains(&value) {
+        return Ok(());
+    }
+    let (least, most) = bounds.into_inner();
+    Err(Error::bad_input(format!("{what} is {value}; it must be from {least} to {most}")))
+}
+
+fn check_size(bytes: u64) -> Result<()> {
+    within("a size in bytes", bytes, 0..=MAX_FILE_BYTES)
+}
+
+fn check_byte_range(start: u64, end: u64) -> Result<()> {
+    within("the end of a range", end, start..=MAX_FILE_BYTES)
+}
+
+fn check_name(what: &str, name: &str, most_chars: usize) -> Result<()> {
+    if name.trim().is_empty() {
+        return Err(Error::bad_input(format!("{what} is empty")));
+    }
+    check_text(what, name, most_chars)
+}
+
+fn check_text(what: &str, text: &str, most_chars: usize) -> Result<()> {
+    let length = text.chars().count();
+    let problem = if length > most_chars {
+        format!("{what} has {length} characters; it may have at most {most_chars}")
+    } else if text.chars().any(is_control) {
+        format!("{what} has a control character in it: `{}`", printable(text))
+    } else {
+        return Ok(());
+    };
+    Err(Error::bad_input(problem))
+}
+
+fn check_all_texts(field: &str, value: &Value) -> Result<()> {
+    let check = |text| check_text(&format!("a text in `{field}`"), text, MAX_TEXT_CHARS);
+    match value {
+        Value::String(text) => check(text),
+        Value::Array(items) => items.iter().try_for_each(|item| check_all_texts(field, item)),
+        Value::Object(fields) => fields
+            .iter()
+            .try_for_each(|(name, item)| check(name).and_then(|()| check_all_texts(name, item))),
+        Value::Null | Value::Bool(_) | Value::Number(_) => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_data::Piece;
+
+    use super::*;
+    use crate::Object;
+
+    fn submission() -> Submission {
+        Submission {
+            key: 0,
+            nonce: 0,
+            user: "Zoë".into(),
+            name: Some("週 1".into()),
+            config: Default::default(),
+            source: Source::Shared(vec!["/data".into()]),
+            options: Default::default(),
+            bounds: Default::default(),
+            rings: None,
+            replicas: 2,
+            keep_epochs: false,
+            parent: None,
+        }
+    }
+
+    #[test]
+    fn a_submission_with_any_one_bad_field_is_refused() {
+        fn upload(piece: Piece) -> Source {
+            Source::Uploaded(vec![(piece, Object::of(b"rows"))])
+        }
+        let changes: [fn(&mut Submission); 14] = [
+            |it| it.name = Some("x".repeat(101)),
+            |it| it.name = Some("two\nlines".into()),
+            |it| it.name = Some("\u{202e}reversed".into()),
+            |it| it.user = " ".into(),
+            |it| it.replicas = 200,
+            |it| it.bounds.rows = Some(u64::MAX),
+            |it| it.rings = Some(u32::MAX),
+            |it| it.config.label_weights.extend([("\u{1b}[2J".into(), 1.0)]),
+            |it| it.options.label_column = Some("x".repeat(5000)),
+            |it| it.source = Source::Shared(Vec::new()),
+            |it| it.source = Source::Shared(vec!["/data".into(); 200_000]),
+            |it| it.source = Source::Local { paths: vec!["/data".into()], parts: u32::MAX },
+            |it| it.source = upload(Piece::whole("part", u64::MAX)),
+            |it| it.source = upload(Piece { range: Some((2, 1)), ..Piece::whole("part", 4) }),
+        ];
+        assert_eq!(submission().check(), Ok(()));
+        for (index, change) in changes.into_iter().enumerate() {
+            let mut changed = submission();
+            change(&mut changed);
+            let question = Question::Submit(Box::new(changed));
+            let error = question.check().expect_err(&format!("change {index} is refused"));
+            assert_eq!(error.message, printable(&error.message));
+        }
+    }
+
+    #[test]
+    fn a_message_is_escaped_and_keeps_both_of_its_ends() {
+        assert_eq!(printable("a\nb\u{1b}[2Jé"), r"a\nb\u{1b}[2Jé");
+        let long = printable(&format!("file:7: {} is not a number", "é".repeat(100_000)));
+        assert!(long.starts_with("file:7: é") && long.ends_with("é is not a number"));
+        assert!(long.len() < 1010);
+    }
+}

@@ -1,0 +1,27 @@
+//! The state of a job that cannot move.
+
+use rotamax_protocol::JobState;
+use rotamax_sim::sleep;
+
+use crate::*;
+
+#[test]
+fn a_job_is_stalled_while_both_holders_of_some_of_its_data_are_down() {
+    tell(|| async {
+        let plan = JobPlan { epochs: 12, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::roomy(6), plan).await;
+        cluster.eventually("an epoch is committed", async || counter(job) > 0).await;
+        let block = records(job).unwrap().data.unwrap().example_blocks[0].digest;
+        let holders: Vec<usize> = disk::saved_copies(block).iter().map(|copy| copy.node).collect();
+        // Every node restarts, so that none still has the block in memory.
+        cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
+        cluster.others(&holders).into_iter().for_each(|node| cluster.boot(node));
+        sleep(seconds(20)).await;
+        let view = cluster.look(job).await.unwrap();
+        assert_eq!(view.state, JobState::Stalled, "{:?}", view.waiting_for);
+
+        holders.into_iter().for_each(|node| cluster.boot(node));
+        assert_finishes(&cluster, job).await;
+        assert_eq!(cluster.look(job).await.unwrap().state, JobState::Done);
+    });
+}
