@@ -32,6 +32,10 @@ The handler checks who raised the signal, so `kill -ABRT` blames nobody. The cou
 etcd, so it survives a job that crashes leaders. The limit is three, because the thread whose allocation fails
 need not belong to the job that took the memory.
 
+One wrong guess: the first version began a job's work while its submission was still on the way to etcd, as the
+leader does with everything else. On a busy machine the work crashed the leader first, the client submitted the job again,
+and each node crashed 68 times in 20 seconds with nothing counted. Work now waits for that one transaction.
+
 Not covered: the kernel's out-of-memory killer, which looks like `kill -9`, and an abort on a thread that works
 for no job. Both end the node as before.
 

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_base::Result;
 use rotamax_protocol::{
-    Answer, Durability, EpochTime, EpochView, Hello, NodeSpec, Object, Peer, Pin, Question, Report,
-    SavedBlock, Source, Span, StoredCopy, Submission, Timeouts,
+    Answer, Durability, EpochTime, EpochView, Hello, NodeSpec, Object, Order, Peer, Pin, Question,
+    Report, SavedBlock, Source, Span, StoredCopy, Submission, Timeouts,
     leader::{Action, Event, Leader},
     record::{DataRecord, JobKey, Key, Progress},
 };
@@ -166,4 +166,16 @@ fn a_job_whose_records_no_leader_could_read_back_is_refused() {
     assert_eq!(submit(1, 80_000), None);
     assert!(submit(2, 80_000).unwrap().contains("in etcd"));
     assert_eq!(submit(3, 10), None);
+}
+
+#[test]
+fn no_task_is_started_for_a_job_that_is_not_yet_in_etcd() {
+    let mut leader = leader_of_two(BTreeMap::new());
+    let mut starts_a_task = |event| {
+        leader.handle(Duration::ZERO, event);
+        let actions = leader.advance(Duration::ZERO);
+        actions.iter().any(|action| matches!(action, Action::Order(_, Order::Start(..))))
+    };
+    assert!(!starts_a_task(Event::Asked(0, Question::Submit(submission(1).into()))));
+    assert!(starts_a_task(Event::Confirmed));
 }

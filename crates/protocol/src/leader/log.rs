@@ -5,12 +5,12 @@
 //! removal) is held until a transaction made after it has been accepted. A deposed leader therefore
 //! goes on deciding for a moment, but none of it has any effect.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::Serialize;
 
 use super::Action;
-use crate::record::Key;
+use crate::{JobId, record::Key};
 
 /// Below etcd's default limits of 128 operations and 1.5 MiB.
 const MAX_WRITES: usize = 100;
@@ -29,6 +29,8 @@ enum Entry {
     Writes(Vec<Write>),
     Action(Action),
     Notice(String),
+    /// The job whose submission has just been written.
+    Submitted(JobId),
 }
 
 #[derive(Default)]
@@ -36,6 +38,7 @@ pub(super) struct Log {
     queue: VecDeque<Entry>,
     /// What waits for the transaction in flight, if there is one.
     in_flight: Option<Vec<Entry>>,
+    unrecorded_jobs: BTreeSet<JobId>,
     pub transactions: u64,
 }
 
@@ -59,6 +62,17 @@ impl Log {
     /// Logs a line once it is true.
     pub fn announce(&mut self, notice: String) {
         self.queue.push_back(Entry::Notice(notice));
+    }
+
+    /// Call it after writing a job's submission.
+    pub fn note_submitted(&mut self, job: JobId) {
+        self.unrecorded_jobs.insert(job);
+        self.queue.push_back(Entry::Submitted(job));
+    }
+
+    /// The jobs whose submissions etcd has not confirmed yet.
+    pub fn unrecorded_jobs(&self) -> &BTreeSet<JobId> {
+        &self.unrecorded_jobs
     }
 
     /// The next transaction, unless one is in flight or nothing needs one.
@@ -93,6 +107,7 @@ impl Log {
             match entry {
                 Entry::Action(action) => actions.push(action),
                 Entry::Notice(notice) => tracing::info!("{notice}"),
+                Entry::Submitted(job) => _ = self.unrecorded_jobs.remove(&job),
                 Entry::Writes(_) => unreachable!("writes do not wait"),
             }
         }

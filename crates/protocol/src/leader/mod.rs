@@ -139,7 +139,8 @@ impl Leader {
     pub fn handle(&mut self, now: Duration, event: Event) {
         self.cluster.now = now;
         self.stirred |= match &event {
-            Event::Reported(_, Report::Beat(_)) | Event::Confirmed => false,
+            Event::Reported(_, Report::Beat(_)) => false,
+            Event::Confirmed => !self.cluster.log.unrecorded_jobs().is_empty(),
             Event::Asked(_, question) => {
                 matches!(question, Question::Submit(_) | Question::Cancel(_) | Question::Delete(_))
             }
@@ -179,7 +180,13 @@ impl Leader {
 
     fn advance_jobs(&mut self, review_is_due: bool) {
         self.cluster.collect_copies(false);
-        self.for_each_job(Job::collect);
+        // A job's work begins only once the job is in etcd. Otherwise, if that work crashed this
+        // leader, the next would have no job to count the crash against, and would take it again.
+        self.for_each_job(|job, cluster| {
+            if !cluster.log.unrecorded_jobs().contains(&job.id) {
+                job.collect(cluster);
+            }
+        });
         self.admit_jobs();
         if review_is_due {
             self.refuse_sampled_jobs();

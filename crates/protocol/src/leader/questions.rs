@@ -170,6 +170,7 @@ impl Leader {
         writes.extend(job.data.as_ref().map(|data| put(job.key(JobKey::Data), data)));
         writes.extend(job.parent.as_ref().map(|parent| put(job.key(JobKey::Parent), parent)));
         self.cluster.log.atomically(writes);
+        self.cluster.log.note_submitted(job.id);
         self.cluster
             .log
             .announce(format!("job {} was submitted by {}", job.id, job.submission.user));
