@@ -5,8 +5,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use rotamax_algorithm::{ClassWeight, Config};
 use rotamax_base::{Error, Result};
-use rotamax_schedule::{ClassWeight, Config};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Job options (these decide the bits)")]

@@ -2,8 +2,8 @@
 
 use std::num::NonZero;
 
+use rotamax_algorithm::Kernel;
 use rotamax_base::ByteSize;
-use rotamax_schedule::Kernel;
 use rotamax_train::Machine;
 
 #[derive(clap::Args)]

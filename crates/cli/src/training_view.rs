@@ -6,9 +6,9 @@ use std::{
 };
 
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressState, ProgressStyle};
+use rotamax_algorithm::Shape;
 use rotamax_base::Result;
 use rotamax_data::Step;
-use rotamax_schedule::Shape;
 use rotamax_train::{EpochReport, Event};
 
 const INGEST_TICKS: f64 = 1000.0;

@@ -8,10 +8,10 @@ use std::{
     process::{Command, Stdio},
 };
 
+use rotamax_algorithm::{ClassBlock, Config, Layout};
 use rotamax_base::Buffer;
 use rotamax_data::{IngestOptions, ingest};
 use rotamax_model::ModelWriter;
-use rotamax_schedule::{ClassBlock, Config, Layout};
 use tempfile::TempDir;
 
 /// A folder with two models that were written by hand, so that no recipe can change their answers.

@@ -3,9 +3,9 @@
 use std::{path::Path, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
+use rotamax_algorithm::{ClassBlock, Layout, fingerprint};
 use rotamax_base::{Error, Result};
 use rotamax_model::{Manifest, ModelWriter};
-use rotamax_schedule::{ClassBlock, Layout, fingerprint};
 
 use crate::{Model, normalizers::read_normalizers};
 

@@ -2,9 +2,9 @@
 
 use std::{ops::Range, sync::Mutex, time::Duration};
 
+use rotamax_algorithm::Normalizer;
 use rotamax_base::{Error, Result};
 use rotamax_protocol::{Answer, Located, Question, Span};
-use rotamax_schedule::Normalizer;
 
 use crate::{
     client::{ASK_LIMIT, unexpected},

@@ -3,12 +3,12 @@
 use std::{sync::Mutex, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use rotamax_algorithm::Config;
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
 use rotamax_data::{Bounds, LeastSize, ReadOptions, locate_error};
 use rotamax_protocol::{
     Answer, Destination, JobView, Object, Peer, Pin, Question, Request, Source, Submission,
 };
-use rotamax_schedule::Config;
 
 use crate::{
     Client, Input, ModelName,

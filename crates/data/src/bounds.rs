@@ -5,8 +5,8 @@
 //! summary of all the rows, and the rows are searched only if that comparison fails.
 
 use foldhash::{HashMap, HashSet};
+use rotamax_algorithm::Shape;
 use rotamax_base::{Error, Result};
-use rotamax_schedule::Shape;
 use serde::{Deserialize, Serialize};
 
 use crate::{

@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 
 use foldhash::HashMap;
+use rotamax_algorithm::{ClassStats, Column, DataStats, MAX_EXAMPLE_BLOCKS, Shape};
 use rotamax_base::{Digest, Error, Hasher, Result};
-use rotamax_schedule::{ClassStats, Column, DataStats, MAX_EXAMPLE_BLOCKS, Shape};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -308,7 +308,7 @@ fn label_order(label: &str) -> (bool, i128) {
 
 /// scikit-learn's smoothed form.
 fn idf(rows: u64, rows_with_feature: u64) -> f32 {
-    (rotamax_math::ln((rows as f64 + 1.0) / (rows_with_feature as f64 + 1.0)) + 1.0) as f32
+    (rotamax_kernel::ln((rows as f64 + 1.0) / (rows_with_feature as f64 + 1.0)) + 1.0) as f32
 }
 
 /// Names a data set, given the digests of its catalogue and of its example blocks in order.

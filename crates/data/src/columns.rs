@@ -6,7 +6,7 @@
 use std::f64::consts::SQRT_2;
 
 use foldhash::HashMap;
-use rotamax_schedule::Column;
+use rotamax_algorithm::Column;
 
 use crate::{Summary, rescaler::Rescaler, sample::SampledRow};
 

@@ -9,9 +9,9 @@
 //! Compressed files and Parquet cannot be entered at a random byte, so they count as empty.
 
 use foldhash::{HashMap, HashSet};
+use rotamax_algorithm::Shape;
 use rotamax_base::Result;
-use rotamax_math::mix;
-use rotamax_schedule::Shape;
+use rotamax_kernel::mix;
 use serde::{Deserialize, Serialize};
 
 use crate::{

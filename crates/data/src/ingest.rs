@@ -9,8 +9,8 @@ use std::{
 };
 
 use rayon::prelude::*;
+use rotamax_algorithm::ExampleBlock;
 use rotamax_base::{Buffer, ByteSize, Digest, Error, Result};
-use rotamax_schedule::ExampleBlock;
 
 use crate::{
     Bounds, Catalogue, CsrRows, Parser, Piece, ReadOptions, Summary, assemble,

@@ -1,6 +1,6 @@
 //! Turns rows into what example blocks hold, where some columns are out of scale.
 
-use rotamax_schedule::Column;
+use rotamax_algorithm::Column;
 
 use crate::key_map::KeyMap;
 

@@ -113,7 +113,7 @@ impl TryFrom<Stored> for Sample {
 
 #[cfg(test)]
 mod tests {
-    use rotamax_math::mix;
+    use rotamax_kernel::mix;
 
     use super::*;
 

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
+use rotamax_algorithm::{ExampleBlock, ExampleBlockBuilder, example_block_of, shuffle_key};
 use rotamax_base::{Error, Result};
-use rotamax_schedule::{ExampleBlock, ExampleBlockBuilder, example_block_of, shuffle_key};
 
 use crate::{
     Catalogue,

@@ -14,7 +14,7 @@ use std::{
 
 use rayon::prelude::*;
 use rotamax_base::{Error, Result};
-use rotamax_math::mix;
+use rotamax_kernel::mix;
 
 const SIBLINGS: u64 = 8;
 const OWN_WORDS: u64 = 24;
@@ -52,7 +52,7 @@ impl Synth {
             return Err(Error::bad_input("it takes at least a row, a feature and two classes"));
         }
         let features = u64::from(spec.features);
-        let idf = |rank| rotamax_math::ln(2.0 + rank as f64).min(7.0) as f32 + 1.0;
+        let idf = |rank| rotamax_kernel::ln(2.0 + rank as f64).min(7.0) as f32 + 1.0;
         Ok(Self {
             spec: Spec { nonzeros: spec.nonzeros.min(spec.features), ..spec },
             idf_by_rank: (0..features.min(2048)).map(idf).collect(),

@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeMap, path::Path};
 
+use rotamax_algorithm::{Config, Schedule};
 use rotamax_base::{Error, Result};
 use rotamax_data::Format;
-use rotamax_schedule::{Config, Schedule};
 use serde::{Deserialize, Serialize};
 
 use crate::{Answer, Answers, Batches, Scorer};
@@ -34,7 +34,7 @@ pub fn evaluate(model: &dyn Scorer, data: &[impl AsRef<Path>], format: Format) -
         evaluation.add(answer);
     }
     // The penalty is the same in every recipe, so a model from another one can be evaluated.
-    let config = Config { recipe: rotamax_schedule::RECIPE, ..model.provenance().config.clone() };
+    let config = Config { recipe: rotamax_algorithm::RECIPE, ..model.provenance().config.clone() };
     let strength = Schedule::new(&config, model.catalogue().stats())?.penalty();
     evaluation.finish(strength * model.squared_norm()? / 2.0)
 }

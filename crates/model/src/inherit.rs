@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
+use rotamax_algorithm::{ClassBlock, Layout};
 use rotamax_base::{Error, Result};
 use rotamax_data::Catalogue;
-use rotamax_schedule::{ClassBlock, Layout};
 
 use crate::Weights;
 

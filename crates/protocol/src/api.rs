@@ -5,9 +5,9 @@
 
 use std::ops::Range;
 
+use rotamax_algorithm::{Config, Shape};
 use rotamax_base::{Digest, Error};
 use rotamax_data::{Bounds, LeastSize, Piece, ReadOptions};
-use rotamax_schedule::{Config, Shape};
 use serde::{Deserialize, Serialize};
 
 use crate::{Destination, JobId, Located, Meters, NodeName, NodeSpec, Object, Span, Term, Ticket};

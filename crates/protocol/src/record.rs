@@ -4,8 +4,8 @@
 
 use std::{collections::VecDeque, fmt, ops::Range, str::FromStr};
 
+use rotamax_algorithm::{Layout, Shape};
 use rotamax_base::{Digest, Error};
-use rotamax_schedule::{Layout, Shape};
 use serde::{Deserialize, Serialize};
 
 use crate::{JobId, NodeName, Object, SavedBlock, Span, Ticket};

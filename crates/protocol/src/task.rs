@@ -5,9 +5,9 @@
 
 use std::{ops::Range, sync::Arc};
 
+use rotamax_algorithm::{Config, Layout, LossSum, Shape};
 use rotamax_base::{Digest, Error};
 use rotamax_data::{Bounds, LeastSize, Part, Piece, ReadOptions};
-use rotamax_schedule::{Config, Layout, LossSum, Shape};
 use serde::{Deserialize, Serialize};
 
 use crate::{Destination, Durability, JobId, Located, NodeName, Object, Peer, Ticket};

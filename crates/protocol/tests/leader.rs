@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use rotamax_algorithm::{Config, Shape};
 use rotamax_base::Result;
 use rotamax_protocol::{
     Answer, Durability, EpochTime, EpochView, Hello, NodeSpec, Object, Order, Peer, Pin, Question,
@@ -9,7 +10,6 @@ use rotamax_protocol::{
     leader::{Action, Event, Leader},
     record::{DataRecord, JobKey, Key, Progress},
 };
-use rotamax_schedule::{Config, Shape};
 use serde::Serialize;
 
 /// It stands for every object of the job, and both nodes have it.

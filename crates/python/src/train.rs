@@ -3,9 +3,9 @@
 use std::{num::NonZero, path::PathBuf, sync::OnceLock};
 
 use pyo3::prelude::*;
+use rotamax_algorithm::Config;
 use rotamax_base::Result;
 use rotamax_data::ReadOptions;
-use rotamax_schedule::Config;
 use rotamax_train::{Event, Machine, Options};
 use serde::Deserialize;
 use serde_json::{Map, Value};

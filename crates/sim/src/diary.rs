@@ -67,7 +67,7 @@ pub fn close(simulated: Duration) -> Run {
 }
 
 pub fn trace(value: u64) {
-    RUN.with_borrow_mut(|run| run.trace = rotamax_math::mix(run.trace ^ value));
+    RUN.with_borrow_mut(|run| run.trace = rotamax_kernel::mix(run.trace ^ value));
 }
 
 pub fn count(what: &'static str) {

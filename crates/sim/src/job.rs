@@ -2,16 +2,16 @@
 
 use std::{fmt::Write, rc::Rc};
 
+use rotamax_algorithm::{ClassBlock, Config, ExampleBlock, Schedule};
 use rotamax_base::{Buffer, Digest, Result};
 use rotamax_client::{Input, NewJob};
 use rotamax_data::{Catalogue, Parser, Piece, ReadOptions, assemble, scatter};
-use rotamax_math::mix;
+use rotamax_kernel::mix;
 use rotamax_model::{Inheritance, Partial, Query, score};
 use rotamax_protocol::{
     Object,
     plan::{Footprint, Measured, Needs},
 };
-use rotamax_schedule::{ClassBlock, Config, ExampleBlock, Schedule};
 use rotamax_train::{State, reference};
 
 use crate::promises;

@@ -7,17 +7,17 @@ thread_local! {
 }
 
 pub fn reset(seed: u64) {
-    STATE.set(rotamax_math::mix(seed));
+    STATE.set(rotamax_kernel::mix(seed));
 }
 
 pub fn bits() -> u64 {
     STATE.set(STATE.get().wrapping_add(0x9e37_79b9_7f4a_7c15));
-    rotamax_math::mix(STATE.get())
+    rotamax_kernel::mix(STATE.get())
 }
 
 /// A toss that leaves every later draw as it would have been.
 pub fn aside() -> bool {
-    rotamax_math::mix(!STATE.get()).is_multiple_of(2)
+    rotamax_kernel::mix(!STATE.get()).is_multiple_of(2)
 }
 
 pub fn below(count: usize) -> usize {

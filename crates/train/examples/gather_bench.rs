@@ -9,10 +9,10 @@ use std::{hint::black_box, path::PathBuf, time::Instant};
 
 use multiversion::multiversion;
 use rayon::prelude::*;
+use rotamax_algorithm::{Config, Layout};
 use rotamax_base::{Buffer, Result};
 use rotamax_data::{IngestOptions, ingest};
-use rotamax_math::FeatureNumber;
-use rotamax_schedule::{Config, Layout};
+use rotamax_kernel::FeatureNumber;
 use rotamax_train::{Event, Machine, Options, Source, train};
 
 /// Every row's non-zeros, end to end in the order of the shuffle.

@@ -8,7 +8,7 @@
 use rayon::prelude::*;
 use rotamax_base::Result;
 use rotamax_data::{IngestOptions, RowReader, ingest};
-use rotamax_math::hash_words;
+use rotamax_kernel::hash_words;
 
 const C: f32 = 30.0;
 const EPOCHS: usize = 10;

@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 
 use bytemuck::cast_slice;
 use parking_lot::Mutex;
+use rotamax_algorithm::{ClassBlock, Kernel, Schedule};
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_data::{Dataset, Format, ReadOptions};
-use rotamax_math::hash_words;
+use rotamax_kernel::hash_words;
 use rotamax_model::{Folder, Manifest};
-use rotamax_schedule::{ClassBlock, Kernel, Schedule};
 use serde::Serialize;
 
 use crate::{

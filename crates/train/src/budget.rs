@@ -2,9 +2,9 @@
 
 use std::path::Path;
 
+use rotamax_algorithm::{Config, Layout, Normalizer, Tally};
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_data::{Bounds, Dataset, Spill};
-use rotamax_schedule::{Config, Layout, Normalizer, Tally};
 
 use crate::parent::Parent;
 

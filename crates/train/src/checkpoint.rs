@@ -18,9 +18,9 @@ use std::{
 use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use rotamax_algorithm::{Config, Normalizer};
 use rotamax_base::{Buffer, Digest, Error, Result};
 use rotamax_data::Dataset;
-use rotamax_schedule::{Config, Normalizer};
 use serde::{Deserialize, Serialize};
 
 use crate::{EpochReport, at};

@@ -7,9 +7,9 @@ use std::{
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use rotamax_algorithm::{ClassBlock, LossSum, Normalizer, Schedule, Tally};
 use rotamax_base::{Buffer, Result};
 use rotamax_data::Dataset;
-use rotamax_schedule::{ClassBlock, LossSum, Normalizer, Schedule, Tally};
 
 use crate::{
     Event, Progress,

@@ -6,9 +6,9 @@ use std::{
     time::Instant,
 };
 
+use rotamax_algorithm::{Config, Kernel, Schedule};
 use rotamax_base::{Buffer, Result};
 use rotamax_data::{Bounds, CsrRows, Dataset, IngestOptions, ReadOptions, ingest, ingest_rows};
-use rotamax_schedule::{Config, Kernel, Schedule};
 
 use crate::{
     EpochReport, Event, Options, Progress, Report, at,

@@ -5,10 +5,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use rotamax_algorithm::{Kernel, Layout};
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_data::{Bounds, ReadOptions, Step};
 use rotamax_model::{Metrics, ModelWriter};
-use rotamax_schedule::{Kernel, Layout};
 use serde::{Deserialize, Serialize};
 
 /// How much of this machine to use. None of it changes the bits.

@@ -4,10 +4,10 @@ use std::{path::PathBuf, time::Instant};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use rotamax_algorithm::{ClassBlock, Config, Normalizer, Schedule, fingerprint};
 use rotamax_base::{Digest, Result};
 use rotamax_data::Dataset;
 use rotamax_model::{ModelWriter, squared_norm};
-use rotamax_schedule::{ClassBlock, Config, Normalizer, Schedule, fingerprint};
 
 use crate::{
     EpochReport, Options,

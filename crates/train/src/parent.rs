@@ -2,10 +2,10 @@
 
 use std::path::Path;
 
+use rotamax_algorithm::{ClassBlock, Schedule};
 use rotamax_base::{Buffer, Digest, Error, Result};
 use rotamax_data::Catalogue;
 use rotamax_model::{Folder, Inheritance, Shard};
-use rotamax_schedule::{ClassBlock, Schedule};
 
 pub(crate) struct Parent {
     folder: Folder,

@@ -4,10 +4,10 @@
 
 use std::borrow::Borrow;
 
-use rotamax_base::{Digest, Result};
-use rotamax_schedule::{
+use rotamax_algorithm::{
     ClassBlock, ExampleBlock, LossSum, Normalizer, Schedule, Tally, fingerprint,
 };
+use rotamax_base::{Digest, Result};
 
 /// A job at the end of an epoch.
 pub struct State {

@@ -11,8 +11,8 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rotamax_algorithm::{ClassBlock, Layout};
 use rotamax_base::{Buffer, Result};
-use rotamax_schedule::{ClassBlock, Layout};
 
 use crate::at;
 

@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 
 use parking_lot::Mutex;
+use rotamax_algorithm::ClassBlock;
 use rotamax_base::{Error, Result};
 use rotamax_data::{Catalogue, Format};
 use rotamax_model::{
     Answer, Batch, Batches, EVALUATED_TOP, Evaluation, Metrics, Partial, row_bytes, score,
 };
-use rotamax_schedule::ClassBlock;
 
 /// Threads take turns at a batch, so there should be many.
 const BATCH_BYTES: usize = 128 << 10;
@@ -40,7 +40,7 @@ impl Validation {
 
     pub fn score(&self, block: &ClassBlock) {
         // Laps end together, so each starts at another batch, or they would queue for the first.
-        let first = rotamax_math::mix(block.index().into()) as usize % self.batches.len();
+        let first = rotamax_kernel::mix(block.index().into()) as usize % self.batches.len();
         for (batch, partials) in self.batches[first..].iter().chain(&self.batches[..first]) {
             score(block, &batch.queries, &mut partials.lock());
         }

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use rotamax_algorithm::{ClassBlock, Schedule};
 use rotamax_base::{Buffer, Error};
 use rotamax_data::Catalogue;
 use rotamax_model::Inheritance;
 use rotamax_protocol::{Failure, Inherit, SavedBlock, Ticket};
-use rotamax_schedule::{ClassBlock, Schedule};
 
 use crate::{Node, memory::Lease};
 

@@ -7,10 +7,10 @@
 
 use std::{ops::Range, sync::Arc};
 
+use rotamax_algorithm::ClassBlock;
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_host::Connection;
 use rotamax_protocol::{Failure, Lap, NodeName, Report, Request, SavedBlock, Stamp, Ticket};
-use rotamax_schedule::ClassBlock;
 use tokio::sync::oneshot;
 
 use crate::{

@@ -5,12 +5,12 @@ use std::{
     sync::{Arc, Mutex},
 };
 
+use rotamax_algorithm::ExampleBlock;
 use rotamax_base::{ByteSize, Digest, Error};
 use rotamax_protocol::{
     Failure,
     plan::{seat_budget_bytes, task_budget_bytes},
 };
-use rotamax_schedule::ExampleBlock;
 use tokio::sync::Notify;
 
 /// An example block in memory. It outlives its seat until the memory is needed, so that a ring

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use futures::{StreamExt, TryStreamExt, stream};
+use rotamax_algorithm::{LossSum, Tally};
 use rotamax_protocol::{Failure, Merge, Outcome, Ticket};
-use rotamax_schedule::{LossSum, Tally};
 
 use crate::{Node, sections, transfer::staggered};
 

@@ -2,8 +2,8 @@
 
 use std::{sync::Mutex, time::Duration};
 
+use rotamax_algorithm::{ClassBlock, ExampleBlock};
 use rotamax_protocol::{Meters, Rate};
-use rotamax_schedule::{ClassBlock, ExampleBlock};
 
 use crate::Node;
 

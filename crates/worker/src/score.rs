@@ -6,11 +6,11 @@
 
 use std::sync::Arc;
 
+use rotamax_algorithm::PackedHeader;
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_host::Connection;
 use rotamax_model::{Partial, Query, Selection, packed_squared_norm, row_bytes};
 use rotamax_protocol::{Object, ScoreRequest, ScoreWork, Scores, plan::side_bytes};
-use rotamax_schedule::PackedHeader;
 
 use crate::{Node, memory::Lease, store::Reader};
 

@@ -11,10 +11,10 @@ use std::{
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use rotamax_algorithm::{ClassBlock, DataStats, ExampleBlock, Normalizer, Schedule, Tally};
 use rotamax_base::{Buffer, Error, Result, Sabotage};
 use rotamax_host::Spawned;
 use rotamax_protocol::{Failure, JobId, Located, Open, Peer, Span, Spent, Ticket, plan::Footprint};
-use rotamax_schedule::{ClassBlock, DataStats, ExampleBlock, Normalizer, Schedule, Tally};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::{

@@ -3,9 +3,9 @@
 
 use std::sync::Arc;
 
+use rotamax_algorithm::{DataStats, ExampleBlock, Schedule, Tally};
 use rotamax_base::{Buffer, Error};
 use rotamax_protocol::{Failure, Trial};
-use rotamax_schedule::{DataStats, ExampleBlock, Schedule, Tally};
 
 use crate::{Node, meters};
 

@@ -1,9 +1,9 @@
 use std::path::{Path, PathBuf};
 
+use rotamax_algorithm::Layout;
 use rotamax_base::Result;
 use rotamax_client::ModelName;
 use rotamax_model::{ModelWriter, Provenance};
-use rotamax_schedule::Layout;
 use serde_json::json;
 
 use crate::{Global, job_view::progress_bar};

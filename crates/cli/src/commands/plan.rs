@@ -1,5 +1,6 @@
 use std::fmt;
 
+use rotamax_algorithm::{Layout, Shape};
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_net::BitRate;
 use rotamax_protocol::{
@@ -9,7 +10,6 @@ use rotamax_protocol::{
         USUAL_PACKED_SHARE, Verdict, admit, process_bytes, strand_length,
     },
 };
-use rotamax_schedule::{Layout, Shape};
 use serde::Serialize;
 
 use super::submit::RoomArgs;

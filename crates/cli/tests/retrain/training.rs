@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs, path::PathBuf, thread, time::Duration};
 
-use rotamax_schedule::PackedHeader;
+use rotamax_algorithm::PackedHeader;
 use serde_json::Value;
 
 use crate::harness::{Cluster, MEDIUM, TINY, assert_same_files, eventually, files_under};

@@ -41,7 +41,7 @@ fn only_the_words_that_are_kept_count_towards_the_bound() {
 }
 
 /// The sampled shape of one file, which must not pass its true shape, and that true shape.
-fn sampled_and_true(name: &str, text: &str) -> [rotamax_schedule::Shape; 2] {
+fn sampled_and_true(name: &str, text: &str) -> [rotamax_algorithm::Shape; 2] {
     let folder = Folder::new();
     let path = folder.write(name, text);
     let pieces = cut_pieces(&list_parts(&[&path]).unwrap(), 300_000);

@@ -97,7 +97,7 @@ impl Pairs {
 
 #[cfg(test)]
 mod tests {
-    use rotamax_math::hash_words;
+    use rotamax_kernel::hash_words;
 
     use super::*;
 

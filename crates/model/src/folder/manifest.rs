@@ -1,8 +1,8 @@
 //! What a model is, and what it was made from. It holds no times or host names, so the same job
 //! writes the same bytes anywhere.
 
+use rotamax_algorithm::{Config, Layout, Shape, fingerprint};
 use rotamax_base::{Digest, Error, Result};
-use rotamax_schedule::{Config, Layout, Shape, fingerprint};
 use serde::{Deserialize, Serialize};
 
 pub(super) const FORMAT: u32 = 1;
@@ -33,7 +33,7 @@ pub struct Manifest {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BlockEntry {
-    /// Of the dense block, as [`rotamax_schedule::ClassBlock::digest`] defines it.
+    /// Of the dense block, as [`rotamax_algorithm::ClassBlock::digest`] defines it.
     pub digest: Digest,
     /// The features whose weights are not all zero.
     pub stored_rows: u32,
@@ -67,7 +67,7 @@ impl Manifest {
 
     fn is_sound(&self) -> bool {
         let digests: Vec<_> = self.class_blocks.iter().map(|block| block.digest).collect();
-        (1..=rotamax_math::MAX_WIDTH as u32).contains(&self.block_width)
+        (1..=rotamax_kernel::MAX_WIDTH as u32).contains(&self.block_width)
             && self.class_blocks.len() == self.layout().class_blocks as usize
             && self.class_blocks.iter().all(|block| block.stored_rows <= self.shape.features)
             && fingerprint(&digests) == self.provenance.fingerprint

@@ -8,8 +8,8 @@ use std::{
 };
 
 use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
+use rotamax_algorithm::{Normalizer, Shape};
 use rotamax_base::{Error, Result};
-use rotamax_schedule::{Normalizer, Shape};
 use safetensors::Dtype;
 
 use super::{at, staging::NewFile, tensors};

@@ -7,9 +7,9 @@ use std::{
 };
 
 use rayon::prelude::*;
+use rotamax_algorithm::{ClassBlock, Layout};
 use rotamax_base::{Buffer, Digest, Error, Hasher, Result};
 use rotamax_data::Catalogue;
-use rotamax_schedule::{ClassBlock, Layout};
 
 use super::{
     CATALOGUE, CHECKSUMS, MANIFEST, Manifest, NormalizerReader, Shard, at, checksums::Checksums,

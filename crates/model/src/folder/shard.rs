@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use bytemuck::cast_slice;
+use rotamax_algorithm::{ClassBlock, Layout};
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_schedule::{ClassBlock, Layout};
 use safetensors::Dtype;
 
 use super::{staging::NewFile, tensors};

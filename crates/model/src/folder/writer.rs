@@ -6,9 +6,9 @@ use std::{
 };
 
 use bytemuck::cast_slice;
+use rotamax_algorithm::{ClassBlock, Config, Layout, Schedule, fingerprint};
 use rotamax_base::{Digest, Error, Result};
 use rotamax_data::Catalogue;
-use rotamax_schedule::{ClassBlock, Config, Layout, Schedule, fingerprint};
 use safetensors::Dtype;
 
 use super::{

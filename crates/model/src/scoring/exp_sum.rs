@@ -5,7 +5,7 @@
 //! exactly to its own band's integer. Only the highest band and the one below it are kept: a
 //! lower one is dropped whenever it comes, and each of its terms is under e^−32 of the total.
 
-use rotamax_math::{exp, ln};
+use rotamax_kernel::{exp, ln};
 use serde::{Deserialize, Serialize};
 
 const BAND: f64 = 32.0;

@@ -9,7 +9,7 @@ mod partial;
 mod weights;
 
 use pulp::{Simd, WithSimd};
-use rotamax_math::{MAX_WIDTH, fast_exp, prefetch};
+use rotamax_kernel::{MAX_WIDTH, fast_exp, prefetch};
 use serde::{Deserialize, Serialize};
 
 pub use self::{

@@ -6,8 +6,8 @@
 use std::ops::Range;
 
 use bytemuck::cast_slice_mut;
+use rotamax_algorithm::{GROUP_FEATURES, PackedGroup, PackedHeader};
 use rotamax_base::Result;
-use rotamax_schedule::{GROUP_FEATURES, PackedGroup, PackedHeader};
 
 use super::{Partial, Query, Weights, score, weights::add_squares};
 

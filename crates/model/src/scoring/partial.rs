@@ -54,7 +54,7 @@ impl Partial {
     pub fn probability(&self, scored: Scored) -> f64 {
         // `exp` stops falling at −700.
         let log_share = self.sum.log_share(scored.score);
-        if log_share > -700.0 { rotamax_math::exp(log_share) } else { 0.0 }
+        if log_share > -700.0 { rotamax_kernel::exp(log_share) } else { 0.0 }
     }
 
     /// `−ln p` of the query's true class, if it has one.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rotamax_schedule::ClassBlock;
+use rotamax_algorithm::ClassBlock;
 
 /// One class block between laps.
 pub trait Weights {

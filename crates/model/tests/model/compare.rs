@@ -1,11 +1,11 @@
 use std::{fs, path::PathBuf};
 
+use rotamax_algorithm::Config;
 use rotamax_data::Format;
 use rotamax_model::{
     compare::{Comparison, Input, compare},
     evaluate,
 };
-use rotamax_schedule::Config;
 
 use crate::fixture::Fixture;
 

@@ -3,11 +3,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use rotamax_algorithm::{ClassBlock, Config, Schedule};
 use rotamax_base::{Buffer, Result};
 use rotamax_data::{Dataset, IngestOptions, ingest};
-use rotamax_math::hash_words;
+use rotamax_kernel::hash_words;
 use rotamax_model::{LocalModel, Manifest, ModelWriter};
-use rotamax_schedule::{ClassBlock, Config, Schedule};
 use tempfile::TempDir;
 
 pub const EPOCHS: u32 = 2;

@@ -6,9 +6,9 @@ use std::{
 };
 
 use bytemuck::cast_slice;
+use rotamax_algorithm::fingerprint;
 use rotamax_base::{Buffer, ErrorKind};
 use rotamax_model::Folder;
-use rotamax_schedule::fingerprint;
 
 use crate::fixture::{EPOCHS, Fixture};
 

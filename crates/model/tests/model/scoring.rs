@@ -1,13 +1,13 @@
 use std::fs;
 
 use proptest::prelude::*;
+use rotamax_algorithm::Config;
 use rotamax_base::{ByteSize, ErrorKind};
 use rotamax_data::Format;
 use rotamax_model::{
     LocalModel, Partial, Query, ReadAt, Scorer, Selection, evaluate, packed_squared_norm, score,
     squared_norm,
 };
-use rotamax_schedule::Config;
 
 use crate::fixture::Fixture;
 
@@ -51,7 +51,7 @@ proptest! {
         let from_folder = fixture.model().score(&queries, top).unwrap();
 
         let mut blocks = fixture.blocks.clone();
-        blocks.sort_by_key(|block| rotamax_math::hash_words(&[order, block.index().into()]));
+        blocks.sort_by_key(|block| rotamax_kernel::hash_words(&[order, block.index().into()]));
         let empty = vec![Partial::new(top); queries.len()];
         let (mut dense, mut merged) = (empty.clone(), empty.clone());
         for block in blocks {

@@ -1,8 +1,8 @@
 //! A bound on what the jobs keep in etcd. Every new leader must read all of it before it can lead,
 //! and only a leader can delete any, so too much would stop the cluster for good.
 
+use rotamax_algorithm::Layout;
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_schedule::Layout;
 
 use super::{Leader, job::Job};
 use crate::Submission;

@@ -134,7 +134,7 @@ impl Cluster {
         let followers = usize::from(chosen.first() == Some(near));
         let takes_turn =
             |name: &NodeName| sound(&self.members[name]) && abroad(&self.members[name]);
-        if rotamax_math::mix(turn as u64) % 2 == 1
+        if rotamax_kernel::mix(turn as u64) % 2 == 1
             && chosen.get(followers + 1).is_some_and(takes_turn)
         {
             chosen.swap(followers, followers + 1);

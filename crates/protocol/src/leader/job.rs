@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use rotamax_algorithm::{Layout, Shape};
 use rotamax_base::Error;
-use rotamax_schedule::{Layout, Shape};
 
 use super::{
     cluster::Cluster,

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use rotamax_schedule::{Layout, LossSum, Normalizer, Tally};
+use rotamax_algorithm::{Layout, LossSum, Normalizer, Tally};
 
 use super::{
     cluster::Cluster,

@@ -1,7 +1,7 @@
 //! Answering clients.
 
+use rotamax_algorithm::Layout;
 use rotamax_base::{ByteSize, Digest, Error, Result};
-use rotamax_schedule::Layout;
 
 use super::{Leader, history::Committed, job::Job, log::put, upkeep::UPLOAD_LEASE};
 use crate::{
@@ -107,7 +107,7 @@ impl Leader {
         }
         cluster.uploads.insert(upload, cluster.now + UPLOAD_LEASE);
         let mut places = Vec::new();
-        let first = rotamax_math::mix(cluster.next_turn() as u64) as u32 as usize;
+        let first = rotamax_kernel::mix(cluster.next_turn() as u64) as u32 as usize;
         for index in 0..count.min(MAX_PLACES) as usize {
             let near = cluster.circle.get((first + index) % cluster.circle.len().max(1)).cloned();
             let to =

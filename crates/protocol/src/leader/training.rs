@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use rotamax_algorithm::{Config, fingerprint};
 use rotamax_base::{Error, Result};
-use rotamax_schedule::{Config, fingerprint};
 
 use super::{
     cluster::Cluster,

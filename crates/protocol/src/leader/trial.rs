@@ -79,7 +79,7 @@ impl Training {
         // Far apart, so that no holder is asked by all.
         let blocks = &self.data.example_blocks;
         let example_block =
-            blocks[(rotamax_math::mix(index as u64) % blocks.len() as u64) as usize];
+            blocks[(rotamax_kernel::mix(index as u64) % blocks.len() as u64) as usize];
         let memory_bytes = self.footprint.least_seat_bytes();
         let trial = Trial {
             config: self.config.clone(),

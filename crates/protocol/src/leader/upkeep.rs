@@ -107,7 +107,7 @@ impl Cluster {
             let mut candidates = self.candidates(&holder, object.bytes, 4, taken);
             // One that has been short for long may be out of its usual partners' reach.
             if short_for > 2 * self.timeouts.grace() && !candidates.is_empty() {
-                let turn = rotamax_math::mix(self.next_turn() as u64) as usize % candidates.len();
+                let turn = rotamax_kernel::mix(self.next_turn() as u64) as usize % candidates.len();
                 candidates.rotate_left(turn);
             }
             let free =

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rotamax_algorithm::Layout;
 use rotamax_base::{Error, Result};
-use rotamax_schedule::Layout;
 
 use super::{
     Leader, cluster::Cluster, history::History, job::Job, members::Member, pace::Horizon,

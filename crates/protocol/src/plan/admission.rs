@@ -112,7 +112,7 @@ pub fn admit(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
 
 #[cfg(test)]
 mod tests {
-    use rotamax_schedule::{Config, Layout, Shape};
+    use rotamax_algorithm::{Config, Layout, Shape};
 
     use super::*;
 

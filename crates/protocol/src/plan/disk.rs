@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use rotamax_algorithm::{Normalizer, Tally};
 use rotamax_base::Sabotage;
-use rotamax_schedule::{Normalizer, Tally};
 use serde::{Deserialize, Serialize};
 
 use super::{Footprint, Needs, braid::MAX_STRANDS, seat_budget_bytes};

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rotamax_schedule::{Layout, Normalizer, Tally};
+use rotamax_algorithm::{Layout, Normalizer, Tally};
 
 /// What a node keeps for the process itself, unless it is very small or very large.
 const PROCESS_BYTES: u64 = 32 << 20;

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, ops::Range};
 
-use rotamax_schedule::{Normalizer, Tally};
+use rotamax_algorithm::{Normalizer, Tally};
 
 use super::{
     Footprint, Pace, RingCost,

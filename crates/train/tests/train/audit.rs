@@ -2,9 +2,9 @@
 
 use std::{fs, path::Path};
 
+use rotamax_algorithm::{ClassBlock, Config, Normalizer};
 use rotamax_base::{Buffer, ErrorKind, Result};
 use rotamax_model::{Folder, ModelWriter};
-use rotamax_schedule::{ClassBlock, Config, Normalizer};
 use rotamax_train::{AuditOptions, AuditReport, Machine, Options, Sample, Source, audit};
 
 use crate::rows::{Bench, epochs};

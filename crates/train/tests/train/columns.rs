@@ -2,11 +2,11 @@
 
 use std::fmt::Write;
 
+use rotamax_algorithm::Config;
 use rotamax_base::{Buffer, ErrorKind};
 use rotamax_data::ingest;
-use rotamax_math::mix;
+use rotamax_kernel::mix;
 use rotamax_model::{Folder, LocalModel, evaluate};
-use rotamax_schedule::Config;
 use rotamax_train::{Options, Sample};
 
 use crate::{

@@ -2,8 +2,8 @@
 
 use std::fs;
 
+use rotamax_algorithm::Config;
 use rotamax_base::{Error, ErrorKind};
-use rotamax_schedule::Config;
 use rotamax_train::{Event, Source, train};
 
 use crate::rows::{Bench, contents, epochs};

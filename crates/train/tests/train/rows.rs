@@ -6,9 +6,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use rotamax_algorithm::Config;
 use rotamax_base::{Digest, Result};
 use rotamax_data::synth::{Spec, Synth};
-use rotamax_schedule::Config;
 use rotamax_train::{Options, Report, Source, train};
 use tempfile::TempDir;
 

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, fmt::Write, num::NonZero};
 
 use proptest::prelude::*;
+use rotamax_algorithm::{ClassBlock, ClassWeight, Config, Kernel, Schedule, Tally};
 use rotamax_base::{Buffer, Digest, ErrorKind};
-use rotamax_schedule::{ClassBlock, ClassWeight, Config, Kernel, Schedule, Tally};
 use rotamax_train::{Machine, Options};
 
 use crate::rows::{Bench, contents, epochs, synth_text};

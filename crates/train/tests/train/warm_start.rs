@@ -1,8 +1,8 @@
 //! This week's job starts from last week's model, whose classes and features have other numbers.
 
+use rotamax_algorithm::Config;
 use rotamax_base::ErrorKind;
 use rotamax_model::Folder;
-use rotamax_schedule::Config;
 use rotamax_train::{Options, Sample};
 
 use crate::{

@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
+use rotamax_algorithm::Layout;
 use rotamax_base::{Error, Result};
-use rotamax_schedule::Layout;
 
 use super::{Cluster, Foreman, Slot, Want, Wanted};
 use crate::{

@@ -12,9 +12,9 @@ mod summaries;
 
 use std::time::Duration;
 
+use rotamax_algorithm::Shape;
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_data::{LeastSize, Piece, data_hash};
-use rotamax_schedule::Shape;
 
 pub(super) use self::inherit::Inheriting;
 use self::{
@@ -333,7 +333,8 @@ impl Foreman {
         });
         // The faults so far vary the choice, so that a retry goes elsewhere.
         let load = |member: &&Member| {
-            let tie = rotamax_math::mix(member.session.unwrap_or(0) ^ (cluster.turn as u64) << 20);
+            let tie =
+                rotamax_kernel::mix(member.session.unwrap_or(0) ^ (cluster.turn as u64) << 20);
             (member.ingest_tasks * 64 / member.spec.threads, tie)
         };
         free.min_by_key(load).map(|member| member.name().clone())

@@ -1,7 +1,7 @@
 //! What the schedule knows about a data set, and how its rows are dealt into example blocks.
 
 use rotamax_base::Digest;
-use rotamax_math::mix;
+use rotamax_kernel::mix;
 use serde::{Deserialize, Serialize};
 
 use crate::{

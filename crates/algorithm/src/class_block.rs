@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytemuck::{cast_slice, cast_slice_mut};
 use multiversion::multiversion;
 use rotamax_base::{Buffer, Digest, Hasher};
-use rotamax_math::{Form, rescale};
+use rotamax_kernel::{Form, rescale};
 
 use crate::{
     Layout,

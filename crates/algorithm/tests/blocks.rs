@@ -1,8 +1,8 @@
 //! Blocks survive storage, and bad bytes are errors.
 
 use proptest::prelude::*;
+use rotamax_algorithm::*;
 use rotamax_base::{Buffer, Digest};
-use rotamax_schedule::*;
 
 fn class_block() -> impl Strategy<Value = ClassBlock> {
     // On the grid and small, on it and large, and off it.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rotamax_math::mix;
+use rotamax_kernel::mix;
 use serde::{Deserialize, Serialize};
 
 use crate::{Config, Shape, packed::Regions};

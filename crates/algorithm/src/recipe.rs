@@ -1,7 +1,7 @@
 //! The recipe: where training starts, how fast each tile learns, and what ends an epoch.
 
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_math::{FeatureNumber, Form, Rates, Rows, Tile, hash_words, ln, suit_counts};
+use rotamax_kernel::{FeatureNumber, Form, Rates, Rows, Tile, hash_words, ln, suit_counts};
 use serde::{Deserialize, Serialize};
 
 use crate::{

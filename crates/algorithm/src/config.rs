@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rotamax_base::{Digest, Error, Result};
-use rotamax_math::MAX_WIDTH;
+use rotamax_kernel::MAX_WIDTH;
 use serde::{Deserialize, Serialize};
 
 /// The version of the arithmetic. Any change to the bits of any model needs a new one.

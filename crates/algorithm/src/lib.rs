@@ -22,7 +22,7 @@ pub use group::GROUP_FEATURES;
 pub use layout::Layout;
 pub use packed::{PackedGroup, PackedHeader};
 pub use recipe::{LossSum, Schedule};
-pub use rotamax_math::{Kernel, Normalizer, Tally};
+pub use rotamax_kernel::{Kernel, Normalizer, Tally};
 pub use shape::{
     ClassStats, DataStats, MAX_EXAMPLE_BLOCKS, Shape, example_block_count, example_block_of,
     shuffle_key,

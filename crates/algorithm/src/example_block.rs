@@ -6,7 +6,7 @@
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 use rotamax_base::{Buffer, Error, FormatVersion, Result};
-use rotamax_math::{FeatureNumber, RowHead, Rows, suit_counts};
+use rotamax_kernel::{FeatureNumber, RowHead, Rows, suit_counts};
 
 const MAGIC: [u8; 8] = *b"rmxrows1";
 /// The last byte of `MAGIC`.

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytemuck::{Pod, cast_slice, cast_slice_mut, pod_read_unaligned};
 use memchr::memchr_iter;
-use rotamax_math::MAX_WIDTH;
+use rotamax_kernel::MAX_WIDTH;
 
 pub const GROUP_FEATURES: usize = u32::BITS as usize;
 pub(crate) const MAX_GROUP_WEIGHTS: usize = GROUP_FEATURES * MAX_WIDTH;
@@ -18,7 +18,7 @@ const ESCAPE: u8 = i8::MIN as u8;
 /// Adding this to a small number rounds it to an integer, which lands in the low bits.
 const ROUNDER: f32 = (3 << 22) as f32;
 
-/// A weight in one of the [forms](rotamax_math::Form) that tiles use. Both pack to the same bytes.
+/// A weight in one of the [forms](rotamax_kernel::Form) that tiles use. Both pack to the same bytes.
 pub(crate) trait Weight: Pod {
     fn code(self, spacing: f32) -> u8;
     fn from_code(code: i8, spacing: f32) -> Self;

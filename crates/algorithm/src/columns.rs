@@ -9,7 +9,7 @@
 //!
 //! Between laps a class block is in the data's own units, so nothing that reads one need know.
 
-use rotamax_math::{exp, ln, mix};
+use rotamax_kernel::{exp, ln, mix};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClassBlock, Shape, class_block::Parts};

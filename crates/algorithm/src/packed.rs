@@ -13,7 +13,7 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut, pod_read_unaligned};
 use multiversion::multiversion;
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_math::{Form, MAX_WIDTH};
+use rotamax_kernel::{Form, MAX_WIDTH};
 
 use crate::{
     ClassBlock,
@@ -343,7 +343,7 @@ mod tests {
             let mut block = ClassBlock::zeroed(&layout, 0, Buffer::zeroed(0));
             let weights = block.floats_mut();
             for i in 0..small + large {
-                let (draw, span) = (rotamax_math::mix(i as u64), if i < small { 260 } else { 60_000 });
+                let (draw, span) = (rotamax_kernel::mix(i as u64), if i < small { 260 } else { 60_000 });
                 weights[(draw >> 32) as usize % weights.len()] = (draw % span) as f32 - (span / 2) as f32;
             }
             weights[0] = odd;
