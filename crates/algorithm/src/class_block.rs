@@ -1,181 +1,207 @@
-//! The weights of a few classes, stored feature by feature so that a vector's lanes are classes.
+//! The weights of up to 32 classes. The bytes are the same in memory, on the wire, on disk and in
+//! the hash:
+//!
+//! ```text
+//! header | the rescaled columns that the block has weights for | rows of weights (see `encoding`)
+//! ```
 
-use std::ops::Range;
+use bytemuck::{Pod, Zeroable, bytes_of, cast_slice};
+use rotamax_base::{Buffer, Digest, Error, FormatVersion, Hasher, Result};
+use rotamax_kernel::{LANES, ScreenState, WeightRow, nonzero_lanes, set_bits};
 
-use bytemuck::{cast_slice, cast_slice_mut};
-use multiversion::multiversion;
-use rotamax_base::{Buffer, Digest, Hasher};
-use rotamax_kernel::{Form, rescale};
+use crate::encoding::RowReader;
 
-use crate::{
-    Layout,
-    group::{GROUP_FEATURES, present_rows},
-    packed::{Header, MAGIC, Regions},
-};
+const MAGIC: [u8; 8] = *b"rmxclas3";
+/// The last byte of `MAGIC`.
+const VERSION: FormatVersion = FormatVersion::new("the class block format", 3);
 
-/// The intercept of a lane beyond the last class. Its `exp` is zero, so the lane never learns.
-const UNUSED_LANE: f32 = -1e30;
+pub(crate) const HEADER_BYTES: usize = size_of::<Header>();
 
-/// A class block, unpacked. It lives in one buffer, which [`ClassBlock::pack`] gives back.
-#[derive(Clone, Debug)]
-pub struct ClassBlock {
-    pub(crate) header: Header,
-    pub(crate) buffer: Buffer,
-    pub(crate) form: Form,
+/// The value of [`Header::part`] in a block whose lap is over.
+pub(crate) const FINISHED: u32 = u32::MAX;
+
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Header {
+    magic: [u8; 8],
+    pub index: u32,
+    /// The data set's number of features.
+    pub features: u32,
+    pub class_count: u32,
+    /// The epoch that the block has finished, or is in the middle of.
+    pub epoch: u32,
+    /// The part of the lap that the block is in, or [`FINISHED`].
+    pub part: u32,
+    /// How many tiles of that part it has run.
+    pub tiles_done: u32,
+    /// How many rows of weights there are.
+    pub rows: u32,
+    /// How many [`ScaledColumn`]s follow the header.
+    pub columns: u32,
+    /// The value of a stored weight of 1, in training.
+    pub unit: f64,
+    /// The model's scores are training's scores divided by this.
+    pub temperature: f32,
+    pub classes: [u32; LANES],
+    /// The intercepts as training sees them.
+    pub intercepts: [f32; LANES],
+    /// The intercepts as the model has them. They are set when a lap is finished.
+    pub model_intercepts: [f32; LANES],
+    pub screen: ScreenState,
 }
 
-/// What a tile changes.
-pub(crate) struct Parts<'a> {
-    /// For every lane, used or not.
-    pub intercepts: &'a mut [f32],
-    pub weights: &'a mut [f32],
-    pub form: &'a mut Form,
-    pub scale: &'a mut f64,
+impl Header {
+    pub fn blank() -> Self {
+        Self { magic: MAGIC, ..Self::zeroed() }
+    }
+}
+
+/// A feature whose weights in the model are `factor` times those in training. See [`crate::Column`].
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct ScaledColumn {
+    pub feature: u32,
+    pub factor: f32,
+}
+
+/// A class block. It never changes: a lap makes a new one.
+///
+/// The accessors give the model's weights and intercepts. They are in the units of the user's data,
+/// and the temperature is already applied.
+#[derive(Clone, Debug)]
+pub struct ClassBlock {
+    bytes: Buffer,
+}
+
+/// One feature's weights in one class block.
+#[derive(Clone, Copy, Debug)]
+pub struct FeatureWeights<'a> {
+    /// The feature's number.
+    pub feature: u32,
+    /// For each of [`ClassBlock::classes`], the weight as a multiple of `unit`. The rest are zero.
+    pub multiples: &'a [i16; LANES],
+    /// The value of a multiple of 1.
+    pub unit: f32,
+}
+
+impl FeatureWeights<'_> {
+    /// The weights that are not zero, each with its class's place in [`ClassBlock::classes`].
+    #[inline]
+    pub fn nonzeros(&self) -> impl Iterator<Item = (usize, f32)> {
+        let lanes = set_bits(nonzero_lanes(self.multiples));
+        lanes.map(|lane| (lane, f32::from(self.multiples[lane]) * self.unit))
+    }
 }
 
 impl ClassBlock {
-    /// A block whose weights and intercepts are zero. The buffer may be dirty, and is replaced if
-    /// it is too small.
-    pub fn zeroed(layout: &Layout, index: u32, mut buffer: Buffer) -> Self {
-        assert!(index < layout.class_blocks, "there is no class block {index}");
-        let bytes = layout.block_buffer_bytes as usize;
-        if buffer.capacity() < bytes {
-            buffer = Buffer::zeroed(bytes);
-        } else {
-            buffer.set_len(bytes);
-            buffer.fill(0);
+    pub(crate) fn assemble(mut header: Header, columns: &[ScaledColumn], rows: &[u8]) -> Self {
+        header.columns = columns.len() as u32;
+        let mut bytes = Buffer::zeroed(HEADER_BYTES + size_of_val(columns) + rows.len());
+        let mut start = 0;
+        for section in [bytes_of(&header), cast_slice(columns), rows] {
+            bytes[start..][..section.len()].copy_from_slice(section);
+            start += section.len();
         }
-        let header = Header {
-            magic: MAGIC,
-            index,
-            width: layout.block_width,
-            classes: layout.classes_of(index).len() as u32,
-            features: layout.shape.features,
-            packed_words: 0,
-            spacing: 1.0,
-            scale: 1.0,
-        };
-        let mut block = Self { header, buffer, form: Form::Fresh };
-        block.parts_mut().intercepts[header.classes as usize..].fill(UNUSED_LANE);
-        block
+        Self { bytes }
     }
 
-    pub fn index(&self) -> u32 {
-        self.header.index
+    /// Checks the header. The rows of weights are checked whenever they are read.
+    pub fn from_buffer(bytes: Buffer) -> Result<Self> {
+        let damaged = || Error::damaged("these bytes are not a class block");
+        VERSION.check_magic(&MAGIC[..7], bytes.get(..MAGIC.len()).ok_or_else(damaged)?)?;
+        let header: &Header = bytemuck::from_bytes(bytes.get(..HEADER_BYTES).ok_or_else(damaged)?);
+        let is_sound = header.magic == MAGIC
+            && (1..=LANES).contains(&(header.class_count as usize))
+            && header.unit.is_normal()
+            && header.temperature.is_normal()
+            && HEADER_BYTES + header.columns as usize * size_of::<ScaledColumn>() <= bytes.len();
+        if is_sound { Ok(Self { bytes }) } else { Err(damaged()) }
     }
 
-    pub fn classes(&self) -> Range<u32> {
-        self.header.class_range()
+    /// The block's bytes.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
     }
 
-    /// The distance between rows in [`Self::weights`]. The last block may have fewer classes.
-    pub fn width(&self) -> usize {
-        self.header.width as usize
-    }
-
-    pub fn features(&self) -> u32 {
-        self.header.features
-    }
-
-    /// One for each class.
-    pub fn intercepts(&self) -> &[f32] {
-        &cast_slice(&self.buffer[self.regions().intercepts()])[..self.header.classes as usize]
-    }
-
-    pub fn intercepts_mut(&mut self) -> &mut [f32] {
-        let classes = self.header.classes as usize;
-        &mut self.parts_mut().intercepts[..classes]
-    }
-
-    /// `features × width` numbers. They can be read only between laps, or after unpacking.
-    pub fn weights(&self) -> &[f32] {
-        assert!(!matches!(self.form, Form::Counts { .. }), "the block is in the middle of a lap");
-        cast_slice(&self.buffer[self.regions().rows..])
-    }
-
-    /// One feature's weight for each class.
-    pub fn row(&self, feature: u32) -> &[f32] {
-        &self.weights()[feature as usize * self.width()..][..self.header.classes as usize]
-    }
-
-    pub fn row_mut(&mut self, feature: u32) -> &mut [f32] {
-        let (width, classes) = (self.width(), self.header.classes as usize);
-        &mut self.floats_mut()[feature as usize * width..][..classes]
-    }
-
-    /// The hash of the intercepts and then each feature's row, as little-endian `f32`, with −0 as
-    /// +0. How the block is stored or sent does not change it.
-    pub fn digest(&self) -> Digest {
-        /// Enough at a time for the hash to use its widest instructions.
-        const BATCH: usize = 16 << 10;
-        let (width, classes) = (self.width(), self.header.classes as usize);
-        let scale = self.header.scale as f32;
-        let mut hasher = Hasher::default();
-        let mut canonical: Vec<f32> = self.intercepts().iter().map(|c| c + 0.0).collect();
-        for rows in self.weights().chunks(BATCH) {
-            for row in rows.chunks_exact(width) {
-                canonical.extend(row[..classes].iter().map(|w| w * scale + 0.0));
-            }
-            // Whole batches keep the hash's tree aligned.
-            let whole = canonical.len() / BATCH * BATCH;
-            hasher.update(cast_slice(&canonical[..whole]));
-            canonical.drain(..whole);
-        }
-        hasher.update(cast_slice(&canonical)).finish()
-    }
-
-    /// Gives up the weights, to use the memory again.
+    /// The block's bytes, without a copy.
     pub fn into_buffer(self) -> Buffer {
-        self.buffer
+        self.bytes
     }
 
-    /// Multiplies the L2 factor into the weights, which are rounded by draws that `key` seeds.
-    pub(crate) fn fold_scale(&mut self, key: u64) {
-        let (width, spacing) = (self.width(), self.header.spacing);
-        let scale = std::mem::replace(&mut self.header.scale, 1.0) as f32;
-        rescale_rows(self.floats_mut(), width, scale, spacing, key);
+    /// The hash of the block's bytes.
+    pub fn digest(&self) -> Digest {
+        Digest::of(&self.bytes)
     }
 
-    /// The weights as `f32`s, whatever form the last tile left them in.
-    pub(crate) fn floats_mut(&mut self) -> &mut [f32] {
-        let spacing = self.header.spacing;
-        let Parts { weights, form, .. } = self.parts_mut();
-        form.restore(weights, spacing);
-        weights
+    /// The block's number in its job.
+    pub fn index(&self) -> u32 {
+        self.header().index
     }
 
-    pub(crate) fn parts_mut(&mut self) -> Parts<'_> {
-        let regions = self.regions();
-        let (front, rows) = self.buffer.split_at_mut(regions.rows);
-        Parts {
-            intercepts: cast_slice_mut(&mut front[regions.intercepts()]),
-            weights: cast_slice_mut(rows),
-            form: &mut self.form,
-            scale: &mut self.header.scale,
-        }
+    /// The epoch that the block has finished, or is in the middle of.
+    pub fn epoch(&self) -> u32 {
+        self.header().epoch
     }
 
-    fn regions(&self) -> Regions {
-        self.header.regions()
+    /// Whether the block's lap is over, so that it can be part of a model.
+    pub fn is_finished(&self) -> bool {
+        self.header().part == FINISHED
     }
-}
 
-/// Rows of zeros are not written, so their pages need never exist.
-#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl+avx512dq", "x86_64+avx2"))]
-fn rescale_rows(weights: &mut [f32], width: usize, scale: f32, spacing: f32, key: u64) {
-    for (group, rows) in weights.chunks_mut(GROUP_FEATURES * width).enumerate() {
-        let mut present = present_rows(rows, width);
-        while present != 0 {
-            let row = present.trailing_zeros() as usize;
-            let key = key.wrapping_add((group * GROUP_FEATURES + row) as u64);
-            let row = &mut rows[row * width..][..width];
-            match width {
-                16 => rescale(&mut row[..16], scale, spacing, key),
-                32 => rescale(&mut row[..32], scale, spacing, key),
-                _ => rescale(row, scale, spacing, key),
+    /// The numbers of the block's classes. Similar classes share a block, so they are in no order.
+    pub fn classes(&self) -> &[u32] {
+        &self.header().classes[..self.header().class_count as usize]
+    }
+
+    /// One for each of [`Self::classes`].
+    pub fn intercepts(&self) -> &[f32] {
+        &self.header().model_intercepts[..self.header().class_count as usize]
+    }
+
+    /// The number that training's scores were divided by to calibrate the model's probabilities.
+    pub fn temperature(&self) -> f32 {
+        self.header().temperature
+    }
+
+    /// The data set's number of features.
+    pub fn features(&self) -> u32 {
+        self.header().features
+    }
+
+    /// How many features have weights in this block.
+    pub fn features_used(&self) -> u32 {
+        self.header().rows
+    }
+
+    /// Calls `visit` for each feature that has weights here, in rising order.
+    #[inline]
+    pub fn visit_rows(&self, mut visit: impl FnMut(FeatureWeights)) -> Result<()> {
+        let unit = (self.header().unit / f64::from(self.temperature())) as f32;
+        let used_lanes = u32::MAX >> (LANES - self.classes().len());
+        let mut columns = self.columns().iter().peekable();
+        let (mut reader, mut row) = (self.row_reader(), WeightRow::default());
+        while let Some(feature) = reader.next(&mut row)? {
+            if nonzero_lanes(&row.0) & !used_lanes != 0 {
+                return Err(Error::damaged("a class block has a weight for a class that it lacks"));
             }
-            present &= present - 1;
+            let column = columns.next_if(|column| column.feature == feature);
+            let unit = column.map_or(unit, |column| unit * column.factor);
+            visit(FeatureWeights { feature, multiples: &row.0, unit });
         }
+        Ok(())
+    }
+
+    pub(crate) fn header(&self) -> &Header {
+        bytemuck::from_bytes(&self.bytes[..HEADER_BYTES])
+    }
+
+    pub(crate) fn row_reader(&self) -> RowReader<'_> {
+        RowReader::new(&self.bytes[HEADER_BYTES + size_of_val(self.columns())..], self.features())
+    }
+
+    fn columns(&self) -> &[ScaledColumn] {
+        let bytes = self.header().columns as usize * size_of::<ScaledColumn>();
+        cast_slice(&self.bytes[HEADER_BYTES..][..bytes])
     }
 }
 

@@ -2,27 +2,37 @@
 
 use std::collections::BTreeMap;
 
-use rotamax_base::{Digest, Error, Result};
-use rotamax_kernel::MAX_WIDTH;
+use rotamax_base::{Digest, Error, FormatVersion, Result};
+use rotamax_kernel::LANES;
 use serde::{Deserialize, Serialize};
 
 /// The version of the arithmetic. Any change to the bits of any model needs a new one.
-pub const RECIPE: u32 = 2;
+pub const RECIPE: u32 = 3;
 
+/// What is stored for a job or a data set starts with [`RECIPE`], and is checked against this.
+pub(crate) const STORED_RECIPE: FormatVersion = FormatVersion::new("the recipe", RECIPE);
+
+/// How much each class counts in the loss.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ClassWeight {
+    /// Every row counts by its own weight alone.
     #[default]
     Uniform,
     /// Every class gets the same total weight, as in scikit-learn.
     Balanced,
 }
 
+/// The options of a job. Those that are not given are worked out from the data.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
+    /// How many passes to make over the data.
     pub epochs: u32,
+    /// Random seed. The same data, options and seed always give the same model.
     pub seed: u64,
+    /// Score every class for every row, keep every weight, and minimise scikit-learn's objective.
+    pub exact: bool,
     /// The inverse strength of the L2 penalty, as in scikit-learn. By default it is 30 over a
     /// typical row's `‖x‖²`, so that the units of the features do not matter.
     #[serde(rename = "C", alias = "c")]
@@ -30,13 +40,15 @@ pub struct Config {
     /// The first step, over a typical row's `‖x‖²`. It falls linearly to zero. By default it is 4,
     /// and up to 16 for a job of under five epochs with few rows in each class.
     pub step: Option<f64>,
+    /// How much each class counts in the loss.
     pub class_weight: ClassWeight,
     /// Further factors on the weights of the classes that are named.
     pub label_weights: BTreeMap<String, f64>,
-    /// Classes in a class block: a power of two up to 64. By default it follows from the data.
+    /// Classes in a class block: a power of two up to 32. By default it follows from the data.
     pub block_width: Option<u32>,
     /// The fingerprint of the model that a warm start begins from.
     pub parent: Option<Digest>,
+    /// The version of the arithmetic. See [`RECIPE`].
     pub recipe: u32,
 }
 
@@ -45,6 +57,7 @@ impl Default for Config {
         Self {
             epochs: 10,
             seed: 0,
+            exact: false,
             c: None,
             step: None,
             class_weight: ClassWeight::Uniform,
@@ -62,14 +75,18 @@ impl Config {
         self.epochs + u32::from(self.parent.is_some())
     }
 
+    /// Checks that every option is in range.
     pub fn validate(&self) -> Result<()> {
         let check = |holds: bool, problem: String| {
             if holds { Ok(()) } else { Err(Error::bad_input(problem)) }
         };
         let Self { epochs, c, step, recipe, .. } = *self;
         check(
-            (1..=RECIPE).contains(&recipe),
-            format!("this build has recipe {RECIPE}, not recipe {recipe}"),
+            recipe == RECIPE,
+            format!(
+                "this build trains with recipe {RECIPE}, not recipe {recipe}; the last commit of \
+                 rotamax that can train or audit recipes 1 and 2 is 655cc66"
+            ),
         )?;
         check(
             (1..=1_000_000).contains(&epochs),
@@ -84,8 +101,8 @@ impl Config {
         }
         if let Some(width) = self.block_width {
             check(
-                width.is_power_of_two() && width as usize <= MAX_WIDTH,
-                format!("block_width is {width}; it must be a power of two up to {MAX_WIDTH}"),
+                width.is_power_of_two() && width as usize <= LANES,
+                format!("block_width is {width}; it must be a power of two up to {LANES}"),
             )?;
         }
         self.label_weights.iter().try_for_each(|(label, weight)| {

@@ -6,7 +6,6 @@
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 use rotamax_base::{Buffer, Error, FormatVersion, Result};
-use rotamax_kernel::{FeatureNumber, RowHead, Rows, suit_counts};
 
 const MAGIC: [u8; 8] = *b"rmxrows1";
 /// The last byte of `MAGIC`.
@@ -37,20 +36,45 @@ impl Header {
     }
 }
 
+/// All of a row but its features and values.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+struct RowHead {
+    class: u32,
+    weight: f32,
+    /// `‖x‖²`, or infinity if that is too large for an `f32`.
+    squared_norm: f32,
+    /// Twice the number of non-zeros, plus one if they all share a single stored value.
+    layout: u32,
+}
+
+impl RowHead {
+    fn new(class: u32, weight: f32, values: &[f32]) -> Self {
+        let squared_norm = values.iter().map(|&v| f64::from(v) * f64::from(v)).sum::<f64>();
+        let shared = values.len() > 1 && values.iter().all(|v| v.to_bits() == values[0].to_bits());
+        let layout = u32::try_from(2 * values.len()).expect("a row has under 2^31 non-zeros");
+        let squared_norm = squared_norm as f32 + 0.0;
+        Self { class, weight, squared_norm, layout: layout | u32::from(shared) }
+    }
+
+    fn nonzeros(&self) -> usize {
+        (self.layout >> 1) as usize
+    }
+
+    fn stored_values(&self) -> usize {
+        if self.layout & 1 == 1 { 1 } else { self.nonzeros() }
+    }
+}
+
+/// An example block as it is stored. [`crate::Schedule::index`] makes the form that tiles read.
 #[derive(Clone, Debug)]
 pub struct ExampleBlock {
     header: Header,
     buffer: Buffer,
-    /// Whether its values allow the kernel to hold weights as counts.
-    pub(crate) suits_counts: bool,
-}
-
-pub(crate) enum AnyRows<'a> {
-    Narrow(Rows<'a, u16>),
-    Wide(Rows<'a, u32>),
 }
 
 impl ExampleBlock {
+    /// Checks that the bytes are a sound example block.
     pub fn from_buffer(buffer: Buffer) -> Result<Self> {
         let damaged = || Error::damaged("these bytes are not an example block");
         let header: Header = *bytemuck::from_bytes(buffer.get(..HEADER_BYTES).ok_or_else(damaged)?);
@@ -58,28 +82,31 @@ impl ExampleBlock {
         if header.magic != MAGIC || header.block_bytes() != buffer.len() as u128 {
             return Err(damaged());
         }
-        let mut block = Self { header, buffer, suits_counts: false };
+        let block = Self { header, buffer };
         let (heads, values, numbers) = block.sections();
         let sound = match feature_bytes(header.features) {
             2 => is_sound::<u16>(heads, values, cast_slice(numbers), header.features),
             _ => is_sound::<u32>(heads, values, cast_slice(numbers), header.features),
         };
-        block.suits_counts = suit_counts(values);
         if sound { Ok(block) } else { Err(damaged()) }
     }
 
+    /// The block's bytes.
     pub fn as_bytes(&self) -> &[u8] {
         &self.buffer
     }
 
+    /// The block's bytes, without a copy.
     pub fn into_buffer(self) -> Buffer {
         self.buffer
     }
 
+    /// How many rows there are.
     pub fn rows(&self) -> usize {
         self.header.rows as usize
     }
 
+    /// How many non-zeros all the rows have.
     pub fn nonzeros(&self) -> u64 {
         self.header.nonzeros
     }
@@ -89,27 +116,23 @@ impl ExampleBlock {
         self.header.features
     }
 
+    /// The rows, in order.
     pub fn iter(&self) -> impl Iterator<Item = Row<'_>> {
-        let mut rows = self.any_rows();
-        std::iter::from_fn(move || match &mut rows {
-            AnyRows::Narrow(rows) => rows.next().map(|(head, f, v)| Row::new(head, f, &[], v)),
-            AnyRows::Wide(rows) => rows.next().map(|(head, f, v)| Row::new(head, &[], f, v)),
+        let (heads, mut values, mut numbers) = self.sections();
+        let width = feature_bytes(self.header.features);
+        heads.iter().map(move |head| {
+            let (own_values, own_numbers);
+            (own_values, values) = values.split_at(head.stored_values());
+            (own_numbers, numbers) = numbers.split_at(head.nonzeros() * width);
+            match width {
+                2 => Row::new(head, cast_slice(own_numbers), &[], own_values),
+                _ => Row::new(head, &[], cast_slice(own_numbers), own_values),
+            }
         })
     }
 
-    pub(crate) fn heads(&self) -> &[RowHead] {
+    fn heads(&self) -> &[RowHead] {
         cast_slice(&self.buffer[HEADER_BYTES..][..self.rows() * ROW_BYTES])
-    }
-
-    pub(crate) fn any_rows(&self) -> AnyRows<'_> {
-        let ((heads, values, numbers), features) = (self.sections(), self.header.features);
-        // SAFETY: `from_buffer` and the builder both check the feature numbers, which never change.
-        unsafe {
-            match feature_bytes(features) {
-                2 => AnyRows::Narrow(Rows::new(heads, cast_slice(numbers), values, features)),
-                _ => AnyRows::Wide(Rows::new(heads, cast_slice(numbers), values, features)),
-            }
-        }
     }
 
     fn sections(&self) -> (&[RowHead], &[f32], &[u8]) {
@@ -121,7 +144,7 @@ impl ExampleBlock {
 }
 
 /// The scans do not stop early, so that they compile to vector code.
-fn is_sound<F: FeatureNumber>(
+fn is_sound<F: Copy + Into<u32>>(
     heads: &[RowHead],
     values: &[f32],
     numbers: &[F],
@@ -134,10 +157,14 @@ fn is_sound<F: FeatureNumber>(
         && numbers.iter().fold(true, |sound, &number| sound & (number.into() < features))
 }
 
+/// One example.
 #[derive(Clone, Copy, Debug)]
 pub struct Row<'a> {
+    /// The number of its true class.
     pub class: u32,
+    /// Its sample weight.
     pub weight: f32,
+    pub(crate) squared_norm: f32,
     narrow: &'a [u16],
     wide: &'a [u32],
     values: &'a [f32],
@@ -145,7 +172,8 @@ pub struct Row<'a> {
 
 impl<'a> Row<'a> {
     fn new(head: &RowHead, narrow: &'a [u16], wide: &'a [u32], values: &'a [f32]) -> Self {
-        Self { class: head.class, weight: head.weight, narrow, wide, values }
+        let RowHead { class, weight, squared_norm, .. } = *head;
+        Self { class, weight, squared_norm, narrow, wide, values }
     }
 
     /// Each feature number with its value, in the order in which they were pushed.
@@ -153,8 +181,21 @@ impl<'a> Row<'a> {
         let features = self.narrow.iter().map(|&f| u32::from(f)).chain(self.wide.iter().copied());
         features.zip(self.values.iter().copied().cycle())
     }
+
+    /// Overwrites two lists with the feature numbers and the values. In a loop over many rows, this
+    /// is faster than [`Self::nonzeros`].
+    #[inline]
+    pub(crate) fn copy_to(&self, features: &mut Vec<u32>, values: &mut Vec<f32>) {
+        features.clear();
+        features.extend(self.narrow.iter().map(|&feature| u32::from(feature)));
+        features.extend_from_slice(self.wide);
+        values.clear();
+        values.extend_from_slice(self.values);
+        values.resize(features.len(), self.values.first().copied().unwrap_or(0.0));
+    }
 }
 
+/// Makes an [`ExampleBlock`], one row at a time.
 #[derive(Debug)]
 pub struct ExampleBlockBuilder {
     features: u32,
@@ -170,6 +211,7 @@ impl ExampleBlockBuilder {
         Self { features, heads: vec![], values: vec![], narrow: vec![], wide: vec![] }
     }
 
+    /// Makes room for so many more rows and non-zeros.
     pub fn reserve(&mut self, rows: usize, nonzeros: usize) {
         self.heads.reserve_exact(rows);
         self.values.reserve_exact(nonzeros);
@@ -214,8 +256,7 @@ impl ExampleBlockBuilder {
             buffer[end..][..section.len()].copy_from_slice(section);
             end += section.len();
         }
-        let suits_counts = suit_counts(&self.values);
         *self = Self::new(self.features);
-        ExampleBlock { header, buffer, suits_counts }
+        ExampleBlock { header, buffer }
     }
 }

@@ -1,69 +1,230 @@
-//! How a job is cut into class blocks and laps. Planning needs no more than this.
+//! How a job is cut into class blocks and laps, and how large its pieces can become. Planning needs
+//! no more than this.
+//!
+//! Every size here is a hard bound. Training enforces it, by dropping the smallest weights of a
+//! block that would pass it.
 
-use std::ops::Range;
-
-use rotamax_kernel::mix;
+use rotamax_kernel::{IndexedRows, LANES, NonzeroFormat, Scratch, WeightTable, mix};
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, Shape, packed::Regions};
+use crate::{
+    Config, DataStats, Shape,
+    class_block::{HEADER_BYTES, ScaledColumn},
+    combine,
+    encoding::max_row_bytes,
+};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A block may use this many features, or its share of [`FEATURES_OF_ALL_BLOCKS`] if that is more.
+const FEATURES_OF_ONE_BLOCK: u64 = 1 << 17;
+const FEATURES_OF_ALL_BLOCKS: u64 = 1 << 24;
+
+/// The stored bytes that a block is allowed for each non-zero in the rows of its own classes.
+const STORED_BYTES_PER_NONZERO: u64 = 16;
+
+/// No block is held to fewer non-zeros than this, because the count is estimated from a sample.
+const LEAST_ALLOWED_NONZEROS: u64 = 2048;
+
+/// A lap is split into parts that each have this share of all rows in the block's own classes. So
+/// about this many cores can be kept busy.
+const PARTS_OF_ALL_ROWS: u64 = 100;
+
+/// Parts with few rows lose accuracy, and parts with very many take too long.
+const ROWS_IN_A_PART: std::ops::RangeInclusive<u64> = 25_000..=500_000;
+const MAX_PARTS: u64 = 64;
+
+/// A job's class blocks and laps.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
+    /// The size of the data.
     pub shape: Shape,
-    /// Classes in each class block. The last one may have fewer.
+    /// The most classes that a class block has.
     pub block_width: u32,
-    pub class_blocks: u32,
-    /// The capacity that a buffer needs to hold any class block, packed or not.
-    pub block_buffer_bytes: u64,
+    /// Whether every row is scored against every class block.
+    pub exact: bool,
+    blocks: Vec<BlockLayout>,
+    nonzero_format: NonzeroFormat,
     first_lap_start: u32,
 }
 
+/// The size of one class block, and how its lap is split.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockLayout {
+    /// How many rows have their true class in the block. A screened lap's cost grows with this.
+    pub own_rows: u64,
+    /// How many parts its lap has. They start from the same weights and can run side by side.
+    pub parts: u32,
+    /// The most features that it can have weights for.
+    pub max_features: u32,
+    /// The most bytes that it has at the end of a lap or of a part.
+    pub max_stored_bytes: u64,
+}
+
+/// What the data and a parent model put into one class block.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct BlockContents {
+    pub rows: u64,
+    pub nonzeros: u64,
+    pub inherited_bytes: u64,
+}
+
 impl Layout {
-    pub fn new(config: &Config, shape: Shape) -> Self {
-        let block_width = config.block_width.unwrap_or_else(|| default_width(shape)).max(1);
+    /// `columns` is the number of rescaled columns.
+    pub(crate) fn new(
+        config: &Config,
+        shape: Shape,
+        columns: usize,
+        blocks: &[BlockContents],
+    ) -> Self {
+        let block_width = block_width(config, shape);
+        let (features, row_bytes) =
+            (u64::from(shape.features), max_row_bytes(block_width as usize));
+        let most_features =
+            FEATURES_OF_ONE_BLOCK.max(FEATURES_OF_ALL_BLOCKS / blocks.len().max(1) as u64);
+        let rows_in_a_part =
+            (shape.rows / PARTS_OF_ALL_ROWS).clamp(*ROWS_IN_A_PART.start(), *ROWS_IN_A_PART.end());
+        let block = |contents: &BlockContents| {
+            let (mut parts, mut max_features) = (1, features);
+            let mut weight_bytes = features * row_bytes;
+            if !config.exact {
+                let most_parts = MAX_PARTS.min(shape.example_blocks.into()).max(1);
+                parts = (contents.rows / rows_in_a_part).clamp(1, most_parts);
+                let nonzeros = contents.nonzeros.max(LEAST_ALLOWED_NONZEROS).min(most_features);
+                // A row of weights takes at least three bytes.
+                let wanted = (2 * nonzeros + contents.inherited_bytes / 3).min(most_features);
+                max_features = wanted.min(features);
+                let allowed = nonzeros * STORED_BYTES_PER_NONZERO;
+                weight_bytes =
+                    (max_features * row_bytes).min(allowed.max(contents.inherited_bytes));
+            }
+            let column_bytes = columns as u64 * size_of::<ScaledColumn>() as u64;
+            BlockLayout {
+                own_rows: contents.rows,
+                parts: parts as u32,
+                max_features: max_features as u32,
+                max_stored_bytes: HEADER_BYTES as u64 + column_bytes + weight_bytes,
+            }
+        };
         Self {
             shape,
             block_width,
-            class_blocks: shape.classes.div_ceil(block_width),
-            block_buffer_bytes: Regions::new(shape.features, block_width).unpacked_end as u64,
+            exact: config.exact,
+            blocks: blocks.iter().map(block).collect(),
+            nonzero_format: NonzeroFormat::choose(
+                shape.features,
+                if config.exact { 16 } else { 10 },
+            ),
             first_lap_start: (mix(config.seed) % u64::from(shape.example_blocks.max(1))) as u32,
         }
     }
 
-    pub fn classes_of(&self, class_block: u32) -> Range<u32> {
-        let first = class_block * self.block_width;
-        first..self.shape.classes.min(first.saturating_add(self.block_width))
+    /// The layout that a job would have if its classes were all of one size. Use it before the data
+    /// has been read. Classes of unequal size take no more bytes in all, but can have split laps.
+    pub fn estimate(config: &Config, shape: Shape) -> Self {
+        let count = shape.classes.div_ceil(block_width(config, shape)).max(1);
+        let (rows, nonzeros) = (shape.rows / u64::from(count), shape.nonzeros / u64::from(count));
+        let contents = BlockContents { rows, nonzeros, inherited_bytes: 0 };
+        Self::new(config, shape, 0, &vec![contents; count as usize])
     }
 
-    /// The example block at which a class block starts its lap, in every epoch.
-    ///
-    /// Steps of the golden ratio spread any run of class blocks evenly round the data.
-    pub fn lap_start(&self, class_block: u32) -> u32 {
+    /// A layout for admitting a cold start before the order of its classes is known. Its model is at
+    /// least as large as with any order, and its block 0 is at least as large and has at least as
+    /// many parts as any block of any order.
+    pub fn bounds(config: &Config, stats: &DataStats) -> Self {
+        let (shape, width) = (stats.shape, block_width(config, stats.shape));
+        let count = u64::from(shape.classes.div_ceil(width).max(1));
+        let mut rows = Vec::from_iter(stats.classes.iter().map(|class| class.rows));
+        rows.sort_unstable_by(|a, b| b.cmp(a));
+        // A block's size is a concave function of its non-zeros, so an even split takes the most.
+        let nonzeros = shape.nonzeros.div_ceil(count) + LEAST_ALLOWED_NONZEROS;
+        let block =
+            |rows: &[u64]| BlockContents { rows: rows.iter().sum(), nonzeros, inherited_bytes: 0 };
+        let mut blocks = Vec::from_iter(rows.chunks(width as usize).map(block));
+        if let Some(first) = blocks.first_mut() {
+            first.nonzeros = first.nonzeros.max(shape.nonzeros);
+        }
+        Self::new(config, shape, stats.columns.len(), &blocks)
+    }
+
+    /// How many class blocks there are.
+    pub fn class_blocks(&self) -> u32 {
+        self.blocks.len() as u32
+    }
+
+    /// One class block's sizes.
+    pub fn block(&self, class_block: u32) -> &BlockLayout {
+        &self.blocks[class_block as usize]
+    }
+
+    /// Every class block's sizes, in order.
+    pub fn blocks(&self) -> &[BlockLayout] {
+        &self.blocks
+    }
+
+    /// The example blocks that one part of a class block's lap meets, in order, in every epoch. They
+    /// are consecutive, except that the last example block is followed by the first.
+    pub fn tiles(
+        &self,
+        class_block: u32,
+        part: u32,
+    ) -> impl ExactSizeIterator<Item = u32> + Clone + use<> {
         let count = u64::from(self.shape.example_blocks);
+        // Steps of the golden ratio spread the starts of any run of class blocks evenly.
         let offset = (u64::from(class_block.wrapping_mul(0x9e37_79b9)) * count) >> 32;
-        ((u64::from(self.first_lap_start) + offset) % count) as u32
+        let start = u64::from(self.first_lap_start) + offset;
+        let parts = self.block(class_block).parts;
+        assert!(part < parts, "class block {class_block} has no part {part}");
+        let cut = |part: u32| (u64::from(part) * count / u64::from(parts)) as u32;
+        (cut(part)..cut(part + 1)).map(move |tile| ((start + u64::from(tile)) % count) as u32)
     }
 
-    /// The example blocks in the order in which a class block meets them.
-    pub fn lap(&self, class_block: u32) -> impl Iterator<Item = u32> + use<> {
-        let start = self.lap_start(class_block);
-        (start..self.shape.example_blocks).chain(0..start)
+    /// The most bytes that all class blocks together have at the end of an epoch.
+    pub fn max_model_bytes(&self) -> u64 {
+        self.blocks.iter().map(|block| block.max_stored_bytes).fold(0, u64::saturating_add)
     }
 
-    /// How many tiles of its lap a class block has run when it comes to this example block.
-    pub fn lap_position(&self, class_block: u32, example_block: u32) -> u32 {
-        let count = self.shape.example_blocks;
-        (example_block + count - self.lap_start(class_block)) % count
+    /// The most bytes that a class block has at any point of its lap. It is usually far smaller.
+    pub fn max_transfer_bytes(&self, class_block: u32) -> u64 {
+        let block = self.block(class_block);
+        let rows = u64::from(block.max_features) * max_row_bytes(self.block_width as usize);
+        block.max_stored_bytes.max(HEADER_BYTES as u64 + rows)
+    }
+
+    /// The most memory that a [`crate::LapRunner`] takes, without the blocks that it reads and makes.
+    pub fn runner_bytes(&self) -> u64 {
+        let encoded = (0..self.class_blocks()).map(|block| self.max_transfer_bytes(block)).max();
+        WeightTable::memory_bytes(self.shape.features, self.max_features())
+            + Scratch::MEMORY_BYTES
+            + encoded.unwrap_or(0)
+    }
+
+    /// The most memory that a [`crate::Combiner`] takes, with one part and its result.
+    pub fn combine_bytes(&self, class_block: u32) -> u64 {
+        let block = self.block(class_block);
+        u64::from(block.max_features) * combine::BYTES_PER_FEATURE + 3 * block.max_stored_bytes
+    }
+
+    /// The most memory that the [`crate::Examples`] of one example block of this size take.
+    pub fn examples_bytes(&self, rows: u64, nonzeros: u64) -> u64 {
+        let counts = (self.shape.features, self.class_blocks());
+        IndexedRows::max_bytes(self.nonzero_format, counts, (rows, nonzeros), !self.exact)
+    }
+
+    pub(crate) fn max_features(&self) -> u32 {
+        self.blocks.iter().map(|block| block.max_features).max().unwrap_or(0)
+    }
+
+    pub(crate) fn nonzero_format(&self) -> NonzeroFormat {
+        self.nonzero_format
     }
 }
 
-/// 32 is fastest. Narrower blocks give more cores a lap to run, and fit in smaller nodes.
-fn default_width(shape: Shape) -> u32 {
-    let blocks_are_small = shape.features <= 1 << 17;
-    match shape.classes {
-        0..=256 => 8,
-        4096.. => 32,
-        2048.. if blocks_are_small => 32,
-        _ => 16,
-    }
+/// A tile costs the same at any width, so the widest blocks are fastest. But the exact recipe does
+/// not split laps, so with few classes it needs narrower blocks to keep several cores busy.
+pub(crate) fn block_width(config: &Config, shape: Shape) -> u32 {
+    let default = match shape.classes {
+        0..=128 if config.exact => 8,
+        0..=512 if config.exact => 16,
+        _ => LANES as u32,
+    };
+    config.block_width.unwrap_or(default).clamp(1, LANES as u32)
 }

@@ -1,32 +1,53 @@
-//! Blocks, tiles and laps: everything that decides a model's bits. It knows no cluster.
+//! Blocks, tiles and laps: everything that decides a model's bits. It knows nothing of clusters.
 //!
-//! The data is cut into example blocks and the classes into class blocks. A tile is one of each.
-//! In every epoch each class block makes one lap, meeting every example block once in a fixed
-//! order. Laps do not depend on each other, so who runs them, and when, cannot reach the result.
+//! The data is cut into [example blocks](ExampleBlock) and the classes into
+//! [class blocks](ClassBlock). A *tile* is one of each. In every epoch each class block makes one
+//! *lap*, in which it meets every example block once, in a fixed order. Laps do not depend on each
+//! other, so it cannot change the result who runs them, or when.
+//!
+//! A job goes like this:
+//!
+//! 1. A [`Sampler`] and [`ClassOrder`] put similar classes next to each other.
+//! 2. [`Schedule::new`] cuts that order into class blocks and settles every default.
+//! 3. In each epoch a [`LapRunner`] runs each lap, which gives the new class block and some mass.
+//!    A heavy lap is split into parts, which a [`Combiner`] joins.
+//! 4. [`Schedule::next_normalizers`] turns the summed mass into the next epoch's normalizers.
+//!
+//! [`reference()`] does steps 3 and 4 in a plain loop, and every other trainer must give its bits.
+
+#![warn(missing_docs)]
 
 mod class_block;
 mod columns;
+mod combine;
 mod config;
+mod encoding;
 mod example_block;
-mod group;
+mod lap;
 mod layout;
-mod packed;
+mod order;
 mod recipe;
+mod reference;
+mod schedule;
 mod shape;
+mod warm_start;
 
-pub use class_block::{ClassBlock, fingerprint};
+pub use class_block::{ClassBlock, FeatureWeights, fingerprint};
 pub use columns::Column;
+pub use combine::Combiner;
 pub use config::{ClassWeight, Config, RECIPE};
 pub use example_block::{ExampleBlock, ExampleBlockBuilder, Row};
-pub use group::GROUP_FEATURES;
-pub use layout::Layout;
-pub use packed::{PackedGroup, PackedHeader};
-pub use recipe::{LossSum, Schedule};
-pub use rotamax_kernel::{Kernel, Normalizer, Tally};
+pub use lap::{LapPart, LapRunner, MassList};
+pub use layout::{BlockLayout, Layout};
+pub use order::{ClassOrder, Sampler};
+pub use reference::{EpochEnd, reference};
+pub use rotamax_kernel::{Kernel, LANES, Mass, Normalizer, Normalizers, Tally, Work};
+pub use schedule::{Examples, LossSum, Schedule};
 pub use shape::{
     ClassStats, DataStats, MAX_EXAMPLE_BLOCKS, Shape, example_block_count, example_block_of,
     shuffle_key,
 };
+pub use warm_start::ParentBlock;
 
 #[cfg(target_endian = "big")]
 compile_error!("blocks are stored as they lie in memory, which must be little-endian");

@@ -9,24 +9,43 @@ use crate::{
     example_block::{HEADER_BYTES, ROW_BYTES, feature_bytes},
 };
 
-const TARGET_BLOCK_BYTES: u64 = 3 << 20;
-/// No stored data set has more. It may be raised, but lowering it would refuse stored data.
-pub const MAX_EXAMPLE_BLOCKS: u64 = 4096;
+/// Rows are dealt into example blocks at random, so the mean leaves a wide margin under the most
+/// that a block can hold (65,536). The excess would have to be 22 standard deviations.
+const MAX_MEAN_ROWS: u64 = 60_000;
+const MAX_MEAN_BYTES: u64 = 24 << 20;
 
-/// Small data is still cut this finely, so that it can be spread over many nodes.
-const SMALL_DATA_BLOCKS: u64 = 96;
+/// No stored data set has more. It may be raised, but lowering it would refuse stored data.
+pub const MAX_EXAMPLE_BLOCKS: u64 = 1 << 24;
+
+/// Data of middling size has this many blocks, which can be shared evenly among 2, 3, 4, 6, 8, 12
+/// or 16 nodes.
+const USUAL_BLOCKS: u64 = 96;
+
+/// Smaller data has fewer blocks, of about this size, because each tile has a fixed cost.
+const SMALL_BLOCK_ROWS: u64 = 8192;
+const SMALL_BLOCK_BYTES: u64 = 1 << 20;
+
+/// Even tiny data has this many blocks if it can, because the step size changes only between tiles.
+const FEWEST_BLOCKS: u64 = 12;
 const MIN_BLOCK_ROWS: u64 = 8;
 
+/// The size of a data set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
+    /// How many examples there are.
     pub rows: u64,
+    /// The non-zero values in all rows together.
     pub nonzeros: u64,
+    /// How many distinct features there are.
     pub features: u32,
+    /// How many distinct labels there are.
     pub classes: u32,
+    /// How many example blocks the rows are dealt into.
     pub example_blocks: u32,
 }
 
 impl Shape {
+    /// The shape of such data, with the number of example blocks that it gets.
     pub fn new(rows: u64, nonzeros: u64, features: u32, classes: u32) -> Self {
         let example_blocks = example_block_count(rows, nonzeros);
         Self { rows, nonzeros, features, classes, example_blocks }
@@ -41,16 +60,19 @@ impl Shape {
     }
 }
 
+/// How much of the data one class has.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClassStats {
     /// A hash of the label, by which the configuration can name the class.
     pub label_key: u64,
+    /// How many rows have the label.
     pub rows: u64,
     /// The sum of those rows' sample weights.
     pub weight: f64,
 }
 
 impl ClassStats {
+    /// The statistics of the class with this label.
     pub fn new(label: &str, rows: u64, weight: f64) -> Self {
         Self { label_key: label_key(label), rows, weight }
     }
@@ -63,6 +85,7 @@ pub(crate) fn label_key(label: &str) -> u64 {
 /// All that training needs to know beyond the example blocks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DataStats {
+    /// The size of the data set.
     pub shape: Shape,
     /// `q`: the median `‖x‖²` of the rows that are not empty, with `columns` rescaled.
     pub typical_norm: f64,
@@ -72,10 +95,13 @@ pub struct DataStats {
     pub columns: Vec<Column>,
 }
 
+/// How many example blocks new data of this size is dealt into. Stored data records its own number.
 pub fn example_block_count(rows: u64, nonzeros: u64) -> u32 {
     let bytes = rows.saturating_mul(ROW_BYTES as u64).saturating_add(nonzeros.saturating_mul(8));
-    let at_least = (rows / MIN_BLOCK_ROWS).clamp(1, SMALL_DATA_BLOCKS);
-    bytes.div_ceil(TARGET_BLOCK_BYTES).clamp(at_least, MAX_EXAMPLE_BLOCKS) as u32
+    let small = (rows / SMALL_BLOCK_ROWS).max(bytes / SMALL_BLOCK_BYTES);
+    let at_least = small.clamp(FEWEST_BLOCKS, USUAL_BLOCKS).min(rows / MIN_BLOCK_ROWS).max(1);
+    let needed = rows.div_ceil(MAX_MEAN_ROWS).max(bytes.div_ceil(MAX_MEAN_BYTES));
+    needed.clamp(at_least, MAX_EXAMPLE_BLOCKS) as u32
 }
 
 /// A row's place in the shuffle; no two rows share one. It does not depend on the job's seed, so

@@ -14,7 +14,7 @@ pub fn exp(x: f64) -> f64 {
 /// The kernel's e^x, to a relative error under 4e-6. It is zero from −40 down.
 #[inline(always)]
 pub fn fast_exp(x: f32) -> f32 {
-    crate::vector::Vector::exp(x)
+    crate::simd::Vector::exp(x)
 }
 
 /// The natural logarithm, to about 1e-15. Arguments below the least normal number count as it.

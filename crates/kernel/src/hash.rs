@@ -9,6 +9,15 @@ pub fn mix(word: u64) -> u64 {
     z ^ (z >> 31)
 }
 
+/// Hashes a short list of numbers, such as a seed, an epoch and a block number.
 pub fn hash_words(words: &[u64]) -> u64 {
     words.iter().fold(0, |state, &word| mix(state ^ word))
+}
+
+/// Two independent numbers, uniform in (0, 1), that depend only on `position`.
+#[inline(always)]
+pub(crate) fn uniform_pair(position: u64) -> (f32, f32) {
+    const UNIT: f32 = 1.0 / (1 << 24) as f32;
+    let bits = mix(position);
+    (((bits >> 40) as i32 | 1) as f32 * UNIT, (bits as i32 & 0xff_ffff | 1) as f32 * UNIT)
 }

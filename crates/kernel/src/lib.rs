@@ -1,28 +1,32 @@
-//! Arithmetic that gives the same bits on every machine. It knows no files, threads or clocks.
+//! The hot loops of training. This crate knows nothing of files, threads or clocks.
 //!
-//! Only exactly rounded operations are used, fused multiply-add is explicit, and every sum has one
-//! fixed order or is done in fixed point.
+//! Every result has the same bits on every machine. Only exactly rounded operations are used, fused
+//! multiply-add is explicit, and every sum either has one fixed order or is a sum of integers.
+//!
+//! Start with [`Tile`], which trains one class block on one example block.
 
+#![warn(missing_docs)]
+
+mod dispatch;
 mod elementary;
-mod grid;
 mod hash;
-mod kernel;
-mod lanes;
+mod index;
 mod mass;
 mod rows;
-mod storage;
+mod screen;
+mod simd;
 mod tile;
-mod vector;
 mod weights;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
+pub use dispatch::Kernel;
 pub use elementary::{exp, fast_exp, ln};
-pub use grid::rescale;
 pub use hash::{hash_words, mix};
-pub use kernel::{Kernel, MAX_WIDTH};
-pub use mass::{Normalizer, Tally};
-pub use rows::{FeatureNumber, RowHead, Rows};
-pub use storage::{Form, suit_counts};
-pub use tile::{Rates, Tile};
-pub use weights::prefetch;
+pub use index::MAX_ROWS;
+pub use mass::{Mass, Normalizer, Tally};
+pub use rows::{IndexedRows, IndexedRowsBuilder, NonzeroFormat, Normalizers};
+pub use screen::{ScreenRule, ScreenState};
+pub use simd::{LANES, nonzero_lanes, prefetch, set_bits};
+pub use tile::{Scratch, Tile, UpdateRule, Work};
+pub use weights::{WeightRow, WeightTable};

@@ -1,83 +1,333 @@
-//! Sparse rows, as the kernel reads them.
+//! An example block in the form that a tile reads.
 
-use bytemuck::{Pod, Zeroable};
+use serde::{Deserialize, Serialize};
 
-/// `u16` where the features are few enough, else `u32`.
-pub trait FeatureNumber: Pod + Into<u32> {
-    #[inline(always)]
-    fn index(self) -> usize {
-        self.into() as usize
+use crate::{
+    LANES, MAX_ROWS, Normalizer,
+    index::{Entries, Entry, InvertedIndex},
+    prefetch,
+    screen::screening_key,
+};
+
+/// How a non-zero is held in memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NonzeroFormat {
+    /// One 32-bit word: the feature number in the low bits, and above it the value as a signed
+    /// multiple of a unit that each row has.
+    Packed {
+        /// How many bits the feature number takes.
+        feature_bits: u32,
+    },
+    /// Two words: the feature number and an `f32`.
+    Wide,
+}
+
+impl NonzeroFormat {
+    /// The packed format if it leaves `least_value_bits` for the value, and otherwise the wide one.
+    pub fn choose(features: u32, least_value_bits: u32) -> Self {
+        let feature_bits = (32 - features.saturating_sub(1).leading_zeros()).max(8);
+        if feature_bits + least_value_bits <= 32 {
+            Self::Packed { feature_bits }
+        } else {
+            Self::Wide
+        }
+    }
+
+    fn words(self) -> usize {
+        if self == Self::Wide { 2 } else { 1 }
     }
 }
 
-impl FeatureNumber for u16 {}
-impl FeatureNumber for u32 {}
-
-/// All of a row but its features and values.
-#[derive(Clone, Copy, Debug, Pod, Zeroable)]
-#[repr(C)]
-pub struct RowHead {
-    pub class: u32,
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RowHead {
+    /// Where the row's non-zeros start. They end where the next row's start.
+    start: u32,
+    /// The true class's block times [`LANES`], plus its lane.
+    pub position: u32,
+    /// The sample weight times the class's weight.
     pub weight: f32,
-    /// `‖x‖²`, or infinity if that is too large for an `f32`.
+    /// What a packed value is a multiple of.
+    pub value_unit: f32,
+    /// `‖x‖²`.
     pub squared_norm: f32,
-    /// Twice the number of non-zeros, plus one if they all share a single stored value.
-    layout: u32,
 }
 
-impl RowHead {
-    pub fn new(class: u32, weight: f32, values: &[f32]) -> Self {
-        let squared_norm = values.iter().map(|&v| f64::from(v) * f64::from(v)).sum::<f64>();
-        let shared = values.len() > 1 && values.iter().all(|v| v.to_bits() == values[0].to_bits());
-        let layout = u32::try_from(2 * values.len()).expect("a row has under 2^31 non-zeros");
-        let squared_norm = squared_norm as f32 + 0.0;
-        Self { class, weight, squared_norm, layout: layout | u32::from(shared) }
+/// The rows of an example block, with the indexes that screening needs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IndexedRows {
+    format: NonzeroFormat,
+    /// One for each row, and one more that marks the end.
+    heads: Vec<RowHead>,
+    words: Vec<u32>,
+    /// For the positive values, and for the negative ones. Both are empty without screening.
+    indexes: [InvertedIndex; 2],
+    /// The root mean square of each row's values, in 32nds of `typical_value`.
+    relative_sizes: Vec<u8>,
+    typical_value: f32,
+    /// All rows, grouped by the class block of their true class.
+    rows_by_block: Vec<u16>,
+    /// Where each class block's rows start in `rows_by_block`, and where the last one's end.
+    block_starts: Vec<u32>,
+}
+
+impl IndexedRows {
+    /// The most memory that a block of this size takes.
+    pub fn max_bytes(
+        format: NonzeroFormat,
+        (features, class_blocks): (u32, u32),
+        (rows, nonzeros): (u64, u64),
+        screened: bool,
+    ) -> u64 {
+        // Signed data has two indexes, so it can have two lists for each feature.
+        let lists = nonzeros.min(2 * u64::from(features));
+        let indexes = InvertedIndex::max_bytes(features, lists, nonzeros) + u64::from(features) / 4;
+        (rows + 1) * (size_of::<RowHead>() as u64 + 3)
+            + nonzeros * 4 * format.words() as u64
+            + (u64::from(class_blocks) + 1) * 4
+            + if screened { indexes + 12 } else { 0 }
+    }
+
+    /// The memory that it takes.
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&*self.heads)
+            + size_of_val(&*self.words)
+            + self.indexes.iter().map(InvertedIndex::memory_bytes).sum::<usize>()
+            + 3 * self.rows()
+            + size_of_val(&*self.block_starts)
+    }
+
+    /// How many rows there are.
+    pub fn rows(&self) -> usize {
+        self.heads.len() - 1
+    }
+
+    /// For each row, the position of its true class (its block times [`LANES`], plus its lane) and
+    /// the row's weight.
+    pub fn targets(&self) -> impl Iterator<Item = (u32, f32)> {
+        self.heads[..self.rows()].iter().map(|head| (head.position, head.weight))
     }
 
     #[inline(always)]
-    pub fn nonzeros(&self) -> usize {
-        (self.layout >> 1) as usize
+    pub(crate) fn head(&self, row: usize) -> &RowHead {
+        &self.heads[row]
     }
 
     #[inline(always)]
-    pub fn stored_values(&self) -> usize {
-        if self.layout & 1 == 1 { 1 } else { self.nonzeros() }
+    pub(crate) fn nonzeros(&self, row: usize) -> usize {
+        self.words_of(row).len() / self.format.words()
     }
-}
 
-/// Rows laid end to end. Each head says how many features and values belong to it.
-#[derive(Clone, Copy)]
-pub struct Rows<'a, F> {
-    pub(crate) heads: &'a [RowHead],
-    pub(crate) features: &'a [F],
-    values: &'a [f32],
-    pub(crate) feature_count: u32,
-}
-
-impl<'a, F> Rows<'a, F> {
-    /// # Safety
-    ///
-    /// Every feature number must be under `feature_count`. The kernel does not check them again.
-    pub unsafe fn new(
-        heads: &'a [RowHead],
-        features: &'a [F],
-        values: &'a [f32],
-        feature_count: u32,
-    ) -> Self {
-        Self { heads, features, values, feature_count }
+    /// Calls `visit` with each feature of the row and its value in multiples of the row's unit.
+    #[inline(always)]
+    pub(crate) fn for_each_nonzero(&self, row: usize, mut visit: impl FnMut(u32, f32)) {
+        match self.format {
+            NonzeroFormat::Packed { feature_bits } => {
+                for &word in self.words_of(row) {
+                    visit(word & ((1 << feature_bits) - 1), (word as i32 >> feature_bits) as f32);
+                }
+            }
+            NonzeroFormat::Wide => {
+                for &[feature, value] in self.words_of(row).as_chunks().0 {
+                    visit(feature, f32::from_bits(value));
+                }
+            }
+        }
     }
-}
-
-impl<'a, F> Iterator for Rows<'a, F> {
-    /// The values are one for each feature, or one for them all.
-    type Item = (&'a RowHead, &'a [F], &'a [f32]);
 
     #[inline(always)]
-    fn next(&mut self) -> Option<Self::Item> {
-        let head = self.heads.split_off_first()?;
-        let (features, values);
-        (features, self.features) = self.features.split_at(head.nonzeros());
-        (values, self.values) = self.values.split_at(head.stored_values());
-        Some((head, features, values))
+    fn words_of(&self, row: usize) -> &[u32] {
+        &self.words[self.heads[row].start as usize..self.heads[row + 1].start as usize]
+    }
+
+    #[inline(always)]
+    pub(crate) fn prefetch_head(&self, row: usize) {
+        prefetch(self.heads.as_ptr().wrapping_add(row), 1);
+        prefetch(self.heads.as_ptr().wrapping_add(row + 1), 1);
+    }
+
+    #[inline(always)]
+    pub(crate) fn prefetch_nonzeros(&self, row: usize) {
+        let words = self.words_of(row);
+        // The row need not start on a cache line, so it may reach into one more.
+        prefetch(words.as_ptr(), words.len().min(256) + 15);
+    }
+
+    #[inline(always)]
+    pub(crate) fn index(&self, sign: usize) -> &InvertedIndex {
+        &self.indexes[sign]
+    }
+
+    #[inline(always)]
+    pub(crate) fn typical_value(&self) -> f32 {
+        self.typical_value
+    }
+
+    /// The rows whose true class is in this class block.
+    #[inline(always)]
+    pub(crate) fn own_rows(&self, class_block: u32) -> &[u16] {
+        let starts = &self.block_starts[class_block as usize..];
+        &self.rows_by_block[starts[0] as usize..starts[1] as usize]
+    }
+}
+
+/// Makes an [`IndexedRows`], one row at a time.
+pub struct IndexedRowsBuilder {
+    features: u32,
+    format: NonzeroFormat,
+    heads: Vec<RowHead>,
+    words: Vec<u32>,
+    /// The root mean square of each row's values.
+    sizes: Vec<f32>,
+    has_negative_values: bool,
+}
+
+impl IndexedRowsBuilder {
+    /// A builder with room for so many rows and non-zeros, of a data set with `features` features.
+    pub fn new(features: u32, format: NonzeroFormat, rows: usize, nonzeros: usize) -> Self {
+        assert!(rows <= MAX_ROWS && nonzeros < 1 << 30);
+        Self {
+            features,
+            format,
+            heads: Vec::with_capacity(rows + 1),
+            words: Vec::with_capacity(nonzeros * format.words()),
+            sizes: Vec::with_capacity(rows),
+            has_negative_values: false,
+        }
+    }
+
+    /// Adds a row. `position` is as in [`IndexedRows::targets`], and the values must be finite.
+    #[inline]
+    pub fn push(
+        &mut self,
+        (position, weight): (u32, f32),
+        squared_norm: f32,
+        features: &[u32],
+        values: &[f32],
+    ) {
+        assert_eq!(features.len(), values.len());
+        let start = self.words.len() as u32;
+        let nonzeros = features.iter().zip(values);
+        let mut value_unit = 1.0;
+        match self.format {
+            NonzeroFormat::Packed { feature_bits } => {
+                // The bits of finite magnitudes are in the same order as the magnitudes.
+                let largest = values.iter().map(|value| value.abs().to_bits()).max().unwrap_or(0);
+                let steps = ((1 << (31 - feature_bits).min(21)) - 1) as f32;
+                value_unit = (f32::from_bits(largest) / steps).max(1e-36);
+                let per_unit = 1.0 / value_unit;
+                self.words.extend(nonzeros.map(|(feature, value)| {
+                    // After this addition, the low bits hold the nearest integer.
+                    let rounded = value * per_unit + (3 << 22) as f32;
+                    (rounded.to_bits().wrapping_sub(0x4b40_0000)) << feature_bits | feature
+                }));
+            }
+            NonzeroFormat::Wide => {
+                self.words
+                    .extend(nonzeros.flat_map(|(&feature, value)| [feature, value.to_bits()]));
+            }
+        }
+        self.has_negative_values |= values.iter().fold(false, |any, &value| any | (value < 0.0));
+        self.sizes.push((squared_norm / values.len().max(1) as f32).sqrt().clamp(1e-30, 1e30));
+        self.heads.push(RowHead { start, position, weight, value_unit, squared_norm });
+    }
+
+    /// Builds the indexes. The inverted ones are left out unless the rows will be `screened`.
+    pub fn finish(mut self, class_blocks: u32, screened: bool) -> IndexedRows {
+        let (rows_by_block, block_starts) = group_by_class_block(&self.heads, class_blocks);
+        self.heads.push(RowHead { start: self.words.len() as u32, ..RowHead::default() });
+        let typical_value = median_of_nonempty(&self.sizes);
+        let relative_size =
+            |size: &f32| (32.0 * size / typical_value + 0.5).clamp(1.0, 255.0) as u8;
+        let mut rows = IndexedRows {
+            format: self.format,
+            heads: self.heads,
+            words: self.words,
+            indexes: Default::default(),
+            relative_sizes: self.sizes.iter().map(relative_size).collect(),
+            typical_value,
+            rows_by_block,
+            block_starts,
+        };
+        let signs = if screened { 1 + usize::from(self.has_negative_values) } else { 0 };
+        for sign in 0..signs {
+            let entries = OfOneSign { rows: &rows, sizes: &self.sizes, sign: [1.0, -1.0][sign] };
+            rows.indexes[sign] = InvertedIndex::new(self.features, &entries);
+        }
+        rows
+    }
+}
+
+fn median_of_nonempty(sizes: &[f32]) -> f32 {
+    let mut sizes: Vec<f32> = sizes.iter().copied().filter(|&size| size > 1e-30).collect();
+    let middle = sizes.len() / 2;
+    if sizes.is_empty() { 1.0 } else { *sizes.select_nth_unstable_by(middle, f32::total_cmp).1 }
+}
+
+/// A counting sort of the rows by the class block of their true class.
+fn group_by_class_block(heads: &[RowHead], class_blocks: u32) -> (Vec<u16>, Vec<u32>) {
+    let mut starts = vec![0_u32; class_blocks as usize + 1];
+    heads.iter().for_each(|head| starts[head.position as usize / LANES] += 1);
+    (1..starts.len()).for_each(|block| starts[block] += starts[block - 1]);
+    let mut rows = vec![0; heads.len()];
+    for (row, head) in heads.iter().enumerate().rev() {
+        let start = &mut starts[head.position as usize / LANES];
+        *start -= 1;
+        rows[*start as usize] = row as u16;
+    }
+    (rows, starts)
+}
+
+struct OfOneSign<'a> {
+    rows: &'a IndexedRows,
+    sizes: &'a [f32],
+    sign: f32,
+}
+
+impl Entries for OfOneSign<'_> {
+    #[inline(always)]
+    fn for_each(&self, mut visit: impl FnMut(Entry)) {
+        for (row, size) in self.sizes.iter().enumerate() {
+            let factor = self.sign * self.rows.heads[row].value_unit / size;
+            self.rows.for_each_nonzero(row, |feature, value| {
+                if value * factor > 0.0 {
+                    visit(Entry { row: row as u16, feature, relative_value: value * factor });
+                }
+            });
+        }
+    }
+}
+
+/// An example block's normalizers for one epoch, with the short form of them that screening reads.
+#[derive(Clone, Debug)]
+pub struct Normalizers {
+    values: Vec<Normalizer>,
+    /// Each row's [`screening_key`], padded to whole vectors.
+    keys: Vec<[u16; LANES]>,
+}
+
+impl Normalizers {
+    /// The memory that one row takes.
+    pub const ROW_BYTES: usize = size_of::<Normalizer>() + size_of::<u16>();
+
+    /// `values` has one normalizer for each of `rows`.
+    pub fn new(rows: &impl AsRef<IndexedRows>, values: Vec<Normalizer>) -> Self {
+        let rows = rows.as_ref();
+        assert_eq!(rows.rows(), values.len(), "normalizers of another example block");
+        let mut keys = vec![[0; LANES]; values.len().div_ceil(LANES)];
+        for (row, key) in keys.as_flattened_mut()[..values.len()].iter_mut().enumerate() {
+            *key = screening_key(rows.relative_sizes[row], values[row], rows.heads[row].weight);
+        }
+        Self { values, keys }
+    }
+
+    /// One for each row.
+    #[inline(always)]
+    pub fn values(&self) -> &[Normalizer] {
+        &self.values
+    }
+
+    #[inline(always)]
+    pub(crate) fn keys(&self) -> &[[u16; LANES]] {
+        &self.keys
     }
 }

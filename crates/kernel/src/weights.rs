@@ -1,119 +1,254 @@
-//! One sparse row against a class block's weights.
-//!
-//! A class block seldom fits a core's cache, so the time goes on waiting for memory. The loads of
-//! one row are too few to hide that wait: the weights of later rows must be on their way already.
+//! A class block's weights while a thread is training them.
 
-use crate::{FeatureNumber, grid::Rounding, lanes::Lanes, storage::Storage, vector::Vector};
+use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
+use rotamax_base::Buffer;
 
-/// How many non-zeros ahead weights are prefetched. See journal/kernel.md.
-const LOOKAHEAD_NONZEROS: usize = 128;
+use crate::{LANES, mix, set_bits};
 
-const CACHE_LINE_BYTES: usize = 64;
+/// When a weight passes this, all are halved, which leaves room for the next tile's updates.
+const LARGEST_SAFE_WEIGHT: i16 = 1 << 14;
 
-/// Follows the rows' features from a little way in front.
-pub(crate) struct Lookahead<'a, F>(&'a [F]);
+/// One feature's weight for each class of a block, as multiples of the block's unit. It is exactly
+/// one cache line.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub struct WeightRow(pub [i16; LANES]);
 
-impl<'a, F> Lookahead<'a, F> {
+impl WeightRow {
+    /// The largest weight and the negated smallest, neither less than zero.
     #[inline(always)]
-    pub fn new(all_features: &'a [F]) -> Self {
-        Self(all_features.get(LOOKAHEAD_NONZEROS..).unwrap_or_default())
+    pub fn peaks(&self) -> [i16; 2] {
+        let (mut largest, mut smallest) = (0, 0);
+        for weight in self.0 {
+            (largest, smallest) = (weight.max(largest), weight.min(smallest));
+        }
+        [largest, smallest.saturating_neg()]
     }
 
-    /// A feature to prefetch for each of this row's. At the end of a tile they are its own.
+    /// The row with zeros in place of the weights whose magnitude is under `least`.
     #[inline(always)]
-    fn advance(&mut self, features: &'a [F]) -> &'a [F] {
-        let ahead;
-        (ahead, self.0) = self.0.split_at_checked(features.len()).unwrap_or((features, &[]));
-        ahead
+    #[must_use]
+    pub fn without_small(mut self, least: i16) -> Self {
+        for weight in &mut self.0 {
+            *weight = if *weight >= least || *weight <= -least { *weight } else { 0 };
+        }
+        self
     }
 }
 
-/// `W·x`. `values` has one for each feature, or one for them all.
+/// The rows of weights of the features that one class block uses.
 ///
-/// # Safety
-///
-/// `weights` must have a row for each of `features`.
-#[inline(always)]
-pub(crate) unsafe fn gather<'a, V: Vector, const N: usize, F: FeatureNumber>(
-    weights: &impl Storage<V, N>,
-    features: &'a [F],
-    values: &[f32],
-    lookahead: &mut Lookahead<'a, F>,
-) -> Lanes<V, N> {
-    let ahead = lookahead.advance(features);
-    // SAFETY: the caller's promise is passed on.
-    unsafe {
-        match values {
-            &[shared] => gather_with(weights, features, ahead, |_| shared),
-            _ => {
-                assert_eq!(values.len(), features.len());
-                gather_with(weights, features, ahead, |i| *values.get_unchecked(i))
+/// A feature's row is found through its *slot*. Slot 0 is a row of zeros that stands for every
+/// absent feature. The numbering of slots depends on where a lap was last interrupted, so no result
+/// may depend on it.
+pub struct WeightTable {
+    /// The value of a weight of 1 in a [`WeightRow`]. The L2 penalty shrinks this, not the rows.
+    pub unit: f64,
+    /// A `u32` for each feature of the data set.
+    slot_by_feature: Buffer,
+    /// A bit for each feature that has a slot, by which rows are listed in feature order.
+    present: Vec<u64>,
+    /// A [`WeightRow`] for each slot. Pages that are never written take no memory.
+    rows: Buffer,
+    feature_by_slot: Vec<u32>,
+    /// Each slot's [`WeightRow::peaks`], padded to whole vectors.
+    peaks: [Vec<[i16; LANES]>; 2],
+    /// A bit for each slot whose row has changed since its peaks were worked out.
+    changed: Vec<u64>,
+    max_features: usize,
+}
+
+impl WeightTable {
+    /// An empty table for a data set with `features` features, with room for `capacity` of them.
+    pub fn new(features: u32, capacity: u32) -> Self {
+        let (features, slots) = (features as usize, capacity as usize + 1);
+        let mut feature_by_slot = Vec::with_capacity(slots);
+        feature_by_slot.push(0);
+        Self {
+            unit: 1.0,
+            slot_by_feature: Buffer::zeroed(features * size_of::<u32>()),
+            present: vec![0; features.div_ceil(64)],
+            rows: Buffer::zeroed(slots * size_of::<WeightRow>()),
+            feature_by_slot,
+            peaks: [(); 2].map(|()| vec![[0; LANES]; slots.div_ceil(LANES)]),
+            changed: vec![0; slots.div_ceil(64)],
+            max_features: capacity as usize,
+        }
+    }
+
+    /// The most memory that [`Self::new`] can come to use.
+    pub fn memory_bytes(features: u32, capacity: u32) -> u64 {
+        u64::from(features) * 33 / 8 + (u64::from(capacity) + 64) * 73
+    }
+
+    /// Empties the table for a class block that may use at most `max_features` features.
+    pub fn reset(&mut self, unit: f64, max_features: u32) {
+        assert!((max_features as usize) < self.rows.len() / size_of::<WeightRow>());
+        let slots: &mut [u32] = cast_slice_mut(&mut self.slot_by_feature);
+        for &feature in &self.feature_by_slot[1..] {
+            slots[feature as usize] = 0;
+            self.present[feature as usize / 64] = 0;
+        }
+        self.truncate(1);
+        (self.unit, self.max_features) = (unit, max_features as usize);
+    }
+
+    /// How many features have a row.
+    pub fn features(&self) -> usize {
+        self.feature_by_slot.len() - 1
+    }
+
+    /// Gives `feature` this row. Returns false if the feature is new and the table is full.
+    #[inline]
+    pub fn insert(&mut self, feature: u32, row: &WeightRow) -> bool {
+        let slot = self.slot_or_new(feature);
+        if slot != 0 {
+            *self.row_in_slot_mut(slot) = *row;
+        }
+        slot != 0
+    }
+
+    /// The feature's row, if it has one.
+    pub fn row_mut(&mut self, feature: u32) -> Option<&mut WeightRow> {
+        let slot = self.slots()[feature as usize];
+        (slot != 0).then(|| self.row_in_slot_mut(slot))
+    }
+
+    /// Each feature that has a row, with the row, in feature order.
+    pub fn iter(&self) -> impl Iterator<Item = (u32, &WeightRow)> {
+        let (slots, rows) = (self.slots(), self.rows());
+        let words = self.present.iter().enumerate();
+        let features = words.flat_map(|(word, &bits)| set_bits(bits).map(move |i| word * 64 + i));
+        features.map(|feature| (feature as u32, &rows[slots[feature] as usize]))
+    }
+
+    /// Removes the rows in which every weight's magnitude is under `least`.
+    pub fn remove_weak_rows(&mut self, least: i16) {
+        let slots: &mut [u32] = cast_slice_mut(&mut self.slot_by_feature);
+        let rows: &mut [WeightRow] = cast_slice_mut(&mut self.rows);
+        let mut kept = 1;
+        for slot in 1..self.feature_by_slot.len() {
+            let feature = self.feature_by_slot[slot];
+            if rows[slot].peaks().iter().all(|&peak| peak < least) {
+                slots[feature as usize] = 0;
+                self.present[feature as usize / 64] &= !(1 << (feature % 64));
+            } else {
+                (rows[kept], self.feature_by_slot[kept]) = (rows[slot], feature);
+                slots[feature as usize] = kept as u32;
+                kept += 1;
             }
         }
+        self.truncate(kept);
+        self.mark_all_changed();
     }
-}
 
-/// Even and odd non-zeros have a sum each, which halves the chain of dependent additions.
-///
-/// # Safety
-///
-/// As for [`gather`]. `value` is called only with indices of `features`.
-#[inline(always)]
-unsafe fn gather_with<V: Vector, const N: usize, F: FeatureNumber>(
-    weights: &impl Storage<V, N>,
-    features: &[F],
-    ahead: &[F],
-    value: impl Fn(usize) -> f32,
-) -> Lanes<V, N> {
-    let (elements, width) = (weights.elements(), Lanes::<V, N>::WIDTH);
-    let (mut even, mut odd) = (Lanes::splat(0.0), Lanes::splat(0.0));
-    macro_rules! add_nonzero {
-        ($i:expr, $sum:ident) => {
-            prefetch(elements.as_ptr().wrapping_add(ahead[$i].index() * width), width);
-            let start = features[$i].index() * width;
-            // SAFETY: the caller promises that this row exists.
-            let row = unsafe { elements.get_unchecked(start..start + width) };
-            $sum = weights.decode(row).mul_add(Lanes::splat(value($i)), $sum);
-        };
+    /// Removes the `count` rows whose largest magnitude is least, and any that tie with them.
+    pub fn remove_weakest_rows(&mut self, count: usize) {
+        let rows = &self.rows()[1..self.feature_by_slot.len()];
+        let mut magnitudes: Vec<i16> =
+            rows.iter().map(WeightRow::peaks).map(|[up, down]| up.max(down)).collect();
+        let (_, &mut last_to_go, _) = magnitudes.select_nth_unstable(count.max(1) - 1);
+        self.remove_weak_rows(last_to_go.saturating_add(1));
     }
-    assert_eq!(ahead.len(), features.len());
-    let mut i = 1;
-    while i < features.len() {
-        add_nonzero!(i - 1, even);
-        add_nonzero!(i, odd);
-        i += 2;
-    }
-    if i == features.len() {
-        add_nonzero!(i - 1, even);
-    }
-    even.add(odd).mul(Lanes::splat(weights.unit()))
-}
 
-/// `W += change · x`. The row has just been gathered, so its weights are in the cache.
-#[inline(always)]
-pub(crate) fn scatter<V: Vector, const N: usize, F: FeatureNumber>(
-    weights: &mut impl Storage<V, N>,
-    features: &[F],
-    values: &[f32],
-    change: Lanes<V, N>,
-    mut rounding: Rounding<V, N>,
-) {
-    let value_stride = usize::from(values.len() > 1);
-    for (i, feature) in features.iter().enumerate() {
-        weights.add(feature.index(), rounding.product(change, values[i * value_stride]));
-    }
-}
-
-/// Asks for the `width` elements from `row` on to be brought into the cache.
-#[inline(always)]
-pub fn prefetch<T>(row: *const T, width: usize) {
-    for offset in (0..width * size_of::<T>()).step_by(CACHE_LINE_BYTES) {
-        let _line = row.cast::<i8>().wrapping_add(offset);
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: a prefetch is a hint, which reads nothing and cannot fault.
-        unsafe {
-            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            _mm_prefetch::<_MM_HINT_T0>(_line);
+    /// Brings the peaks up to date. If the unit has shrunk under `least_unit`, or a weight is close
+    /// to overflowing, the unit is doubled as often as needed. `key` seeds the rounding.
+    #[inline(always)]
+    pub(crate) fn prepare(&mut self, least_unit: f64, key: u64) {
+        let mut doublings = u32::from(self.refresh_peaks() > LARGEST_SAFE_WEIGHT);
+        while self.unit * f64::from(1 << doublings) < least_unit && doublings < 15 {
+            doublings += 1;
         }
+        if doublings == 0 {
+            return;
+        }
+        let rows: &mut [WeightRow] = cast_slice_mut(&mut self.rows);
+        for (row, &feature) in rows.iter_mut().zip(&self.feature_by_slot) {
+            let dither = (mix(key ^ u64::from(feature)) >> (64 - doublings)) as i32;
+            for weight in &mut row.0 {
+                *weight = ((i32::from(*weight) + dither) >> doublings) as i16;
+            }
+        }
+        self.unit *= f64::from(1 << doublings);
+        self.mark_all_changed();
+        self.refresh_peaks();
+    }
+
+    /// Returns the largest magnitude in the rows that had changed.
+    #[inline(always)]
+    fn refresh_peaks(&mut self) -> i16 {
+        let rows: &[WeightRow] = cast_slice(&self.rows);
+        let [ups, downs] = self.peaks.each_mut().map(|peaks| peaks.as_flattened_mut());
+        let mut largest = 0;
+        for word in 0..self.feature_by_slot.len().div_ceil(64) {
+            for bit in set_bits(std::mem::take(&mut self.changed[word])) {
+                let slot = word * 64 + bit;
+                [ups[slot], downs[slot]] = rows[slot].peaks();
+                largest = largest.max(ups[slot]).max(downs[slot]);
+            }
+        }
+        largest
+    }
+
+    fn mark_all_changed(&mut self) {
+        for slot in 1..self.feature_by_slot.len() {
+            self.changed[slot / 64] |= 1 << (slot % 64);
+        }
+    }
+
+    /// Forgets the slots from `slots` on, and all peaks.
+    fn truncate(&mut self, slots: usize) {
+        let used = self.feature_by_slot.len();
+        self.peaks.iter_mut().for_each(|peaks| peaks[..used.div_ceil(LANES)].fill([0; LANES]));
+        self.changed[..used.div_ceil(64)].fill(0);
+        self.feature_by_slot.truncate(slots);
+    }
+
+    #[inline(always)]
+    pub(crate) fn slots(&self) -> &[u32] {
+        cast_slice(&self.slot_by_feature)
+    }
+
+    #[inline(always)]
+    pub(crate) fn rows(&self) -> &[WeightRow] {
+        cast_slice(&self.rows)
+    }
+
+    #[inline(always)]
+    pub(crate) fn feature_in_slot(&self, slot: usize) -> u32 {
+        self.feature_by_slot[slot]
+    }
+
+    /// By slot, the largest weights (`sign` 0) or the negated smallest (`sign` 1).
+    #[inline(always)]
+    pub(crate) fn peaks(&self, sign: usize) -> &[[i16; LANES]] {
+        &self.peaks[sign][..self.feature_by_slot.len().div_ceil(LANES)]
+    }
+
+    /// All rows, and the bits in which the caller must mark each slot that it changes.
+    #[inline(always)]
+    pub(crate) fn rows_and_changed_mut(&mut self) -> (&mut [WeightRow], &mut [u64]) {
+        (cast_slice_mut(&mut self.rows), &mut self.changed)
+    }
+
+    #[inline(always)]
+    fn row_in_slot_mut(&mut self, slot: u32) -> &mut WeightRow {
+        let (rows, changed) = self.rows_and_changed_mut();
+        changed[slot as usize / 64] |= 1 << (slot % 64);
+        &mut rows[slot as usize]
+    }
+
+    /// The feature's slot. An absent feature gets a row of zeros, or slot 0 if the table is full.
+    #[inline(always)]
+    pub(crate) fn slot_or_new(&mut self, feature: u32) -> u32 {
+        let slots: &mut [u32] = cast_slice_mut(&mut self.slot_by_feature);
+        let slot = &mut slots[feature as usize];
+        if *slot == 0 && self.feature_by_slot.len() <= self.max_features {
+            *slot = self.feature_by_slot.len() as u32;
+            self.feature_by_slot.push(feature);
+            self.present[feature as usize / 64] |= 1 << (feature % 64);
+            cast_slice_mut(&mut self.rows)[*slot as usize] = WeightRow::default();
+        }
+        *slot
     }
 }

@@ -1,30 +1,36 @@
-//! AVX2 and AVX-512 vectors.
+//! The vector operations for AVX2 and AVX-512.
 //!
-//! Their methods are sound only on a processor that has the instructions. So the types are private,
-//! and are used only by the two entry points, which require those instructions.
+//! They are sound only on a processor that has those instructions. So the types are private, and
+//! are used only by the two entry points, which require the instructions.
 
 use std::arch::x86_64::*;
 
-use crate::{FeatureNumber, Tile, tile::run_at_width, vector::Vector};
+use bytemuck::must_cast;
 
-#[target_feature(enable = "avx2,fma")]
-pub(crate) fn run_avx2<F: FeatureNumber>(tile: Tile<F>) {
-    match tile.intercepts.len() {
-        8 => run_at_width::<Avx2, 1, F>(tile),
-        16 => run_at_width::<Avx2, 2, F>(tile),
-        32 => run_at_width::<Avx2, 4, F>(tile),
-        64 => run_at_width::<Avx2, 8, F>(tile),
-        _ => crate::kernel::run_portable(tile),
-    }
+use crate::{
+    LANES, Tile, WeightRow, Work,
+    simd::{Simd, Vector},
+};
+
+#[target_feature(enable = "avx2,fma,bmi1,bmi2,popcnt")]
+pub(crate) fn run_avx2(tile: Tile) -> Work {
+    tile.run::<[Avx2; 4]>()
 }
 
-#[target_feature(enable = "avx512f,avx2,fma")]
-pub(crate) fn run_avx512<F: FeatureNumber>(tile: Tile<F>) {
-    match tile.intercepts.len() {
-        16 => run_at_width::<Avx512, 1, F>(tile),
-        32 => run_at_width::<Avx512, 2, F>(tile),
-        64 => run_at_width::<Avx512, 4, F>(tile),
-        _ => run_avx2(tile),
+#[target_feature(enable = "avx512f,avx512bw,avx512vl,avx2,fma,bmi1,bmi2,popcnt")]
+pub(crate) fn run_avx512(tile: Tile) -> Work {
+    tile.run::<[Avx512; 2]>()
+}
+
+/// Uses only SSE2, which every x86-64 processor has.
+#[inline(always)]
+pub(crate) fn nonzero_lanes(values: &[i16; LANES]) -> u32 {
+    let [a, b, c, d]: [__m128i; 4] = must_cast(*values);
+    // SAFETY: SSE2 is part of x86-64. Packing saturates, so only a zero becomes a zero.
+    unsafe {
+        let low = _mm_movemask_epi8(_mm_cmpeq_epi8(_mm_packs_epi16(a, b), _mm_setzero_si128()));
+        let high = _mm_movemask_epi8(_mm_cmpeq_epi8(_mm_packs_epi16(c, d), _mm_setzero_si128()));
+        !(low as u32 | (high as u32) << 16)
     }
 }
 
@@ -33,37 +39,46 @@ macro_rules! intrinsics {
     ($(fn $name:ident($($parameters:tt)*) $(-> $result:ty)? $body:block)*) => {$(
         #[inline(always)]
         fn $name($($parameters)*) $(-> $result)? {
-            // SAFETY: the processor has the instructions (see the top of this file), and each load
-            // or store goes through a slice that has just been cut to the vector's length.
+            // SAFETY: the processor has the instructions (see the top of this file), and each
+            // `transmute` is between arrays of plain numbers that have the same size.
             unsafe { $body }
         }
     )*};
 }
 
 #[derive(Clone, Copy)]
+#[repr(transparent)]
 struct Avx2(__m256);
 
-impl Vector for Avx2 {
-    const LANES: usize = 8;
+impl Avx2 {
+    intrinsics! {
+        fn from_weights(weights: __m128i) -> Self {
+            Self(_mm256_cvtepi32_ps(_mm256_cvtepi16_epi32(weights)))
+        }
+        fn add_rounded(first: Self, second: Self, weights: __m256i) -> __m256i {
+            let packed =
+                _mm256_packs_epi32(_mm256_cvtps_epi32(first.0), _mm256_cvtps_epi32(second.0));
+            _mm256_adds_epi16(weights, _mm256_permute4x64_epi64::<0b11_01_10_00>(packed))
+        }
+        fn sum(self) -> f32 {
+            let v = _mm_add_ps(_mm256_castps256_ps128(self.0), _mm256_extractf128_ps::<1>(self.0));
+            let v = _mm_add_ps(v, _mm_movehl_ps(v, v));
+            _mm_cvtss_f32(_mm_add_ss(v, _mm_movehdup_ps(v)))
+        }
+        fn largest(self) -> f32 {
+            let v = _mm_max_ps(_mm256_castps256_ps128(self.0), _mm256_extractf128_ps::<1>(self.0));
+            let v = _mm_max_ps(v, _mm_movehl_ps(v, v));
+            _mm_cvtss_f32(_mm_max_ss(v, _mm_movehdup_ps(v)))
+        }
+    }
+}
 
+impl Vector for Avx2 {
     intrinsics! {
         fn splat(value: f32) -> Self { Self(_mm256_set1_ps(value)) }
-        fn load(from: &[f32]) -> Self { Self(_mm256_loadu_ps(from[..8].as_ptr())) }
-        fn store(self, to: &mut [f32]) { _mm256_storeu_ps(to[..8].as_mut_ptr(), self.0) }
-        fn load_counts(from: &[i16]) -> Self {
-            let counts = _mm_loadu_si128(from[..8].as_ptr().cast());
-            Self(_mm256_cvtepi32_ps(_mm256_cvtepi16_epi32(counts)))
-        }
-        fn store_counts(self, to: &mut [i16]) {
-            let whole = _mm256_cvtps_epi32(self.0);
-            let halves = (_mm256_castsi256_si128(whole), _mm256_extracti128_si256::<1>(whole));
-            _mm_storeu_si128(to[..8].as_mut_ptr().cast(), _mm_packs_epi32(halves.0, halves.1))
-        }
-        fn abs(self) -> Self { Self(_mm256_andnot_ps(_mm256_set1_ps(-0.0), self.0)) }
         fn add(self, other: Self) -> Self { Self(_mm256_add_ps(self.0, other.0)) }
         fn mul(self, other: Self) -> Self { Self(_mm256_mul_ps(self.0, other.0)) }
         fn min(self, other: Self) -> Self { Self(_mm256_min_ps(self.0, other.0)) }
-        fn max(self, other: Self) -> Self { Self(_mm256_max_ps(self.0, other.0)) }
         fn mul_add(self, factor: Self, term: Self) -> Self {
             Self(_mm256_fmadd_ps(self.0, factor.0, term.0))
         }
@@ -74,54 +89,66 @@ impl Vector for Avx2 {
         fn keep_where_above(self, a: Self, b: Self) -> Self {
             Self(_mm256_and_ps(self.0, _mm256_cmp_ps::<_CMP_GT_OQ>(a.0, b.0)))
         }
-        fn any_above(self, limit: Self) -> bool {
-            _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GT_OQ>(self.0, limit.0)) != 0
+    }
+}
+
+impl Simd for [Avx2; 4] {
+    intrinsics! {
+        fn from_array(values: &[f32; LANES]) -> Self {
+            std::mem::transmute::<[f32; LANES], Self>(*values)
         }
-        fn sum_lanes(self) -> f32 {
-            let v = _mm_add_ps(_mm256_castps256_ps128(self.0), _mm256_extractf128_ps::<1>(self.0));
-            let v = _mm_add_ps(v, _mm_movehl_ps(v, v));
-            _mm_cvtss_f32(_mm_add_ss(v, _mm_movehdup_ps(v)))
+        fn to_array(self) -> [f32; LANES] { std::mem::transmute::<Self, [f32; LANES]>(self) }
+        fn largest(self) -> f32 {
+            let [a, b, c, d] = self;
+            Avx2(_mm256_max_ps(_mm256_max_ps(a.0, b.0), _mm256_max_ps(c.0, d.0))).largest()
         }
-        fn max_lane(self) -> f32 {
-            let v = _mm_max_ps(_mm256_castps256_ps128(self.0), _mm256_extractf128_ps::<1>(self.0));
-            let v = _mm_max_ps(v, _mm_movehl_ps(v, v));
-            _mm_cvtss_f32(_mm_max_ss(v, _mm_movehdup_ps(v)))
+        fn lanes_above(values: &[i16; LANES], limit: i16) -> u32 {
+            let ([low, high], limit): ([__m256i; 2], _) =
+                (must_cast(*values), _mm256_set1_epi16(limit));
+            let above =
+                _mm256_packs_epi16(_mm256_cmpgt_epi16(low, limit), _mm256_cmpgt_epi16(high, limit));
+            _mm256_movemask_epi8(_mm256_permute4x64_epi64::<0b11_01_10_00>(above)) as u32
         }
+    }
+
+    #[inline(always)]
+    fn from_weights(row: &WeightRow) -> Self {
+        let [a, b, c, d]: [__m128i; 4] = must_cast(row.0);
+        [Avx2::from_weights(a), Avx2::from_weights(b), Avx2::from_weights(c), Avx2::from_weights(d)]
+    }
+
+    #[inline(always)]
+    fn add_rounded_to(self, row: &mut WeightRow) {
+        let ([a, b, c, d], [low, high]): (_, [__m256i; 2]) = (self, must_cast(row.0));
+        row.0 = must_cast([Avx2::add_rounded(a, b, low), Avx2::add_rounded(c, d, high)]);
+    }
+
+    #[inline(always)]
+    fn sum(self) -> f32 {
+        let [a, b, c, d] = self;
+        a.add(c).add(b.add(d)).sum()
     }
 }
 
 #[derive(Clone, Copy)]
+#[repr(transparent)]
 struct Avx512(__m512);
 
 impl Avx512 {
     intrinsics! {
-        fn halves(self) -> (Avx2, Avx2) {
-            let upper = _mm256_castpd_ps(_mm512_extractf64x4_pd::<1>(_mm512_castps_pd(self.0)));
-            (Avx2(_mm512_castps512_ps256(self.0)), Avx2(upper))
+        fn from_weights(weights: __m256i) -> Self {
+            Self(_mm512_cvtepi32_ps(_mm512_cvtepi16_epi32(weights)))
         }
+        fn halves(self) -> [Avx2; 2] { std::mem::transmute::<Self, [Avx2; 2]>(self) }
     }
 }
 
 impl Vector for Avx512 {
-    const LANES: usize = 16;
-
     intrinsics! {
         fn splat(value: f32) -> Self { Self(_mm512_set1_ps(value)) }
-        fn load(from: &[f32]) -> Self { Self(_mm512_loadu_ps(from[..16].as_ptr())) }
-        fn store(self, to: &mut [f32]) { _mm512_storeu_ps(to[..16].as_mut_ptr(), self.0) }
-        fn load_counts(from: &[i16]) -> Self {
-            let counts = _mm256_loadu_si256(from[..16].as_ptr().cast());
-            Self(_mm512_cvtepi32_ps(_mm512_cvtepi16_epi32(counts)))
-        }
-        fn store_counts(self, to: &mut [i16]) {
-            let counts = _mm512_cvtepi32_epi16(_mm512_cvtps_epi32(self.0));
-            _mm256_storeu_si256(to[..16].as_mut_ptr().cast(), counts)
-        }
-        fn abs(self) -> Self { Self(_mm512_abs_ps(self.0)) }
         fn add(self, other: Self) -> Self { Self(_mm512_add_ps(self.0, other.0)) }
         fn mul(self, other: Self) -> Self { Self(_mm512_mul_ps(self.0, other.0)) }
         fn min(self, other: Self) -> Self { Self(_mm512_min_ps(self.0, other.0)) }
-        fn max(self, other: Self) -> Self { Self(_mm512_max_ps(self.0, other.0)) }
         fn mul_add(self, factor: Self, term: Self) -> Self {
             Self(_mm512_fmadd_ps(self.0, factor.0, term.0))
         }
@@ -132,20 +159,40 @@ impl Vector for Avx512 {
         fn keep_where_above(self, a: Self, b: Self) -> Self {
             Self(_mm512_maskz_mov_ps(_mm512_cmp_ps_mask::<_CMP_GT_OQ>(a.0, b.0), self.0))
         }
-        fn any_above(self, limit: Self) -> bool {
-            _mm512_cmp_ps_mask::<_CMP_GT_OQ>(self.0, limit.0) != 0
+    }
+}
+
+impl Simd for [Avx512; 2] {
+    intrinsics! {
+        fn from_array(values: &[f32; LANES]) -> Self {
+            std::mem::transmute::<[f32; LANES], Self>(*values)
+        }
+        fn to_array(self) -> [f32; LANES] { std::mem::transmute::<Self, [f32; LANES]>(self) }
+        fn add_rounded_to(self, row: &mut WeightRow) {
+            // Packing interleaves its two inputs in groups of four lanes, so put them back.
+            let packed =
+                _mm512_packs_epi32(_mm512_cvtps_epi32(self[0].0), _mm512_cvtps_epi32(self[1].0));
+            let in_order = _mm512_permutexvar_epi64(_mm512_setr_epi64(0, 2, 4, 6, 1, 3, 5, 7), packed);
+            row.0 = must_cast(_mm512_adds_epi16(must_cast(row.0), in_order));
+        }
+        fn largest(self) -> f32 {
+            let [low, high] = Avx512(_mm512_max_ps(self[0].0, self[1].0)).halves();
+            Avx2(_mm256_max_ps(low.0, high.0)).largest()
+        }
+        fn lanes_above(values: &[i16; LANES], limit: i16) -> u32 {
+            _mm512_cmpgt_epi16_mask(must_cast(*values), _mm512_set1_epi16(limit))
         }
     }
 
     #[inline(always)]
-    fn sum_lanes(self) -> f32 {
-        let (lower, upper) = self.halves();
-        lower.add(upper).sum_lanes()
+    fn from_weights(row: &WeightRow) -> Self {
+        let [low, high]: &[__m256i; 2] = bytemuck::must_cast_ref(row);
+        [Avx512::from_weights(*low), Avx512::from_weights(*high)]
     }
 
     #[inline(always)]
-    fn max_lane(self) -> f32 {
-        let (lower, upper) = self.halves();
-        lower.max(upper).max_lane()
+    fn sum(self) -> f32 {
+        let [low, high] = self[0].add(self[1]).halves();
+        low.add(high).sum()
     }
 }

@@ -1,9 +1,6 @@
 //! Chooses the instructions that run a tile. The choice changes the speed and never the bits.
 
-use crate::{FeatureNumber, Tile, tile::run_at_width};
-
-/// A class block's width is a power of two up to this.
-pub const MAX_WIDTH: usize = 64;
+use crate::{Tile, Work, simd::Portable};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Instructions {
@@ -19,12 +16,19 @@ enum Instructions {
 pub struct Kernel(Instructions);
 
 impl Kernel {
-    /// Slowest first.
+    /// Every kernel that this processor can run, slowest first.
     pub fn available() -> impl Iterator<Item = Self> {
         #[cfg(target_arch = "x86_64")]
         let faster = {
-            let avx2 = is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma");
-            let avx512 = avx2 && is_x86_feature_detected!("avx512f");
+            let avx2 = is_x86_feature_detected!("avx2")
+                && is_x86_feature_detected!("fma")
+                && is_x86_feature_detected!("bmi1")
+                && is_x86_feature_detected!("bmi2")
+                && is_x86_feature_detected!("popcnt");
+            let avx512 = avx2
+                && is_x86_feature_detected!("avx512f")
+                && is_x86_feature_detected!("avx512bw")
+                && is_x86_feature_detected!("avx512vl");
             [avx2.then_some(Instructions::Avx2), avx512.then_some(Instructions::Avx512)]
         };
         #[cfg(not(target_arch = "x86_64"))]
@@ -32,10 +36,12 @@ impl Kernel {
         std::iter::once(Instructions::Portable).chain(faster.into_iter().flatten()).map(Self)
     }
 
+    /// The fastest kernel that this processor can run.
     pub fn fastest() -> Self {
         Self::available().last().expect("the portable kernel runs everywhere")
     }
 
+    /// The name of the instruction set.
     pub fn name(self) -> &'static str {
         match self.0 {
             Instructions::Portable => "portable",
@@ -46,9 +52,10 @@ impl Kernel {
         }
     }
 
-    pub fn run<F: FeatureNumber>(self, tile: Tile<F>) {
+    /// Runs a tile, and returns how much work that was.
+    pub fn run(self, tile: Tile) -> Work {
         match self.0 {
-            Instructions::Portable => run_portable(tile),
+            Instructions::Portable => tile.run::<Portable>(),
             #[cfg(target_arch = "x86_64")]
             // SAFETY: only `available` makes kernels, and it found these instructions.
             Instructions::Avx2 => unsafe { crate::x86::run_avx2(tile) },
@@ -56,18 +63,5 @@ impl Kernel {
             // SAFETY: as above.
             Instructions::Avx512 => unsafe { crate::x86::run_avx512(tile) },
         }
-    }
-}
-
-pub(crate) fn run_portable<F: FeatureNumber>(tile: Tile<F>) {
-    match tile.intercepts.len() {
-        1 => run_at_width::<f32, 1, F>(tile),
-        2 => run_at_width::<f32, 2, F>(tile),
-        4 => run_at_width::<f32, 4, F>(tile),
-        8 => run_at_width::<f32, 8, F>(tile),
-        16 => run_at_width::<f32, 16, F>(tile),
-        32 => run_at_width::<f32, 32, F>(tile),
-        64 => run_at_width::<f32, 64, F>(tile),
-        width => panic!("{width} is not a class block's width"),
     }
 }

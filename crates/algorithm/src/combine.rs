@@ -1,0 +1,192 @@
+//! Joins the parts of a split lap.
+//!
+//! Each part starts from the same weights and sees its own range of the data. For each weight, with
+//! `Δ` for a part's change:
+//!
+//! ```text
+//! change = ΣΔ · max|Δ| / Σ|Δ|
+//! ```
+//!
+//! That is about the mean where the parts agree, and the sum where only one part saw the feature.
+
+use std::borrow::Borrow;
+
+use rotamax_base::{Error, Result};
+use rotamax_kernel::{LANES, ScreenState, WeightRow, exp};
+
+use crate::{
+    ClassBlock, Schedule,
+    class_block::{FINISHED, Header},
+};
+
+/// What the parts so far did to one feature's weights, in multiples of the starting block's unit.
+#[derive(Clone, Copy, Default)]
+struct Changes {
+    before: WeightRow,
+    /// `ΣΔ`.
+    sum: [f32; LANES],
+    /// `Σ|Δ|`.
+    size: [f32; LANES],
+    /// `max|Δ|`.
+    largest: [f32; LANES],
+}
+
+impl Changes {
+    /// `factor` turns the multiples in `after` into the starting block's.
+    #[inline]
+    fn add(&mut self, after: &WeightRow, factor: f32) {
+        for lane in 0..LANES {
+            let change = f32::from(after.0[lane]) * factor - f32::from(self.before.0[lane]);
+            self.sum[lane] += change;
+            self.size[lane] += change.abs();
+            let largest = self.largest[lane];
+            self.largest[lane] = if change.abs() > largest { change.abs() } else { largest };
+        }
+    }
+
+    /// The weights after the combined change, times `factor`.
+    #[inline]
+    fn result(&self, factor: f32) -> WeightRow {
+        WeightRow(std::array::from_fn(|lane| {
+            let change = self.sum[lane] * (self.largest[lane] / (self.size[lane] + 1e-20));
+            let weight = (f32::from(self.before.0[lane]) + change) * factor;
+            (weight + 0.5_f32.copysign(weight)) as i16
+        }))
+    }
+}
+
+/// Makes the finished block of a split lap from the results of its parts, taken one at a time.
+///
+/// The features that the parts add may be too many for one block. Those that come first are kept.
+pub struct Combiner<S> {
+    schedule: S,
+    start: Header,
+    /// The headers of the parts that have been added.
+    parts: Vec<Header>,
+    /// Each feature that is in `changes` and its place there, in feature order.
+    places: Vec<(u32, u32)>,
+    changes: Vec<Changes>,
+}
+
+impl<S: Borrow<Schedule>> Combiner<S> {
+    /// `start` is the block that the lap started from.
+    pub fn new(schedule: S, start: &ClassBlock) -> Result<Self> {
+        let (layout, header) = (schedule.borrow().layout(), *start.header());
+        let belongs = start.is_finished()
+            && header.epoch < schedule.borrow().epochs()
+            && header.index < layout.class_blocks()
+            && header.rows <= layout.block(header.index).max_features;
+        if !belongs {
+            return Err(Error::damaged("a split lap was given a wrong class block to start from"));
+        }
+        let mut changes = Vec::with_capacity(layout.block(header.index).max_features as usize);
+        let (mut reader, mut before, mut places) =
+            (start.row_reader(), WeightRow::default(), vec![]);
+        while let Some(feature) = reader.next(&mut before)? {
+            places.push((feature, changes.len() as u32));
+            changes.push(Changes { before, ..Changes::default() });
+        }
+        Ok(Self { schedule, start: header, parts: Vec::new(), places, changes })
+    }
+
+    /// Adds the next part's result. Parts must come in the order of their numbers.
+    pub fn add(&mut self, part: &ClassBlock) -> Result<()> {
+        let (schedule, header) = (self.schedule.borrow(), *part.header());
+        let (index, number) = (self.start.index, self.parts.len() as u32);
+        let bounds = schedule.layout().block(index);
+        let is_next = (header.index, header.epoch, header.part)
+            == (index, self.start.epoch + 1, number)
+            && number < bounds.parts
+            && header.tiles_done as usize == schedule.layout().tiles(index, number).len();
+        if !is_next {
+            return Err(wrong_parts(index));
+        }
+
+        // The part has paid the L2 penalty for its own tiles. Take that out, so that parts can be
+        // compared with the start. `finish` charges the whole lap's penalty.
+        let (log_decay, unit) = (log_decay_of(schedule, &header), header.unit / self.start.unit);
+        let factor = unit / exp(log_decay);
+        let mut known = std::mem::take(&mut self.places).into_iter().peekable();
+        let (mut reader, mut row) = (part.row_reader(), WeightRow::default());
+        loop {
+            let feature = reader.next(&mut row)?;
+            // The part has dropped the known features that come before this one.
+            while let Some(dropped) = known.next_if(|place| feature.is_none_or(|f| place.0 < f)) {
+                self.changes[dropped.1 as usize].add(&WeightRow::default(), 0.0);
+                self.places.push(dropped);
+            }
+            let Some(feature) = feature else { break };
+            let place = match known.next_if(|place| place.0 == feature) {
+                Some((_, place)) => place as usize,
+                None if self.changes.len() < bounds.max_features as usize => {
+                    self.changes.push(Changes::default());
+                    self.changes.len() - 1
+                }
+                None => continue,
+            };
+            self.changes[place].add(&row, (factor / refund(schedule, feature, log_decay)) as f32);
+            self.places.push((feature, place as u32));
+        }
+        self.parts.push(header);
+        Ok(())
+    }
+
+    /// The finished block, once every part has been added.
+    pub fn finish(self) -> Result<ClassBlock> {
+        let (schedule, parts, mut header) = (self.schedule.borrow(), &self.parts, self.start);
+        if parts.len() != schedule.layout().block(header.index).parts as usize {
+            return Err(wrong_parts(header.index));
+        }
+        (header.epoch, header.part) = (header.epoch + 1, FINISHED);
+        header.screen = ScreenState::mean(&Vec::from_iter(parts.iter().map(|part| part.screen)));
+        for lane in 0..header.class_count as usize {
+            let sum: f64 = parts.iter().map(|part| f64::from(part.intercepts[lane])).sum();
+            header.intercepts[lane] = (sum / parts.len() as f64) as f32;
+        }
+
+        // A part may have had to double its unit. The coarsest unit has room for all the weights.
+        let units = parts.iter().map(|part| part.unit / exp(log_decay_of(schedule, part)));
+        let unit = units.fold(self.start.unit, f64::max);
+        let log_decay: f64 = parts.iter().map(|part| log_decay_of(schedule, part)).sum();
+        header.unit = unit * exp(log_decay);
+        let least = schedule.least_kept_weight(header.unit);
+        schedule.finish_block(header, least, &mut Vec::new(), |out| {
+            for &(feature, place) in &self.places {
+                let factor = self.start.unit / unit * refund(schedule, feature, log_decay);
+                out.push(feature, &self.changes[place as usize].result(factor as f32));
+            }
+            Ok(())
+        })
+    }
+}
+
+/// The memory that a [`Combiner`] takes for each feature that its block may use.
+pub(crate) const BYTES_PER_FEATURE: u64 = size_of::<Changes>() as u64 + 3 * 8;
+
+fn wrong_parts(class_block: u32) -> Error {
+    Error::damaged(format!(
+        "class block {class_block} was not given each part of its lap exactly once"
+    ))
+}
+
+/// The logarithm of the factor by which the L2 penalty shrank the weights during a part.
+fn log_decay_of(schedule: &Schedule, part: &Header) -> f64 {
+    let tiles = part.tiles_done as usize;
+    (0..tiles).map(|tile| schedule.log_decay(schedule.step(part.epoch, tile, tiles))).sum()
+}
+
+/// The factor that a feature's weights get back when the unit shrinks by `exp(log_decay)`.
+#[inline]
+fn refund(schedule: &Schedule, feature: u32, log_decay: f64) -> f64 {
+    let column = schedule.columns.binary_search_by_key(&feature, |column| column.feature);
+    column.map_or(1.0, |place| schedule.columns[place].refund(log_decay))
+}
+
+impl Schedule {
+    /// Runs a [`Combiner`] on parts that are all in memory, in the order of their numbers.
+    pub fn combine(&self, start: &ClassBlock, parts: &[ClassBlock]) -> Result<ClassBlock> {
+        let mut combiner = Combiner::new(self, start)?;
+        parts.iter().try_for_each(|part| combiner.add(part))?;
+        combiner.finish()
+    }
+}

@@ -1,0 +1,204 @@
+//! The one way of running a lap, which the reference, `train`, the audit and the cluster all use.
+
+use std::sync::Arc;
+
+use rotamax_base::{Error, Result};
+use rotamax_kernel::{Scratch, Tile, WeightRow, WeightTable, exp, hash_words};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ClassBlock, Examples, Kernel, Mass, Normalizers, Schedule, Work,
+    class_block::{FINISHED, Header},
+    columns::refund_penalty,
+    encoding::RowWriter,
+};
+
+/// Names one part of one class block's lap. Most laps have only part 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LapPart {
+    /// The epoch, counting from 1.
+    pub epoch: u32,
+    /// The class block's number.
+    pub class_block: u32,
+    /// The part's number, under [`crate::BlockLayout::parts`].
+    pub part: u32,
+}
+
+/// The mass that some tiles found.
+#[derive(Debug, Default)]
+pub struct MassList {
+    entries: Vec<Mass>,
+    /// Each tile's example block, and where its entries end.
+    tiles: Vec<(u32, usize)>,
+}
+
+impl MassList {
+    /// Empties the list, and keeps its memory.
+    pub fn clear(&mut self) {
+        self.entries.clear();
+        self.tiles.clear();
+    }
+
+    /// The memory that it takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.entries.capacity() * size_of::<Mass>() + self.tiles.capacity() * 16
+    }
+
+    /// Each tile's example block and entries, for [`crate::Tally::add_mass`].
+    pub fn tiles(&self) -> impl Iterator<Item = (u32, &[Mass])> {
+        let mut start = 0;
+        self.tiles.iter().map(move |&(example_block, end)| {
+            (example_block, &self.entries[std::mem::replace(&mut start, end)..end])
+        })
+    }
+}
+
+/// Runs laps on one thread: open a class block, run some tiles, and close it again.
+///
+/// A block may be closed after any tile and opened by another runner, on any machine, and the lap
+/// still gives the same bits. A runner has large tables, so use one for many laps.
+pub struct LapRunner {
+    schedule: Arc<Schedule>,
+    kernel: Kernel,
+    /// The header of the open block, if there is one.
+    header: Option<Header>,
+    weights: WeightTable,
+    scratch: Scratch,
+    bytes: Vec<u8>,
+}
+
+impl LapRunner {
+    /// A runner that uses the processor's fastest instructions.
+    pub fn new(schedule: Arc<Schedule>) -> Self {
+        let layout = schedule.layout();
+        Self {
+            weights: WeightTable::new(layout.shape.features, layout.max_features()),
+            schedule,
+            kernel: Kernel::fastest(),
+            header: None,
+            scratch: Scratch::default(),
+            bytes: Vec::new(),
+        }
+    }
+
+    /// Runs tiles with other instructions than the fastest. The bits stay the same.
+    #[must_use]
+    pub fn with_kernel(self, kernel: Kernel) -> Self {
+        Self { kernel, ..self }
+    }
+
+    /// Starts or resumes `lap`, and forgets any block that is still open.
+    ///
+    /// `block` must be the finished block of the epoch before, or one that was closed in the middle
+    /// of this same part of this lap.
+    pub fn open(&mut self, lap: LapPart, block: &ClassBlock) -> Result<()> {
+        self.header = None;
+        let (layout, mut header) = (self.schedule.layout(), *block.header());
+        if header.part == FINISHED {
+            (header.epoch, header.part) = (header.epoch.saturating_add(1), lap.part);
+        }
+        let found = LapPart { epoch: header.epoch, class_block: header.index, part: header.part };
+        let belongs = found == lap
+            && lap.epoch <= self.schedule.epochs()
+            && lap.class_block < layout.class_blocks()
+            && lap.part < layout.block(lap.class_block).parts
+            && block.features() == layout.shape.features
+            && block.classes() == self.schedule.classes_of(lap.class_block);
+        if !belongs {
+            return Err(Error::damaged(format!("{lap:?} was given a class block for {found:?}")));
+        }
+        self.weights.reset(header.unit, layout.block(lap.class_block).max_features);
+        let (mut reader, mut row) = (block.row_reader(), WeightRow::default());
+        while let Some(feature) = reader.next(&mut row)? {
+            if !self.weights.insert(feature, &row) {
+                return Err(Error::damaged("a class block has more features than its job allows"));
+            }
+        }
+        self.header = Some(header);
+        Ok(())
+    }
+
+    /// The example block of the open block's next tile, or `None` if its part has no tile left.
+    pub fn next_example_block(&self) -> Option<u32> {
+        let header = self.header.as_ref()?;
+        self.schedule.layout().tiles(header.index, header.part).nth(header.tiles_done as usize)
+    }
+
+    /// Runs the next tile, and appends the mass that it finds to `mass`.
+    ///
+    /// `examples` must be [`Self::next_example_block`], with its normalizers from the epoch before.
+    pub fn run_tile(
+        &mut self,
+        examples: &Examples,
+        normalizers: &Normalizers,
+        mass: &mut MassList,
+    ) -> Work {
+        assert_eq!(self.next_example_block(), Some(examples.index()), "a tile out of order");
+        assert_eq!(normalizers.values().len(), examples.rows());
+        self.make_room();
+        let (schedule, header) = (&*self.schedule, self.header.as_mut().expect("checked above"));
+        let tiles = schedule.layout().tiles(header.index, header.part).len();
+        let step = schedule.step(header.epoch, header.tiles_done as usize, tiles);
+        let [epoch, class_block, example_block] =
+            [header.epoch, header.index, examples.index()].map(u64::from);
+        let key = hash_words(&[schedule.seed, epoch, class_block, example_block]);
+
+        let log_decay = schedule.log_decay(step);
+        refund_penalty(&schedule.columns, &mut self.weights, log_decay, key);
+        self.weights.unit *= exp(log_decay);
+        let work = self.kernel.run(Tile {
+            rows: examples.as_ref(),
+            normalizers,
+            class_block: header.index,
+            classes: header.class_count as usize,
+            weights: &mut self.weights,
+            intercepts: &mut header.intercepts,
+            screen_state: &mut header.screen,
+            screen_rule: schedule.recipe.screen.as_ref(),
+            rule: &schedule.recipe.update,
+            step: step as f32,
+            key,
+            scratch: &mut self.scratch,
+            mass: &mut mass.entries,
+        });
+        mass.tiles.push((examples.index(), mass.entries.len()));
+        header.tiles_done += 1;
+        work
+    }
+
+    /// If the block has nearly as many features as it may, removes the weakest quarter of them.
+    fn make_room(&mut self) {
+        let (layout, header) = (self.schedule.layout(), self.header.as_ref().expect("it is open"));
+        let (used, most) = (self.weights.features(), layout.block(header.index).max_features);
+        if most < layout.shape.features && used > most as usize / 8 * 7 {
+            self.weights.remove_weakest_rows(used / 4);
+        }
+    }
+
+    /// Closes the open block and returns it.
+    ///
+    /// If tiles are left, [`Self::open`] can resume from the result. Otherwise small weights are
+    /// dropped. The result is then the finished block or, if the lap is split, an input for
+    /// [`Schedule::combine`].
+    pub fn close(&mut self) -> ClassBlock {
+        let tiles_are_left = self.next_example_block().is_some();
+        let mut header = self.header.take().expect("a class block is open");
+        header.unit = self.weights.unit;
+        if tiles_are_left {
+            self.bytes.clear();
+            let mut writer = RowWriter::new(&mut self.bytes);
+            self.weights.iter().for_each(|(feature, row)| writer.push(feature, row));
+            header.rows = writer.rows();
+            return ClassBlock::assemble(header, &[], &self.bytes);
+        }
+        if self.schedule.layout().block(header.index).parts == 1 {
+            (header.part, header.tiles_done) = (FINISHED, 0);
+        }
+        let least = self.schedule.least_kept_weight(header.unit);
+        let block = self.schedule.finish_block(header, least, &mut self.bytes, |out| {
+            self.weights.iter().for_each(|(feature, row)| out.push(feature, row));
+            Ok(())
+        });
+        block.expect("the rows are in memory, so writing them cannot fail")
+    }
+}

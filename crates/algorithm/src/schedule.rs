@@ -1,0 +1,432 @@
+//! One job's training, as pure functions.
+
+use rotamax_base::{Error, Result};
+use rotamax_kernel::{
+    IndexedRows, IndexedRowsBuilder, LANES, MAX_ROWS, ScreenState, WeightRow, ln, nonzero_lanes,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ClassBlock, ClassOrder, ClassWeight, Column, Config, DataStats, ExampleBlock, Layout,
+    Normalizer, ParentBlock, RECIPE, Tally,
+    class_block::{FINISHED, HEADER_BYTES, Header, ScaledColumn},
+    config::STORED_RECIPE,
+    encoding::RowWriter,
+    layout::{BlockContents, block_width},
+    recipe::Recipe,
+    shape::label_key,
+    warm_start::{Group, group_classes},
+};
+
+/// A warm start measures its first masses against this. A sum of masses then spans `ln R` from −7
+/// to 15, where nearly all of a trained model's rows lie.
+const UNMEASURED: Normalizer = Normalizer { log_total: 5.0, log_rest: 5.0 };
+
+/// The prior probability of a class whose rows all have a weight of zero.
+const MIN_PRIOR: f64 = 1e-12;
+
+/// The intercept of a lane that has no class. Its `exp` is zero, so the lane has no mass.
+const UNUSED_LANE: f32 = -1e30;
+
+/// A loss of 1 in a [`LossSum`].
+const LOSS_ONE: f64 = (1 << 24) as f64;
+
+/// The sum of some examples' weighted log-losses, in fixed point so that order does not matter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossSum(u64);
+
+impl LossSum {
+    /// The mean loss, if the sum is over so many rows.
+    pub fn mean(self, rows: u64) -> f64 {
+        self.0 as f64 / LOSS_ONE / rows as f64
+    }
+
+    /// Adds the sum of some other examples.
+    pub fn add(&mut self, other: Self) {
+        self.0 = self.0.saturating_add(other.0);
+    }
+}
+
+/// An example block in the form that one job's tiles read. [`Schedule::index`] makes it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Examples {
+    index: u32,
+    rows: IndexedRows,
+}
+
+impl Examples {
+    /// The number of the example block.
+    pub fn index(&self) -> u32 {
+        self.index
+    }
+
+    /// How many rows there are.
+    pub fn rows(&self) -> usize {
+        self.rows.rows()
+    }
+
+    /// The memory that it takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.rows.memory_bytes()
+    }
+
+    /// Bytes for another node of the same build. They are not meant to be stored.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("it can be serialized")
+    }
+
+    /// Reads what [`Self::to_bytes`] wrote.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        postcard::from_bytes(bytes).map_err(|_| Error::damaged("an example block is damaged"))
+    }
+}
+
+impl AsRef<IndexedRows> for Examples {
+    fn as_ref(&self) -> &IndexedRows {
+        &self.rows
+    }
+}
+
+/// One job's class blocks and settings. Epochs count from 1, and epoch 0 is the initial state.
+///
+/// Every default is settled here, so a stored schedule keeps its meaning if the defaults change.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Schedule {
+    layout: Layout,
+    pub(crate) recipe: Recipe,
+    pub(crate) seed: u64,
+    epochs: u32,
+    /// One for a warm start: the parent's normalizers must be measured before anything is learnt.
+    measuring_epochs: u32,
+    /// `λ`: the objective is the mean loss plus `λ·‖W‖²/2`.
+    penalty: f64,
+    pub(crate) groups: Vec<Group>,
+    /// By class: its class block times [`LANES`], plus its lane.
+    positions: Vec<u32>,
+    /// By class. Times a row's own weight, these average 1 over the data set.
+    class_weights: Vec<f32>,
+    /// By class.
+    priors: Vec<f32>,
+    pub(crate) columns: Vec<Column>,
+}
+
+impl Schedule {
+    /// `parent` describes the class blocks of the model that a warm start begins from. It is empty
+    /// for a cold start.
+    pub fn new(
+        config: &Config,
+        stats: &DataStats,
+        order: &ClassOrder,
+        parent: &[ParentBlock],
+    ) -> Result<Self> {
+        Self::check(config, stats)?;
+        let shape = stats.shape;
+        let groups = group_classes(order, parent, shape.classes, block_width(config, shape))?;
+        let contents = |group: &Group| BlockContents {
+            rows: group.classes.iter().map(|&class| stats.classes[class as usize].rows).sum(),
+            nonzeros: group.classes.iter().map(|&class| order.nonzeros_of(class)).sum(),
+            inherited_bytes: group.parent.map_or(0, |block| parent[block as usize].bytes),
+        };
+        let contents = Vec::from_iter(groups.iter().map(contents));
+        let layout = Layout::new(config, shape, stats.columns.len(), &contents);
+        let mut positions = vec![0; shape.classes as usize];
+        for (block, group) in groups.iter().enumerate() {
+            for (lane, &class) in group.classes.iter().enumerate() {
+                positions[class as usize] = (block * LANES + lane) as u32;
+            }
+        }
+
+        let (factors, totals) = class_weights(config, stats)?;
+        let total: f64 = totals.iter().sum();
+        let mean_weight = total / shape.rows as f64;
+        let recipe = Recipe::new(config, stats, &layout, mean_weight);
+        Ok(Self {
+            layout,
+            seed: config.seed,
+            epochs: config.last_epoch(),
+            measuring_epochs: u32::from(config.parent.is_some()),
+            penalty: 1.0 / (recipe.c * total),
+            recipe,
+            groups,
+            positions,
+            class_weights: factors
+                .iter()
+                .map(|f| ((f / mean_weight) as f32).min(f32::MAX))
+                .collect(),
+            priors: totals.iter().map(|class| (class / total).max(MIN_PRIOR) as f32).collect(),
+            columns: stats.columns.clone(),
+        })
+    }
+
+    /// Checks that a job with these options can be trained on this data.
+    pub fn check(config: &Config, stats: &DataStats) -> Result<()> {
+        config.validate()?;
+        let shape = stats.shape;
+        if shape.rows == 0 {
+            Err(Error::bad_input("the data has no rows"))
+        } else if shape.classes < 2 {
+            Err(Error::bad_input("the data has only one class; a classifier needs two or more"))
+        } else if stats.classes.len() != shape.classes as usize || shape.example_blocks == 0 {
+            Err(Error::damaged("the data set's statistics do not match its shape"))
+        } else {
+            class_weights(config, stats).map(drop)
+        }
+    }
+
+    /// The bytes to store, which start with the version of the recipe.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(RECIPE, self)).expect("it can be serialized")
+    }
+
+    /// Reads what [`Self::to_bytes`] wrote.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let damaged = |_| Error::damaged("a job's schedule is damaged");
+        let (recipe, rest) = postcard::take_from_bytes(bytes).map_err(damaged)?;
+        STORED_RECIPE.check(recipe)?;
+        postcard::from_bytes(rest).map_err(damaged)
+    }
+
+    /// About how much memory it takes.
+    pub fn memory_bytes(&self) -> usize {
+        16 * self.positions.len() + 64 * self.groups.len() + size_of_val(&*self.columns)
+    }
+
+    /// How the job is cut into class blocks and laps.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// The last epoch. A warm start has one more than its options say, because its first only scores.
+    pub fn epochs(&self) -> u32 {
+        self.epochs
+    }
+
+    /// The options' `C`, or the default for this data.
+    pub fn c(&self) -> f64 {
+        self.recipe.c
+    }
+
+    /// `λ`: the objective is the mean loss plus `λ·‖W‖²/2`.
+    pub fn penalty(&self) -> f64 {
+        self.penalty
+    }
+
+    /// The numbers of a class block's classes, lane by lane.
+    pub fn classes_of(&self, class_block: u32) -> &[u32] {
+        &self.groups[class_block as usize].classes
+    }
+
+    /// Turns the example block with this number into the form that tiles read.
+    pub fn index(&self, index: u32, block: &ExampleBlock) -> Result<Examples> {
+        let shape = self.layout.shape;
+        if block.features() != shape.features || block.iter().any(|row| row.class >= shape.classes)
+        {
+            return Err(Error::damaged("an example block belongs to another data set"));
+        }
+        if block.rows() > MAX_ROWS || block.nonzeros() >= 1 << 30 {
+            return Err(Error::bad_input("an example block has too many rows or non-zeros"));
+        }
+        let format = self.layout.nonzero_format();
+        let mut builder = IndexedRowsBuilder::new(
+            shape.features,
+            format,
+            block.rows(),
+            block.nonzeros() as usize,
+        );
+        let (mut features, mut values) = (Vec::new(), Vec::new());
+        for row in block.iter() {
+            let class = row.class as usize;
+            let weight = (row.weight * self.class_weights[class]).min(f32::MAX);
+            row.copy_to(&mut features, &mut values);
+            builder.push((self.positions[class], weight), row.squared_norm, &features, &values);
+        }
+        Ok(Examples { index, rows: builder.finish(self.layout.class_blocks(), !self.layout.exact) })
+    }
+
+    /// A class block at epoch 0 of a cold start: no weights, and the log prior for intercepts.
+    pub fn initial_block(&self, class_block: u32) -> ClassBlock {
+        self.finish_block(self.initial_header(class_block), 0, &mut Vec::new(), |_| Ok(()))
+            .expect("writing no rows cannot fail")
+    }
+
+    pub(crate) fn initial_header(&self, class_block: u32) -> Header {
+        let classes = self.classes_of(class_block);
+        let mut header = Header::blank();
+        (header.index, header.features) = (class_block, self.layout.shape.features);
+        (header.class_count, header.part) = (classes.len() as u32, FINISHED);
+        (header.unit, header.temperature) = (self.recipe.unit, self.recipe.temperature);
+        header.screen = ScreenState::new(self.recipe.first_threshold);
+        header.intercepts = [UNUSED_LANE; LANES];
+        for (lane, &class) in classes.iter().enumerate() {
+            header.classes[lane] = class;
+            header.intercepts[lane] = ln(self.priors[class as usize].into()) as f32;
+        }
+        header
+    }
+
+    /// The normalizers that epoch 1 uses.
+    pub fn initial_normalizers(&self, examples: &Examples) -> Vec<Normalizer> {
+        if self.measuring_epochs > 0 {
+            return vec![UNMEASURED; examples.rows()];
+        }
+        let normalizer = |(position, _): (u32, f32)| {
+            let class = self.classes_of(position / LANES as u32)[position as usize % LANES];
+            Normalizer::from_probability(self.priors[class as usize].into())
+        };
+        examples.rows.targets().map(normalizer).collect()
+    }
+
+    /// Ends an epoch for one example block. `total` must hold each tile's mass exactly once.
+    pub fn next_normalizers(
+        &self,
+        examples: &Examples,
+        old: &[Normalizer],
+        total: &[Tally],
+    ) -> (Vec<Normalizer>, LossSum) {
+        assert!(examples.rows() == old.len() && examples.rows() == total.len());
+        let mut sum = LossSum::default();
+        let rows = examples.rows.targets().zip(old).zip(total);
+        let next = rows.map(|(((_, weight), old), &total)| {
+            let (next, loss) = old.next(total, self.recipe.update.margin);
+            sum.add(LossSum((loss * f64::from(weight) * LOSS_ONE + 0.5) as u64));
+            next
+        });
+        (next.collect(), sum)
+    }
+
+    /// An epoch's mean log-loss, each example being scored just before it was learnt from.
+    pub fn mean_loss(&self, sum: LossSum) -> f64 {
+        sum.mean(self.layout.shape.rows)
+    }
+
+    /// The step size of tile number `tile` out of the `tiles` that a part of a lap has. It falls
+    /// linearly to zero over the job.
+    pub(crate) fn step(&self, epoch: u32, tile: usize, tiles: usize) -> f64 {
+        if epoch <= self.measuring_epochs {
+            return 0.0;
+        }
+        let epochs_left = f64::from(self.epochs - epoch + 1) - (tile as f64 + 0.5) / tiles as f64;
+        self.recipe.first_step * epochs_left / f64::from(self.epochs - self.measuring_epochs)
+    }
+
+    /// The logarithm of the factor by which the L2 penalty shrinks the weights in a tile with this
+    /// step. Every tile counts as an equal share of the rows, whether it scores them or not.
+    pub(crate) fn log_decay(&self, step: f64) -> f64 {
+        let shape = self.layout.shape;
+        -step * self.penalty * shape.rows as f64 / f64::from(shape.example_blocks)
+    }
+
+    /// Makes the block that ends a lap or a part of one. `write_rows` must give the rows to its
+    /// argument in feature order.
+    ///
+    /// Weights under `least` are dropped. If the block is then over the layout's bounds, the limit is
+    /// raised and `write_rows` is called again. `bytes` is working memory.
+    pub(crate) fn finish_block(
+        &self,
+        mut header: Header,
+        mut least: i16,
+        bytes: &mut Vec<u8>,
+        mut write_rows: impl FnMut(&mut FinalRows) -> Result<()>,
+    ) -> Result<ClassBlock> {
+        let bounds = self.layout.block(header.index);
+        let overhead = HEADER_BYTES + self.columns.len() * size_of::<ScaledColumn>();
+        loop {
+            bytes.clear();
+            let mut rows = FinalRows {
+                writer: RowWriter::new(bytes),
+                least,
+                max_bytes: bounds.max_stored_bytes as usize - overhead,
+                max_rows: bounds.max_features,
+                columns: &self.columns,
+                used_columns: Vec::new(),
+                centre_sums: [0.0; LANES],
+            };
+            write_rows(&mut rows)?;
+            if rows.is_over_bounds() && least < i16::MAX {
+                least = least.saturating_add(least / 4 + 1);
+                continue;
+            }
+            assert!(!rows.is_over_bounds(), "only saturated weights are left, and still too many");
+            header.rows = rows.writer.rows();
+            for lane in 0..header.class_count as usize {
+                let shift = rows.centre_sums[lane] * header.unit;
+                let intercept = f64::from(header.intercepts[lane]) - shift;
+                header.model_intercepts[lane] = (intercept / f64::from(header.temperature)) as f32;
+            }
+            let columns = rows.used_columns;
+            return Ok(ClassBlock::assemble(header, &columns, bytes));
+        }
+    }
+
+    /// The least stored weight that the end of a lap keeps, in a block with this unit.
+    pub(crate) fn least_kept_weight(&self, unit: f64) -> i16 {
+        (self.recipe.drop_below / unit).ceil() as i16
+    }
+}
+
+/// Takes the rows of a block that is being finished. See [`Schedule::finish_block`].
+pub(crate) struct FinalRows<'a> {
+    writer: RowWriter<'a>,
+    least: i16,
+    max_bytes: usize,
+    max_rows: u32,
+    /// The rescaled columns that have not been passed yet.
+    columns: &'a [Column],
+    used_columns: Vec<ScaledColumn>,
+    /// By lane, `Σ w · centre` over the rescaled columns, in multiples of the block's unit.
+    centre_sums: [f64; LANES],
+}
+
+impl FinalRows<'_> {
+    #[inline]
+    pub fn push(&mut self, feature: u32, row: &WeightRow) {
+        let row = row.without_small(self.least);
+        if nonzero_lanes(&row.0) == 0 || self.is_over_bounds() {
+            return;
+        }
+        self.writer.push(feature, &row);
+        while let Some((column, rest)) = self.columns.split_first()
+            && column.feature <= feature
+        {
+            self.columns = rest;
+            if column.feature == feature {
+                self.used_columns.push(ScaledColumn { feature, factor: column.factor });
+                let centre = f64::from(column.factor) * f64::from(column.centre);
+                for (sum, weight) in self.centre_sums.iter_mut().zip(row.0) {
+                    *sum += f64::from(weight) * centre;
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn is_over_bounds(&self) -> bool {
+        self.writer.bytes() > self.max_bytes || self.writer.rows() > self.max_rows
+    }
+}
+
+/// By class: what the options multiply its sample weights by, and its total weight after that.
+fn class_weights(config: &Config, stats: &DataStats) -> Result<(Vec<f64>, Vec<f64>)> {
+    let classes = &stats.classes;
+    let even_share = classes.iter().map(|class| class.weight).sum::<f64>() / classes.len() as f64;
+    let mut factors: Vec<f64> = classes
+        .iter()
+        .map(|class| match config.class_weight {
+            ClassWeight::Balanced if class.weight > 0.0 => even_share / class.weight,
+            _ => 1.0,
+        })
+        .collect();
+    for (label, weight) in &config.label_weights {
+        let key = label_key(label);
+        let class = classes.iter().position(|class| class.label_key == key).ok_or_else(|| {
+            Error::bad_input(format!("`{label}` has a weight, but no row has that label"))
+        })?;
+        factors[class] *= weight;
+    }
+    let totals = Vec::from_iter(classes.iter().zip(&factors).map(|(class, f)| class.weight * f));
+    let total: f64 = totals.iter().sum();
+    if !(total > 0.0 && total.is_finite()) {
+        return Err(Error::bad_input("every row's weight is zero; some must be positive"));
+    }
+    Ok((factors, totals))
+}

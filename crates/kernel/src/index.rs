@@ -1,0 +1,118 @@
+//! An inverted index of an example block: for each feature, the rows that have it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::prefetch;
+
+/// The most rows that an example block can have, since the index numbers them in 16 bits.
+pub const MAX_ROWS: usize = 1 << 16;
+
+/// Says which of 32 consecutive features have a list, and how many earlier features have one.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct DirectoryEntry {
+    present: u32,
+    lists_before: u32,
+}
+
+/// The lists of rows for the non-zeros of one sign.
+///
+/// A list does not hold the rows' values. It holds one typical value, relative to the typical
+/// value of the row. For tf-idf, the product of the two is close to the real value.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct InvertedIndex {
+    directory: Vec<DirectoryEntry>,
+    /// Where each list starts in `lists`, and then where the last one ends.
+    starts: Vec<u32>,
+    /// Each list is its typical value (the upper half of an `f32`) followed by its rows.
+    lists: Vec<u16>,
+}
+
+/// One non-zero, as the index is built from it.
+pub(crate) struct Entry {
+    pub row: u16,
+    pub feature: u32,
+    /// Its magnitude over its row's typical magnitude.
+    pub relative_value: f32,
+}
+
+/// Something that can list its non-zeros more than once, in the same order each time.
+pub(crate) trait Entries {
+    fn for_each(&self, visit: impl FnMut(Entry));
+}
+
+impl InvertedIndex {
+    pub fn new(features: u32, entries: &impl Entries) -> Self {
+        let mut index = Self::default();
+        index.directory.resize(features.div_ceil(32) as usize, DirectoryEntry::default());
+        entries.for_each(|Entry { feature, .. }| {
+            index.directory[feature as usize / 32].present |= 1 << (feature % 32);
+        });
+        let mut lists = 0;
+        for entry in &mut index.directory {
+            entry.lists_before = lists;
+            lists += entry.present.count_ones();
+        }
+
+        let mut totals = vec![(0_u32, 0.0_f32); lists as usize];
+        entries.for_each(|entry| {
+            let (count, sum) = &mut totals[index.find(entry.feature).0];
+            (*count, *sum) = (*count + 1, *sum + entry.relative_value);
+        });
+        let length = totals.iter().map(|&(count, _)| count as usize + 1).sum();
+        let (mut starts, mut lists) = (Vec::with_capacity(totals.len() + 1), vec![0; length]);
+        // While the rows are filled in, `starts[n + 1]` is the next free place in list n.
+        let mut start = 0;
+        starts.push(0);
+        for (count, sum) in totals {
+            lists[start as usize] = ((sum / count as f32).to_bits() >> 16) as u16;
+            starts.push(start + 1);
+            start += count + 1;
+        }
+        entries.for_each(|entry| {
+            let free = &mut starts[index.find(entry.feature).0 + 1];
+            lists[*free as usize] = entry.row;
+            *free += 1;
+        });
+        Self { starts, lists, ..index }
+    }
+
+    /// The most memory that an index of so many non-zeros takes, if they have so many features.
+    pub fn max_bytes(features: u32, distinct_features: u64, nonzeros: u64) -> u64 {
+        u64::from(features) / 4 + 12 + distinct_features * 6 + nonzeros * 2
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&*self.directory) + size_of_val(&*self.starts) + size_of_val(&*self.lists)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lists.is_empty()
+    }
+
+    /// The number of the feature's list, and whether it has one at all.
+    #[inline(always)]
+    pub fn find(&self, feature: u32) -> (usize, bool) {
+        let DirectoryEntry { present, lists_before } = self.directory[feature as usize / 32];
+        let earlier = present & ((1 << (feature % 32)) - 1);
+        ((lists_before + earlier.count_ones()) as usize, present >> (feature % 32) & 1 == 1)
+    }
+
+    #[inline(always)]
+    pub fn prefetch_start(&self, list: usize) {
+        prefetch(self.starts.as_ptr().wrapping_add(list), 1);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_list(&self, list: usize) {
+        let first = self.lists.as_ptr().wrapping_add(self.starts[list] as usize);
+        prefetch(first, 1);
+        prefetch(first.wrapping_add(15), 1);
+    }
+
+    /// A list's typical relative value, and its rows.
+    #[inline(always)]
+    pub fn list(&self, list: usize) -> (f32, &[u16]) {
+        let list = &self.lists[self.starts[list] as usize..self.starts[list + 1] as usize];
+        (f32::from_bits(u32::from(list[0]) << 16), &list[1..])
+    }
+}

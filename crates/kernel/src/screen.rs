@@ -1,0 +1,291 @@
+//! Screening: choosing which rows of an example block a class block will score.
+//!
+//! Most rows have nothing to do with most class blocks. A tile finds those that may in three steps.
+//!
+//! 1. Each row gets a *hint*, a cheap estimate of its best score in this block. It is the sum, over
+//!    the row's features, of the block's largest weight times the feature's typical value. Only
+//!    terms over a threshold count, and their rows are found through the inverted index.
+//! 2. The row falls in one of 32 *buckets* by `hint + ln Σ exp(intercepts) − ln Z`, which estimates
+//!    the logarithm of its mass. For each bucket, the class block remembers the root mean square of
+//!    the mass that such rows really had.
+//! 3. The row is scored with a probability in proportion to that root mean square. Whatever comes
+//!    of it is divided by the probability, so that the expected mass and gradient are unchanged.
+//!
+//! A poor hint therefore costs time and not accuracy: the measured mass of its bucket is high, and
+//! more rows are scored. Rows whose true class is in the block are always scored.
+
+use std::array::from_fn;
+
+use bytemuck::{Pod, Zeroable};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    IndexedRows, LANES, MAX_ROWS, Normalizer, Normalizers, WeightTable, Work, fast_exp, ln, mix,
+    set_bits,
+    simd::{Simd, Vector},
+};
+
+const BUCKETS: usize = LANES;
+
+/// The bucket of a row whose estimated mass is 1. Each bucket is one unit of logarithm wide.
+const BUCKET_OF_FULL_MASS: f32 = 22.0;
+
+/// A *level* is `hint − ln Z + LEVEL_ORIGIN` as an integer, with this many steps to a unit.
+const LEVEL_STEPS: f32 = 4.0;
+const LEVEL_ORIGIN: f32 = 48.0;
+
+/// Hints are summed as integers, with this many steps to a unit for a row of typical size.
+const HINT_STEPS: f32 = 32.0;
+
+/// Before a bucket is measured, its estimate counts as much as this many measured rows.
+const PRIOR_ROWS: f32 = 4.0;
+
+/// Draws and probabilities are compared as integers out of this.
+const CERTAIN: f32 = i16::MAX as f32;
+
+/// A feature's list is looked up if it would pass the threshold with this times a typical value.
+const LARGE_RELATIVE_VALUE: f32 = 1.25;
+
+/// How many lists ahead the index is prefetched.
+const LIST_LOOKAHEAD: usize = 12;
+
+/// The settings of screening, which are the same for all of a job's tiles.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScreenRule {
+    /// A bucket whose root mean square mass is at least this is always scored.
+    pub certain_mass: f32,
+    /// No row is scored with a lower probability than this.
+    pub least_probability: f32,
+    /// Each tile multiplies the buckets' earlier measurements by this.
+    pub memory: f32,
+    /// The hint threshold stays at least this high.
+    pub least_threshold: f32,
+    /// The threshold moves until hints cost this share of what scoring the chosen rows costs.
+    pub hint_cost_share: f32,
+    /// The factor by which one tile moves the threshold.
+    pub threshold_step: f32,
+}
+
+/// What a class block has learnt about screening. It travels and is saved with the block.
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub struct ScreenState {
+    /// The least term that counts in a hint.
+    threshold: f32,
+    /// By bucket, how many rows were scored, with older ones counting less.
+    rows: [f32; BUCKETS],
+    /// By bucket, the sum of the squares of those rows' masses.
+    squared_masses: [f32; BUCKETS],
+}
+
+impl ScreenState {
+    /// The state of a block that has measured nothing yet.
+    pub fn new(threshold: f32) -> Self {
+        Self { threshold, ..Self::zeroed() }
+    }
+
+    /// The mean of the states in which the parts of a split lap ended.
+    pub fn mean(states: &[Self]) -> Self {
+        let mut mean = Self::zeroed();
+        let share = 1.0 / states.len() as f32;
+        for state in states {
+            mean.threshold += share * state.threshold;
+            for bucket in 0..BUCKETS {
+                mean.rows[bucket] += share * state.rows[bucket];
+                mean.squared_masses[bucket] += share * state.squared_masses[bucket];
+            }
+        }
+        mean
+    }
+
+    #[inline(always)]
+    pub(crate) fn record(&mut self, bucket: u8, mass: f32) {
+        // The lower bound keeps the square from being a subnormal number, which would be slow.
+        let mass = mass.clamp(1e-9, 1.0);
+        self.rows[usize::from(bucket)] += 1.0;
+        self.squared_masses[usize::from(bucket)] += mass * mass;
+    }
+
+    /// Each bucket's probability of being scored, out of [`CERTAIN`]. It never falls from one
+    /// bucket to the next.
+    #[inline(always)]
+    fn probabilities<S: Simd>(&self, rule: &ScreenRule) -> [i16; BUCKETS] {
+        let log_masses = from_fn(|bucket| (bucket as f32 + 0.5 - BUCKET_OF_FULL_MASS).min(0.0));
+        let expected = S::from_array(&log_masses).exp().to_array();
+        let (mut probabilities, mut least) = ([0; BUCKETS], rule.least_probability);
+        for bucket in 0..BUCKETS {
+            let prior = PRIOR_ROWS * expected[bucket] * expected[bucket];
+            let square = (self.squared_masses[bucket] + prior) / (self.rows[bucket] + PRIOR_ROWS);
+            least = Vector::min((square.sqrt() / rule.certain_mass).max(least), 1.0);
+            probabilities[bucket] = ((least * CERTAIN) as i16).max(1);
+        }
+        probabilities
+    }
+
+    /// Ends a tile. Older measurements fade, and the threshold moves so as to balance the two costs.
+    #[inline(always)]
+    pub(crate) fn finish_tile(&mut self, rule: &ScreenRule, work: &Work, rows: usize) {
+        for sum in self.rows.iter_mut().chain(&mut self.squared_masses) {
+            *sum = if *sum > 1e-20 { *sum * rule.memory } else { 0.0 };
+        }
+        // The costs are in rough nanoseconds. They come from counts, never from a clock.
+        let hinting = 10 * work.lists + work.list_entries;
+        let scoring = 50 * work.other_rows + 3 * work.other_nonzeros;
+        let hints_are_useless = work.other_rows as usize > rows / 2;
+        if hints_are_useless || hinting as f32 > rule.hint_cost_share * scoring as f32 {
+            // With no list to give up, a higher threshold would only take long to come back down.
+            if work.list_entries > 0 {
+                self.threshold *= rule.threshold_step;
+            }
+        } else {
+            self.threshold = (self.threshold / rule.threshold_step).max(rule.least_threshold);
+        }
+    }
+}
+
+/// All that screening reads of a row, in two bytes: its relative size above, and its level for a
+/// hint of zero below. A row with a large weight is treated as if its mass were that much larger.
+pub(crate) fn screening_key(relative_size: u8, normalizer: Normalizer, weight: f32) -> u16 {
+    let log_weight = if weight > 1.0 { ln(weight.into()) as f32 } else { 0.0 };
+    let level = (LEVEL_ORIGIN - normalizer.log_total + log_weight) * LEVEL_STEPS;
+    u16::from_be_bytes([relative_size, level as u8])
+}
+
+/// A row that is to be scored.
+#[derive(Clone, Copy)]
+pub(crate) struct Choice {
+    pub row: u16,
+    pub bucket: u8,
+}
+
+/// One thread's working memory for screening.
+pub(crate) struct Screen {
+    /// By row. They are all zero between tiles.
+    hints: Box<[u16; MAX_ROWS]>,
+    /// A bit for each row whose true class is in the block. They are all zero between tiles.
+    own_rows: Vec<u32>,
+    /// The lists to walk, each with the block's peak weight for its feature.
+    lists: Vec<(u32, i16)>,
+}
+
+impl Screen {
+    pub fn new() -> Self {
+        let hints = vec![0; MAX_ROWS].try_into().expect("the length is right");
+        Self { hints, own_rows: vec![0; MAX_ROWS / LANES], lists: Vec::new() }
+    }
+
+    /// Step 1: works out every row's hint.
+    #[inline(always)]
+    pub fn add_hints<S: Simd>(
+        &mut self,
+        rows: &IndexedRows,
+        weights: &WeightTable,
+        state: &ScreenState,
+        work: &mut Work,
+    ) {
+        let typical_term = weights.unit as f32 * rows.typical_value();
+        let least_peak = (state.threshold / (typical_term * LARGE_RELATIVE_VALUE)) as i16;
+        for sign in 0..2 {
+            let index = rows.index(sign);
+            if index.is_empty() {
+                continue;
+            }
+            self.lists.clear();
+            for (chunk, peaks) in weights.peaks(sign).iter().enumerate() {
+                for lane in set_bits(S::lanes_above(peaks, least_peak)) {
+                    self.lists.push((weights.feature_in_slot(chunk * LANES + lane), peaks[lane]));
+                }
+            }
+            work.lists += self.lists.len() as u64;
+            // Replace each feature by the number of its list, and keep only those that have one.
+            let mut found = 0;
+            for i in 0..self.lists.len() {
+                let (feature, peak) = self.lists[i];
+                let (list, exists) = index.find(feature);
+                index.prefetch_start(list);
+                self.lists[found] = (list as u32, peak);
+                found += usize::from(exists);
+            }
+            let lists = &self.lists[..found];
+            for (i, &(list, peak)) in lists.iter().enumerate() {
+                if let Some(&(later, _)) = lists.get(i + LIST_LOOKAHEAD) {
+                    index.prefetch_list(later as usize);
+                }
+                let (relative_value, list) = index.list(list as usize);
+                let term = f32::from(peak) * typical_term * relative_value;
+                if term > state.threshold {
+                    let steps = Vector::min(term * HINT_STEPS, 1023.0) as u16;
+                    for &row in list {
+                        let hint = &mut self.hints[usize::from(row)];
+                        *hint = hint.wrapping_add(steps);
+                    }
+                    work.list_entries += list.len() as u64;
+                }
+            }
+        }
+    }
+
+    /// Steps 2 and 3: appends the rows to score to `chosen`, in order. Returns the reciprocal of
+    /// each bucket's probability.
+    ///
+    /// Each run of 32 rows shares one draw, so that choosing is one comparison for all of them. The
+    /// rows of a run are unrelated, because the data is shuffled.
+    #[inline(always)]
+    pub fn choose<S: Simd>(
+        &mut self,
+        (own_rows, normalizers): (&[u16], &Normalizers),
+        (state, rule): (&ScreenState, &ScreenRule),
+        intercepts: &[f32; LANES],
+        key: u64,
+        chosen: &mut Vec<Choice>,
+    ) -> [f32; BUCKETS] {
+        for &row in own_rows {
+            self.own_rows[usize::from(row) / LANES] |= 1 << (usize::from(row) % LANES);
+        }
+        let probabilities = state.probabilities::<S>(rule);
+        let offset = (LEVEL_ORIGIN - BUCKET_OF_FULL_MASS - log_sum_exp(intercepts)) * LEVEL_STEPS;
+        let level_of_bucket_zero = offset.clamp(-10_000.0, 10_000.0) as i16;
+        // By the number of buckets that a draw selects: the level that a row must exceed.
+        let limits: [i16; BUCKETS + 1] = from_fn(|selected| match BUCKETS - selected {
+            0 => i16::MIN,
+            BUCKETS => i16::MAX,
+            first => level_of_bucket_zero + first as i16 * LEVEL_STEPS as i16 - 1,
+        });
+
+        let mut draw = mix(key) as u32;
+        let runs = self.hints.as_chunks_mut::<LANES>().0.iter_mut().zip(&mut self.own_rows);
+        for (run, ((hints, own_rows), keys)) in runs.zip(normalizers.keys()).enumerate() {
+            let mut levels = [0; LANES];
+            for lane in 0..LANES {
+                let hint = (u32::from(hints[lane]) * u32::from(keys[lane] & 0xff00)) >> 16;
+                levels[lane] = ((hint as u16).min(0x3fff) + (keys[lane] & 0xff)) as i16;
+            }
+            *hints = [0; LANES];
+            // Steps of the golden ratio spread the draws evenly.
+            draw = draw.wrapping_add(0x9e37_79b9);
+            let uniform = ((u64::from(draw) * CERTAIN as u64) >> 32) as i16;
+            let limit = limits[S::lanes_above(&probabilities, uniform).count_ones() as usize];
+            for lane in set_bits(S::lanes_above(&levels, limit) | std::mem::take(own_rows)) {
+                let bucket = (levels[lane] - level_of_bucket_zero) / LEVEL_STEPS as i16;
+                let bucket = bucket.clamp(0, BUCKETS as i16 - 1) as u8;
+                chosen.push(Choice { row: (run * LANES + lane) as u16, bucket });
+            }
+        }
+        // The last run may reach past the last row.
+        while chosen.last().is_some_and(|last| usize::from(last.row) >= normalizers.values().len())
+        {
+            chosen.pop();
+        }
+        probabilities.map(|probability| CERTAIN / f32::from(probability))
+    }
+}
+
+#[inline(always)]
+fn log_sum_exp(values: &[f32; LANES]) -> f32 {
+    let largest = values.iter().copied().fold(f32::MIN, f32::max);
+    let mut sum = 0.0;
+    for value in values {
+        sum += fast_exp(value - largest);
+    }
+    largest + ln(sum.into()) as f32
+}

@@ -1,0 +1,204 @@
+//! The vector operations that a tile needs, and their portable definition.
+//!
+//! A vector has one lane for each class of a class block, whatever the width of the processor's
+//! registers. Every implementation must give the same bits as [`Portable`], NaNs apart.
+
+use std::array::from_fn;
+
+use crate::WeightRow;
+
+/// The most classes that a class block can hold.
+pub const LANES: usize = 32;
+
+/// Adding this to a small number rounds it to an integer, which lands in the low bits.
+const ROUNDER: f32 = (3 << 22) as f32;
+
+/// `exp` is exactly zero from here down, which keeps slow subnormal numbers out of the kernel.
+const MIN_EXPONENT: f32 = -40.0;
+
+/// `exp` stops growing here, so that a sum over a class block is finite.
+const MAX_EXPONENT: f32 = 60.0;
+
+/// Operations that treat each lane separately. A single `f32` has them too.
+pub(crate) trait Vector: Copy {
+    fn splat(value: f32) -> Self;
+    fn add(self, other: Self) -> Self;
+    fn mul(self, other: Self) -> Self;
+    /// `self · factor + term`, rounded once.
+    fn mul_add(self, factor: Self, term: Self) -> Self;
+    /// The smaller of the two, or `other` if either is NaN.
+    fn min(self, other: Self) -> Self;
+    /// `self · 2^n`, where `rounded` is `n + ROUNDER`.
+    fn times_two_to(self, rounded: Self) -> Self;
+    /// `self` in the lanes where `a > b`, and zero in the others.
+    fn keep_where_above(self, a: Self, b: Self) -> Self;
+
+    /// e^x = 2^n · e^r with |r| ≤ ln 2 / 2, to a relative error under 4e-6. NaN gives zero.
+    #[inline(always)]
+    fn exp(self) -> Self {
+        let x = self.min(Self::splat(MAX_EXPONENT));
+        let rounded = x.mul_add(Self::splat(std::f32::consts::LOG2_E), Self::splat(ROUNDER));
+        let n = rounded.add(Self::splat(-ROUNDER));
+        let r = n.mul_add(Self::splat(-std::f32::consts::LN_2), x);
+        let mut series = Self::splat(1.0 / 120.0);
+        for coefficient in [1.0 / 24.0, 1.0 / 6.0, 0.5, 1.0, 1.0] {
+            series = series.mul_add(r, Self::splat(coefficient));
+        }
+        series.times_two_to(rounded).keep_where_above(self, Self::splat(MIN_EXPONENT))
+    }
+}
+
+/// A vector of [`LANES`] numbers.
+pub(crate) trait Simd: Vector {
+    fn from_array(values: &[f32; LANES]) -> Self;
+    fn to_array(self) -> [f32; LANES];
+    fn from_weights(row: &WeightRow) -> Self;
+    /// Rounds each lane to the nearest integer, ties to even, and adds it to `row`. Both the
+    /// conversion and the addition saturate.
+    fn add_rounded_to(self, row: &mut WeightRow);
+    /// Adds the upper half of the lanes to the lower half, until one lane is left.
+    fn sum(self) -> f32;
+    /// The largest lane. There must be no NaN.
+    fn largest(self) -> f32;
+    /// A mask with a bit for each of `values` that is greater than `limit`.
+    fn lanes_above(values: &[i16; LANES], limit: i16) -> u32;
+}
+
+impl Vector for f32 {
+    #[inline(always)]
+    fn splat(value: f32) -> Self {
+        value
+    }
+    #[inline(always)]
+    fn add(self, other: Self) -> Self {
+        self + other
+    }
+    #[inline(always)]
+    fn mul(self, other: Self) -> Self {
+        self * other
+    }
+    #[inline(always)]
+    fn mul_add(self, factor: Self, term: Self) -> Self {
+        f32::mul_add(self, factor, term)
+    }
+    #[inline(always)]
+    fn min(self, other: Self) -> Self {
+        if self < other { self } else { other }
+    }
+    #[inline(always)]
+    fn times_two_to(self, rounded: Self) -> Self {
+        f32::from_bits(self.to_bits().wrapping_add(rounded.to_bits() << 23))
+    }
+    #[inline(always)]
+    fn keep_where_above(self, a: Self, b: Self) -> Self {
+        if a > b { self } else { 0.0 }
+    }
+}
+
+/// A method that applies the operation of the same name to each element of an array in turn.
+///
+/// It uses a loop, because a closure would be compiled without its caller's instruction set.
+macro_rules! element_by_element {
+    ($($name:ident($($other:ident),*)),*) => {$(
+        #[inline(always)]
+        fn $name(mut self, $($other: Self),*) -> Self {
+            for i in 0..N {
+                self[i] = Vector::$name(self[i], $($other[i]),*);
+            }
+            self
+        }
+    )*};
+}
+
+/// Several registers side by side are a wider vector.
+impl<V: Vector, const N: usize> Vector for [V; N] {
+    #[inline(always)]
+    fn splat(value: f32) -> Self {
+        [V::splat(value); N]
+    }
+
+    element_by_element!(
+        add(other),
+        mul(other),
+        mul_add(factor, term),
+        min(other),
+        times_two_to(rounded),
+        keep_where_above(a, b)
+    );
+}
+
+/// The kernel that runs on any processor, and the definition that the others are tested against.
+pub(crate) type Portable = [f32; LANES];
+
+impl Simd for Portable {
+    fn from_array(values: &[f32; LANES]) -> Self {
+        *values
+    }
+
+    fn to_array(self) -> [f32; LANES] {
+        self
+    }
+
+    fn from_weights(row: &WeightRow) -> Self {
+        row.0.map(f32::from)
+    }
+
+    fn add_rounded_to(self, row: &mut WeightRow) {
+        for (weight, change) in row.0.iter_mut().zip(self) {
+            // x86 turns whatever does not fit in an `i32` into the least `i32`.
+            let fits = change.abs() < 2_147_483_648.0;
+            let change = if fits { change.round_ties_even() as i16 } else { i16::MIN };
+            *weight = weight.saturating_add(change);
+        }
+    }
+
+    fn sum(mut self) -> f32 {
+        for half in [16, 8, 4, 2, 1] {
+            self = from_fn(|lane| if lane < half { self[lane] + self[lane + half] } else { 0.0 });
+        }
+        self[0]
+    }
+
+    fn largest(self) -> f32 {
+        self.into_iter().fold(f32::MIN, f32::max)
+    }
+
+    fn lanes_above(values: &[i16; LANES], limit: i16) -> u32 {
+        (0..LANES).fold(0, |mask, lane| mask | u32::from(values[lane] > limit) << lane)
+    }
+}
+
+/// A mask with a bit for each of `values` that is not zero.
+#[inline(always)]
+pub fn nonzero_lanes(values: &[i16; LANES]) -> u32 {
+    #[cfg(target_arch = "x86_64")]
+    return crate::x86::nonzero_lanes(values);
+    #[cfg(not(target_arch = "x86_64"))]
+    (0..LANES).fold(0, |mask, lane| mask | u32::from(values[lane] != 0) << lane)
+}
+
+/// The positions of the bits that are set in `mask`, lowest first.
+#[inline(always)]
+pub fn set_bits(mask: impl Into<u64>) -> impl Iterator<Item = usize> {
+    let mut mask = mask.into();
+    std::iter::from_fn(move || {
+        let position = (mask != 0).then(|| mask.trailing_zeros() as usize);
+        mask &= mask.wrapping_sub(1);
+        position
+    })
+}
+
+/// Asks for the `count` elements from `first` on to be brought into the cache.
+#[inline(always)]
+pub fn prefetch<T>(first: *const T, count: usize) {
+    const CACHE_LINE_BYTES: usize = 64;
+    for offset in (0..count * size_of::<T>()).step_by(CACHE_LINE_BYTES) {
+        let _line = first.cast::<i8>().wrapping_add(offset);
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: a prefetch is a hint, which reads nothing and cannot fault.
+        unsafe {
+            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+            _mm_prefetch::<_MM_HINT_T0>(_line);
+        }
+    }
+}
