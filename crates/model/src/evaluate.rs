@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use rotamax_algorithm::{Config, Schedule};
 use rotamax_base::{Error, Result};
 use rotamax_data::Format;
 use serde::{Deserialize, Serialize};
@@ -33,10 +32,7 @@ pub fn evaluate(model: &dyn Scorer, data: &[impl AsRef<Path>], format: Format) -
     while let Some(answer) = answers.next_answer()? {
         evaluation.add(answer);
     }
-    // The penalty is the same in every recipe, so a model from another one can be evaluated.
-    let config = Config { recipe: rotamax_algorithm::RECIPE, ..model.provenance().config.clone() };
-    let strength = Schedule::new(&config, model.catalogue().stats())?.penalty();
-    evaluation.finish(strength * model.squared_norm()? / 2.0)
+    evaluation.finish(model.penalty() * model.squared_norm()? / 2.0)
 }
 
 /// Takes answers in the order of their rows, which fixes the bits of the sums.

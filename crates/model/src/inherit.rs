@@ -1,72 +1,94 @@
 //! A warm start: a new job's first weights are those of a parent model, matched by name.
 
-use std::ops::Range;
-
-use rotamax_algorithm::{ClassBlock, Layout};
+use rotamax_algorithm::{ClassBlock, LANES, ParentBlock, Schedule};
 use rotamax_base::{Error, Result};
 use rotamax_data::Catalogue;
 
 use crate::Weights;
 
+/// Marks a class or a feature of the parent that the child does not have.
+const GONE: u32 = u32::MAX;
+
 /// Which of a parent's classes and features are which of its child's.
 ///
-/// To make a class block of epoch 0, take `Schedule::initial_block` and [`copy`](Self::copy) each
-/// of its [`sources`](Self::sources) into it, in any order. New classes and features keep what
-/// they would have had without a parent.
+/// 1. Describe each of the parent's blocks with [`Self::parent_block`], and give the list to
+///    [`Schedule::new`].
+/// 2. For each of the child's blocks, [`Schedule::parent_block`] names the block to give to
+///    [`Self::inherit`]. If it names none, the classes are new: use [`Schedule::initial_block`].
 #[derive(Clone, Debug)]
 pub struct Inheritance {
-    parent_block_width: u32,
-    /// By the child's class.
-    parent_classes: Vec<Option<u32>>,
-    /// The parent's number and the child's, in the parent's order.
-    shared_features: Vec<(u32, u32)>,
+    /// By the parent's class.
+    child_classes: Vec<u32>,
+    /// By the parent's feature.
+    child_features: Vec<u32>,
 }
 
 impl Inheritance {
-    pub fn new(child: &Catalogue, parent: &Catalogue, parent_layout: &Layout) -> Result<Self> {
-        let parent_classes: Vec<_> = child.labels().iter().map(|l| parent.class_of(l)).collect();
-        let features = (0..).zip(parent.feature_keys());
-        let shared_features: Vec<_> =
-            features.filter_map(|(old, &key)| Some((old, child.feature_of(key)?))).collect();
-        if parent_classes.iter().all(Option::is_none) {
+    /// Fails if the two have no label in common, or no feature.
+    pub fn new(child: &Catalogue, parent: &Catalogue) -> Result<Self> {
+        let child_classes =
+            Vec::from_iter(parent.labels().iter().map(|l| child.class_of(l).unwrap_or(GONE)));
+        if child_classes.iter().all(|&class| class == GONE) {
             return Err(Error::bad_input("the parent model has none of the data's labels"));
         }
-        if child.is_text() != parent.is_text() || shared_features.is_empty() {
+        let keys = parent.feature_keys().iter();
+        let child_features = Vec::from_iter(keys.map(|&key| child.feature_of(key).unwrap_or(GONE)));
+        if child.is_text() != parent.is_text() || child_features.iter().all(|&f| f == GONE) {
             return Err(Error::bad_input("the parent model has none of the data's features"));
         }
-        Ok(Self { parent_block_width: parent_layout.block_width, parent_classes, shared_features })
+        Ok(Self { child_classes, child_features })
     }
 
-    /// The parent's class blocks that hold any of these classes of the child.
-    pub fn sources(&self, classes: Range<u32>) -> Vec<u32> {
-        let parents = classes.filter_map(|class| self.parent_classes[class as usize]);
-        let mut blocks: Vec<_> = parents.map(|class| class / self.parent_block_width).collect();
-        blocks.sort_unstable();
-        blocks.dedup();
-        blocks
+    /// Describes the parent's block that has these classes and is stored in this many bytes.
+    pub fn parent_block(&self, classes: &[u32], bytes: u64) -> ParentBlock {
+        let classes = classes.iter().filter_map(|&class| self.child_class(class));
+        ParentBlock { classes: classes.collect(), bytes }
     }
 
-    /// Copies the classes that one of the parent's blocks shares with one of the child's.
-    pub fn copy(&self, parent: &impl Weights, child: &mut ClassBlock) {
-        let held = parent.classes();
-        let lane_pair = |(to, class): (usize, u32)| {
-            let from = self.parent_classes[class as usize].filter(|from| held.contains(from))?;
-            Some(((from - held.start) as usize, to))
+    /// The child's block at epoch 0. Features that the parent lacks start with no weights.
+    pub fn inherit(
+        &self,
+        schedule: &Schedule,
+        class_block: u32,
+        parent: &impl Weights,
+    ) -> Result<ClassBlock> {
+        let mismatch = || Error::damaged("a class block is not the parent model's");
+        let parent_lane = |&class: &u32| {
+            parent.classes().iter().position(|&old| self.child_class(old) == Some(class))
         };
-        let lanes: Vec<_> = child.classes().enumerate().filter_map(lane_pair).collect();
-        let copy_lanes = |source: &[f32], target: &mut [f32]| {
-            lanes.iter().for_each(|&(from, to)| target[to] = source[from] + 0.0);
-        };
-        copy_lanes(parent.intercepts(), child.intercepts_mut());
-        let row_of = parent.rows_by_feature();
-        for &(old, new) in &self.shared_features {
-            if let Some(row) = row_of(old) {
-                copy_lanes(row, child.row_mut(new));
-            }
+        let lanes: Option<Vec<_>> =
+            schedule.classes_of(class_block).iter().map(parent_lane).collect();
+        let lanes = lanes.ok_or_else(mismatch)?;
+        if parent.features() as usize != self.child_features.len() {
+            return Err(mismatch());
         }
+        let wanted = lanes.iter().fold(0_u64, |wanted, lane| wanted | 1 << lane);
+        let mut rows = Vec::new();
+        parent.each_row(|row| {
+            let feature = self.child_features[row.feature as usize];
+            if feature != GONE && row.lanes & wanted != 0 {
+                let mut weights = [0.0; LANES];
+                weights.iter_mut().zip(&lanes).for_each(|(to, &from)| *to = row.weights[from]);
+                rows.push((feature, weights));
+            }
+        })?;
+        let intercepts = Vec::from_iter(lanes.iter().map(|&lane| parent.intercepts()[lane]));
+        Ok(schedule.inherited_block(class_block, parent.temperature(), &intercepts, rows))
     }
 
+    /// The most memory that [`Self::inherit`] touches for a parent block with this many rows, with
+    /// its result and without the parent block itself.
+    pub fn working_bytes(parent_rows: u32) -> u64 {
+        // A row of the result takes at most 73 bytes, and is copied once.
+        u64::from(parent_rows) * (size_of::<(u32, [f32; LANES])>() as u64 + 2 * 73) + 4096
+    }
+
+    /// The memory that it takes.
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(&self.parent_classes[..]) + size_of_val(&self.shared_features[..])
+        size_of_val(&self.child_classes[..]) + size_of_val(&self.child_features[..])
+    }
+
+    fn child_class(&self, parent_class: u32) -> Option<u32> {
+        self.child_classes.get(parent_class as usize).copied().filter(|&class| class != GONE)
     }
 }

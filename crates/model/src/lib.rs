@@ -13,13 +13,13 @@ mod scoring;
 
 pub use evaluate::{EVALUATED_TOP, Evaluation, Metrics, evaluate};
 pub use folder::{
-    BlockEntry, Folder, Manifest, ModelWriter, NormalizerReader, NormalizerWriter, Provenance,
-    Shard,
+    BlockEntry, DenseBlock, Folder, Manifest, ModelWriter, NormalizerReader, NormalizerWriter,
+    Provenance, StoredBlock,
 };
 pub use inherit::Inheritance;
 pub use local::{LocalModel, default_memory};
 pub use scorer::{Answer, Answers, Batch, Batches, Scorer, row_bytes};
 pub use scoring::{
-    Partial, Query, ReadAt, Scored, Selection, Weights, fill_scores, packed_squared_norm, score,
+    BlockSummary, Partial, Query, Row, ScoreTable, Scored, Selection, TableSize, Weights, score,
     squared_norm,
 };

@@ -1,7 +1,7 @@
 //! Scores a model's folder on this machine, on the threads of the current rayon pool.
 //!
 //! Weights that fit in the memory budget are read once. Otherwise they pass through memory for
-//! each batch, a group of class blocks at a time, and the batches are as large as they can be.
+//! each batch, a group of score tables at a time, and the batches are as large as they can be.
 
 use std::{ops::Range, path::Path, sync::OnceLock};
 
@@ -9,20 +9,26 @@ use rayon::prelude::*;
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_data::Catalogue;
 
-use crate::{Folder, Partial, Provenance, Query, Scorer, Shard, fill_scores, score};
+use crate::{Folder, Partial, Provenance, Query, ScoreTable, Scorer, StoredBlock, TableSize};
 
 /// For the program itself, its threads and its readers.
 const OVERHEAD_BYTES: u64 = 24 << 20;
 
+const MAX_BUILDERS: u64 = 64;
+
 const SMALL_BATCH_BYTES: u64 = 8 << 20;
 
+/// A saved model that is scored on this machine.
 pub struct LocalModel {
     folder: Folder,
-    /// Class blocks that fit in memory together.
+    /// The class blocks of each score table.
+    tables: Vec<Range<usize>>,
+    /// Tables that fit in memory together.
     groups: Vec<Range<u32>>,
-    weight_bytes: u64,
+    /// How many tables may be made at once.
+    builders: usize,
     batch_bytes: u64,
-    resident: OnceLock<Vec<Shard>>,
+    resident: OnceLock<Vec<ScoreTable>>,
 }
 
 impl LocalModel {
@@ -30,16 +36,28 @@ impl LocalModel {
     /// will do if that is more.
     pub fn open(path: &Path, memory: Option<ByteSize>) -> Result<Self> {
         let folder = Folder::open(path)?;
-        let layout = folder.manifest().layout();
-        let blocks = folder.manifest().class_blocks.iter();
-        let sizes: Vec<_> = blocks.map(|b| Shard::memory_bytes(&layout, b.stored_rows)).collect();
-        let fixed = OVERHEAD_BYTES + folder.catalogue().memory_bytes() as u64;
-        let (groups, batch_bytes) =
-            plan(&sizes, fixed, memory).map_err(|e| e.at(path.display()))?;
+        let (blocks, features) =
+            (&folder.manifest().class_blocks, folder.manifest().shape.features);
+        let held = OVERHEAD_BYTES + folder.catalogue().memory_bytes() as u64;
+        let allowed = memory.unwrap_or_else(default_memory).0.saturating_sub(held);
+
+        let fits =
+            |size: TableSize| size.table_bytes(features) + size.building_bytes() <= allowed / 8;
+        let tables = TableSize::group(blocks.iter().map(|block| block.size()), fits);
+        let sizes = Vec::from_iter(tables.iter().map(|(_, size)| size.table_bytes(features)));
+        let building_bytes = |(run, size): &(Range<usize>, TableSize)| {
+            size.building_bytes() + blocks[run.clone()].iter().map(|block| block.bytes).sum::<u64>()
+        };
+        let building_bytes = tables.iter().map(building_bytes).max().unwrap_or(0).max(1);
+        let builders =
+            (allowed / 8 / building_bytes).clamp(1, MAX_BUILDERS.min(sizes.len() as u64));
+        let (groups, batch_bytes) = plan(&sizes, held + builders * building_bytes, memory)
+            .map_err(|e| e.at(path.display()))?;
         Ok(Self {
+            tables: tables.into_iter().map(|(run, _)| run).collect(),
             folder,
             groups,
-            weight_bytes: sizes.iter().sum(),
+            builders: builders as usize,
             batch_bytes,
             resident: OnceLock::new(),
         })
@@ -47,7 +65,8 @@ impl LocalModel {
 
     /// How many bytes of weights every batch reads from disk. `None` if they stay in memory.
     pub fn streamed_bytes(&self) -> Option<u64> {
-        (self.groups.len() > 1).then_some(self.weight_bytes)
+        let blocks = self.folder.manifest().class_blocks.iter();
+        (self.groups.len() > 1).then(|| blocks.map(|block| block.bytes).sum())
     }
 
     pub fn folder(&self) -> &Folder {
@@ -58,30 +77,42 @@ impl LocalModel {
     pub fn fill_scores(&self, queries: &[Query], table: &mut [f32]) -> Result<()> {
         let (classes, rows) = (self.catalogue().labels().len(), rows_per_task(queries));
         assert_eq!(table.len(), queries.len() * classes);
-        self.each_group(|shards| {
+        self.each_group(|tables| {
             let tasks = queries.par_chunks(rows).zip(table.par_chunks_mut(rows * classes));
             tasks.for_each(|(queries, table)| {
-                shards.iter().for_each(|shard| fill_scores(shard, queries, classes, table));
+                tables.iter().for_each(|weights| weights.fill_scores(queries, classes, table));
             });
         })
     }
 
-    /// Shows `visit` every class block once, in order.
-    pub fn each_group(&self, mut visit: impl FnMut(&[Shard])) -> Result<()> {
+    /// Reads every class block from the disk in turn, and shows it to `visit`.
+    pub fn read_blocks(&self, mut visit: impl FnMut(&StoredBlock) -> Result<()>) -> Result<()> {
+        let mut blocks = 0..self.folder.manifest().class_blocks.len() as u32;
+        blocks.try_for_each(|block| visit(&self.folder.block(block)?))
+    }
+
+    /// Shows `visit` every score table once, in order.
+    fn each_group(&self, mut visit: impl FnMut(&[ScoreTable])) -> Result<()> {
         let [all] = &self.groups[..] else {
-            return self.groups.iter().try_for_each(|blocks| self.read(blocks).map(|s| visit(&s)));
+            return self.groups.iter().try_for_each(|group| self.read(group).map(|t| visit(&t)));
         };
         visit(match self.resident.get() {
-            Some(shards) => shards,
-            None => self.read(all).map(|shards| self.resident.get_or_init(|| shards))?,
+            Some(tables) => tables,
+            None => self.read(all).map(|tables| self.resident.get_or_init(|| tables))?,
         });
         Ok(())
     }
 
-    fn read(&self, blocks: &Range<u32>) -> Result<Vec<Shard>> {
-        // Collected in two steps so that of several damaged files it is the first that is named.
-        let shards: Vec<_> = blocks.clone().into_par_iter().map(|b| self.folder.shard(b)).collect();
-        shards.into_iter().collect()
+    fn read(&self, group: &Range<u32>) -> Result<Vec<ScoreTable>> {
+        let runs = &self.tables[group.start as usize..group.end as usize];
+        let build = |run: &Range<usize>| {
+            let blocks = run.clone().map(|block| self.folder.block(block as u32));
+            ScoreTable::new(&blocks.collect::<Result<Vec<_>>>()?)
+        };
+        let shares = runs.par_chunks(runs.len().div_ceil(self.builders));
+        // Collected in two steps so that of several damaged blocks it is the first that is named.
+        let tables: Vec<_> = shares.flat_map_iter(|runs| runs.iter().map(build)).collect();
+        tables.into_iter().collect()
     }
 }
 
@@ -96,10 +127,10 @@ impl Scorer for LocalModel {
 
     fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
         let (mut partials, rows) = (vec![Partial::new(top); queries.len()], rows_per_task(queries));
-        self.each_group(|shards| {
+        self.each_group(|tables| {
             let tasks = queries.par_chunks(rows).zip(partials.par_chunks_mut(rows));
             tasks.for_each(|(queries, partials)| {
-                shards.iter().for_each(|shard| score(shard, queries, partials));
+                tables.iter().for_each(|table| table.score(queries, partials));
             });
         })?;
         Ok(partials)
@@ -109,13 +140,17 @@ impl Scorer for LocalModel {
         Ok(self.folder.manifest().class_blocks.iter().map(|block| block.squared_norm).sum())
     }
 
+    fn penalty(&self) -> f64 {
+        self.folder.manifest().penalty
+    }
+
     fn batch_bytes(&self) -> usize {
         self.batch_bytes as usize
     }
 }
 
-/// Divides `memory`, less the `fixed` bytes, between class blocks of these `sizes` and a batch of
-/// rows. Returns the groups of blocks that are in memory together, and the bytes of a batch.
+/// Divides `memory`, less the `fixed` bytes, between score tables of these `sizes` and a batch of
+/// rows. Returns the groups of tables that are in memory together, and the bytes of a batch.
 fn plan(sizes: &[u64], fixed: u64, memory: Option<ByteSize>) -> Result<(Vec<Range<u32>>, u64)> {
     let (total, largest) = (sizes.iter().sum(), sizes.iter().copied().max().unwrap_or(0));
 
@@ -142,12 +177,12 @@ pub fn default_memory() -> ByteSize {
     ByteSize(system.available_memory().min(limit) / 4 * 3)
 }
 
-/// Many rows to a task find a block's common features in the cache; two tasks to a thread even out.
+/// Many rows to a task find a table's common features in the cache; two tasks to a thread even out.
 fn rows_per_task(queries: &[Query]) -> usize {
     queries.len().div_ceil(2 * rayon::current_num_threads()).clamp(1, 2048)
 }
 
-/// Cuts the blocks into runs of at most `limit` bytes.
+/// Cuts the tables into runs of at most `limit` bytes.
 fn group(sizes: &[u64], limit: u64) -> Vec<Range<u32>> {
     let (mut groups, mut start, mut used) = (Vec::new(), 0, 0);
     for (block, size) in (0..).zip(sizes) {

@@ -15,6 +15,8 @@ pub trait Scorer {
     fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>>;
     /// `‖W‖²`: the sum of the class blocks' [`squared_norm`](crate::squared_norm), in their order.
     fn squared_norm(&self) -> Result<f64>;
+    /// `λ`: the objective is the mean loss plus `λ·‖W‖²/2`.
+    fn penalty(&self) -> f64;
     /// How much memory the queries and answers of one call to `score` should take.
     fn batch_bytes(&self) -> usize {
         8 << 20

@@ -1,11 +1,19 @@
 //! What a model is, and what it was made from. It holds no times or host names, so the same job
 //! writes the same bytes anywhere.
 
-use rotamax_algorithm::{Config, Layout, Shape, fingerprint};
+use std::ops::Range;
+
+use rotamax_algorithm::{Config, Shape, fingerprint};
 use rotamax_base::{Digest, Error, Result};
 use serde::{Deserialize, Serialize};
 
-pub(super) const FORMAT: u32 = 1;
+use crate::{TableSize, scoring::MAX_WIDTH};
+
+/// The version of the folder that this build writes.
+pub(super) const FORMAT: u32 = 2;
+
+/// The older version that it still reads, which has a file of `f32` weights for each class block.
+const DENSE_FORMAT: u32 = 1;
 
 /// The inputs that decide a model's bits, and the bits that they gave.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,12 +25,15 @@ pub struct Provenance {
     pub config: Config,
 }
 
+/// The contents of `manifest.json`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
+    /// The version of the folder.
     pub format: u32,
     #[serde(flatten)]
     pub provenance: Provenance,
     pub shape: Shape,
+    /// The most classes that a class block has.
     pub block_width: u32,
     /// `λ`: the objective is the mean loss plus `λ·‖W‖²/2`.
     pub penalty: f64,
@@ -31,13 +42,34 @@ pub struct Manifest {
     pub class_blocks: Vec<BlockEntry>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// One class block. The fields that format 1 lacks are filled in when its manifest is read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct BlockEntry {
-    /// Of the dense block, as [`rotamax_algorithm::ClassBlock::digest`] defines it.
+    /// The hash of the block's bytes. In format 1 it is the hash of all its weights as `f32`.
     pub digest: Digest,
-    /// The features whose weights are not all zero.
+    /// The number of the file in `weights/` that holds it.
+    pub file: u32,
+    /// Where it starts in that file.
+    pub offset: u64,
+    /// Its length.
+    pub bytes: u64,
+    /// How many classes it has.
+    pub classes: u32,
+    /// How many features have weights in it.
     pub stored_rows: u32,
+    /// How many of its weights are not zero. In format 1 this is an upper bound.
+    pub nonzeros: u64,
+    /// The sum of the squares of its weights.
     pub squared_norm: f64,
+}
+
+impl BlockEntry {
+    /// What decides the memory that scoring the block takes.
+    pub fn size(&self) -> TableSize {
+        let (classes, rows) = (self.classes.into(), self.stored_rows.into());
+        TableSize { classes, rows, nonzeros: self.nonzeros }
+    }
 }
 
 impl Manifest {
@@ -47,29 +79,56 @@ impl Manifest {
             format: u32,
         }
         let Version { format } = serde_json::from_slice(json).map_err(Error::damaged)?;
-        if format != FORMAT {
+        if !(DENSE_FORMAT..=FORMAT).contains(&format) {
             return Err(Error::bad_input(format!(
-                "the model has format {format}, and this version of rotamax reads format {FORMAT}"
+                "the model has format {format}, and this version of rotamax reads formats \
+                 {DENSE_FORMAT} and {FORMAT}"
             )));
         }
-        let manifest: Self = serde_json::from_slice(json).map_err(Error::damaged)?;
+        let mut manifest: Self = serde_json::from_slice(json).map_err(Error::damaged)?;
+        if manifest.is_dense() {
+            manifest.describe_dense_blocks();
+        }
         manifest
             .is_sound()
             .then_some(manifest)
             .ok_or_else(|| Error::damaged("it contradicts itself"))
     }
 
-    pub fn layout(&self) -> Layout {
-        let config =
-            Config { block_width: Some(self.block_width), ..self.provenance.config.clone() };
-        Layout::new(&config, self.shape)
+    /// Whether the folder has format 1.
+    pub(super) fn is_dense(&self) -> bool {
+        self.format == DENSE_FORMAT
+    }
+
+    /// The classes of a block of format 1.
+    pub(super) fn dense_classes(&self, class_block: u32) -> Range<u32> {
+        let first = |block: u32| block.saturating_mul(self.block_width).min(self.shape.classes);
+        first(class_block)..first(class_block + 1)
+    }
+
+    fn describe_dense_blocks(&mut self) {
+        for index in 0..self.class_blocks.len() {
+            let classes = self.dense_classes(index as u32).len() as u32;
+            let block = &mut self.class_blocks[index];
+            let rows = u64::from(block.stored_rows);
+            (block.file, block.classes) = (index as u32, classes);
+            block.nonzeros = rows * u64::from(classes);
+            block.bytes = (block.nonzeros + rows + u64::from(classes)).saturating_mul(4);
+        }
     }
 
     fn is_sound(&self) -> bool {
         let digests: Vec<_> = self.class_blocks.iter().map(|block| block.digest).collect();
-        (1..=rotamax_kernel::MAX_WIDTH as u32).contains(&self.block_width)
-            && self.class_blocks.len() == self.layout().class_blocks as usize
-            && self.class_blocks.iter().all(|block| block.stored_rows <= self.shape.features)
+        let classes: u64 = self.class_blocks.iter().map(|block| u64::from(block.classes)).sum();
+        let is_sound = |block: &BlockEntry| {
+            (1..=self.block_width).contains(&block.classes)
+                && block.stored_rows <= self.shape.features
+                && block.nonzeros <= u64::from(block.stored_rows) * u64::from(block.classes)
+                && block.bytes <= (u64::from(block.stored_rows) + 16) * 512
+        };
+        (1..=MAX_WIDTH as u32).contains(&self.block_width)
+            && classes == u64::from(self.shape.classes)
+            && self.class_blocks.iter().all(is_sound)
             && fingerprint(&digests) == self.provenance.fingerprint
     }
 }

@@ -1,19 +1,20 @@
 //! The model on disk. `docs/model-format.md` describes the files.
 
+mod block;
 mod checksums;
 mod manifest;
 mod normalizers;
 mod reader;
-mod shard;
 mod staging;
 mod tensors;
+mod weights_file;
 mod writer;
 
 pub use self::{
+    block::{DenseBlock, StoredBlock},
     manifest::{BlockEntry, Manifest, Provenance},
     normalizers::{NormalizerReader, NormalizerWriter},
     reader::Folder,
-    shard::Shard,
     writer::ModelWriter,
 };
 
@@ -23,14 +24,20 @@ const CATALOGUE: &str = "catalogue.bin";
 const LABELS: &str = "labels.json";
 const FEATURES: &str = "features.safetensors";
 const WORDS: &str = "words.json";
+const SCHEDULE: &str = "schedule.bin";
 const WEIGHTS: &str = "weights";
 const NORMALIZERS: &str = "normalizers";
 
 /// Everything that a model's folder may hold at its top.
-const ENTRIES: [&str; 8] =
-    [MANIFEST, CHECKSUMS, CATALOGUE, LABELS, FEATURES, WORDS, WEIGHTS, NORMALIZERS];
+const ENTRIES: [&str; 9] =
+    [MANIFEST, CHECKSUMS, CATALOGUE, LABELS, FEATURES, WORDS, SCHEDULE, WEIGHTS, NORMALIZERS];
 
-fn shard_name(class_block: u32) -> String {
+fn weights_name(file: u32) -> String {
+    format!("{WEIGHTS}/blocks-{file}.bin")
+}
+
+/// Format 1 has one file for each class block.
+fn dense_block_name(class_block: u32) -> String {
     format!("{WEIGHTS}/block-{class_block:05}.safetensors")
 }
 

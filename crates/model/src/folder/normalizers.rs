@@ -23,15 +23,15 @@ fn header(shape: Shape) -> Vec<u8> {
     ])
 }
 
-pub struct NormalizerWriter<'a> {
-    file: NewFile<'a>,
+pub struct NormalizerWriter {
+    file: NewFile,
     shape: Shape,
     block_starts: Vec<u64>,
     rows: u64,
 }
 
-impl<'a> NormalizerWriter<'a> {
-    pub(super) fn new(mut file: NewFile<'a>, shape: Shape) -> Result<Self> {
+impl NormalizerWriter {
+    pub(super) fn new(mut file: NewFile, shape: Shape) -> Result<Self> {
         file.write(&header(shape))?;
         Ok(Self { file, shape, block_starts: vec![0], rows: 0 })
     }

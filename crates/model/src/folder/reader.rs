@@ -1,28 +1,28 @@
-//! Reads a model's files. No byte is used before its file's checksum has been checked.
+//! Reads a model's files. No byte is used before it has been checked against a hash.
 
 use std::{
     fs::{self, File},
     io::{self, Read},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
 use rayon::prelude::*;
-use rotamax_algorithm::{ClassBlock, Layout};
+use rotamax_algorithm::{ClassBlock, ParentBlock, Schedule};
 use rotamax_base::{Buffer, Digest, Error, Hasher, Result};
 use rotamax_data::Catalogue;
 
 use super::{
-    CATALOGUE, CHECKSUMS, MANIFEST, Manifest, NormalizerReader, Shard, at, checksums::Checksums,
-    normalizers_name, shard_name, staging::Staging,
+    CATALOGUE, CHECKSUMS, DenseBlock, MANIFEST, Manifest, NormalizerReader, SCHEDULE, StoredBlock,
+    at, checksums::Checksums, dense_block_name, normalizers_name, staging::Staging, weights_name,
 };
-use crate::Weights;
+use crate::{Inheritance, Weights};
 
 /// A model's folder. Opening it reads the manifest and the catalogue, and no weights.
 #[derive(Debug)]
 pub struct Folder {
     files: Files,
     manifest: Manifest,
-    layout: Layout,
     catalogue: Catalogue,
 }
 
@@ -34,7 +34,7 @@ impl Folder {
             catalogue if catalogue.shape() == manifest.shape => Ok(catalogue),
             _ => Err(Error::damaged("it is another model's")),
         })?;
-        Ok(Self { files, layout: manifest.layout(), manifest, catalogue })
+        Ok(Self { files, manifest, catalogue })
     }
 
     pub fn path(&self) -> &Path {
@@ -49,19 +49,50 @@ impl Folder {
         &self.catalogue
     }
 
-    pub fn shard(&self, class_block: u32) -> Result<Shard> {
-        let rows = self.manifest.class_blocks[class_block as usize].stored_rows;
-        let parse = |bytes| Shard::parse(bytes, &self.layout, class_block, rows);
-        self.files.parse(&shard_name(class_block), parse)
+    /// Reads one class block, and checks it against the manifest.
+    pub fn block(&self, class_block: u32) -> Result<StoredBlock> {
+        let (entry, shape) =
+            (&self.manifest.class_blocks[class_block as usize], self.manifest.shape);
+        if self.manifest.is_dense() {
+            let classes = self.manifest.dense_classes(class_block);
+            let parse =
+                |bytes| DenseBlock::parse(bytes, classes, entry.stored_rows, shape.features);
+            return self.files.parse(&dense_block_name(class_block), parse).map(StoredBlock::Dense);
+        }
+        let path = self.path().join(weights_name(entry.file));
+        let mismatch = || {
+            let problem = format!("class block {class_block} does not match {MANIFEST}");
+            self.files.if_replaced().unwrap_or_else(|| damaged(&path, &problem))
+        };
+        let mut bytes = Buffer::zeroed(entry.bytes as usize);
+        match self.files.open_file(&path)?.read_exact_at(&mut bytes, entry.offset) {
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {
+                return Err(at(&path)(error));
+            }
+            Ok(()) if Digest::of(&bytes) == entry.digest => {}
+            _ => return Err(mismatch()),
+        }
+        let block = ClassBlock::from_buffer(bytes).map_err(at(&path))?;
+        let belongs = block.features() == shape.features
+            && block.classes().len() == entry.classes as usize
+            && block.classes().iter().all(|&class| class < shape.classes);
+        if belongs { Ok(StoredBlock::Sparse(block)) } else { Err(mismatch()) }
     }
 
-    /// The block as training holds it. The buffer may be dirty, and is replaced if it is too small.
-    pub fn class_block(&self, class_block: u32, buffer: Buffer) -> Result<ClassBlock> {
-        let shard = self.shard(class_block)?;
-        let mut block = ClassBlock::zeroed(&self.layout, class_block, buffer);
-        block.intercepts_mut().copy_from_slice(shard.intercepts());
-        shard.rows().for_each(|(feature, row)| block.row_mut(feature).copy_from_slice(row));
-        Ok(block)
+    /// The schedule that the model was trained with. For a model of another recipe, the error says
+    /// which version of rotamax can train it again.
+    pub fn schedule(&self) -> Result<Schedule> {
+        self.manifest.provenance.config.validate().map_err(at(self.path()))?;
+        self.files.parse(SCHEDULE, |bytes| Schedule::from_bytes(&bytes))
+    }
+
+    /// Describes this model's blocks for a warm start's [`Schedule::new`]. Each thread of the current
+    /// rayon pool reads one block at a time.
+    pub fn parent_blocks(&self, inheritance: &Inheritance) -> Result<Vec<ParentBlock>> {
+        let describe = |(index, entry): (usize, &super::BlockEntry)| {
+            Ok(inheritance.parent_block(self.block(index as u32)?.classes(), entry.bytes))
+        };
+        self.manifest.class_blocks.par_iter().enumerate().map(describe).collect()
     }
 
     /// The normalizers that `epoch` ended with, from 1.

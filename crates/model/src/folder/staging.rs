@@ -5,7 +5,10 @@ use std::{
     io::{self, BufWriter, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::Mutex,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU32, Ordering},
+    },
 };
 
 use rotamax_base::{Error, Hasher, Result};
@@ -20,7 +23,8 @@ pub(super) struct Staging {
     destination: PathBuf,
     /// `.NAME.partial`. Its name is fixed, so that the next writer clears up after a killed one.
     workshop: PathBuf,
-    checksums: Mutex<Checksums>,
+    checksums: Arc<Mutex<Checksums>>,
+    scratch_files: AtomicU32,
     _lock: File,
 }
 
@@ -31,7 +35,8 @@ impl Staging {
         let name = destination.file_name().unwrap_or_default().to_string_lossy();
         let workshop = destination.with_file_name(format!(".{name}.partial"));
         let _lock = lock(&workshop).map_err(at(&destination))?;
-        let staging = Self { destination, workshop, checksums: Mutex::default(), _lock };
+        let (checksums, scratch_files) = Default::default();
+        let staging = Self { destination, workshop, checksums, scratch_files, _lock };
         staging.clear().map_err(at(&staging.destination))?;
         Ok(staging)
     }
@@ -45,12 +50,20 @@ impl Staging {
         [WEIGHTS, NORMALIZERS].iter().try_for_each(|name| fs::create_dir_all(new.join(name)))
     }
 
-    pub fn create(&self, name: &str) -> Result<NewFile<'_>> {
+    pub fn create(&self, name: &str) -> Result<NewFile> {
         let shown = self.destination.join(name);
         let file = File::create(self.workshop.join(NEW).join(name)).map_err(at(&shown))?;
         let hashed = Hashed { file, hasher: Hasher::default() };
         let out = BufWriter::with_capacity(64 << 10, hashed);
-        Ok(NewFile { staging: self, name: name.to_owned(), out })
+        Ok(NewFile { checksums: self.checksums.clone(), shown, name: name.to_owned(), out })
+    }
+
+    /// A file on the same disk that has no name, and so disappears when it is closed.
+    pub fn scratch_file(&self) -> io::Result<File> {
+        let number = self.scratch_files.fetch_add(1, Ordering::Relaxed);
+        let path = self.workshop.join(NEW).join(format!("scratch-{number}"));
+        let file = File::options().read(true).write(true).create_new(true).open(&path)?;
+        fs::remove_file(path).map(|()| file)
     }
 
     pub fn write(&self, name: &str, parts: &[&[u8]]) -> Result<()> {
@@ -167,13 +180,15 @@ fn sync(folder: &Path) -> io::Result<()> {
 }
 
 /// A file in a [`Staging`], which counts once it is finished.
-pub(super) struct NewFile<'a> {
-    staging: &'a Staging,
+pub(super) struct NewFile {
+    checksums: Arc<Mutex<Checksums>>,
+    /// Its path once the folder is in place.
+    shown: PathBuf,
     name: String,
     out: BufWriter<Hashed>,
 }
 
-impl NewFile<'_> {
+impl NewFile {
     pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
         self.out.write_all(bytes).map_err(|error| self.blame(error))
     }
@@ -181,13 +196,14 @@ impl NewFile<'_> {
     pub fn finish(mut self) -> Result<()> {
         let synced = self.out.flush().and_then(|()| self.out.get_ref().file.sync_all());
         synced.map_err(|error| self.blame(error))?;
-        let mut checksums = self.staging.checksums.lock().expect("no writer panicked");
+        let mut checksums = self.checksums.lock().expect("no writer panicked");
         checksums.0.insert(self.name, self.out.get_ref().hasher.finish());
         Ok(())
     }
 
-    fn blame(&self, error: io::Error) -> Error {
-        at(&self.staging.destination.join(&self.name))(error)
+    /// Names this file in an error.
+    pub fn blame(&self, error: io::Error) -> Error {
+        at(&self.shown)(error)
     }
 }
 

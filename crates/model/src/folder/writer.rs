@@ -6,20 +6,26 @@ use std::{
 };
 
 use bytemuck::cast_slice;
-use rotamax_algorithm::{ClassBlock, Config, Layout, Schedule, fingerprint};
+use rayon::prelude::*;
+use rotamax_algorithm::{ClassBlock, Config, Schedule, Shape, fingerprint};
 use rotamax_base::{Digest, Error, Result};
 use rotamax_data::Catalogue;
 use safetensors::Dtype;
 
 use super::{
     BlockEntry, CATALOGUE, FEATURES, LABELS, MANIFEST, Manifest, NormalizerWriter, Provenance,
-    WORDS,
+    SCHEDULE, WORDS,
     manifest::FORMAT,
-    normalizers_name, shard, shard_name,
+    normalizers_name,
     staging::{Staging, check_replaceable, resolve},
     tensors,
+    weights_file::WeightsFile,
 };
-use crate::squared_norm;
+use crate::BlockSummary;
+
+/// The class blocks are shared among at most this many files. Each file costs a wait for the disk,
+/// but several can be written at once.
+const WEIGHTS_FILES: u32 = 8;
 
 /// Blocks and normalizers may come in any order and from any thread: the bytes are the same.
 /// Nothing appears at the destination before [`Self::commit`], and dropping it leaves no trace.
@@ -27,7 +33,12 @@ pub struct ModelWriter {
     staging: Staging,
     config: Config,
     data_hash: Digest,
-    layout: Layout,
+    shape: Shape,
+    block_width: u32,
+    /// By class block.
+    classes: Vec<Vec<u32>>,
+    blocks_per_file: u32,
+    files: Vec<Mutex<WeightsFile>>,
     penalty: f64,
     blocks: Mutex<Vec<Option<BlockEntry>>>,
 }
@@ -47,48 +58,82 @@ impl ModelWriter {
     pub fn create(
         destination: &Path,
         config: &Config,
+        schedule: &Schedule,
         catalogue: &Catalogue,
         data_hash: Digest,
     ) -> Result<Self> {
-        let schedule = Schedule::new(config, catalogue.stats())?;
-        let (layout, penalty) = (schedule.layout(), schedule.penalty());
         let staging = Staging::begin(destination)?;
-        write_catalogue(&staging, catalogue)?;
-        let blocks = Mutex::new(vec![None; layout.class_blocks as usize]);
-        Ok(Self { staging, config: config.clone(), data_hash, layout, penalty, blocks })
+        write_descriptions(&staging, schedule, catalogue)?;
+        let layout = schedule.layout();
+        let count = layout.class_blocks();
+        let blocks_per_file = count.div_ceil(WEIGHTS_FILES);
+        let create_file = |number: u32| {
+            let blocks = number * blocks_per_file..count.min((number + 1) * blocks_per_file);
+            WeightsFile::create(&staging, number, blocks).map(Mutex::new)
+        };
+        Ok(Self {
+            files: (0..count.div_ceil(blocks_per_file)).map(create_file).collect::<Result<_>>()?,
+            staging,
+            config: config.clone(),
+            data_hash,
+            shape: layout.shape,
+            block_width: layout.block_width,
+            classes: (0..count).map(|block| schedule.classes_of(block).to_vec()).collect(),
+            blocks_per_file,
+            penalty: schedule.penalty(),
+            blocks: Mutex::new(vec![None; count as usize]),
+        })
     }
 
-    /// Takes a block that is between laps, and returns its digest.
+    /// Takes a finished block, and returns its digest. Each block must be given once. It is fastest
+    /// if each thread gives consecutive blocks.
     pub fn write_block(&self, block: &ClassBlock) -> Result<Digest> {
-        let (index, squared_norm) = (block.index(), squared_norm(block));
-        let belongs = index < self.layout.class_blocks
-            && block.classes() == self.layout.classes_of(index)
-            && block.features() == self.layout.shape.features;
+        let index = block.index();
+        let belongs = self.classes.get(index as usize).is_some_and(|own| own == block.classes())
+            && block.features() == self.shape.features
+            && block.is_finished();
         if !belongs {
             return Err(Error::damaged(format!("class block {index} is another model's")));
         }
+        let BlockSummary { rows, nonzeros, squared_norm } = BlockSummary::of(block)?;
         if !(squared_norm.is_finite() && block.intercepts().iter().all(|c| c.is_finite())) {
             return Err(Error::damaged(format!("class block {index} holds a NaN or an infinity")));
         }
-        let mut file = self.staging.create(&shard_name(index))?;
-        let stored_rows = shard::write(block, &mut file)?;
-        file.finish()?;
-        let entry = BlockEntry { digest: block.digest(), stored_rows, squared_norm };
+        let entry = BlockEntry {
+            digest: block.digest(),
+            file: index / self.blocks_per_file,
+            // It is set by `commit`, when the length of every earlier block is known.
+            offset: 0,
+            bytes: block.as_bytes().len() as u64,
+            classes: block.classes().len() as u32,
+            stored_rows: rows,
+            nonzeros,
+            squared_norm,
+        };
+        let mut file = self.files[entry.file as usize].lock().expect("no writer panicked");
+        file.write(&self.staging, index, block.as_bytes())?;
         self.blocks.lock().expect("no writer panicked")[index as usize] = Some(entry);
         Ok(entry.digest)
     }
 
     /// For the normalizers that `epoch` ended with. Those of epoch 0 follow from the data.
-    pub fn normalizers(&self, epoch: u32) -> Result<NormalizerWriter<'_>> {
+    pub fn normalizers(&self, epoch: u32) -> Result<NormalizerWriter> {
         assert!(epoch > 0, "the initial normalizers are not stored");
-        NormalizerWriter::new(self.staging.create(&normalizers_name(epoch))?, self.layout.shape)
+        NormalizerWriter::new(self.staging.create(&normalizers_name(epoch))?, self.shape)
     }
 
     /// Puts the model in place, durably. `losses` has one mean loss for each epoch that was run.
     pub fn commit(self, losses: &[f64]) -> Result<Manifest> {
         let epoch = losses.len() as u32;
         let blocks = self.blocks.into_inner().expect("no writer panicked");
-        let class_blocks: Vec<_> = blocks.into_iter().map(|b| b.expect("every block")).collect();
+        let mut class_blocks: Vec<_> =
+            blocks.into_iter().map(|b| b.expect("every block")).collect();
+        for file in class_blocks.chunks_mut(self.blocks_per_file as usize) {
+            let mut end = 0;
+            for block in file {
+                (block.offset, end) = (end, end + block.bytes);
+            }
+        }
         assert!((1..=epoch).all(|e| self.staging.has(&normalizers_name(e))), "every epoch");
         let digests: Vec<_> = class_blocks.iter().map(|block| block.digest).collect();
         let manifest = Manifest {
@@ -99,8 +144,8 @@ impl ModelWriter {
                 data_hash: self.data_hash,
                 config: self.config,
             },
-            shape: self.layout.shape,
-            block_width: self.layout.block_width,
+            shape: self.shape,
+            block_width: self.block_width,
             penalty: self.penalty,
             losses: losses.to_vec(),
             class_blocks,
@@ -111,17 +156,28 @@ impl ModelWriter {
     }
 }
 
-/// rotamax reads the first file. The others say the same to programs that are not rotamax.
-fn write_catalogue(staging: &Staging, catalogue: &Catalogue) -> Result<()> {
-    staging.write(CATALOGUE, &[&catalogue.to_bytes()])?;
-    staging.write(LABELS, &[&json(&catalogue.labels()), b"\n"])?;
+/// Writes the files that hold no weights, side by side so that their waits for the disk overlap.
+/// rotamax reads the first two. The others repeat the catalogue for programs that are not rotamax.
+fn write_descriptions(staging: &Staging, schedule: &Schedule, catalogue: &Catalogue) -> Result<()> {
+    let files: [&(dyn Fn() -> Result<()> + Sync); 5] = [
+        &|| staging.write(CATALOGUE, &[&catalogue.to_bytes()]),
+        &|| staging.write(SCHEDULE, &[&schedule.to_bytes()]),
+        &|| staging.write(LABELS, &[&json(&catalogue.labels()), b"\n"]),
+        &|| write_features(staging, catalogue),
+        &|| write_words(staging, catalogue),
+    ];
+    files.par_iter().try_for_each(|write| write())
+}
 
+fn write_features(staging: &Staging, catalogue: &Catalogue) -> Result<()> {
     let (keys, idf) = (catalogue.feature_keys(), catalogue.idf());
     let shape = [keys.len()];
     let specs = [("keys", Dtype::U64, &shape[..]), ("idf", Dtype::F32, &shape[..])];
     let header = tensors::header(&specs[..1 + usize::from(idf.is_some())]);
-    staging.write(FEATURES, &[&header, cast_slice(keys), cast_slice(idf.unwrap_or_default())])?;
+    staging.write(FEATURES, &[&header, cast_slice(keys), cast_slice(idf.unwrap_or_default())])
+}
 
+fn write_words(staging: &Staging, catalogue: &Catalogue) -> Result<()> {
     if catalogue.is_text() {
         let mut file = staging.create(WORDS)?;
         file.write(b"[")?;

@@ -62,24 +62,18 @@ impl Partial {
         self.true_score.map(|score| 0.0 - self.sum.log_share(score))
     }
 
-    /// Takes in one block's `scores`, given the largest, `m`, and `Σ exp(s − m)`.
+    pub(super) fn set_true_score(&mut self, score: f32) {
+        self.true_score = Some(score);
+    }
+
+    /// Takes in the `scores` of some `classes`, given the largest, `m`, and `Σ exp(s − m)`.
     #[inline(always)]
-    pub(super) fn add(
-        &mut self,
-        first_class: u32,
-        scores: &[f32],
-        largest: f32,
-        sum_exp: f32,
-        true_class: Option<u32>,
-    ) {
+    pub(super) fn add(&mut self, classes: &[u32], scores: &[f32], largest: f32, sum_exp: f32) {
         self.sum.add(ExpSum::term(largest, sum_exp));
-        self.classes_seen += scores.len() as u32;
-        let true_lane = true_class.and_then(|class| class.checked_sub(first_class));
-        if let Some(&score) = true_lane.and_then(|lane| scores.get(lane as usize)) {
-            self.true_score = Some(score);
-        }
-        if self.admits(Scored { class: first_class, score: largest }) {
-            for (class, &score) in (first_class..).zip(scores) {
+        self.classes_seen += classes.len() as u32;
+        // Class 0 wins every tie, so if it would not be kept with this score, none of them would.
+        if self.admits(Scored { class: 0, score: largest }) {
+            for (&class, &score) in classes.iter().zip(scores) {
                 self.offer(Scored { class, score });
             }
         }

@@ -1,20 +1,52 @@
-//! The forms in which a class block can be scored. All give the same bits.
+//! What scoring and warm starts need of a class block, however it is stored.
 
-use std::ops::Range;
+use rotamax_algorithm::{ClassBlock, LANES};
+use rotamax_base::Result;
+use rotamax_kernel::nonzero_lanes;
 
-use rotamax_algorithm::ClassBlock;
+/// The most classes in a block. Only models of format 1 have more than [`LANES`].
+pub(crate) const MAX_WIDTH: usize = 64;
 
-/// One class block between laps.
+/// One finished class block. A class's *lane* is its place in [`Self::classes`].
 pub trait Weights {
-    fn classes(&self) -> Range<u32>;
+    /// The numbers of its classes in the catalogue.
+    fn classes(&self) -> &[u32];
     /// One for each class.
     fn intercepts(&self) -> &[f32];
-    /// Looks up a feature's weights, which start with one for each class. `None` stands for zeros.
-    fn rows_by_feature<'a>(&'a self) -> impl Fn(u32) -> Option<&'a [f32]>;
+    /// The model's number of features. Every row's feature is below it.
+    fn features(&self) -> u32;
+    /// What training's scores were divided by. It is already part of the weights and intercepts.
+    fn temperature(&self) -> f32;
+    /// Calls `visit` for each feature that has weights here, in rising order.
+    fn each_row(&self, visit: impl FnMut(Row)) -> Result<()>;
+}
+
+/// One feature's weights in one class block.
+#[derive(Clone, Copy, Debug)]
+pub struct Row<'a> {
+    /// The feature's number.
+    pub feature: u32,
+    /// One for each class of the block.
+    pub weights: &'a [f32],
+    /// A bit for each lane. The weight is zero wherever the bit is clear.
+    pub lanes: u64,
+}
+
+impl Row<'_> {
+    /// The weights that are not zero, each after its lane.
+    #[inline]
+    pub fn nonzeros(&self) -> impl Iterator<Item = (usize, f32)> {
+        let mut lanes = self.lanes;
+        std::iter::from_fn(move || {
+            let lane = (lanes != 0).then(|| lanes.trailing_zeros() as usize)?;
+            lanes &= lanes - 1;
+            Some((lane, self.weights[lane]))
+        })
+    }
 }
 
 impl Weights for ClassBlock {
-    fn classes(&self) -> Range<u32> {
+    fn classes(&self) -> &[u32] {
         self.classes()
     }
 
@@ -22,24 +54,52 @@ impl Weights for ClassBlock {
         self.intercepts()
     }
 
-    #[inline(always)]
-    fn rows_by_feature<'a>(&'a self) -> impl Fn(u32) -> Option<&'a [f32]> {
-        let (weights, width) = (self.weights(), self.width());
-        move |feature| weights.get(feature as usize * width..)?.get(..width)
+    fn features(&self) -> u32 {
+        self.features()
+    }
+
+    fn temperature(&self) -> f32 {
+        self.temperature()
+    }
+
+    #[inline]
+    fn each_row(&self, mut visit: impl FnMut(Row)) -> Result<()> {
+        let classes = self.classes().len();
+        self.visit_rows(|row| {
+            let weights: [f32; LANES] = row.multiples.map(|count| f32::from(count) * row.unit);
+            let lanes = nonzero_lanes(row.multiples).into();
+            visit(Row { feature: row.feature, weights: &weights[..classes], lanes });
+        })
     }
 }
 
-/// A class block's share of `‖W‖²`. A model's is the sum of its blocks', in their order.
-pub fn squared_norm(block: &ClassBlock) -> f64 {
-    let mut lanes = vec![0.0; block.width()];
-    add_squares(&mut lanes, block.weights());
-    lanes[..block.classes().len()].iter().sum()
+/// Totals over the weights of one class block.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct BlockSummary {
+    /// How many features have weights.
+    pub rows: u32,
+    /// How many weights are not zero.
+    pub nonzeros: u64,
+    /// The block's share of `‖W‖²`. A model's is the sum of its blocks', in their order.
+    pub squared_norm: f64,
 }
 
-pub(super) fn add_squares(lanes: &mut [f64], rows: &[f32]) {
-    for row in rows.chunks_exact(lanes.len()) {
-        for (lane, &weight) in lanes.iter_mut().zip(row) {
-            *lane += f64::from(weight) * f64::from(weight);
-        }
+impl BlockSummary {
+    /// Reads every row of the block, and so finds any that is damaged.
+    pub fn of(block: &impl Weights) -> Result<Self> {
+        let (mut rows, mut nonzeros, mut squares) = (0, 0, [0.0; MAX_WIDTH]);
+        block.each_row(|row| {
+            rows += 1;
+            for (lane, weight) in row.nonzeros() {
+                nonzeros += 1;
+                squares[lane] += f64::from(weight) * f64::from(weight);
+            }
+        })?;
+        Ok(Self { rows, nonzeros, squared_norm: squares.iter().sum() })
     }
+}
+
+/// A class block's share of `‖W‖²`. See [`BlockSummary::squared_norm`].
+pub fn squared_norm(block: &impl Weights) -> Result<f64> {
+    BlockSummary::of(block).map(|summary| summary.squared_norm)
 }

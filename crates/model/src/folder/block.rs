@@ -1,0 +1,99 @@
+//! A class block as it is read from a folder of either format.
+
+use std::ops::Range;
+
+use bytemuck::cast_slice;
+use rotamax_algorithm::ClassBlock;
+use rotamax_base::{Buffer, Error, Result};
+use safetensors::Dtype;
+
+use super::tensors;
+use crate::{Row, Weights};
+
+/// One class block of a saved model. Use it through [`Weights`].
+#[derive(Debug)]
+pub enum StoredBlock {
+    /// From a folder of the current format.
+    Sparse(ClassBlock),
+    /// From a folder of format 1.
+    Dense(DenseBlock),
+}
+
+/// A class block of format 1: consecutive classes, with an `f32` for each in every stored row.
+#[derive(Debug)]
+pub struct DenseBlock {
+    classes: Vec<u32>,
+    model_features: u32,
+    file: Buffer,
+    /// Where the weights, the intercepts and the rows' features are in `file`.
+    tensors: [Range<usize>; 3],
+}
+
+impl DenseBlock {
+    pub(super) fn parse(
+        file: Buffer,
+        classes: Range<u32>,
+        rows: u32,
+        model_features: u32,
+    ) -> Result<Self> {
+        let shape = [rows as usize, classes.len()];
+        let specs = [
+            ("weights", Dtype::F32, &shape[..]),
+            ("intercepts", Dtype::F32, &shape[1..]),
+            ("features", Dtype::U32, &shape[..1]),
+        ];
+        let tensors = tensors::locate(&file, specs)?;
+        let features: &[u32] = cast_slice(&file[tensors[2].clone()]);
+        if !features.is_sorted_by(|a, b| a < b) || features.last() >= Some(&model_features) {
+            return Err(Error::damaged("its features are out of order"));
+        }
+        Ok(Self { classes: classes.collect(), model_features, file, tensors })
+    }
+
+    fn tensor<T: bytemuck::Pod>(&self, index: usize) -> &[T] {
+        cast_slice(&self.file[self.tensors[index].clone()])
+    }
+}
+
+impl Weights for StoredBlock {
+    fn classes(&self) -> &[u32] {
+        match self {
+            Self::Sparse(block) => block.classes(),
+            Self::Dense(block) => &block.classes,
+        }
+    }
+
+    fn intercepts(&self) -> &[f32] {
+        match self {
+            Self::Sparse(block) => block.intercepts(),
+            Self::Dense(block) => block.tensor(1),
+        }
+    }
+
+    fn features(&self) -> u32 {
+        match self {
+            Self::Sparse(block) => block.features(),
+            Self::Dense(block) => block.model_features,
+        }
+    }
+
+    fn temperature(&self) -> f32 {
+        match self {
+            Self::Sparse(block) => block.temperature(),
+            Self::Dense(_) => 1.0,
+        }
+    }
+
+    fn each_row(&self, mut visit: impl FnMut(Row)) -> Result<()> {
+        let block = match self {
+            Self::Sparse(block) => return block.each_row(visit),
+            Self::Dense(block) => block,
+        };
+        let rows = block.tensor::<f32>(0).chunks_exact(block.classes.len());
+        for (&feature, weights) in block.tensor::<u32>(2).iter().zip(rows) {
+            let lanes = weights.iter().rev().fold(0, |lanes, &w| lanes << 1 | u64::from(w != 0.0));
+            visit(Row { feature, weights, lanes });
+        }
+        Ok(())
+    }
+}

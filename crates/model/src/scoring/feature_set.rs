@@ -1,0 +1,53 @@
+//! A set of features that numbers its members consecutively.
+
+/// It takes two bits for each feature of the model, and finds a member's number in one read.
+#[derive(Clone, Debug)]
+pub(super) struct FeatureSet {
+    words: Vec<Word>,
+    len: u32,
+}
+
+/// Which of 32 features are members, and how many members come before them.
+#[derive(Clone, Copy, Debug, Default)]
+struct Word {
+    before: u32,
+    present: u32,
+}
+
+impl FeatureSet {
+    /// `members` may repeat and come in any order. Those from `features` up are left out.
+    pub fn new(features: u32, members: impl Iterator<Item = u32>) -> Self {
+        let mut words = vec![Word::default(); features.div_ceil(32) as usize];
+        for feature in members.filter(|&feature| feature < features) {
+            words[feature as usize / 32].present |= 1 << (feature % 32);
+        }
+        let mut len = 0;
+        for word in &mut words {
+            word.before = len;
+            len += word.present.count_ones();
+        }
+        Self { words, len }
+    }
+
+    /// The memory that any set takes in a model with this many features.
+    pub fn memory_bytes(features: u32) -> u64 {
+        u64::from(features.div_ceil(32)) * size_of::<Word>() as u64
+    }
+
+    /// The memory that this set takes.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.words[..])
+    }
+
+    pub fn len(&self) -> u32 {
+        self.len
+    }
+
+    /// How many members are smaller than `feature`, if it is a member itself.
+    #[inline(always)]
+    pub fn rank(&self, feature: u32) -> Option<usize> {
+        let (word, bit) = (self.words.get(feature as usize / 32)?, 1 << (feature % 32));
+        let rank = word.before + (word.present & (bit - 1)).count_ones();
+        (word.present & bit != 0).then_some(rank as usize)
+    }
+}
