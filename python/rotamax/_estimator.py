@@ -27,11 +27,15 @@ _FLOATS = (np.float32, np.float64)
 class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
     """Multinomial logistic regression with an L2 penalty, for sparse rows and very many classes.
 
-    It minimises the objective of `LogisticRegression`, by stochastic gradient descent. The same
-    data and parameters give the same bits on any machine, at any `n_jobs`, and on any cluster.
+    It trains by stochastic gradient descent. The same data and parameters give the same bits on
+    any machine, at any `n_jobs`, and on any cluster.
 
     Parameters
     ----------
+    exact : bool, default=False
+        Minimise the objective of `LogisticRegression`: score every class for every row, and keep
+        every weight. The default skips classes that a row is unlikely to have and drops small
+        weights, which is much faster with many classes.
     C : float, default=None
         The inverse strength of the penalty. By default it is 30 over a typical row's squared
         length, so that the units of the features do not matter.
@@ -71,6 +75,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
     def __init__(
         self,
         *,
+        exact: bool = False,
         C: float | None = None,
         epochs: int = 10,
         step: float | None = None,
@@ -82,6 +87,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         n_jobs: int | None = -1,
         verbose: bool = False,
     ) -> None:
+        self.exact = exact
         self.C = C
         self.epochs = epochs
         self.step = step
@@ -114,6 +120,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
 
     def _train(self, X: Any, y: ArrayLike, weights: Any, classes: NDArray[Any]) -> Model:
         options: dict[str, Any] = {
+            "exact": self.exact,
             "C": self.C,
             "epochs": self.epochs,
             "step": self.step,

@@ -176,19 +176,20 @@ impl ClassBlock {
     /// Calls `visit` for each feature that has weights here, in rising order.
     #[inline]
     pub fn visit_rows(&self, mut visit: impl FnMut(FeatureWeights)) -> Result<()> {
-        let unit = (self.header().unit / f64::from(self.temperature())) as f32;
-        let used_lanes = u32::MAX >> (LANES - self.classes().len());
-        let mut columns = self.columns().iter().peekable();
-        let (mut reader, mut row) = (self.row_reader(), WeightRow::default());
-        while let Some(feature) = reader.next(&mut row)? {
-            if nonzero_lanes(&row.0) & !used_lanes != 0 {
-                return Err(Error::damaged("a class block has a weight for a class that it lacks"));
-            }
-            let column = columns.next_if(|column| column.feature == feature);
-            let unit = column.map_or(unit, |column| unit * column.factor);
-            visit(FeatureWeights { feature, multiples: &row.0, unit });
+        let (mut rows, mut reader) = (self.row_visitor(), self.row_reader());
+        while reader.bytes_left() > 0 {
+            rows.visit_next(&mut reader, &mut visit)?;
         }
         Ok(())
+    }
+
+    pub(crate) fn row_visitor(&self) -> RowVisitor<'_> {
+        RowVisitor {
+            unit: (self.header().unit / f64::from(self.temperature())) as f32,
+            used_lanes: u32::MAX >> (LANES - self.classes().len()),
+            columns: self.columns(),
+            row: WeightRow::default(),
+        }
     }
 
     pub(crate) fn header(&self) -> &Header {
@@ -202,6 +203,38 @@ impl ClassBlock {
     fn columns(&self) -> &[ScaledColumn] {
         let bytes = self.header().columns as usize * size_of::<ScaledColumn>();
         cast_slice(&self.bytes[HEADER_BYTES..][..bytes])
+    }
+}
+
+/// Turns one block's stored rows, taken in rising order, into the model's weights.
+pub(crate) struct RowVisitor<'a> {
+    unit: f32,
+    used_lanes: u32,
+    /// The rescaled columns that have not been passed yet.
+    columns: &'a [ScaledColumn],
+    row: WeightRow,
+}
+
+impl RowVisitor<'_> {
+    #[inline(always)]
+    pub fn visit_next(
+        &mut self,
+        reader: &mut RowReader,
+        visit: &mut impl FnMut(FeatureWeights),
+    ) -> Result<()> {
+        let Some(feature) = reader.next(&mut self.row)? else { return Ok(()) };
+        if nonzero_lanes(&self.row.0) & !self.used_lanes != 0 {
+            return Err(Error::damaged("a class block has a weight for a class that it lacks"));
+        }
+        let mut unit = self.unit;
+        while let Some(column) = self.columns.first().filter(|column| column.feature <= feature) {
+            if column.feature == feature {
+                unit *= column.factor;
+            }
+            self.columns = &self.columns[1..];
+        }
+        visit(FeatureWeights { feature, multiples: &self.row.0, unit });
+        Ok(())
     }
 }
 

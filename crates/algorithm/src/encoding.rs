@@ -118,16 +118,48 @@ impl<'a> RowReader<'a> {
         Self { bytes, next_feature: 0, features }
     }
 
+    /// Goes on in `bytes` from where another reader stopped. See [`Self::next_feature`].
+    pub fn resume(bytes: &'a [u8], next_feature: u64, features: u32) -> Self {
+        Self { bytes, next_feature, features }
+    }
+
+    /// One more than the feature of the last row that was read or skipped.
+    pub fn next_feature(&self) -> u64 {
+        self.next_feature
+    }
+
+    pub fn bytes_left(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// The feature of the next row, which must exist.
+    #[inline(always)]
+    pub fn peek(&self) -> Result<u32> {
+        let feature = self.clone().take_number().map(|number| self.next_feature + number / 8);
+        feature.filter(|&f| f < self.features.into()).map(|f| f as u32).ok_or_else(damaged)
+    }
+
+    /// Passes over the next row, which must exist.
+    #[inline(always)]
+    pub fn skip(&mut self) -> Result<()> {
+        let number = self.take_number().ok_or_else(damaged)?;
+        let kind = number % 8;
+        self.next_feature += number / 8 + 1;
+        // Both lengths are worked out, because a branch on the kind is hard to predict.
+        let mask = self.bytes.first_chunk().map_or(0, |&bytes| u32::from_le_bytes(bytes));
+        let masked = 4 + (u64::from(mask.count_ones()) << (kind & TWO_BYTE_WEIGHTS));
+        let length = std::hint::select_unpredictable(kind < MASKED, 2 * kind, masked);
+        self.bytes = self.bytes.get(length as usize..).ok_or_else(damaged)?;
+        Ok(())
+    }
+
     /// Overwrites `row` with the next row and returns its feature, or returns `None` at the end.
     #[inline]
     pub fn next(&mut self, row: &mut WeightRow) -> Result<Option<u32>> {
         if self.bytes.is_empty() {
             return Ok(None);
         }
-        match self.read_row(row) {
-            Some(feature) => Ok(Some(feature)),
-            None => Err(Error::damaged("a class block's weights are damaged")),
-        }
+        self.read_row(row).map(Some).ok_or_else(damaged)
     }
 
     #[inline(always)]
@@ -182,6 +214,11 @@ impl<'a> RowReader<'a> {
         }
         None
     }
+}
+
+#[cold]
+fn damaged() -> Error {
+    Error::damaged("a class block's weights are damaged")
 }
 
 #[cfg(test)]

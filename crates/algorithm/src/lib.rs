@@ -17,6 +17,7 @@
 
 #![warn(missing_docs)]
 
+mod block_stream;
 mod class_block;
 mod columns;
 mod combine;
@@ -32,6 +33,7 @@ mod schedule;
 mod shape;
 mod warm_start;
 
+pub use block_stream::{BlockStream, STREAM_PIECE_BYTES};
 pub use class_block::{ClassBlock, FeatureWeights, fingerprint};
 pub use columns::Column;
 pub use combine::Combiner;

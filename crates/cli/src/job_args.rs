@@ -20,6 +20,10 @@ pub struct JobArgs {
     /// [default: 0]
     #[arg(long, value_name = "S")]
     seed: Option<u64>,
+    /// Score every class for every row and keep every weight, to minimise scikit-learn's objective.
+    /// Much slower with many classes. --exact=false overrides the file
+    #[arg(long, value_name = "true|false", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    exact: Option<bool>,
     /// Inverse strength of the L2 penalty, as in scikit-learn [default: 30 / a typical row's
     /// squared length]
     #[arg(short = 'C', long = "C", alias = "c", allow_negative_numbers = true)]
@@ -33,7 +37,7 @@ pub struct JobArgs {
     /// Multiply one class's weight. In the file, these are the table `label_weights`
     #[arg(long, value_name = "LABEL=WEIGHT", value_parser = label_weight)]
     label_weight: Vec<(String, f64)>,
-    /// Classes in a class block: a power of two up to 64 [default: from the data]
+    /// Classes in a class block: a power of two up to 32 [default: from the data]
     #[arg(long, value_name = "N")]
     block_width: Option<u32>,
 }
@@ -45,6 +49,7 @@ impl JobArgs {
         let config = Config {
             epochs: self.epochs.unwrap_or(file.epochs),
             seed: self.seed.unwrap_or(file.seed),
+            exact: self.exact.unwrap_or(file.exact),
             c: self.c.or(file.c),
             step: self.step.or(file.step),
             class_weight: self.class_weight.unwrap_or(file.class_weight),

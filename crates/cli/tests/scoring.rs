@@ -8,8 +8,7 @@ use std::{
     process::{Command, Stdio},
 };
 
-use rotamax_algorithm::{ClassBlock, Config, Layout};
-use rotamax_base::Buffer;
+use rotamax_algorithm::{ClassOrder, Config, LANES, Schedule};
 use rotamax_data::{IngestOptions, ingest};
 use rotamax_model::ModelWriter;
 use tempfile::TempDir;
@@ -30,12 +29,19 @@ fn shop() -> TempDir {
 fn write_model(folder: &Path, name: &str, rows: &str) {
     fs::write(folder.join("rows.svm"), rows).unwrap();
     let data = ingest(&[folder.join("rows.svm")], &IngestOptions::default()).unwrap();
-    let config = Config { c: Some(10.0), ..Config::default() };
-    let layout = Layout::new(&config, data.catalogue().shape());
-    let mut block = ClassBlock::zeroed(&layout, 0, Buffer::zeroed(0));
-    (0..3).for_each(|i| block.row_mut(i)[i as usize] = 2.0);
-    let writer = ModelWriter::create(&folder.join(name), &config, data.catalogue(), data.hash());
-    let writer = writer.unwrap();
+    // With a tiny step the weights are stored finely.
+    let config = Config { exact: true, c: Some(10.0), step: Some(1e-6), ..Config::default() };
+    let (catalogue, stats) = (data.catalogue(), data.catalogue().stats());
+    let order = ClassOrder::of_blocks(stats, [&*data.block(0).unwrap()]).unwrap();
+    let schedule = Schedule::new(&config, stats, &order, &[]).unwrap();
+    let rows = schedule.classes_of(0).iter().enumerate().map(|(lane, &class)| {
+        let mut weights = [0.0; LANES];
+        weights[lane] = 2.0;
+        (class, weights)
+    });
+    let block = schedule.inherited_block(0, 1.0, &[0.0; 3], rows.collect());
+    let out = folder.join(name);
+    let writer = ModelWriter::create(&out, &config, &schedule, catalogue, data.hash()).unwrap();
     writer.write_block(&block).unwrap();
     writer.commit(&[]).unwrap();
 }
@@ -81,7 +87,7 @@ fn errors() {
     let folder = shop();
     fs::write(folder.path().join("broken.svm"), "cup 0:1\nmug 1:nan\n").unwrap();
     fs::write(folder.path().join("strangers.svm"), "vase 0:1\n").unwrap();
-    fs::write(folder.path().join("new/weights/block-00000.safetensors"), "junk").unwrap();
+    fs::write(folder.path().join("new/weights/blocks-0.bin"), "junk").unwrap();
     let lines = [
         "predict absent test.svm",
         "predict . test.svm",
@@ -132,7 +138,7 @@ fn measured(mut command: Command) -> (String, i64) {
 fn the_memory_budget_holds_when_the_weights_do_not_fit() {
     let folder = TempDir::new().unwrap();
     measured(rotamax(&folder, "synth --rows 100000 --features 20000 --classes 2000 --out data"));
-    measured(rotamax(&folder, "train data/train --epochs 1 --threads 4 --out model"));
+    measured(rotamax(&folder, "train data/train --exact --epochs 1 --threads 4 --out model"));
     let evaluate = "evaluate model data/train --json --threads 4";
     let (free, free_peak) = measured(rotamax(&folder, evaluate));
     let (capped, capped_peak) = measured(rotamax(&folder, &format!("{evaluate} --memory 48MiB")));

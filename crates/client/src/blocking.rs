@@ -105,6 +105,10 @@ impl Scorer for ClusterModel {
     fn squared_norm(&self) -> Result<f64> {
         self.cluster.run(self.model.squared_norm())
     }
+
+    fn penalty(&self) -> f64 {
+        self.model.schedule.penalty()
+    }
 }
 
 struct Threads(Option<Runtime>);

@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rotamax_algorithm::{ClassBlock, Layout, fingerprint};
+use rotamax_algorithm::{ClassBlock, fingerprint};
 use rotamax_base::{Error, Result};
 use rotamax_model::{Manifest, ModelWriter};
 
@@ -18,16 +18,16 @@ impl Model {
     /// `written` is called after each class block.
     pub async fn export(&self, out: &Path, written: &(dyn Fn() + Sync)) -> Result<Manifest> {
         let view = self.lease.view();
-        let digests: Vec<_> = view.blocks.iter().map(|&(_, digest)| digest).collect();
+        let digests: Vec<_> = view.blocks.iter().map(|block| block.object.digest).collect();
         if fingerprint(&digests) != view.fingerprint {
             return Err(Error::damaged("the class blocks' hashes do not give the fingerprint"));
         }
-        let writer = ModelWriter::create(out, &view.config, &self.catalogue, view.data_hash)?;
+        let (config, schedule) = (&view.config, &self.schedule);
+        let writer = ModelWriter::create(out, config, schedule, &self.catalogue, view.data_hash)?;
         let writer = Arc::new(writer);
-        let buffer_bytes = Layout::new(&view.config, view.shape).block_buffer_bytes;
-        let in_flight = (IN_FLIGHT_BYTES / buffer_bytes).clamp(1, MOST_IN_FLIGHT) as usize;
-        let blocks =
-            (0..digests.len()).map(|index| self.export_block(&writer, index, buffer_bytes));
+        let largest = view.blocks.iter().map(|block| block.object.bytes).max().unwrap_or(0);
+        let in_flight = (IN_FLIGHT_BYTES / largest.max(1)).clamp(1, MOST_IN_FLIGHT) as usize;
+        let blocks = (0..digests.len()).map(|index| self.export_block(&writer, index));
         let mut blocks = stream::iter(blocks.collect::<Vec<_>>()).buffer_unordered(in_flight);
         while blocks.try_next().await?.is_some() {
             written();
@@ -44,19 +44,15 @@ impl Model {
         self.lease.client().runtime.blocking(move || writer.commit(&losses)).await
     }
 
-    async fn export_block(
-        &self,
-        writer: &Arc<ModelWriter>,
-        index: usize,
-        buffer_bytes: u64,
-    ) -> Result<()> {
+    async fn export_block(&self, writer: &Arc<ModelWriter>, index: usize) -> Result<()> {
         let what = format!("class block {index}");
-        let packed = self.lease.fetch(&what, buffer_bytes, |view| &view.blocks[index].0).await?;
-        let writer = writer.clone();
-        let write = move || writer.write_block(&ClassBlock::unpack(packed)?);
-        if self.lease.client().runtime.blocking(write).await? != self.lease.view().blocks[index].1 {
-            return Err(Error::damaged(format!("{what} does not match its hash")));
+        // A block's digest is its object's, which `fetch` checks.
+        let block =
+            ClassBlock::from_buffer(self.lease.fetch(&what, |view| &view.blocks[index]).await?)?;
+        if block.index() as usize != index {
+            return Err(Error::damaged(format!("{what} is out of place")));
         }
-        Ok(())
+        let writer = writer.clone();
+        self.lease.client().runtime.blocking(move || writer.write_block(&block)).await.map(drop)
     }
 }

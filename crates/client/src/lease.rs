@@ -108,16 +108,11 @@ impl Lease {
         }
     }
 
-    /// The verified bytes of the object that `find` picks, in a buffer of at least `capacity`.
-    pub async fn fetch(
-        &self,
-        what: &str,
-        capacity: u64,
-        find: impl Fn(&ModelView) -> &Located,
-    ) -> Result<Buffer> {
+    /// The verified bytes of the object that `find` picks.
+    pub async fn fetch(&self, what: &str, find: impl Fn(&ModelView) -> &Located) -> Result<Buffer> {
         let attempt = |view: Arc<ModelView>| {
             let located = find(&view).clone();
-            async move { self.client().fetch(what, &located, capacity).await }
+            async move { self.client().fetch(what, &located).await }
         };
         self.persist(FETCH_LIMIT, attempt).await
     }
@@ -130,21 +125,20 @@ pub fn blame(peer: &Peer, error: &Error) -> Error {
 
 impl Client {
     /// One try of each holder: in the leader's order, but those that have just failed last.
-    pub(crate) async fn fetch(&self, what: &str, from: &Located, capacity: u64) -> Result<Buffer> {
+    pub(crate) async fn fetch(&self, what: &str, from: &Located) -> Result<Buffer> {
         let mut holders: Vec<&Peer> = from.holders.iter().collect();
         holders.sort_by_cached_key(|peer| self.is_suspect(&peer.address));
-        let reads = holders.into_iter().map(|peer| self.read(peer, from.object, capacity));
+        let reads = holders.into_iter().map(|peer| self.read(peer, from.object));
         let hedge = FETCH_HEDGE + Duration::from_millis(from.object.bytes / SLOW_BYTES_PER_MS);
         let read = first_answer(&*self.runtime, hedge, reads.collect()).await;
         read.map_err(|why| Error::unavailable(format!("no copy of {what} can be reached; {why}")))
     }
 
-    async fn read(&self, peer: &Peer, object: Object, capacity: u64) -> Result<Buffer> {
+    async fn read(&self, peer: &Peer, object: Object) -> Result<Buffer> {
         let read = async {
             let request = Request::Read(vec![(object.digest, 0..object.bytes)]);
             let (mut conversation, ()) = self.dialer.open(&peer.address, &request).await?;
-            let mut buffer = Buffer::zeroed(capacity.max(object.bytes) as usize);
-            buffer.set_len(object.bytes as usize);
+            let mut buffer = Buffer::zeroed(object.bytes as usize);
             for piece in buffer.chunks_mut(PIECE_BYTES) {
                 conversation.await_reply::<()>().await??;
                 conversation.receiver.receive_bytes(piece).await?;

@@ -2,6 +2,7 @@
 
 use std::{fmt, str::FromStr, sync::Arc};
 
+use rotamax_algorithm::Schedule;
 use rotamax_base::{Error, Result};
 use rotamax_data::Catalogue;
 use rotamax_model::Provenance;
@@ -38,14 +39,17 @@ impl fmt::Display for ModelName {
 pub struct Model {
     pub(crate) lease: Lease,
     pub(crate) catalogue: Arc<Catalogue>,
+    pub(crate) schedule: Arc<Schedule>,
     pub(crate) provenance: Provenance,
 }
 
 impl Client {
     pub async fn model(&self, name: ModelName) -> Result<Model> {
         let lease = Lease::take(self, name).await?;
-        let bytes = lease.fetch("the catalogue", 0, |view| &view.catalogue).await?;
+        let bytes = lease.fetch("the catalogue", |view| &view.catalogue).await?;
         let catalogue = self.runtime.blocking(move || Catalogue::from_bytes(&bytes)).await?;
+        let bytes = lease.fetch("the schedule", |view| &view.schedule).await?;
+        let schedule = self.runtime.blocking(move || Schedule::from_bytes(&bytes)).await?;
         let view = lease.view();
         let provenance = Provenance {
             fingerprint: view.fingerprint,
@@ -53,7 +57,7 @@ impl Client {
             data_hash: view.data_hash,
             config: view.config.clone(),
         };
-        Ok(Model { lease, catalogue: catalogue.into(), provenance })
+        Ok(Model { lease, catalogue: catalogue.into(), schedule: schedule.into(), provenance })
     }
 }
 

@@ -23,7 +23,7 @@ pub async fn read_normalizers(
     while next < lease.view().shape.example_blocks {
         let attempt = |_| async {
             let (located, sections) = sections_from(&spans.lock().unwrap(), next);
-            let read = lease.client().fetch(&what, &located, 0).await;
+            let read = lease.client().fetch(&what, &located).await;
             if read.is_err()
                 && let Ok(fresh) = locate(lease, epoch, REFRESH_LIMIT).await
             {

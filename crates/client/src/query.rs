@@ -24,6 +24,8 @@ const QUERY_LIMIT: Duration = Duration::from_millis(1500);
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
 /// Far slower than any healthy node, so that large batches are seldom scored twice.
 const HEDGE_AFTER_PER_ROW_AND_BLOCK: Duration = Duration::from_micros(100);
+/// A node reads every byte of its blocks for each batch. This too is far slower than a healthy one.
+const HEDGE_AFTER_NANOS_PER_BYTE: u64 = 50;
 /// The nodes can score one batch while they receive the next.
 const PARALLEL_BATCHES: usize = 2;
 
@@ -99,7 +101,7 @@ impl Round<'_> {
                     let dealt = shares.get(&peer.name).map_or(0, |(_, share)| share.len());
                     (self.client.is_suspect(&peer.address), dealt)
                 };
-                let holders = self.view.blocks[block].0.holders.iter();
+                let holders = self.view.blocks[block].holders.iter();
                 let peer = holders.filter(|peer| !tried.contains(&peer.name)).min_by_key(load);
                 let peer = peer.ok_or_else(|| {
                     Error::unavailable(format!("no copy of class block {block} can be reached"))
@@ -146,13 +148,16 @@ impl Round<'_> {
     fn hedge_delay(&self, share: &[usize]) -> Duration {
         let rows = match self.work {
             ScoreWork::Queries { rows, .. } => rows,
-            ScoreWork::SquaredNorms => self.view.shape.features / 16,
+            ScoreWork::SquaredNorms => 1,
         };
-        HEDGE_AFTER + HEDGE_AFTER_PER_ROW_AND_BLOCK * rows * share.len() as u32
+        let bytes: u64 = share.iter().map(|&block| self.view.blocks[block].object.bytes).sum();
+        HEDGE_AFTER
+            + Duration::from_nanos(HEDGE_AFTER_NANOS_PER_BYTE * bytes)
+            + HEDGE_AFTER_PER_ROW_AND_BLOCK * rows * share.len() as u32
     }
 
     async fn ask(&self, peer: &Peer, share: &[usize]) -> Result<Scores> {
-        let blocks = share.iter().map(|&block| self.view.blocks[block].0.object).collect();
+        let blocks = share.iter().map(|&block| self.view.blocks[block].object).collect();
         let request = Request::Score(ScoreRequest { blocks, work: self.work });
         let (mut conversation, ()) = self.client.dialer.open(&peer.address, &request).await?;
         conversation.sender.send_bytes(self.body).await?;

@@ -20,6 +20,6 @@ pub use inherit::Inheritance;
 pub use local::{LocalModel, default_memory};
 pub use scorer::{Answer, Answers, Batch, Batches, Scorer, row_bytes};
 pub use scoring::{
-    BlockSummary, Partial, Query, Row, ScoreTable, Scored, Selection, TableSize, Weights, score,
-    squared_norm,
+    BlockSummary, Partial, Query, ReadAt, Row, ScoreTable, Scored, Selection, TableSize, Weights,
+    score, squared_norm, streamed_squared_norm,
 };

@@ -11,7 +11,7 @@ pub const BATCH_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ScoreRequest {
-    /// Packed class blocks that the node holds. Their hashes fix the job and the epoch.
+    /// Class blocks that the node holds. Their hashes fix the job and the epoch.
     pub blocks: Vec<Object>,
     pub work: ScoreWork,
 }

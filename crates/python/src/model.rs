@@ -108,10 +108,13 @@ impl Model {
     }
 
     fn intercepts(&self, py: Python) -> PyResult<Vec<f32>> {
-        let mut all = Vec::new();
+        let mut all = vec![0.0; self.labels().len()];
         Task::run(py, 0, None, |_| {
-            self.local()?
-                .each_group(|shards| all.extend(shards.iter().flat_map(|s| s.intercepts())))
+            self.local()?.read_blocks(|block| {
+                let classes = block.classes().iter().zip(block.intercepts());
+                classes.for_each(|(&class, &intercept)| all[class as usize] = intercept);
+                Ok(())
+            })
         })?;
         Ok(all)
     }
@@ -121,14 +124,13 @@ impl Model {
         let (table, classes) = (table.as_slice_mut()?, self.labels().len());
         let keys = self.catalogue().feature_keys();
         Task::run(py, 0, None, |_| {
-            self.local()?.each_group(|shards| {
-                for (shard, (feature, row)) in
-                    shards.iter().flat_map(|s| s.rows().map(move |r| (s, r)))
-                {
-                    let start = keys[feature as usize] as usize * classes;
-                    table[start + shard.classes().start as usize..][..row.len()]
-                        .copy_from_slice(row);
-                }
+            self.local()?.read_blocks(|block| {
+                block.each_row(|row| {
+                    let start = keys[row.feature as usize] as usize * classes;
+                    for (lane, weight) in row.nonzeros() {
+                        table[start + block.classes()[lane] as usize] = weight;
+                    }
+                })
             })
         })
     }
@@ -226,6 +228,10 @@ impl Scorer for Model {
 
     fn squared_norm(&self) -> Result<f64> {
         self.scorer()?.squared_norm()
+    }
+
+    fn penalty(&self) -> f64 {
+        self.description().penalty()
     }
 
     fn batch_bytes(&self) -> usize {

@@ -1,77 +1,93 @@
-//! Makes a warm start's class blocks of epoch 0, with one block of each model in memory at a time.
+//! A warm start's work on a node: matching the parent model to the new job, and making the class
+//! blocks of epoch 0 with one block of each model in memory at a time.
 
 use std::sync::Arc;
 
-use rotamax_algorithm::{ClassBlock, Schedule};
+use rotamax_algorithm::{ClassBlock, ParentBlock, Schedule};
 use rotamax_base::{Buffer, Error};
 use rotamax_data::Catalogue;
 use rotamax_model::Inheritance;
-use rotamax_protocol::{Failure, Inherit, SavedBlock, Ticket};
+use rotamax_protocol::{Failure, Inherit, Object, ParentModel, Ticket};
 
 use crate::{Node, memory::Lease};
 
-/// What every block needs. It carries the lease to whichever thread is using the memory.
-struct Will {
+/// What making any block needs. It carries the memory permit to whichever thread is doing the work.
+struct Inheriting {
     schedule: Schedule,
     inheritance: Inheritance,
-    _lease: Lease,
+    lease: Lease,
 }
 
 impl Node {
+    /// Describes the parent's class blocks for the child's [`Schedule::new`].
+    pub(crate) async fn parent_blocks(
+        &self,
+        parent: &ParentModel,
+        lease: &mut Lease,
+    ) -> Result<Vec<ParentBlock>, Failure> {
+        let inheritance = self.match_parent(parent).await?;
+        // A schedule takes a few times its stored size once it is read, and so does the result.
+        lease.grow_to(inheritance.memory_bytes() as u64 + 4 * parent.schedule.object.bytes)?;
+        let schedule = self.fetch(&parent.schedule).await?;
+        let sizes = Vec::from_iter(parent.blocks.iter().map(|block| block.object.bytes));
+        let describe = move || {
+            let schedule = Schedule::from_bytes(&schedule)?;
+            if schedule.layout().class_blocks() as usize != sizes.len() {
+                return Err(Error::damaged("the parent's class blocks do not match its schedule"));
+            }
+            let block =
+                |(index, bytes)| inheritance.parent_block(schedule.classes_of(index), bytes);
+            Ok((0..).zip(sizes).map(block).collect())
+        };
+        Ok(self.runtime.blocking(describe).await?)
+    }
+
+    /// Makes and saves the step's class blocks, and returns them in order.
     pub(crate) async fn inherit(
         &self,
         ticket: Ticket,
         step: &Inherit,
         lease: Lease,
-    ) -> Result<Vec<SavedBlock>, Failure> {
-        let will = Arc::new(self.read_will(step, lease).await?);
+    ) -> Result<Vec<Object>, Failure> {
+        let inheritance = self.match_parent(&step.parent).await?;
+        let schedule = self.fetch(&step.schedule).await?;
+        let schedule = self.runtime.blocking(move || Schedule::from_bytes(&schedule)).await?;
+        let mut work = Inheriting { schedule, inheritance, lease };
         let mut saved = Vec::new();
         for class_block in step.class_blocks.clone() {
-            let block = self.inherit_block(&will, step, class_block).await?;
-            let (digest, packed) = self.runtime.blocking(|| (block.digest(), block.pack())).await;
-            let object = self.save(Arc::new(packed), &step.to, ticket).await?;
-            saved.push(SavedBlock { object, digest });
+            let mut parent = None;
+            if let Some(index) = work.schedule.parent_block(class_block) {
+                let stored = &step.parent.blocks[index as usize];
+                work.reserve(stored.object.bytes)?;
+                parent = Some(self.fetch(stored).await?);
+            }
+            let make = move || work.make_block(class_block, parent).map(|block| (work, block));
+            let block;
+            (work, block) = self.runtime.blocking(make).await?;
+            saved.push(self.save(Arc::new(block.into_buffer()), &step.to, ticket).await?);
         }
         Ok(saved)
     }
 
-    async fn read_will(&self, step: &Inherit, mut lease: Lease) -> Result<Will, Failure> {
-        let child = self.fetch(&step.catalogue).await?;
-        let parent = self.fetch(&step.parent_catalogue).await?;
-        let (config, parent_layout) = (step.config.clone(), step.parent_layout);
-        let read = move || {
-            let parse = |bytes: Buffer| Catalogue::from_bytes(&bytes);
-            let (child, parent) = (parse(child)?, parse(parent)?);
-            let schedule = Schedule::new(&config, child.stats())?;
-            let inheritance = Inheritance::new(&child, &parent, &parent_layout)?;
-            let blocks = schedule.layout().block_buffer_bytes + parent_layout.block_buffer_bytes;
-            let tables = inheritance.memory_bytes() + 64 * child.labels().len();
-            lease.grow_to(blocks + tables as u64)?;
-            Ok(Will { schedule, inheritance, _lease: lease })
-        };
-        self.runtime.blocking(read).await
+    async fn match_parent(&self, parent: &ParentModel) -> Result<Inheritance, Failure> {
+        let child = self.fetch(&parent.child_catalogue).await?;
+        let parent = self.fetch(&parent.catalogue).await?;
+        let parse = |bytes: Buffer| Catalogue::from_bytes(&bytes);
+        Ok(self.runtime.blocking(move || Inheritance::new(&parse(child)?, &parse(parent)?)).await?)
+    }
+}
+
+impl Inheriting {
+    /// Makes sure of this much memory beside the schedule and the inheritance.
+    fn reserve(&mut self, bytes: u64) -> Result<(), Failure> {
+        let held = self.schedule.memory_bytes() + self.inheritance.memory_bytes();
+        self.lease.grow_to(held as u64 + bytes)
     }
 
-    async fn inherit_block(
-        &self,
-        will: &Arc<Will>,
-        step: &Inherit,
-        class_block: u32,
-    ) -> Result<ClassBlock, Failure> {
-        let buffer = Buffer::zeroed(will.schedule.layout().block_buffer_bytes as usize);
-        let held = will.clone();
-        let mut block =
-            self.runtime.blocking(move || held.schedule.initial_block(class_block, buffer)).await;
-        for source in will.inheritance.sources(block.classes()) {
-            let buffer = Buffer::zeroed(step.parent_layout.block_buffer_bytes as usize);
-            let packed = self.fetch_into(&step.parent_blocks[source as usize], buffer).await?;
-            let held = will.clone();
-            let copy = move || {
-                held.inheritance.copy(&ClassBlock::unpack(packed)?, &mut block);
-                Ok::<_, Error>(block)
-            };
-            block = self.runtime.blocking(copy).await?;
-        }
-        Ok(block)
+    fn make_block(&mut self, index: u32, parent: Option<Buffer>) -> Result<ClassBlock, Failure> {
+        let Some(parent) = parent else { return Ok(self.schedule.initial_block(index)) };
+        let (bytes, parent) = (parent.len() as u64, ClassBlock::from_buffer(parent)?);
+        self.reserve(bytes + Inheritance::working_bytes(parent.features_used()))?;
+        Ok(self.inheritance.inherit(&self.schedule, index, &parent)?)
     }
 }

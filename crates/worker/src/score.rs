@@ -1,29 +1,30 @@
 //! Answering a client's queries from the class blocks on this disk.
 //!
 //! Queries have threads of their own, half as many as training has, so they never queue behind a
-//! lap and never take more than half the processor. A large batch gives up its thread after each
-//! class block, so a single row does not queue behind that either.
+//! lap and never take more than half the processor. A large batch gives up its thread after a few
+//! class blocks, so a single row does not queue behind that either.
 
 use std::sync::Arc;
 
-use rotamax_algorithm::PackedHeader;
+use rotamax_algorithm::BlockStream;
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_host::Connection;
-use rotamax_model::{Partial, Query, Selection, packed_squared_norm, row_bytes};
+use rotamax_model::{Partial, Query, ReadAt, Selection, row_bytes, streamed_squared_norm};
 use rotamax_protocol::{Object, ScoreRequest, ScoreWork, Scores, plan::side_bytes};
 
-use crate::{Node, memory::Lease, store::Reader};
+use crate::{Node, memory::Lease, store::Store};
 
-/// About this many rows are scored against a class block in one turn on a thread.
-const ROWS_PER_TURN: usize = 64;
+/// One turn on a thread scores at most this many class blocks, and stops once it has read this many
+/// bytes of them.
+const BLOCKS_PER_TURN: usize = 32;
+const BYTES_PER_TURN: u64 = 1 << 20;
 /// A non-zero takes at least this much on the wire, and at most 2.5 times as much once it is read.
 const NONZERO_WIRE_BYTES: u64 = 5;
-const WIDEST_BLOCK: usize = 64;
 
 /// One request's state. It moves to whichever thread is doing the work, and so does its memory.
 struct Scoring {
     work: ScoreWork,
-    /// The queries as they arrived, until the first block shows how to cut them.
+    /// The queries as they arrived, until the first turn reads them.
     sent: Option<Buffer>,
     selections: Vec<Selection>,
     scores: Scores,
@@ -63,27 +64,22 @@ impl Node {
             }
         };
         let side_bytes = side_bytes(self.spec.memory_bytes);
-        let every_feature =
-            Selection::memory_bytes(nonzeros.min(side_bytes) as usize, WIDEST_BLOCK);
-        let table_bytes = (every_feature as u64).min(side_bytes / 3);
+        let every_feature = Selection::memory_bytes(nonzeros.min(side_bytes) as usize) as u64;
+        // With twice the least that will do, several blocks can share a table.
+        let table_bytes = (2 * every_feature).min(side_bytes / 3);
         let lease = self.memory.lease(rows_bytes.saturating_add(table_bytes)).await;
         let lease = lease.map_err(|failure| failure.error)?;
         let (sent, selections, scores) = Default::default();
         Ok(Scoring { work, sent, selections, scores, lease, rows_bytes, table_bytes })
     }
 
-    async fn score_blocks(&self, mut scoring: Scoring, blocks: &[Object]) -> Result<Scoring> {
-        let blocks_per_turn = match scoring.work {
-            ScoreWork::Queries { rows, .. } => ROWS_PER_TURN.div_ceil(rows.max(1) as usize),
-            ScoreWork::SquaredNorms => 1,
-        };
-        for blocks in blocks.chunks(blocks_per_turn) {
+    async fn score_blocks(&self, mut scoring: Scoring, mut blocks: &[Object]) -> Result<Scoring> {
+        while !blocks.is_empty() {
             let turn = self.scorers.clone().acquire_owned().await;
-            let (store, blocks) = (self.store.clone(), blocks.to_vec());
+            let (store, blocks) = (self.store.clone(), next_turn(&mut blocks).to_vec());
             let score = move || {
                 let _turn = turn;
-                blocks.iter().try_for_each(|block| scoring.add(&store.reader(block.digest)?))?;
-                Ok::<_, Error>(scoring)
+                scoring.add(&store, &blocks).map(|()| scoring)
             };
             scoring = self.runtime.blocking(score).await?;
         }
@@ -91,32 +87,52 @@ impl Node {
     }
 }
 
+/// Takes one turn's blocks from the front of the list.
+fn next_turn<'a>(blocks: &mut &'a [Object]) -> &'a [Object] {
+    let mut bytes = 0_u64;
+    let taken = blocks.iter().take(BLOCKS_PER_TURN).take_while(|block| {
+        let has_room = bytes < BYTES_PER_TURN;
+        bytes = bytes.saturating_add(block.bytes);
+        has_room
+    });
+    blocks.split_off(..taken.count()).expect("they were counted in this list")
+}
+
+fn open_block(store: &Arc<Store>, block: &Object) -> Result<BlockStream<impl ReadAt + use<>>> {
+    let reader = store.reader(block.digest)?;
+    // The length is the client's word, and a shorter one would silently leave out weights.
+    if store.find(block.digest).is_some_and(|copy| copy.object != *block) {
+        return Err(Error::bad_input("a class block does not have the length that was given"));
+    }
+    BlockStream::open(block.bytes, move |offset, into: &mut [u8]| reader.read_at(offset, into))
+}
+
 impl Scoring {
-    fn add(&mut self, block: &Reader) -> Result<()> {
-        let read_at = |offset, into: &mut [u8]| block.read_at(offset, into);
+    fn add(&mut self, store: &Arc<Store>, blocks: &[Object]) -> Result<()> {
+        let streams = || blocks.iter().map(|block| open_block(store, block));
         let ScoreWork::Queries { rows, top, .. } = self.work else {
-            self.scores.squared_norms.push(packed_squared_norm(read_at)?);
+            for block in streams() {
+                self.scores.squared_norms.push(streamed_squared_norm(block?)?);
+            }
             return Ok(());
         };
         if let Some(sent) = self.sent.take() {
-            let mut front = [0; PackedHeader::BYTES];
-            read_at(0, &mut front)?;
-            self.select(decode(sent, rows)?, PackedHeader::parse(&front)?.width())?;
+            self.select(decode(sent, rows)?)?;
             self.scores.partials = vec![Partial::new(top); rows as usize];
         }
         let mut partials = &mut self.scores.partials[..];
         self.selections.iter().try_for_each(|selection| {
             let own = partials.split_off_mut(..selection.queries()).expect("one for each query");
-            selection.score(read_at, own)
+            selection.score(streams(), own)
         })
     }
 
-    fn select(&mut self, queries: Vec<Query>, width: usize) -> Result<()> {
+    fn select(&mut self, queries: Vec<Query>) -> Result<()> {
         // One row is never cut, so a very long one needs a larger table than was set aside.
         let longest = queries.iter().map(|query| query.nonzeros.len()).max().unwrap_or(0);
-        let least_bytes = self.rows_bytes + Selection::memory_bytes(longest, width) as u64;
+        let least_bytes = self.rows_bytes + Selection::memory_bytes(longest) as u64;
         self.lease.grow_to(least_bytes).map_err(|failure| failure.error.at("a very long row"))?;
-        self.selections = Selection::cut(queries, width, self.table_bytes as usize);
+        self.selections = Selection::cut(queries, self.table_bytes as usize);
         Ok(())
     }
 }

@@ -15,9 +15,10 @@ const COPY_BYTES: u64 = 256 << 10;
 /// A block that arrives before its turn waits in a scratch file, so none is kept in memory. The file
 /// is made durable as soon as it has its last block.
 pub(super) struct WeightsFile {
+    number: u32,
     /// The blocks that are not yet in the file.
     remaining: Range<u32>,
-    /// `None` once it is finished.
+    /// Open from the arrival of the first block to that of the last.
     file: Option<NewFile>,
     scratch: Option<File>,
     scratch_bytes: u64,
@@ -26,21 +27,18 @@ pub(super) struct WeightsFile {
 }
 
 impl WeightsFile {
-    pub fn create(staging: &Staging, number: u32, blocks: Range<u32>) -> Result<Self> {
-        let file = Some(staging.create(&weights_name(number))?);
-        Ok(Self {
-            remaining: blocks,
-            file,
-            scratch: None,
-            scratch_bytes: 0,
-            early: BTreeMap::new(),
-        })
+    pub fn new(number: u32, blocks: Range<u32>) -> Self {
+        let (file, scratch, scratch_bytes, early) = Default::default();
+        Self { number, remaining: blocks, file, scratch, scratch_bytes, early }
     }
 
     /// Each of the file's blocks must be given once.
     pub fn write(&mut self, staging: &Staging, index: u32, bytes: &[u8]) -> Result<()> {
         assert!(self.remaining.contains(&index), "class block {index} was written twice");
-        let file = self.file.as_mut().expect("a block remains");
+        let file = match &mut self.file {
+            Some(file) => file,
+            none => none.insert(staging.create(&weights_name(self.number))?),
+        };
         if index != self.remaining.start {
             let scratch = match &mut self.scratch {
                 Some(scratch) => scratch,

@@ -67,12 +67,12 @@ impl ModelWriter {
         let layout = schedule.layout();
         let count = layout.class_blocks();
         let blocks_per_file = count.div_ceil(WEIGHTS_FILES);
-        let create_file = |number: u32| {
+        let file = |number: u32| {
             let blocks = number * blocks_per_file..count.min((number + 1) * blocks_per_file);
-            WeightsFile::create(&staging, number, blocks).map(Mutex::new)
+            Mutex::new(WeightsFile::new(number, blocks))
         };
         Ok(Self {
-            files: (0..count.div_ceil(blocks_per_file)).map(create_file).collect::<Result<_>>()?,
+            files: (0..count.div_ceil(blocks_per_file)).map(file).collect(),
             staging,
             config: config.clone(),
             data_hash,

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::weights::MAX_WIDTH;
 pub use self::{
     partial::{Partial, Scored},
-    selection::Selection,
+    selection::{ReadAt, Selection, streamed_squared_norm},
     table::{ScoreTable, TableSize},
     weights::{BlockSummary, Row, Weights, squared_norm},
 };

@@ -68,8 +68,7 @@ impl TableSize {
         for (index, block) in blocks.into_iter().enumerate() {
             if let Some((run, size)) = groups.last_mut()
                 && let joined = size.plus(block)
-                && joined.classes <= MAX_CLASSES
-                && joined.nonzeros <= MAX_NONZEROS
+                && joined.is_fast()
                 && fits(joined)
             {
                 (run.end, *size) = (index + 1, joined);
@@ -92,7 +91,12 @@ impl TableSize {
         20 * self.rows
     }
 
-    fn plus(self, other: Self) -> Self {
+    /// Whether several blocks of this total size are better in one table than in two.
+    pub(super) fn is_fast(self) -> bool {
+        self.classes <= MAX_CLASSES && self.nonzeros <= MAX_NONZEROS
+    }
+
+    pub(super) fn plus(self, other: Self) -> Self {
         Self {
             classes: self.classes + other.classes,
             rows: self.rows + other.rows,

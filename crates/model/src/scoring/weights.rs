@@ -1,6 +1,6 @@
 //! What scoring and warm starts need of a class block, however it is stored.
 
-use rotamax_algorithm::{ClassBlock, LANES};
+use rotamax_algorithm::{ClassBlock, FeatureWeights, LANES};
 use rotamax_base::Result;
 use rotamax_kernel::nonzero_lanes;
 
@@ -65,11 +65,40 @@ impl Weights for ClassBlock {
     #[inline]
     fn each_row(&self, mut visit: impl FnMut(Row)) -> Result<()> {
         let classes = self.classes().len();
-        self.visit_rows(|row| {
-            let weights: [f32; LANES] = row.multiples.map(|count| f32::from(count) * row.unit);
-            let lanes = nonzero_lanes(row.multiples).into();
-            visit(Row { feature: row.feature, weights: &weights[..classes], lanes });
-        })
+        self.visit_rows(|row| with_row(row, classes, &mut visit))
+    }
+}
+
+/// Shows `visit` the `f32` weights of a stored row in a block of this many classes.
+#[inline(always)]
+pub(super) fn with_row(row: FeatureWeights, classes: usize, visit: impl FnOnce(Row)) {
+    let mut weights = [0.0; LANES];
+    for (weight, &multiple) in weights.iter_mut().zip(row.multiples) {
+        *weight = f32::from(multiple) * row.unit;
+    }
+    let lanes = nonzero_lanes(row.multiples).into();
+    visit(Row { feature: row.feature, weights: &weights[..classes], lanes });
+}
+
+/// For each lane, the sum of the squares of its weights.
+pub(super) struct Squares([f64; MAX_WIDTH]);
+
+impl Default for Squares {
+    fn default() -> Self {
+        Self([0.0; MAX_WIDTH])
+    }
+}
+
+impl Squares {
+    #[inline(always)]
+    pub fn add(&mut self, row: Row) {
+        for (lane, weight) in row.nonzeros() {
+            self.0[lane] += f64::from(weight) * f64::from(weight);
+        }
+    }
+
+    pub fn total(&self) -> f64 {
+        self.0.iter().sum()
     }
 }
 
@@ -87,15 +116,13 @@ pub struct BlockSummary {
 impl BlockSummary {
     /// Reads every row of the block, and so finds any that is damaged.
     pub fn of(block: &impl Weights) -> Result<Self> {
-        let (mut rows, mut nonzeros, mut squares) = (0, 0, [0.0; MAX_WIDTH]);
+        let (mut rows, mut nonzeros, mut squares) = (0, 0, Squares::default());
         block.each_row(|row| {
             rows += 1;
-            for (lane, weight) in row.nonzeros() {
-                nonzeros += 1;
-                squares[lane] += f64::from(weight) * f64::from(weight);
-            }
+            nonzeros += u64::from(row.lanes.count_ones());
+            squares.add(row);
         })?;
-        Ok(Self { rows, nonzeros, squared_norm: squares.iter().sum() })
+        Ok(Self { rows, nonzeros, squared_norm: squares.total() })
     }
 }
 

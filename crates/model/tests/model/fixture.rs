@@ -3,8 +3,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use rotamax_algorithm::{ClassBlock, Config, Schedule};
-use rotamax_base::{Buffer, Result};
+use rotamax_algorithm::{ClassBlock, ClassOrder, Config, LANES, Normalizer, ParentBlock, Schedule};
+use rotamax_base::Result;
 use rotamax_data::{Dataset, IngestOptions, ingest};
 use rotamax_kernel::hash_words;
 use rotamax_model::{LocalModel, Manifest, ModelWriter};
@@ -17,32 +17,37 @@ pub struct Fixture {
     pub scratch: TempDir,
     pub data: Dataset,
     pub config: Config,
+    pub schedule: Schedule,
     pub blocks: Vec<ClassBlock>,
 }
 
 impl Fixture {
     /// `weight` takes a label and a feature's index in the text, or `None` for the intercept.
+    /// Weights are rounded to 1/16,000 of the largest in their block.
     pub fn new(text: &str, config: Config, weight: impl Fn(&str, Option<u64>) -> f32) -> Self {
         let scratch = TempDir::new().unwrap();
         fs::write(scratch.path().join("rows.svm"), text).unwrap();
         let data = ingest(&[scratch.path().join("rows.svm")], &IngestOptions::default()).unwrap();
         let (catalogue, config) = (data.catalogue(), Config { epochs: EPOCHS, ..config });
-        let layout = Schedule::new(&config, catalogue.stats()).unwrap().layout();
-        let blocks = (0..layout.class_blocks).map(|index| {
-            let mut block = ClassBlock::zeroed(&layout, index, Buffer::zeroed(0));
-            for (lane, class) in block.classes().enumerate() {
-                let label = &catalogue.labels()[class as usize];
-                block.intercepts_mut()[lane] = weight(label, None);
-                for (feature, &key) in (0..).zip(catalogue.feature_keys()) {
-                    block.row_mut(feature)[lane] = weight(label, Some(key));
-                }
-            }
-            block
+        let schedule = schedule(&config, &data, &[]);
+        let blocks = (0..schedule.layout().class_blocks()).map(|index| {
+            let labels =
+                schedule.classes_of(index).iter().map(|&c| &catalogue.labels()[c as usize]);
+            let intercepts = Vec::from_iter(labels.clone().map(|label| weight(label, None)));
+            let rows = (0..).zip(catalogue.feature_keys()).map(|(feature, &key)| {
+                let mut row = [0.0; LANES];
+                row.iter_mut()
+                    .zip(labels.clone())
+                    .for_each(|(w, label)| *w = weight(label, Some(key)));
+                (feature, row)
+            });
+            schedule.inherited_block(index, 1.0, &intercepts, rows.collect())
         });
-        Self { blocks: blocks.collect(), scratch, data, config }
+        Self { blocks: blocks.collect(), scratch, data, config, schedule }
     }
 
-    /// Made-up weights from −2 to 2. In each run of `width` classes, two features in three have none.
+    /// Made-up weights from −2 to 2. Of every three features, one has a weight for every class, one
+    /// for a class in ten, and one for none.
     pub fn random(classes: u64, features: u64, width: u32, seed: u64) -> Self {
         let row = |i: u64| format!("{} {}:1\n", i % classes, i % features);
         let text: String = (0..classes.max(features)).map(row).collect();
@@ -50,9 +55,8 @@ impl Fixture {
         Self::new(&text, config, |label, key| {
             let class = label.parse().unwrap();
             match key {
-                Some(key) if !hash_words(&[class / u64::from(width), key]).is_multiple_of(3) => {
-                    -0.0
-                }
+                Some(key) if key % 3 == 2 => -0.0,
+                Some(key) if key % 3 == 1 && !hash_words(&[class, key]).is_multiple_of(10) => 0.0,
                 _ => {
                     (hash_words(&[seed, class, key.map_or(0, |k| k + 1)]) % 4001) as f32 / 1e3 - 2.0
                 }
@@ -65,22 +69,40 @@ impl Fixture {
     }
 
     pub fn writer(&self, destination: &Path) -> Result<ModelWriter> {
-        ModelWriter::create(destination, &self.config, self.data.catalogue(), self.data.hash())
+        ModelWriter::create(
+            destination,
+            &self.config,
+            &self.schedule,
+            self.data.catalogue(),
+            self.data.hash(),
+        )
     }
 
-    pub fn schedule(&self) -> Schedule {
-        Schedule::new(&self.config, self.data.catalogue().stats()).unwrap()
+    pub fn schedule_from(&self, parent: &[ParentBlock]) -> Schedule {
+        schedule(&self.config, &self.data, parent)
+    }
+
+    pub fn normalizers(&self, example_block: u32) -> Vec<Normalizer> {
+        let examples = self.schedule.index(example_block, &self.data.block(example_block).unwrap());
+        self.schedule.initial_normalizers(&examples.unwrap())
     }
 
     pub fn fill(&self, writer: ModelWriter) -> Result<Manifest> {
-        for block in self.blocks.iter().rev() {
+        self.fill_in_order(writer, self.blocks.iter().rev())
+    }
+
+    pub fn fill_in_order<'a>(
+        &self,
+        writer: ModelWriter,
+        blocks: impl Iterator<Item = &'a ClassBlock>,
+    ) -> Result<Manifest> {
+        for block in blocks {
             writer.write_block(block)?;
         }
         for epoch in 1..=EPOCHS {
             let mut normalizers = writer.normalizers(epoch)?;
             for index in 0..self.data.catalogue().shape().example_blocks {
-                normalizers
-                    .push(&self.schedule().initial_normalizers(&*self.data.block(index)?))?;
+                normalizers.push(&self.normalizers(index))?;
             }
             normalizers.finish()?;
         }
@@ -95,4 +117,13 @@ impl Fixture {
         self.write(&self.path("model")).unwrap();
         LocalModel::open(&self.path("model"), None).unwrap()
     }
+}
+
+/// With the exact recipe and a tiny step, a block keeps every weight and stores them finely.
+fn schedule(config: &Config, data: &Dataset, parent: &[ParentBlock]) -> Schedule {
+    let stats = data.catalogue().stats();
+    let blocks = Vec::from_iter((0..stats.shape.example_blocks).map(|i| data.block(i).unwrap()));
+    let order = ClassOrder::of_blocks(stats, blocks.iter().map(|block| &**block)).unwrap();
+    let config = Config { exact: true, step: Some(1e-6), ..config.clone() };
+    Schedule::new(&config, stats, &order, parent).unwrap()
 }

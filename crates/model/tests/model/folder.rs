@@ -7,8 +7,9 @@ use std::{
 
 use bytemuck::cast_slice;
 use rotamax_algorithm::fingerprint;
-use rotamax_base::{Buffer, ErrorKind};
-use rotamax_model::Folder;
+use rotamax_base::ErrorKind;
+use rotamax_kernel::hash_words;
+use rotamax_model::{Folder, StoredBlock};
 
 use crate::fixture::{EPOCHS, Fixture};
 
@@ -33,15 +34,19 @@ fn what_is_written_is_read_back() {
     let folder = Folder::open(&fixture.path("new/folders/model")).unwrap();
     assert_eq!(folder.manifest(), &manifest);
 
-    let read = (0..3).map(|index| folder.class_block(index, Buffer::zeroed(0)).unwrap().digest());
+    let read = (0..3).map(|index| match folder.block(index).unwrap() {
+        StoredBlock::Sparse(block) => block.digest(),
+        StoredBlock::Dense(_) => panic!("it was written in format 1"),
+    });
     let written: Vec<_> = fixture.blocks.iter().map(|block| block.digest()).collect();
     assert_eq!(read.collect::<Vec<_>>(), written);
     assert_eq!(manifest.provenance.fingerprint, fingerprint(&written));
-    assert!(manifest.class_blocks.iter().all(|block| (20..50).contains(&block.stored_rows)));
+    assert!(manifest.class_blocks.iter().all(|block| (40..68).contains(&block.stored_rows)));
+    assert_eq!(folder.schedule().unwrap(), fixture.schedule);
 
     let normalizers = folder.normalizers(EPOCHS).unwrap();
     for index in 0..manifest.shape.example_blocks {
-        let expected = fixture.schedule().initial_normalizers(&fixture.data.block(index).unwrap());
+        let expected = fixture.normalizers(index);
         assert_eq!(
             cast_slice::<_, u8>(&normalizers.read(index).unwrap()),
             cast_slice::<_, u8>(&expected)
@@ -49,6 +54,23 @@ fn what_is_written_is_read_back() {
     }
     folder.copy_to(&fixture.path("copy")).unwrap();
     assert_eq!(files(&fixture.path("copy")), files(folder.path()));
+}
+
+#[test]
+fn the_order_in_which_blocks_arrive_changes_no_byte() {
+    // The second has blocks larger than the pieces in which early blocks are copied.
+    for fixture in [Fixture::random(101, 30, 2, 0), Fixture::random(288, 15_000, 32, 0)] {
+        let write = |name: &str, seed: Option<u64>| {
+            let mut blocks = Vec::from_iter(&fixture.blocks);
+            blocks.sort_by_key(|block| seed.map(|seed| hash_words(&[seed, block.index().into()])));
+            let writer = fixture.writer(&fixture.path(name)).unwrap();
+            fixture.fill_in_order(writer, blocks.into_iter()).unwrap();
+            files(&fixture.path(name))
+        };
+        let in_order = write("in-order", None);
+        assert!(in_order.keys().filter(|name| name.starts_with("weights")).count() <= 8);
+        assert!((0..4).all(|seed| write("shuffled", Some(seed)) == in_order));
+    }
 }
 
 #[test]
@@ -80,14 +102,14 @@ fn damaged_weights_and_normalizers_are_never_returned() {
     let fixture = Fixture::random(10, 20, 4, 0);
     fixture.write(&fixture.path("model")).unwrap();
     let folder = Folder::open(&fixture.path("model")).unwrap();
-    for name in ["weights/block-00001.safetensors", "normalizers/epoch-0001.safetensors"] {
+    for name in ["weights/blocks-1.bin", "normalizers/epoch-0001.safetensors"] {
         let mut bytes = fs::read(folder.path().join(name)).unwrap();
         bytes[260] ^= 1;
         fs::write(folder.path().join(name), bytes).unwrap();
     }
-    assert_eq!(folder.shard(1).unwrap_err().kind, ErrorKind::Damaged);
+    assert_eq!(folder.block(1).unwrap_err().kind, ErrorKind::Damaged);
     assert_eq!(folder.normalizers(1).unwrap_err().kind, ErrorKind::Damaged);
-    assert!(folder.shard(0).is_ok() && folder.normalizers(2).is_ok());
+    assert!(folder.block(0).is_ok() && folder.normalizers(2).is_ok());
 }
 
 #[test]
@@ -96,7 +118,7 @@ fn a_full_disk_leaves_the_old_model_and_nothing_else() {
     let model = old.path("model");
     old.write(&model).unwrap();
     let before = files(old.scratch.path());
-    let late_files = ["weights/block-00001.safetensors", "normalizers/epoch-0002.safetensors"];
+    let late_files = ["weights/blocks-1.bin", "normalizers/epoch-0002.safetensors"];
     for name in late_files.into_iter().chain(["manifest.json", "checksums.b3"]) {
         let writer = new.writer(&model).unwrap();
         symlink("/dev/full", old.path(".model.partial/new").join(name)).unwrap();
@@ -115,7 +137,7 @@ fn a_replaced_model_is_never_mixed_with_its_successor() {
     let reader = Folder::open(&old.path("model")).unwrap();
     new.write(&old.path("model")).unwrap();
     for class_block in 0..3 {
-        assert_eq!(reader.shard(class_block).unwrap_err().kind, ErrorKind::Unavailable);
+        assert_eq!(reader.block(class_block).unwrap_err().kind, ErrorKind::Unavailable);
     }
     new.write(&new.path("model")).unwrap();
     assert_eq!(files(&old.path("model")), files(&new.path("model")));
@@ -157,7 +179,8 @@ fn other_files_are_never_replaced() {
 #[test]
 fn no_nan_reaches_a_model() {
     let mut fixture = Fixture::random(10, 20, 4, 1);
-    fixture.blocks[1].row_mut(7)[2] = f32::NAN;
+    fixture.blocks[1] =
+        fixture.schedule.inherited_block(1, 1.0, &[0.0, 1.0, f32::NAN, 0.0], vec![]);
     assert_eq!(fixture.write(&fixture.path("model")).unwrap_err().kind, ErrorKind::Damaged);
     assert!(!fixture.path("model").exists());
 }

@@ -3,4 +3,6 @@
 mod compare;
 mod fixture;
 mod folder;
+mod format_1;
 mod scoring;
+mod warm_start;

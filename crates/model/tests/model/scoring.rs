@@ -1,12 +1,12 @@
 use std::fs;
 
 use proptest::prelude::*;
-use rotamax_algorithm::Config;
-use rotamax_base::{ByteSize, ErrorKind};
+use rotamax_algorithm::{BlockStream, ClassBlock, Config};
+use rotamax_base::{ByteSize, ErrorKind, Result};
 use rotamax_data::Format;
 use rotamax_model::{
-    LocalModel, Partial, Query, ReadAt, Scorer, Selection, evaluate, packed_squared_norm, score,
-    squared_norm,
+    LocalModel, Partial, Query, ReadAt, ScoreTable, Scorer, Selection, evaluate, score,
+    squared_norm, streamed_squared_norm,
 };
 
 use crate::fixture::Fixture;
@@ -19,31 +19,45 @@ fn queries(value: impl Strategy<Value = f32>) -> impl Strategy<Value = Vec<Query
 
 /// Every class's score, the plain way and in double precision.
 fn plain_scores(fixture: &Fixture, query: &Query) -> Vec<f64> {
-    let lanes =
-        fixture.blocks.iter().flat_map(|b| (0..b.classes().len()).map(move |lane| (b, lane)));
-    let score = lanes.map(|(block, lane)| {
-        let known = query.nonzeros.iter().filter(|(feature, _)| *feature < block.features());
-        let dot: f64 =
-            known.map(|&(f, value)| f64::from(block.row(f)[lane]) * f64::from(value)).sum();
-        dot + f64::from(block.intercepts()[lane])
-    });
-    score.collect()
+    let mut scores = vec![0.0; fixture.data.catalogue().labels().len()];
+    for block in &fixture.blocks {
+        let mut add = |lane: usize, term: f64| scores[block.classes()[lane] as usize] += term;
+        block.intercepts().iter().enumerate().for_each(|(lane, &c)| add(lane, c.into()));
+        let visited = block.visit_rows(|row| {
+            for &(_, value) in query.nonzeros.iter().filter(|(f, _)| *f == row.feature) {
+                row.nonzeros().for_each(|(lane, w)| add(lane, f64::from(w) * f64::from(value)));
+            }
+        });
+        visited.unwrap();
+    }
+    scores
 }
 
-fn reader(packed: &[u8]) -> impl ReadAt {
-    |offset, bytes: &mut [u8]| {
-        bytes.copy_from_slice(&packed[offset as usize..][..bytes.len()]);
+fn stream(block: &ClassBlock) -> Result<BlockStream<impl ReadAt>> {
+    BlockStream::open(block.as_bytes().len() as u64, |offset, bytes: &mut [u8]| {
+        bytes.copy_from_slice(&block.as_bytes()[offset as usize..][..bytes.len()]);
         Ok(())
+    })
+}
+
+/// What one node of a cluster answers for its share of the blocks.
+fn node_answer(blocks: &[ClassBlock], queries: &[Query], top: u32, memory: usize) -> Vec<Partial> {
+    let mut partials = vec![Partial::new(top); queries.len()];
+    let mut rest = &mut partials[..];
+    for selection in Selection::cut(queries.to_vec(), memory) {
+        let own = rest.split_off_mut(..selection.queries()).unwrap();
+        selection.score(blocks.iter().map(stream), own).unwrap();
     }
+    postcard::from_bytes(&postcard::to_stdvec(&partials).unwrap()).unwrap()
 }
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
-    /// What a cluster does: ranged reads of packed blocks, and partials sent back in any order.
+    /// What a cluster does: streamed blocks in any grouping, and partials sent back in any order.
     #[test]
     fn every_way_of_scoring_gives_the_same_bits(
-        (classes, features, width) in (2..140_u64, 1..70_u64, 0..7_u32),
+        (classes, features, width, group) in (2..140_u64, 1..70_u64, 0..6_u32, 1..9_usize),
         queries in queries(prop_oneof![20 => -30.0..30_f32, 1 => prop::num::f32::ANY]),
         (top, order, memory_bytes) in (0..9_u32, any::<u64>(), prop_oneof![Just(0), Just(1 << 20)]),
     ) {
@@ -53,21 +67,20 @@ proptest! {
         let mut blocks = fixture.blocks.clone();
         blocks.sort_by_key(|block| rotamax_kernel::hash_words(&[order, block.index().into()]));
         let empty = vec![Partial::new(top); queries.len()];
-        let (mut dense, mut merged) = (empty.clone(), empty.clone());
-        for block in blocks {
-            score(&block, &queries, &mut dense);
-            let mut partials = empty.clone();
-            let (norm, packed) = ((block.index(), squared_norm(&block)), block.pack());
-            prop_assert_eq!(packed_squared_norm(reader(&packed)).unwrap(), norm);
-            let mut rest = &mut partials[..];
-            for selection in Selection::cut(queries.clone(), 1 << width, memory_bytes) {
-                selection.score(reader(&packed), rest.split_off_mut(..selection.queries()).unwrap()).unwrap();
-            }
-            let sent: Vec<Partial> = postcard::from_bytes(&postcard::to_stdvec(&partials).unwrap()).unwrap();
+        let (mut alone, mut grouped, mut merged) = (empty.clone(), empty.clone(), empty);
+        for block in &blocks {
+            score(block, &queries, &mut alone).unwrap();
+            let norm = (block.index(), squared_norm(block).unwrap());
+            prop_assert_eq!(streamed_squared_norm(stream(block).unwrap()).unwrap(), norm);
+        }
+        for blocks in blocks.chunks(group) {
+            ScoreTable::new(blocks).unwrap().score(&queries, &mut grouped);
+            let sent = node_answer(blocks, &queries, top, memory_bytes);
             merged.iter_mut().zip(&sent).for_each(|(total, partial)| total.merge(partial));
         }
         let bits = |partials: &[Partial]| postcard::to_stdvec(partials).unwrap();
-        prop_assert_eq!(bits(&dense), bits(&from_folder));
+        prop_assert_eq!(bits(&alone), bits(&from_folder));
+        prop_assert_eq!(bits(&grouped), bits(&from_folder));
         prop_assert_eq!(bits(&merged), bits(&from_folder));
         for partial in &merged {
             prop_assert!(partial.loss().is_none_or(f64::is_finite));
@@ -76,7 +89,7 @@ proptest! {
     }
 
     #[test]
-    fn it_is_softmax(width in 0..7_u32, queries in queries(-3.0..3_f32)) {
+    fn it_is_softmax(width in 0..6_u32, queries in queries(-3.0..3_f32)) {
         let fixture = Fixture::random(70, 60, 1 << width, 0);
         for (query, partial) in queries.iter().zip(fixture.model().score(&queries, 5).unwrap()) {
             let scores = plain_scores(&fixture, query);
@@ -92,6 +105,21 @@ proptest! {
             prop_assert!((partial.loss().unwrap_or(-1.0) - loss.unwrap_or(-1.0)).abs() < 2e-5);
         }
     }
+}
+
+#[test]
+fn blocks_that_are_streamed_in_many_pieces_give_the_same_bits() {
+    let fixture = Fixture::random(40, 30_000, 32, 0);
+    assert!(fixture.blocks[0].as_bytes().len() > 4 * rotamax_algorithm::STREAM_PIECE_BYTES);
+    let query = |step: usize| Query {
+        class: Some(3),
+        nonzeros: (0..30_000).step_by(step).map(|feature| (feature, 0.01)).collect(),
+    };
+    let queries = [query(1), query(7), query(1000)];
+    let expected = fixture.model().score(&queries, 5).unwrap();
+    assert_eq!(node_answer(&fixture.blocks, &queries, 5, 0), expected);
+    let norm = streamed_squared_norm(stream(&fixture.blocks[0]).unwrap()).unwrap().1;
+    assert_eq!(norm, squared_norm(&fixture.blocks[0]).unwrap());
 }
 
 #[test]
@@ -130,9 +158,8 @@ fn weights_that_do_not_fit_give_the_same_answers() {
     let open = |mib: u64| LocalModel::open(&fixture.path("model"), Some(ByteSize(mib << 20)));
     assert_eq!(open(30).err().unwrap().kind, ErrorKind::NoRoom);
 
-    let (streamed, mut groups) = (open(35).unwrap(), 0);
-    streamed.each_group(|_| groups += 1).unwrap();
-    assert!(groups > 2, "{groups}");
+    let streamed = open(38).unwrap();
+    assert!(streamed.streamed_bytes().is_some() && resident.streamed_bytes().is_none());
     let metrics = |model| evaluate(model, &[fixture.path("rows.svm")], Format::Auto).unwrap();
     assert_eq!(metrics(&streamed), metrics(&resident));
 }

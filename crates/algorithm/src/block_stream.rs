@@ -1,0 +1,93 @@
+//! Reads a stored class block front to back, in little memory however large the block is.
+
+use rotamax_base::{Buffer, Error, Result};
+use rotamax_kernel::LANES;
+
+use crate::{
+    ClassBlock, FeatureWeights,
+    class_block::{HEADER_BYTES, Header, ScaledColumn},
+    encoding::{RowReader, max_row_bytes},
+};
+
+/// A class block that is read a piece at a time. `read_at` fills its bytes from an offset.
+pub struct BlockStream<R> {
+    source: Source<R>,
+    front: ClassBlock,
+}
+
+struct Source<R> {
+    read_at: R,
+    /// The part of the block that has not been read.
+    unread: std::ops::Range<u64>,
+    /// Bytes that have been read and not yet used.
+    held: Vec<u8>,
+}
+
+/// How many bytes are read at once.
+pub const STREAM_PIECE_BYTES: usize = 128 << 10;
+
+impl<R: FnMut(u64, &mut [u8]) -> Result<()>> BlockStream<R> {
+    /// Reads the header of a block that has this many bytes.
+    pub fn open(bytes: u64, read_at: R) -> Result<Self> {
+        let mut source = Source { read_at, unread: 0..bytes, held: Vec::new() };
+        source.read_piece()?;
+        let header = source.held.get(..HEADER_BYTES).map(bytemuck::pod_read_unaligned::<Header>);
+        let columns = header.map_or(0, |header| header.columns as usize);
+        let front_bytes = HEADER_BYTES + columns * size_of::<ScaledColumn>();
+        if front_bytes as u64 > bytes {
+            return Err(Error::damaged("these bytes are not a class block"));
+        }
+        while source.held.len() < front_bytes {
+            source.read_piece()?;
+        }
+        let front = ClassBlock::from_buffer(Buffer::copy_of(&source.held[..front_bytes]))?;
+        source.held.drain(..front_bytes);
+        Ok(Self { source, front })
+    }
+
+    /// The block without its rows of weights.
+    pub fn front(&self) -> &ClassBlock {
+        &self.front
+    }
+
+    /// Like [`ClassBlock::visit_rows`], but skips the rows whose feature is not `wanted`, which is
+    /// several times faster than reading them. Returns [`Self::front`].
+    pub fn visit_rows(
+        mut self,
+        mut wanted: impl FnMut(u32) -> bool,
+        mut visit: impl FnMut(FeatureWeights),
+    ) -> Result<ClassBlock> {
+        let (mut rows, mut next_feature) = (self.front.row_visitor(), 0);
+        loop {
+            // A row that starts this near the end of the piece may go on in the next.
+            let is_last = self.source.unread.is_empty();
+            let spare = if is_last { 0 } else { max_row_bytes(LANES) as usize };
+            let mut reader =
+                RowReader::resume(&self.source.held, next_feature, self.front.features());
+            while reader.bytes_left() > spare {
+                if wanted(reader.peek()?) {
+                    rows.visit_next(&mut reader, &mut visit)?;
+                } else {
+                    reader.skip()?;
+                }
+            }
+            if is_last {
+                return Ok(self.front);
+            }
+            next_feature = reader.next_feature();
+            let used = self.source.held.len() - reader.bytes_left();
+            self.source.held.drain(..used);
+            self.source.read_piece()?;
+        }
+    }
+}
+
+impl<R: FnMut(u64, &mut [u8]) -> Result<()>> Source<R> {
+    fn read_piece(&mut self) -> Result<()> {
+        let (start, held) = (self.unread.start, self.held.len());
+        let count = (self.unread.end - start).min(STREAM_PIECE_BYTES as u64);
+        self.unread.start += count;
+        self.held.resize(held + count as usize, 0);
+        (self.read_at)(start, &mut self.held[held..])
+    }
+}
