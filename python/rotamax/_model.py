@@ -170,7 +170,7 @@ def train(
     """Trains on this machine, as `rotamax train` does.
 
     `data` is the paths of files and folders, or a matrix with its labels in `y`. `options` are the
-    keys of a job file, such as `C`, `epochs` and `seed`, and those for reading, such as `ngrams`.
+    keys of a job file, such as `C`, `epochs` and `exact`, and those for reading, such as `ngrams`.
     Without `out`, the model lives in a temporary folder for as long as it is in use.
     """
     if warm_start is not None and warm_start._folder is None:

@@ -74,7 +74,7 @@ def test_weights_mean_what_they_do_in_scikit_learn(class_weight):
     kept = (y != 1) | (np.arange(len(y)) % 4 == 0)
     X, y = X[kept] / 16, y[kept]
     weights = np.random.default_rng(0).choice([0, 0.5, 1, 3], len(y))
-    ours = SoftmaxClassifier(C=0.05, epochs=400, class_weight=class_weight, n_jobs=1)
+    ours = SoftmaxClassifier(exact=True, C=0.05, epochs=400, class_weight=class_weight, n_jobs=1)
     theirs = LogisticRegression(C=0.05, tol=1e-8, max_iter=5000, class_weight=class_weight)
     ours, theirs = (each.fit(X, y, weights).predict_proba(X) for each in (ours, theirs))
     assert np.abs(ours - theirs).mean() < 0.002

@@ -1,13 +1,17 @@
+import json
 import multiprocessing
 import shutil
+import subprocess
 import warnings
 from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
 import pytest
-from conftest import command, examples, files
+from conftest import COMMAND, command, examples, files
 from scipy import sparse
+from sklearn.datasets import load_wine
 
 import rotamax
 from rotamax import Model, errors
@@ -24,6 +28,34 @@ def test_numpy_alone_reproduces_predict(catalogue):
         ranked = sorted(expected.values(), reverse=True)[:3]
         assert [best["probability"] for best in top] == pytest.approx(ranked, abs=1e-5)
         assert [expected[best["label"]] for best in top] == pytest.approx(ranked, abs=1e-5)
+
+
+@pytest.mark.parametrize("exact", [False, True])
+def test_numpy_alone_reads_a_model_of_dense_unscaled_columns(exact, tmp_path):
+    X, y = load_wine(return_X_y=True)
+    # Many classes with the same rows give runs of equal weights, which are stored differently.
+    y = y * 12 + np.arange(len(y)) % 12
+    fitted = rotamax.SoftmaxClassifier(exact=exact, epochs=30).fit(X, y)
+    fitted.model_.save(tmp_path)
+    recipe = {}
+    exec(examples("model-format.md")["Without rotamax"], recipe)
+    _, weights, intercepts = recipe["load"](tmp_path)
+    np.testing.assert_allclose([weights[j] for j in range(X.shape[1])], fitted.coef_.T, rtol=1e-5)
+    np.testing.assert_array_equal(intercepts, fitted.intercept_)
+
+
+def test_a_model_of_the_first_format_predicts_compares_and_starts_a_new_one():
+    fixtures = Path(__file__).parents[2] / "crates/model/tests/format-1"
+    old, rows = Model.load(fixtures / "numbers"), fixtures / "numbers.svm"
+    recorded = json.loads((fixtures / "numbers.evaluated").read_text())
+    assert old.fingerprint == recorded["fingerprint"]
+    assert old.evaluate(rows)["top1"] == recorded["top1"]
+
+    new = rotamax.train(rows, warm_start=old, epochs=1, step=1e-3, exact=True)
+    assert new.evaluate(rows)["log_loss"] == pytest.approx(recorded["log_loss"], rel=0.01)
+    assert "recipe" in [change["input"] for change in old.compare(new, rows)["differences"]]
+    audit = subprocess.run([COMMAND, "audit", fixtures / "numbers", rows], capture_output=True)
+    assert audit.returncode != 0 and b"655cc66" in audit.stderr
 
 
 def test_it_says_what_the_command_says(catalogue, tmp_path):
@@ -60,8 +92,8 @@ def test_errors_keep_their_kinds(catalogue, tmp_path):
         Model.load(catalogue.model, memory="1MiB")
 
     shutil.copytree(catalogue.model, tmp_path / "model")
-    (tmp_path / "model/weights/block-00002.safetensors").write_bytes(b"junk")
-    with pytest.raises(errors.DamagedError, match="block-00002"):
+    (tmp_path / "model/weights/blocks-2.bin").write_bytes(b"junk")
+    with pytest.raises(errors.DamagedError, match="blocks-2"):
         Model.load(tmp_path / "model").predict(catalogue.X_test)
 
 
@@ -96,7 +128,7 @@ def test_a_model_works_after_a_fork(catalogue):
 def test_it_warns_if_every_call_would_read_the_weights_again(tmp_path):
     rows = 20_000
     X, y = sparse.eye_array(rows, format="csr") + sparse.eye_array(rows, k=1), np.arange(rows) % 640
-    rotamax.train(X, y, epochs=1, out=tmp_path / "model")
+    rotamax.train(X, y, exact=True, epochs=1, out=tmp_path / "model")
     with pytest.warns(RuntimeWarning, match="every call will read"):
         for mebibytes in range(30, 60):
             with suppress(errors.NoRoomError):

@@ -30,7 +30,7 @@ def test_a_long_run_reaches_scikit_learns_objective(tmp_path):
     X, y = load_digits(return_X_y=True)
     X, data, model = X / 16, tmp_path / "digits.svm", tmp_path / "model"
     dump_svmlight_file(X, y, str(data))
-    command("train", data, "-C", 1, "--epochs", 2000, "--threads", 1, "--out", model)
+    command("train", data, "--exact", "-C", 1, "--epochs", 2000, "--threads", 1, "--out", model)
     best = converged(X, y, 1, np.ones(len(y)))
     assert command("evaluate", model, data)["objective"] == pytest.approx(best, rel=1e-3)
 
@@ -38,7 +38,7 @@ def test_a_long_run_reaches_scikit_learns_objective(tmp_path):
 @pytest.mark.parametrize(("load", "allowance"), [(load_iris, 0.005), (load_wine, 0.06)])
 def test_unscaled_columns_reach_it_too_with_coefficients_in_their_units(load, allowance):
     X, y = load(return_X_y=True)
-    ours = SoftmaxClassifier(C=1, epochs=100).fit(X, y)
+    ours = SoftmaxClassifier(exact=True, C=1, epochs=100).fit(X, y)
     best = LogisticRegression(C=1, solver="newton-cg", tol=1e-9, max_iter=5000).fit(X, y)
     found, wanted = (objective(model, X, y, 1, np.ones(len(y))) for model in (ours, best))
     assert found == pytest.approx(wanted, rel=allowance)
@@ -54,7 +54,7 @@ def test_weights_mean_what_they_mean_in_scikit_learn(catalogue):
         ({}, {"sample_weight": own}, own),
         ({"class_weight": "balanced"}, {}, compute_sample_weight("balanced", y)),
     ]:
-        model = SoftmaxClassifier(C=3, epochs=1000, **options).fit(X, y, **fitting)
+        model = SoftmaxClassifier(exact=True, C=3, epochs=1000, **options).fit(X, y, **fitting)
         best = converged(X, y, 3, weights)
         assert objective(model, X, y, 3, weights) == pytest.approx(best, rel=1e-3)
 
@@ -78,9 +78,14 @@ def plain_top1(wordnet):
     return command("evaluate", wordnet / "model", wordnet / "test.svm")["top1"]
 
 
-def test_wordnet(wordnet, plain_top1):
+def test_wordnet(plain_top1):
     assert plain_top1 >= 0.525
-    assert command("evaluate", wordnet / "model", wordnet / "train.svm")["objective"] <= 0.795
+
+
+def test_wordnet_with_the_exact_recipe(wordnet, tmp_path):
+    command("train", wordnet / "train.svm", "--exact", "-C", 30, "--out", tmp_path)
+    assert command("evaluate", tmp_path, wordnet / "test.svm")["top1"] >= 0.525
+    assert command("evaluate", tmp_path, wordnet / "train.svm")["objective"] <= 0.795
 
 
 def test_wordnet_as_raw_counts(wordnet):
