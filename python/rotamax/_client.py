@@ -10,7 +10,7 @@ from typing import Any, Literal
 
 from numpy.typing import ArrayLike
 
-from . import _data, _native, errors
+from . import _data, _inputs, _native, errors
 from ._data import StrPath
 from ._model import Model
 from ._progress import progress_bar
@@ -70,6 +70,7 @@ class Client:
         y: ArrayLike | None = None,
         *,
         sample_weight: ArrayLike | None = None,
+        feature_names: ArrayLike | None = None,
         name: str | None = None,
         shared: bool = False,
         warm_start: Job | int | None = None,
@@ -93,14 +94,14 @@ class Client:
             "replicas": replicas,
             "keep_epochs": keep_epochs,
         }
-        rows = _data.training_data(data, y, sample_weight)
-        if shared and isinstance(rows, list):
-            rows = [path if "://" in path else os.path.abspath(path) for path in rows]
-        with progress_bar(progress) as show:
-            view = self._native.submit(
-                rows, _data.options_json(options), _data.to_json(submission), show
-            )
-        return Job._of(json.loads(view))
+        parent = None if warm_start is None else self.model(warm_start)._reading
+        given = _inputs.training_data(data, y, sample_weight, feature_names, options, parent)
+        with given as prepared, progress_bar(progress) as show:
+            rows = prepared.shared_paths() if shared else prepared.rows
+            keys = _data.options_json(prepared.options)
+            view = json.loads(self._native.submit(rows, keys, _data.to_json(submission), show))
+            prepared.warn(view["warnings"])
+        return Job._of(view)
 
     def wait(self, job: Job | int, *, progress: bool = True) -> Job:
         """Returns the job once it is done. If it fails or is cancelled, raises the reason."""

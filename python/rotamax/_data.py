@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from scipy import sparse
 
+from ._table import is_missing, text_of
 from .errors import BadInputError
 
 StrPath = str | os.PathLike[str]
@@ -24,13 +25,27 @@ class Matrix(NamedTuple):
     labels: list[str]
     row_labels: NDArray[np.uint32]
     weights: NDArray[np.float32] | None
+    index_names: list[str]
 
 
-def matrix(X: Any, y: ArrayLike | None = None, sample_weight: ArrayLike | None = None) -> Matrix:
+def matrix(
+    X: Any, y: ArrayLike | None = None, sample_weight: ArrayLike | None = None, names: Any = None
+) -> Matrix:
     """Copies nothing large if `X` is a tidy CSR matrix of float32."""
-    if np.ndim(X) != 2 or np.shape(X)[1] > 2**32:
-        raise BadInputError("X must have two dimensions, and at most 2**32 columns")
-    rows = X.tocsr() if sparse.issparse(X) else sparse.csr_array(np.asarray(X, np.float32))
+    try:
+        X = X if sparse.issparse(X) else np.asarray(X, np.float32)
+    except (TypeError, ValueError) as error:
+        raise BadInputError(
+            f"X must be a matrix of numbers, a table or a list of strings ({error})"
+        ) from None
+    if X.ndim != 2 or X.shape[1] > 2**32:
+        raise BadInputError(
+            f"X has the shape {X.shape}, but a matrix must have two dimensions, and at most "
+            "2**32 columns"
+        )
+    if names is not None and np.shape(names) != X.shape[1:]:
+        raise BadInputError(f"feature_names must have one name for each of {X.shape[1]} columns")
+    rows = X.tocsr() if sparse.issparse(X) else sparse.csr_array(X)
     if not rows.has_canonical_format:
         rows = rows.copy()
         rows.sum_duplicates()
@@ -38,25 +53,26 @@ def matrix(X: Any, y: ArrayLike | None = None, sample_weight: ArrayLike | None =
         if column is not None and np.shape(column) != rows.shape[:1]:
             raise BadInputError(f"{name} must have one value for each of {rows.shape[0]} rows")
 
-    classes, row_labels = np.unique(_labels([] if y is None else y), return_inverse=True)
+    classes, row_labels = np.unique(checked_labels([] if y is None else y), return_inverse=True)
     indices = rows.indices.view(np.uint32) if rows.indices.dtype == np.int32 else rows.indices
     return Matrix(
         row_starts=_array(rows.indptr, np.uint64),
         indices=_array(indices, np.uint32),
         values=_array(rows.data, np.float32),
-        labels=[label_name(label) for label in classes],
+        labels=[text_of(label) for label in classes],
         row_labels=_array(row_labels, np.uint32),
         weights=None if sample_weight is None else _array(sample_weight, np.float32),
+        index_names=[] if names is None else [str(name) for name in names],
     )
 
 
-def _labels(y: ArrayLike) -> NDArray[Any]:
+def checked_labels(y: ArrayLike) -> NDArray[Any]:
     """A missing label must not become a class called "nan"."""
     labels = np.asarray(y)
     # numpy would turn the NaN in a list of strings into a string.
     given = np.asarray(y, object) if isinstance(y, list | tuple) else labels
     if given.dtype.kind == "O":
-        missing = [_is_missing(label) for label in given]
+        missing = [is_missing(label) for label in given]
     else:
         missing = given != given
     if np.any(missing):
@@ -64,32 +80,8 @@ def _labels(y: ArrayLike) -> NDArray[Any]:
     return labels
 
 
-def _is_missing(label: Any) -> bool:
-    try:
-        return label is None or bool(label != label)
-    except TypeError:  # pandas' NA is neither equal nor unequal to itself.
-        return True
-
-
-def label_name(label: Any) -> str:
-    """The label as a LIBSVM file would have it, so that 3, 3.0 and "3" train the same model."""
-    if isinstance(label, float | np.floating) and float(label).is_integer():
-        return str(int(label))
-    return str(label)
-
-
 def paths(data: Paths) -> list[str]:
     return [os.fspath(path) for path in ([data] if isinstance(data, str | os.PathLike) else data)]
-
-
-def training_data(
-    data: Any, y: ArrayLike | None, sample_weight: ArrayLike | None
-) -> Matrix | list[str]:
-    if y is not None:
-        return matrix(data, y, sample_weight)
-    if sample_weight is not None or sparse.issparse(data) or np.ndim(data) > 1:
-        raise BadInputError("give a matrix with its labels as y, or the paths of labelled files")
-    return paths(data)
 
 
 def options_json(options: Mapping[str, Any]) -> str:
@@ -98,7 +90,9 @@ def options_json(options: Mapping[str, Any]) -> str:
     if isinstance(options.get("class_weight"), Mapping):
         options["label_weights"] = options.pop("class_weight")
     if isinstance(weights := options.get("label_weights"), Mapping):
-        options["label_weights"] = {label_name(label): w for label, w in weights.items()}
+        options["label_weights"] = {text_of(label): w for label, w in weights.items()}
+    if isinstance(lengths := options.get("char_ngrams"), int | tuple | list):
+        options["char_ngrams"] = "-".join(map(str, np.atleast_1d(lengths)))
     for key, value in options.items():
         if isinstance(value, float | np.floating) and not np.isfinite(value):
             raise BadInputError(f"{key} is {value}; it must be finite")
@@ -114,6 +108,8 @@ def _plain(value: Any) -> Any:
         return os.fspath(value)
     if isinstance(value, np.generic):
         return value.item()
+    if hasattr(value, "tolist"):
+        return value.tolist()
     raise BadInputError(f"{value!r} cannot be the value of an option")
 
 

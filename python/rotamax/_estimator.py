@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from copy import copy
 from numbers import Integral
 from typing import Any, Literal
@@ -16,12 +16,13 @@ from sklearn.utils import check_array, check_random_state
 from sklearn.utils.multiclass import check_classification_targets
 from sklearn.utils.validation import check_is_fitted, validate_data
 
-from . import _data
+from . import _data, _inputs, _table
 from ._client import Client
 from ._model import Model, Predictions, train
 from .errors import BadInputError
 
 _FLOATS = (np.float32, np.float64)
+_READING_KEYS = (*_table.FEATURE_KEYS, "ngrams", "char_ngrams", "min_count")
 
 
 class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
@@ -43,10 +44,20 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         As in scikit-learn.
     block_width : int, default=None
         Classes in a class block. By default it follows from the data.
+    text_column, category_column, number_column : str or list of str, default=None
+        The columns of a table to make features from. Without them, `X` is a matrix of numbers or
+        a list of strings.
+    ngrams : int, default=None
+        The longest run of words that is a feature of a text. By default, single words.
+    char_ngrams : str or tuple, default=None
+        The lengths of the runs of characters that are features of a text too, such as "2-4".
+    min_count : int, default=None
+        Features in fewer rows are dropped. By default it is 2 for text and categories.
     random_state : int or RandomState, default=0
         The seed. `None` draws one.
     warm_start : bool, default=False
-        Start each `fit` from the last one's model, matched by label and column.
+        Start each `fit` from the last one's model, matched by label and feature. A matrix whose
+        columns have been renumbered, as by fitting a vectoriser again, needs `feature_names`.
     cluster : path or Client, default=None
         Train there. The model is brought back, and the job is then deleted.
     n_jobs : int, default=-1
@@ -58,7 +69,8 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
     ----------
     classes_ : ndarray of shape (n_classes,)
     coef_ : ndarray of shape (n_classes, n_features), or (1, n_features) for two classes
-        Dense, and built afresh each time that it is read.
+        Dense, and built afresh each time that it is read. For text and tables, its columns are
+        those of `model_.feature_names`.
     intercept_ : ndarray of shape (n_classes,), or (1,) for two classes
     fingerprint_ : str
         The hash of the weights.
@@ -76,6 +88,12 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         step: float | None = None,
         class_weight: Literal["balanced"] | Mapping[Any, float] | None = None,
         block_width: int | None = None,
+        text_column: str | Sequence[str] | None = None,
+        category_column: str | Sequence[str] | None = None,
+        number_column: str | Sequence[str] | None = None,
+        ngrams: int | None = None,
+        char_ngrams: str | tuple[int, int] | None = None,
+        min_count: int | None = None,
         random_state: int | np.random.RandomState | None = 0,
         warm_start: bool = False,
         cluster: _data.StrPath | Client | None = None,
@@ -87,6 +105,12 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         self.step = step
         self.class_weight = class_weight
         self.block_width = block_width
+        self.text_column = text_column
+        self.category_column = category_column
+        self.number_column = number_column
+        self.ngrams = ngrams
+        self.char_ngrams = char_ngrams
+        self.min_count = min_count
         self.random_state = random_state
         self.warm_start = warm_start
         self.cluster = cluster
@@ -94,25 +118,53 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         self.verbose = verbose
 
     def fit(
-        self, X: Any, y: ArrayLike, sample_weight: ArrayLike | None = None
+        self,
+        X: Any,
+        y: ArrayLike,
+        sample_weight: ArrayLike | None = None,
+        feature_names: ArrayLike | None = None,
     ) -> SoftmaxClassifier:
-        """Trains a model. Ctrl-C stops it."""
-        # Validating records the columns, and a fit that fails must leave the last one whole.
-        rows, y = validate_data(copy(self), X, y, accept_sparse="csr", dtype=_FLOATS)
+        """Trains a model. Ctrl-C stops it.
+
+        `feature_names` names the columns of a matrix, as a vectoriser's `get_feature_names_out()`
+        does. A warm start and `Model.compare` then match features by name and not by position.
+        """
+        if is_matrix := not self._makes_features(X):
+            # Validating records the columns, and a fit that fails must leave the last one whole.
+            trial = copy(self)
+            rows, y = validate_data(trial, X, y, accept_sparse="csr", dtype=_FLOATS)
+            if feature_names is None:
+                feature_names = getattr(trial, "feature_names_in_", None)
+        else:
+            rows, y = X, _data.checked_labels(y)
         check_classification_targets(y)
         classes = np.unique(y)
         if len(classes) < 2:
             raise BadInputError("y has only one class; a classifier needs two or more")
-        model = self._train(rows, y, _checked_weights(sample_weight, rows.shape[0]), classes)
+        weights = _checked_weights(sample_weight, len(np.asarray(y)))
+        model = self._train(rows, y, weights, classes, feature_names)
 
-        validate_data(self, X, skip_check_array=True)
-        place = {_data.label_name(label): index for index, label in enumerate(classes)}
+        if is_matrix:
+            validate_data(self, X, skip_check_array=True)
+        else:
+            self.__dict__.pop("n_features_in_", None)
+            self.__dict__.pop("feature_names_in_", None)
+        place = {_table.text_of(label): index for index, label in enumerate(classes)}
         # The model orders strings that spell integers by value, and numpy orders them by letter.
         self._places = np.array([place[label] for label in model.labels])
         self.classes_, self.model_, self.fingerprint_ = classes, model, model.fingerprint
         return self
 
-    def _train(self, X: Any, y: ArrayLike, weights: Any, classes: NDArray[Any]) -> Model:
+    def _makes_features(self, X: Any) -> bool:
+        """Whether `X` is text or a table to make features from, and not a matrix of them."""
+        if _table.is_texts(X) or any(getattr(self, key) for key in _table.FEATURE_KEYS):
+            return True
+        table = _table.as_table(X)
+        return table is not None and not table.is_numeric()
+
+    def _train(
+        self, X: Any, y: ArrayLike, weights: Any, classes: NDArray[Any], names: Any
+    ) -> Model:
         options: dict[str, Any] = {
             "C": self.C,
             "epochs": self.epochs,
@@ -121,8 +173,10 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
             "block_width": self.block_width,
             "seed": _seed(self.random_state),
             "sample_weight": weights,
+            "feature_names": names,
             "progress": self.verbose,
         }
+        options |= {key: getattr(self, key) for key in _READING_KEYS}
         if self.cluster is None:
             parent = getattr(self, "model_", None) if self.warm_start else None
             return train(X, y, warm_start=parent, threads=self._threads(), **options)
@@ -157,7 +211,8 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
     @property
     def coef_(self) -> NDArray[np.float32]:
         check_is_fitted(self)
-        table = np.zeros((self.n_features_in_, len(self.classes_)), np.float32)
+        features = getattr(self, "n_features_in_", None) or len(self.model_.feature_names)
+        table = np.zeros((features, len(self.classes_)), np.float32)
         self.model_._native.weights(table)
         return self._as_scikit_learn_has_it(table.T)
 
@@ -172,12 +227,16 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
 
     def _scores(self, X: Any) -> NDArray[np.float64]:
         X = self._checked(X)
-        table = np.empty((X.shape[0], len(self.classes_)), np.float32)
-        self.model_._native.scores(_data.matrix(X), table, self._threads())
+        rows = _inputs.queries(X, self.model_._reading)
+        count = len(rows.row_starts) - 1 if isinstance(rows, _data.Matrix) else len(rows)
+        table = np.empty((count, len(self.classes_)), np.float32)
+        self.model_._native.scores(rows, table, self._threads())
         return table[:, np.argsort(self._places)].astype(np.float64)
 
     def _checked(self, X: Any) -> Any:
         check_is_fitted(self)
+        if self.model_._reading.columns:
+            return X
         return validate_data(self, X, accept_sparse="csr", dtype=_FLOATS, reset=False)
 
     def _threads(self) -> int:

@@ -13,10 +13,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
-from scipy import sparse
 
-from . import _data, _native
-from ._data import Paths, StrPath
+from . import _data, _inputs, _native
+from ._data import StrPath
 from ._progress import progress_bar
 from .errors import BadInputError
 
@@ -111,19 +110,40 @@ class Model:
         """The labels, as strings, in class order."""
         return np.array(self._native.labels(), dtype=object)
 
+    @cached_property
+    def feature_names(self) -> NDArray[np.object_]:
+        """Each feature's name, such as `red cup`, `brand = Acme` or `price near 9.5`."""
+        return np.array(self._native.feature_names(), dtype=object)
+
+    @cached_property
+    def _reading(self) -> _inputs.Reading:
+        native = self._native
+        options = json.loads(native.read_options())
+        return _inputs.Reading(options, native.input_columns(), native.index_names())
+
     def predict(self, X: Any, top: int = 5, *, threads: int | None = None) -> Predictions:
-        """The `top` likeliest labels of each row of a matrix, or of each string of a list."""
+        """The `top` likeliest labels of each row.
+
+        `X` is of the kind that the model was trained on: a table with its columns, a list of
+        strings, or a matrix.
+        """
         classes, probabilities = self._best_classes(X, top, threads)
         return Predictions(self.labels[classes], probabilities)
 
-    def evaluate(self, data: Paths) -> dict[str, float]:
-        """What `rotamax evaluate` measures on these labelled files."""
-        return dict(json.loads(self._native.evaluate(_data.paths(data))))
+    def evaluate(self, data: Any, y: ArrayLike | None = None) -> dict[str, float]:
+        """What `rotamax evaluate` measures. `data` and `y` are as for `rotamax.train`."""
+        with _inputs.test_files(data, y, [self._reading]) as files:
+            return dict(json.loads(self._native.evaluate(files)))
 
-    def compare(self, new: "Model", data: Paths = ()) -> Comparison:
-        """Whether `new` is the same model, why not, and how the two do on labelled files."""
+    def compare(self, new: "Model", data: Any = (), y: ArrayLike | None = None) -> Comparison:
+        """Whether `new` is the same model, why not, and how the two do on labelled rows.
+
+        The columns of a matrix must be those that `new` was trained on. They are matched with this
+        model's by name, if both were given `feature_names`.
+        """
         names = self.name, new.name
-        return Comparison(*self._native.compare(new._native, names, _data.paths(data)))
+        with _inputs.test_files(data, y, [self._reading, new._reading]) as files:
+            return Comparison(*self._native.compare(new._native, names, files))
 
     def save(self, folder: StrPath) -> None:
         """Writes the model's folder, which appears whole or not at all."""
@@ -135,7 +155,9 @@ class Model:
         if top < 1:
             raise BadInputError(f"top is {top}; it must be at least 1")
         top = min(top, len(self.labels))
-        classes, probabilities = self._native.predict(_rows(X), top, threads or 0)
+        classes, probabilities = self._native.predict(
+            _inputs.queries(X, self._reading), top, threads or 0
+        )
         return classes.reshape(-1, top), probabilities.reshape(-1, top)
 
     def __repr__(self) -> str:
@@ -160,6 +182,7 @@ def train(
     y: ArrayLike | None = None,
     *,
     sample_weight: ArrayLike | None = None,
+    feature_names: ArrayLike | None = None,
     out: StrPath | None = None,
     warm_start: Model | None = None,
     threads: int | None = None,
@@ -169,13 +192,15 @@ def train(
 ) -> Model:
     """Trains on this machine, as `rotamax train` does.
 
-    `data` is the paths of files and folders, or a matrix with its labels in `y`. `options` are the
-    keys of a job file, such as `C`, `epochs` and `seed`, and those for reading, such as `ngrams`.
+    `data` is the paths of files and folders, a table (pandas, Polars, Arrow or a dictionary of
+    columns), a list of strings, or a matrix. The labels are in `y`, unless files or the table have
+    them. `feature_names` names a matrix's columns, so that later models are matched by name.
+    `options` are the keys of a job file, such as `C`, `epochs`, `text_column` and `ngrams`.
     Without `out`, the model lives in a temporary folder for as long as it is in use.
     """
     if warm_start is not None and warm_start._folder is None:
         raise BadInputError("the model to start from is on a cluster; export it first")
-    rows = _data.training_data(data, y, sample_weight)
+    parent = warm_start._reading if warm_start else None
 
     def write(folder: Path) -> None:
         place = {
@@ -184,23 +209,15 @@ def train(
             "threads": threads or 0,
             "memory": _size(memory),
         }
-        with progress_bar(progress) as show:
-            _native.train(rows, _data.options_json(options), _data.to_json(place), show)
+        given = _inputs.training_data(data, y, sample_weight, feature_names, options, parent)
+        with given as prepared, progress_bar(progress) as show:
+            keys = _data.options_json(prepared.options)
+            prepared.warn(_native.train(prepared.rows, keys, _data.to_json(place), show))
 
     if out is None:
         return Model._temporary(write)
     write(Path(out))
     return Model.load(out)
-
-
-def _rows(X: Any) -> _data.Matrix | list[str]:
-    if isinstance(X, str):
-        raise BadInputError("give a list of strings, even if there is only one")
-    if not sparse.issparse(X) and getattr(X, "ndim", 1) == 1:
-        X = list(X)
-        if all(isinstance(row, str) for row in X):
-            return list(X)
-    return _data.matrix(X)
 
 
 def _size(size: int | str | None) -> str | None:

@@ -1,17 +1,17 @@
 //! The JOB OPTIONS: a configuration file, and a flag for each of its keys.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::path::PathBuf;
 
 use rotamax_algorithm::{ClassWeight, Config};
-use rotamax_base::{Error, Result};
+use rotamax_base::Result;
+use rotamax_data::ReadOptions;
+
+use crate::job_file;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Job options (these decide the bits)")]
 pub struct JobArgs {
-    /// A TOML file of these options, with _ for -. Flags override it
+    /// A TOML file of these options and the reading options, with _ for -. Flags override it
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// Passes over the data [default: 10]
@@ -39,8 +39,10 @@ pub struct JobArgs {
 }
 
 impl JobArgs {
-    pub fn config(&self) -> Result<Config> {
-        let mut file = self.config.as_deref().map(read).transpose()?.unwrap_or_default();
+    /// The job's configuration, and the reading options that its file holds.
+    pub fn config(&self) -> Result<(Config, ReadOptions)> {
+        let file = self.config.as_deref().map(job_file::read).transpose()?;
+        let (mut file, read) = file.unwrap_or_default();
         file.label_weights.extend(self.label_weight.iter().cloned());
         let config = Config {
             epochs: self.epochs.unwrap_or(file.epochs),
@@ -51,17 +53,8 @@ impl JobArgs {
             block_width: self.block_width.or(file.block_width),
             ..file
         };
-        config.validate().map(|()| config)
+        config.validate().map(|()| (config, read))
     }
-}
-
-fn read(path: &Path) -> Result<Config> {
-    let text = fs::read_to_string(path).map_err(|e| Error::bad_input(e).at(path.display()))?;
-    toml::from_str(&text).map_err(|error| {
-        let start = error.span().map_or(0, |span| span.start);
-        let line = 1 + text.bytes().take(start).filter(|&byte| byte == b'\n').count();
-        Error::bad_input(error.message()).at(format_args!("{}:{line}", path.display()))
-    })
 }
 
 fn class_weight(name: &str) -> Result<ClassWeight, &'static str> {

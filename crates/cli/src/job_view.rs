@@ -94,6 +94,9 @@ impl fmt::Display for Status<'_> {
         if let Some(error) = &job.error {
             writeln!(f, "error        {error}")?;
         }
+        for warning in &job.warnings {
+            writeln!(f, "warning      {warning}")?;
+        }
         if let Some(shape) = job.shape {
             let (rows, features, classes) = (shape.rows, shape.features, shape.classes);
             writeln!(f, "data         {rows} rows, {features} features, {classes} classes")?;

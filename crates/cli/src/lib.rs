@@ -3,6 +3,7 @@
 mod bounds_args;
 mod commands;
 mod job_args;
+mod job_file;
 mod job_view;
 mod machine_args;
 mod models;

@@ -16,7 +16,7 @@ use crate::Global;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Scoring")]
 pub struct ScoreArgs {
-    /// auto, libsvm, tsv (label TAB text), fasttext or parquet
+    /// auto, libsvm, csv, tsv, fasttext or parquet
     #[arg(long, default_value = "auto")]
     pub format: Format,
     /// [default: one for each core]

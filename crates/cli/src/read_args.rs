@@ -1,51 +1,72 @@
 //! The options of every command that reads training data.
 
-use rotamax_data::{Format, ReadOptions};
+use rotamax_base::Result;
+use rotamax_data::{CharNgrams, Format, ReadOptions};
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "Reading data")]
+#[command(next_help_heading = "Reading data (--config can hold these too)")]
 pub struct ReadArgs {
-    /// auto, libsvm, tsv (label TAB text), fasttext or parquet
-    #[arg(long, default_value = "auto")]
-    format: Format,
-    /// Raw text: runs of up to this many words are features
-    #[arg(long, default_value_t = ReadOptions::default().ngrams, value_name = "N")]
-    ngrams: u32,
-    /// Drop features that fewer rows have [default: 2 for raw text, otherwise 1]
-    #[arg(long, value_name = "ROWS")]
-    min_count: Option<u64>,
-    /// Where a row has several labels, train on the first
+    /// auto, libsvm, csv, tsv, fasttext or parquet [default: auto]
     #[arg(long)]
-    first_label: bool,
-    /// Parquet: the label [default: label]
+    format: Option<Format>,
+    /// In a table, the column to predict [default: label]
     #[arg(long, value_name = "NAME")]
     label_column: Option<String>,
-    /// Parquet: a list of feature indices [default: indices]
+    /// In a table, a column of text. Repeat it for more [default: text]
     #[arg(long, value_name = "NAME")]
-    indices_column: Option<String>,
-    /// Parquet: a list of their values [default: values]
+    text_column: Vec<String>,
+    /// In a table, a column whose values are names or codes, such as brands. Repeat it for more
     #[arg(long, value_name = "NAME")]
-    values_column: Option<String>,
-    /// Parquet: raw text, in place of indices and values [default: text]
+    category_column: Vec<String>,
+    /// In a table, a column of numbers, in any unit. Repeat it for more
     #[arg(long, value_name = "NAME")]
-    text_column: Option<String>,
-    /// Parquet: the sample weight [default: weight, if there is one]
+    number_column: Vec<String>,
+    /// In a table, the sample weight
     #[arg(long, value_name = "NAME")]
     weight_column: Option<String>,
+    /// Runs of up to this many words are features of a text. 0 is no words [default: 1]
+    #[arg(long, value_name = "N")]
+    ngrams: Option<u32>,
+    /// Runs of characters are features of a text too. Give their lengths, such as 2-4
+    #[arg(long, value_name = "MIN-MAX")]
+    char_ngrams: Option<CharNgrams>,
+    /// Drop features that fewer rows have [default: 2 for text and categories, otherwise 1]
+    #[arg(long, value_name = "ROWS")]
+    min_count: Option<u64>,
+    /// In LIBSVM or fastText's format, train on the first label of a row that has several
+    #[arg(long)]
+    first_label: bool,
+    /// In Parquet, a column of lists of feature indices [default: indices]
+    #[arg(long, value_name = "NAME")]
+    indices_column: Option<String>,
+    /// In Parquet, a column of lists of their values [default: values]
+    #[arg(long, value_name = "NAME")]
+    values_column: Option<String>,
+    /// Match features with the --warm-start model's by index, even if they seem to be renumbered
+    #[arg(long)]
+    same_indices: bool,
 }
 
-impl From<ReadArgs> for ReadOptions {
-    fn from(args: ReadArgs) -> Self {
-        Self {
-            format: args.format,
-            ngrams: args.ngrams,
-            min_count: args.min_count,
-            first_label: args.first_label,
-            label_column: args.label_column,
-            indices_column: args.indices_column,
-            values_column: args.values_column,
-            text_column: args.text_column,
-            weight_column: args.weight_column,
-        }
+impl ReadArgs {
+    /// The options of a job file, overridden by the flags that were given.
+    pub fn over(&self, file: ReadOptions) -> Result<ReadOptions> {
+        let columns = |flags: &[String], file| if flags.is_empty() { file } else { flags.to_vec() };
+        let options = ReadOptions {
+            format: self.format.unwrap_or(file.format),
+            ngrams: self.ngrams.or(file.ngrams),
+            char_ngrams: self.char_ngrams.or(file.char_ngrams),
+            min_count: self.min_count.or(file.min_count),
+            first_label: self.first_label || file.first_label,
+            label_column: self.label_column.clone().or(file.label_column),
+            weight_column: self.weight_column.clone().or(file.weight_column),
+            text_columns: columns(&self.text_column, file.text_columns),
+            category_columns: columns(&self.category_column, file.category_columns),
+            number_columns: columns(&self.number_column, file.number_columns),
+            indices_column: self.indices_column.clone().or(file.indices_column),
+            values_column: self.values_column.clone().or(file.values_column),
+            same_indices: self.same_indices || file.same_indices,
+            remembered: false,
+        };
+        options.validate().map(|()| options)
     }
 }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use rotamax_base::{Error, Hasher, Result};
-use rotamax_data::{Format, Piece, cut_pieces, list_parts};
+use rotamax_data::{Format, Piece, ReadOptions, cut_pieces, list_parts};
 use rotamax_host::PIECE_BYTES;
 use rotamax_protocol::Object;
 use tempfile::NamedTempFile;
@@ -48,8 +48,8 @@ impl Input {
         Self { piece, content: Content::Memory(Arc::new(bytes)) }
     }
 
-    /// The pieces of the files at or under `paths`, in row order.
-    pub fn list(paths: &[impl AsRef<Path>]) -> Result<Vec<Self>> {
+    /// The pieces of the files at or under `paths`, in row order, cut to suit `options`.
+    pub fn list(paths: &[impl AsRef<Path>], options: &ReadOptions) -> Result<Vec<Self>> {
         let parts = list_parts(paths)?;
         let longest_name = parts.iter().map(|part| part.name.len()).max().unwrap_or(0);
         let most_pieces = LIST_BYTES / (LIST_BYTES_PER_PIECE + longest_name);
@@ -67,7 +67,7 @@ impl Input {
         let mut inputs = Vec::new();
         for part in parts {
             let is_text = part.cuttable.is_some_and(|format| format != Format::Parquet);
-            for piece in cut_pieces(&[part], piece_bytes) {
+            for piece in cut_pieces(&[part.read_with(options)], piece_bytes) {
                 inputs.push(Self::of_piece(piece, is_text)?);
             }
         }

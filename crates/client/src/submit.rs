@@ -5,7 +5,7 @@ use std::{sync::Mutex, time::Duration};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rotamax_algorithm::Config;
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
-use rotamax_data::{Bounds, LeastSize, ReadOptions, locate_error};
+use rotamax_data::{Bounds, LeastSize, Piece, ReadOptions, locate_error, locate_warning};
 use rotamax_protocol::{
     Answer, Destination, JobView, Object, Peer, Pin, Question, Request, Source, Submission,
 };
@@ -41,8 +41,20 @@ pub enum Data {
 impl Data {
     /// Turns a node's complaint about a line of a piece into one about a line of the file.
     pub fn locate(&self, error: Error) -> Error {
-        let Self::Streamed(inputs) = self else { return error };
-        locate_error(&inputs.iter().map(|input| input.piece.clone()).collect::<Vec<_>>(), error)
+        locate_error(&self.pieces(), error)
+    }
+
+    /// Does the same for the error and the warnings of a job.
+    pub fn locate_in(&self, view: JobView) -> JobView {
+        let pieces = self.pieces();
+        let error = view.error.map(|error| locate_error(&pieces, error));
+        let warnings = view.warnings.into_iter().map(|it| locate_warning(&pieces, it)).collect();
+        JobView { error, warnings, ..view }
+    }
+
+    fn pieces(&self) -> Vec<Piece> {
+        let Self::Streamed(inputs) = self else { return Vec::new() };
+        inputs.iter().map(|input| input.piece.clone()).collect()
     }
 }
 
@@ -127,6 +139,15 @@ impl Client {
             true => Ok(()),
             false => self.check_size(job, LeastSize::default(), 0).await,
         }
+    }
+
+    /// Fills in the reading options that a warm start leaves open, from its parent model. Call it
+    /// before the job's files are listed, since the options decide how they are cut.
+    pub async fn inherit_options(&self, job: &mut NewJob) -> Result<()> {
+        if let Some(parent) = job.parent {
+            job.options = job.options.inheriting(self.model(parent).await?.catalogue().options());
+        }
+        Ok(())
     }
 
     async fn check_size(&self, job: &NewJob, sampled: LeastSize, upload_bytes: u64) -> Result<()> {

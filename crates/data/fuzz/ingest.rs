@@ -10,7 +10,9 @@ use rotamax_data::{Catalogue, Parser, Piece, ReadOptions, assemble, scatter};
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| drop(ingest(bytes)));
 
 fn ingest(bytes: &[u8]) -> Result<()> {
-    let options = ReadOptions { ngrams: 2, ..ReadOptions::default() };
+    // LIBSVM is refused with `ngrams`, so only some inputs get it.
+    let ngrams = bytes.first().filter(|&&first| first == b'a').map(|_| 2);
+    let options = ReadOptions { ngrams, ..ReadOptions::default() };
     let parser = Parser::from_reader(&Piece::whole("a", 0), bytes, &options)?;
     let mut parser = parser.with_longest_line(1 << 20);
     let chunk = parser.next_chunk(1 << 16)?.unwrap_or_default();

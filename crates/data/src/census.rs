@@ -4,10 +4,12 @@ use foldhash::HashMap;
 
 use crate::{
     RawRow, Summary,
+    features::NumberSamples,
     key_map::KeyMap,
     names::Names,
     sample::Sample,
     summary::{LabelKey, LabelTotal, is_unit_length, label_key, norm_bucket},
+    warnings::Suspect,
 };
 
 /// Keys are counted in batches, so that the cache misses of a large vocabulary overlap.
@@ -28,28 +30,46 @@ pub struct Census {
     names: Names,
     norms: HashMap<u32, u64>,
     sample: Sample,
+    numbers: NumberSamples,
+    index_names: Names,
+    suspects: Vec<(String, Suspect)>,
+    suspect_bytes: usize,
+    /// Scratch space for one feature's name.
+    name: String,
 }
 
 impl Census {
-    pub fn add(&mut self, row: &RawRow) {
+    /// `place` gives the row's file and line. It is seldom called.
+    pub fn add(&mut self, row: &RawRow, place: impl FnOnce() -> String) {
         if self.numeric_rows + self.text_rows == u32::MAX {
             self.earlier = std::mem::take(self).finish();
         }
         let so_far = self.labels.entry(label_key(row.label.as_bytes())).or_default();
         if so_far.rows == 0 {
             self.label_names.push(&row.label);
+            if let Some(suspect) = Suspect::of(row, place) {
+                self.suspect_bytes += row.label.len() + suspect.memory_bytes();
+                self.suspects.push((row.label.clone(), suspect));
+            }
         }
         so_far.add(LabelTotal::of_row(row.weight));
-        let Some(words) = &row.text else { return self.add_numbers(row) };
+        let Some(terms) = &row.text else { return self.add_numbers(row) };
         self.text_rows += 1;
-        for (&key, span) in row.keys.iter().zip(&words.spans) {
+        self.numbers.offer(row);
+        for (index, &key) in row.keys.iter().enumerate() {
             let rows = self.features.entry(key);
             if *rows == 0 {
                 self.named_keys.push(key);
-                self.names.push(&words.spaced[span.clone()]);
+                terms.write_name(index, &mut self.name);
+                self.names.push(&self.name);
             }
             *rows += 1;
         }
+    }
+
+    /// Records the names of a matrix's columns.
+    pub fn name_indices(&mut self, names: Names) {
+        self.index_names = names;
     }
 
     fn add_numbers(&mut self, row: &RawRow) {
@@ -75,7 +95,12 @@ impl Census {
         let labels = self.labels.len() * 128 + self.label_names.memory_bytes();
         let names = self.named_keys.len() * 8 + self.names.memory_bytes();
         let tables = labels + names + self.features.memory_bytes();
-        tables + self.sample.memory_bytes() + self.earlier.memory_bytes()
+        let samples = self.sample.memory_bytes() + self.numbers.memory_bytes();
+        tables
+            + samples
+            + self.index_names.memory_bytes()
+            + self.suspect_bytes
+            + self.earlier.memory_bytes()
     }
 
     pub fn finish(mut self) -> Summary {
@@ -93,7 +118,11 @@ impl Census {
             names: by_key.into_iter().map(|seen| self.names.get(seen)).collect(),
             norms: self.norms.into_iter().collect(),
             sample: self.sample,
+            numbers: self.numbers,
+            index_names: self.index_names,
+            suspects: self.suspects.into_iter().collect(),
         });
+        self.earlier.clear_suspects();
         self.earlier
     }
 }
@@ -107,7 +136,7 @@ mod tests {
         let row = RawRow::from_pairs("a", [(7, 1.0)]).unwrap();
         let mut census = Census { numeric_rows: u32::MAX - 1, ..Census::default() };
         *census.features.entry(7) = u32::MAX - 1;
-        (0..3).for_each(|_| census.add(&row));
+        (0..3).for_each(|_| census.add(&row, String::new));
         let summary = census.finish();
         assert_eq!((summary.rows(), summary.features), ((1 << 32) + 1, vec![(7, (1 << 32) + 1)]));
     }

@@ -9,6 +9,7 @@ use rotamax_base::{Error, Result};
 
 use crate::{
     RawRow,
+    names::Names,
     read::{RowSource, rows_file::MAGIC},
     record,
 };
@@ -25,6 +26,8 @@ pub struct CsrRows<'a> {
     /// Each row's place in `labels`. Empty if the rows have no labels.
     pub row_labels: &'a [u32],
     pub weights: Option<&'a [f32]>,
+    /// The name of each index, or nothing. The model keeps them, and is matched with another by them.
+    pub index_names: &'a [String],
 }
 
 impl<'a> CsrRows<'a> {
@@ -59,6 +62,9 @@ impl<'a> CsrRows<'a> {
         let mut out = BufWriter::new(out);
         out.write_all(MAGIC)?;
         out.write_all(&(self.rows() as u64).to_le_bytes())?;
+        let names = postcard::to_stdvec(&self.names()).expect("names can be serialized");
+        out.write_all(&(names.len() as u64).to_le_bytes())?;
+        out.write_all(&names)?;
         let (mut row, mut bytes) = (RawRow::default(), Vec::new());
         for index in 0..self.rows() {
             self.read_row(index, &mut row)?;
@@ -69,9 +75,15 @@ impl<'a> CsrRows<'a> {
         Ok(out.flush()?)
     }
 
-    /// The rows in `range`, sharing these arrays. Each can be written as a part of its own.
+    fn names(&self) -> Names {
+        self.index_names.iter().map(String::as_str).collect()
+    }
+
+    /// The rows in `range`, sharing these arrays. Each can be written as a part of its own. Only
+    /// the first keeps the names of the indices, since a data set needs them once.
     pub fn slice(&self, range: Range<usize>) -> Self {
         Self {
+            index_names: if range.start == 0 { self.index_names } else { &[] },
             row_starts: self.row_starts.get(range.start..=range.end).unwrap_or_default(),
             row_labels: self.row_labels.get(range.clone()).unwrap_or_default(),
             weights: self.weights.map(|weights| weights.get(range).unwrap_or_default()),
@@ -94,7 +106,11 @@ impl RowSource for CsrSource<'_> {
         self.range.next().map_or(Ok(false), |index| self.rows.read_row(index, row).map(|()| true))
     }
 
-    fn blame(&self, error: Error) -> Error {
-        error.at(format_args!("row {}", self.range.start - 1))
+    fn place(&self) -> String {
+        format!("row {}", self.range.start - 1)
+    }
+
+    fn take_index_names(&mut self) -> Option<Names> {
+        (self.range.start == 0).then(|| self.rows.names())
     }
 }

@@ -13,9 +13,9 @@ use rotamax_algorithm::ExampleBlock;
 use rotamax_base::{Buffer, ByteSize, Digest, Error, Result};
 
 use crate::{
-    Bounds, Catalogue, CsrRows, Parser, Piece, ReadOptions, Summary, assemble,
+    Bounds, Catalogue, CsrRows, Format, Parser, Piece, ReadOptions, Summary, assemble,
     bounds::ExcessSearch,
-    cut_pieces, data_hash, list_parts,
+    cut_pieces, data_hash, list_parts, locate_warning,
     record::Record,
     scatter,
     shelf::{Item, Shelf},
@@ -61,6 +61,7 @@ pub struct Dataset {
     hash: Digest,
     blocks: Vec<Block>,
     shelf: Shelf,
+    warnings: Vec<String>,
 }
 
 struct Block {
@@ -82,6 +83,11 @@ impl Dataset {
 
     pub fn hash(&self) -> Digest {
         self.hash
+    }
+
+    /// What looks like a mistake in the rows. Show these to the user.
+    pub fn warnings(&self) -> &[String] {
+        &self.warnings
     }
 
     /// Shared if it is in memory, and otherwise read from disk afresh.
@@ -113,7 +119,8 @@ impl Dataset {
 
 /// Reads files and folders.
 pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dataset> {
-    let parts = list_parts(paths)?;
+    options.read.validate()?;
+    let parts = Vec::from_iter(list_parts(paths)?.into_iter().map(|p| p.read_with(&options.read)));
     let job = Ingest::new(options);
     let total_bytes: u64 = parts.iter().map(|part| part.bytes).sum();
     let piece_bytes = (total_bytes / (8 * job.threads as u64)).clamp(1 << 20, 256 << 20);
@@ -124,12 +131,18 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
     }
     let names: Vec<_> = paths.iter().take(3).map(|p| p.as_ref().display().to_string()).collect();
     let place = names.join(", ") + if paths.len() > names.len() { ", ..." } else { "" };
+    let warnings = summary.warnings().into_iter().map(|it| locate_warning(&pieces, it)).collect();
     let catalogue = Catalogue::from_summary(summary, &options.read).map_err(|e| e.at(place))?;
-    job.shuffle(chunks, catalogue)
+    Ok(Dataset { warnings, ..job.shuffle(chunks, catalogue)? })
 }
 
 /// Gives the same data set as the same rows in files would.
 pub fn ingest_rows(rows: CsrRows, options: &IngestOptions) -> Result<Dataset> {
+    options.read.validate()?;
+    options.read.check_applies_to(Format::Rows)?;
+    if options.read.format != Format::Auto {
+        return Err(Error::bad_input("--format does not apply to a matrix"));
+    }
     let job = Ingest::new(options);
     let share = rows.rows().div_ceil(job.threads).max(4096);
     let open = |i: usize| Ok(Parser::new(rows.source(i * share..rows.rows().min((i + 1) * share))));
@@ -137,7 +150,11 @@ pub fn ingest_rows(rows: CsrRows, options: &IngestOptions) -> Result<Dataset> {
     if let Some((piece, row, error)) = job.first_excess(&chunks, &summary)? {
         return Err(error.at(format_args!("row {}", (piece * share) as u64 + row)));
     }
-    job.shuffle(chunks, Catalogue::from_summary(summary, &options.read)?)
+    let warnings = summary.warnings();
+    Ok(Dataset {
+        warnings,
+        ..job.shuffle(chunks, Catalogue::from_summary(summary, &options.read)?)?
+    })
 }
 
 /// Adds to an error the file and line of a piece's row, which is counted from 0.
@@ -279,7 +296,13 @@ impl<'a> Ingest<'a> {
         // Giving gigabytes back to the system is slow enough to share among the threads.
         runs.into_par_iter().for_each(drop);
         let digests: Vec<_> = blocks.iter().map(|block| block.digest).collect();
-        Ok(Dataset { hash: data_hash(catalogue.digest(), &digests), catalogue, blocks, shelf })
+        Ok(Dataset {
+            hash: data_hash(catalogue.digest(), &digests),
+            catalogue,
+            blocks,
+            shelf,
+            warnings: Vec::new(),
+        })
     }
 
     /// Starts tasks in order and none after a failure, so the error is always the earliest one.

@@ -1,12 +1,16 @@
-//! How files are to be read.
+//! The reading options: how files are read, and which features are made from their rows.
 
-use std::str::FromStr;
+use std::{fmt, str::FromStr};
 
 use rotamax_base::{Error, Result};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
-const LONGEST_NGRAM: u32 = 5;
+const LONGEST_WORD_NGRAM: u32 = 5;
+const LONGEST_CHAR_NGRAM: u32 = 8;
+const MOST_COLUMNS: usize = 2048;
+const LONGEST_COLUMN_NAME_BYTES: usize = 200;
 
+/// The layout of a data file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Format {
@@ -15,13 +19,17 @@ pub enum Format {
     Auto,
     /// `label index:value index:value ...`
     Libsvm,
-    /// `label<TAB>text`
+    /// `label<TAB>text`. If the options name columns, it is a table, as for [`Self::Csv`].
     Tsv,
     /// `__label__name text`
     Fasttext,
+    /// Apache Parquet.
     Parquet,
     /// What [`crate::CsrRows::write_to`] writes.
     Rows,
+    /// A table with a header line. The header shows whether commas, tabs or semicolons separate
+    /// the fields.
+    Csv,
 }
 
 impl FromStr for Format {
@@ -31,58 +39,330 @@ impl FromStr for Format {
         Ok(match name {
             "auto" => Self::Auto,
             "libsvm" => Self::Libsvm,
+            "csv" => Self::Csv,
             "tsv" => Self::Tsv,
             "fasttext" => Self::Fasttext,
             "parquet" => Self::Parquet,
             "rows" => Self::Rows,
             _ => {
                 return Err(Error::bad_input(format!(
-                    "`{name}` is not a format; choose auto, libsvm, tsv, fasttext or parquet"
+                    "`{name}` is not a format; choose auto, libsvm, csv, tsv, fasttext or parquet"
                 )));
             }
         })
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The lengths of the runs of characters that become features. It is written `2-4`, or just `3`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct CharNgrams {
+    shortest: u32,
+    longest: u32,
+}
+
+impl CharNgrams {
+    pub(crate) fn lengths(self) -> std::ops::RangeInclusive<usize> {
+        self.shortest as usize..=self.longest as usize
+    }
+}
+
+impl FromStr for CharNgrams {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (shortest, longest) = text.split_once('-').unwrap_or((text, text));
+        match (shortest.parse(), longest.parse()) {
+            (Ok(shortest @ 1..), Ok(longest @ ..=LONGEST_CHAR_NGRAM)) if shortest <= longest => {
+                Ok(Self { shortest, longest })
+            }
+            _ => Err(Error::bad_input(format!(
+                "char_ngrams must be a range of lengths like 2-4, within 1-{LONGEST_CHAR_NGRAM}"
+            ))),
+        }
+    }
+}
+
+impl fmt::Display for CharNgrams {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.shortest, self.longest)
+    }
+}
+
+impl TryFrom<String> for CharNgrams {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+impl From<CharNgrams> for String {
+    fn from(lengths: CharNgrams) -> Self {
+        lengths.to_string()
+    }
+}
+
+/// How to read training data. An option that was not given is `None`, empty or false, so that one
+/// which was given and cannot apply can be refused.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReadOptions {
+    /// The layout of every file.
     pub format: Format,
-    /// Text: the longest run of words that is a feature.
-    pub ngrams: u32,
-    /// Features in fewer rows than this are dropped. By default 2 for text and 1 for numbers.
+    /// The longest run of words that is a feature of a text: 1 by default, and 0 for no words.
+    pub ngrams: Option<u32>,
+    /// Runs of characters that are features of a text as well.
+    pub char_ngrams: Option<CharNgrams>,
+    /// Features in fewer rows than this are dropped. By default it is 2 for text and categories,
+    /// and 1 for numbered features.
     pub min_count: Option<u64>,
     /// Train on the first label of a row that has several, instead of refusing the row.
     pub first_label: bool,
-    /// Parquet's columns. Each defaults to the word before `_column`.
+    /// The column of a table that holds the label. By default it is `label`.
     pub label_column: Option<String>,
-    pub indices_column: Option<String>,
-    pub values_column: Option<String>,
-    pub text_column: Option<String>,
+    /// The column of a table that holds the sample weight.
     pub weight_column: Option<String>,
+    /// The columns of a table that hold text.
+    #[serde(rename = "text_column", deserialize_with = "one_or_many")]
+    pub text_columns: Vec<String>,
+    /// The columns of a table in which each distinct value is a feature.
+    #[serde(rename = "category_column", deserialize_with = "one_or_many")]
+    pub category_columns: Vec<String>,
+    /// The columns of a table that hold numbers.
+    #[serde(rename = "number_column", deserialize_with = "one_or_many")]
+    pub number_columns: Vec<String>,
+    /// The Parquet column that holds a list of feature indices. By default it is `indices`.
+    pub indices_column: Option<String>,
+    /// The Parquet column that holds a list of feature values. By default it is `values`.
+    pub values_column: Option<String>,
+    /// Match features with a warm start's parent by index, even if they seem to be renumbered.
+    pub same_indices: bool,
+    /// The columns were taken from a model and not from the user. A file without columns, such as
+    /// LIBSVM, is then read without them instead of being refused.
+    pub remembered: bool,
 }
 
-impl Default for ReadOptions {
-    fn default() -> Self {
-        Self {
-            format: Format::Auto,
-            ngrams: 1,
-            min_count: None,
-            first_label: false,
-            label_column: None,
-            indices_column: None,
-            values_column: None,
-            text_column: None,
-            weight_column: None,
-        }
+/// Lets a job file say `text_column = "title"` as well as `text_column = ["title", "notes"]`.
+fn one_or_many<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected a column's name, or a list of names")]
+    enum OneOrMany {
+        One(String),
+        Many(Vec<String>),
     }
+    if !from.is_human_readable() {
+        return Vec::deserialize(from);
+    }
+    Ok(match OneOrMany::deserialize(from)? {
+        OneOrMany::One(name) => vec![name],
+        OneOrMany::Many(names) => names,
+    })
 }
 
 impl ReadOptions {
+    /// The keys that a user may write in a job file or give to Python.
+    pub const KEYS: [&str; 13] = [
+        "format",
+        "ngrams",
+        "char_ngrams",
+        "min_count",
+        "first_label",
+        "label_column",
+        "weight_column",
+        "text_column",
+        "category_column",
+        "number_column",
+        "indices_column",
+        "values_column",
+        "same_indices",
+    ];
+
+    /// Refuses values that are out of range, and options that contradict each other.
     pub fn validate(&self) -> Result<()> {
-        if !(1..=LONGEST_NGRAM).contains(&self.ngrams) {
-            return Err(Error::bad_input(format!("ngrams must be from 1 to {LONGEST_NGRAM}")));
+        let refuse = |problem: String| Err(Error::bad_input(problem));
+        if self.ngrams > Some(LONGEST_WORD_NGRAM) {
+            return refuse(format!("ngrams must be from 1 to {LONGEST_WORD_NGRAM}"));
+        }
+        if self.ngrams == Some(0) && self.char_ngrams.is_none() {
+            return refuse("--ngrams 0 leaves text with no features; add --char-ngrams".into());
+        }
+        self.validate_column_names()?;
+        if !self.has_feature_columns() {
+            return Ok(());
+        }
+        if let Some(flag) = self.list_flag() {
+            return refuse(format!(
+                "{flag} is for a Parquet column of lists, and cannot be used with text, category \
+                 or number columns; for a column of single numbers, use --number-column"
+            ));
+        }
+        if let Some(flag) = self.text_flag().filter(|_| self.text_columns.is_empty()) {
+            return refuse(format!("{flag} applies to text, but no --text-column is named"));
+        }
+        let only_numbers = self.text_columns.is_empty() && self.category_columns.is_empty();
+        if only_numbers && self.min_count.is_some() {
+            return refuse("--min-count does not apply to number columns".into());
         }
         Ok(())
     }
+
+    fn validate_column_names(&self) -> Result<()> {
+        let refuse = |problem: String| Err(Error::bad_input(problem));
+        let mut columns = Vec::from_iter(self.named_columns());
+        if columns.len() > MOST_COLUMNS {
+            return refuse(format!("at most {MOST_COLUMNS} columns can be named"));
+        }
+        let is_bad = |name: &str| name.is_empty() || name.len() > LONGEST_COLUMN_NAME_BYTES;
+        if let Some((flag, _)) = columns.iter().find(|(_, name)| is_bad(name)) {
+            return refuse(format!(
+                "{flag} needs a name of 1 to {LONGEST_COLUMN_NAME_BYTES} bytes"
+            ));
+        }
+        let label = self.label_name();
+        if let Some((flag, _)) = columns.iter().find(|&&(f, name)| name == label && f != LABEL_FLAG)
+        {
+            return refuse(format!("`{label}` holds the label, so it cannot be a {flag} too"));
+        }
+        columns.sort_unstable();
+        match columns.windows(2).find(|pair| pair[0] == pair[1]) {
+            Some([(flag, name), _]) => refuse(format!("{flag} names `{name}` twice")),
+            _ => Ok(()),
+        }
+    }
+
+    /// These options, with what they leave open taken from the model that a warm start begins from.
+    #[must_use]
+    pub fn inheriting(&self, parent: &Self) -> Self {
+        let mut options = self.clone();
+        if !self.has_feature_columns() && self.list_flag().is_none() {
+            options.text_columns.clone_from(&parent.text_columns);
+            options.category_columns.clone_from(&parent.category_columns);
+            options.number_columns.clone_from(&parent.number_columns);
+            options.indices_column.clone_from(&parent.indices_column);
+            options.values_column.clone_from(&parent.values_column);
+        }
+        options.label_column = options.label_column.or_else(|| parent.label_column.clone());
+        options.weight_column = options.weight_column.or_else(|| parent.weight_column.clone());
+        if !options.has_feature_columns() || !options.text_columns.is_empty() {
+            options.ngrams = options.ngrams.or(parent.ngrams);
+            options.char_ngrams = options.char_ngrams.or(parent.char_ngrams);
+            options.min_count = options.min_count.or(parent.min_count);
+        } else if !options.category_columns.is_empty() {
+            options.min_count = options.min_count.or(parent.min_count);
+        }
+        options.remembered = self.column_flag().is_none() && options.column_flag().is_some();
+        options
+    }
+
+    /// The key of an option that is given here and has another value in `other`, if there is one.
+    pub fn contradiction_of(&self, other: &Self) -> Option<&'static str> {
+        let as_json = |options: &Self| serde_json::to_value(options).expect("they are plain data");
+        let (given, other, unset) = (as_json(self), as_json(other), as_json(&Self::default()));
+        Self::KEYS.into_iter().find(|key| given[key] != unset[key] && given[key] != other[key])
+    }
+
+    /// Refuses `same_indices` in a job that has no parent model to match features with.
+    pub fn check_warm_start(&self, is_warm_start: bool) -> Result<()> {
+        if self.same_indices && !is_warm_start {
+            return Err(Error::bad_input("--same-indices applies only with --warm-start"));
+        }
+        Ok(())
+    }
+
+    /// The options as a model keeps them, to read later files with.
+    pub(crate) fn for_model(&self, is_text: bool) -> Self {
+        // The format was that of the training files. Later files may have another.
+        let mut options = Self { format: Format::Auto, remembered: true, ..self.clone() };
+        if is_text && self.column_flag().is_some() && !self.has_feature_columns() {
+            options.text_columns.push(DEFAULT_TEXT_COLUMN.to_owned());
+        }
+        options
+    }
+
+    /// The format to read a file in, given the one that its name and first bytes suggest.
+    pub(crate) fn format_of(&self, name: &str, seen: Format) -> Format {
+        let names_a_table = self.has_feature_columns() || self.given_column_flag().is_some();
+        let has_tsv_name = crate::read::sniff::extension(name) == "tsv";
+        match (self.format, seen) {
+            (Format::Tsv, _) | (Format::Auto, Format::Auto | Format::Tsv) if names_a_table => {
+                Format::Csv
+            }
+            // A column of times like 12:30 makes a table look like LIBSVM.
+            (Format::Auto, Format::Libsvm) if names_a_table && has_tsv_name => Format::Csv,
+            (Format::Auto, seen) => seen,
+            (chosen, _) => chosen,
+        }
+    }
+
+    /// Refuses the options that have no meaning for data in this format.
+    pub(crate) fn check_applies_to(&self, format: Format) -> Result<()> {
+        let (data, has_columns, has_label_lists) = match format {
+            Format::Auto | Format::Libsvm => ("LIBSVM", false, true),
+            Format::Fasttext => ("fastText's format", false, true),
+            Format::Tsv => ("tab-separated text", false, false),
+            Format::Rows => ("a matrix", false, false),
+            Format::Csv => ("a table", true, false),
+            Format::Parquet => ("Parquet", true, false),
+        };
+        let misplaced = [
+            self.given_column_flag().filter(|_| !has_columns),
+            self.list_flag().filter(|_| format == Format::Csv && !self.remembered),
+            self.text_flag()
+                .filter(|_| matches!(format, Format::Auto | Format::Libsvm | Format::Rows)),
+            (self.first_label && !has_label_lists && !self.remembered).then_some("--first-label"),
+        ];
+        match misplaced.into_iter().flatten().next() {
+            Some(flag) => Err(Error::bad_input(format!("{flag} does not apply to {data}"))),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether any text, category or number column is named.
+    pub(crate) fn has_feature_columns(&self) -> bool {
+        [&self.text_columns, &self.category_columns, &self.number_columns]
+            .iter()
+            .any(|names| !names.is_empty())
+    }
+
+    pub(crate) fn label_name(&self) -> &str {
+        self.label_column.as_deref().unwrap_or("label")
+    }
+
+    /// The flag of an option that applies only to text, if one is given.
+    pub(crate) fn text_flag(&self) -> Option<&'static str> {
+        self.ngrams.map(|_| "--ngrams").or(self.char_ngrams.map(|_| "--char-ngrams"))
+    }
+
+    /// The flag of an option that applies only to Parquet's lists, if one is given.
+    pub(crate) fn list_flag(&self) -> Option<&'static str> {
+        let indices = self.indices_column.as_ref().map(|_| "--indices-column");
+        indices.or(self.values_column.as_ref().map(|_| "--values-column"))
+    }
+
+    fn column_flag(&self) -> Option<&'static str> {
+        self.named_columns().next().map(|(flag, _)| flag)
+    }
+
+    fn given_column_flag(&self) -> Option<&'static str> {
+        self.column_flag().filter(|_| !self.remembered)
+    }
+
+    /// Every column that is named, with the flag that names it.
+    fn named_columns(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        let by_flag = [
+            (LABEL_FLAG, self.label_column.as_slice()),
+            ("--text-column", &self.text_columns[..]),
+            ("--category-column", &self.category_columns[..]),
+            ("--number-column", &self.number_columns[..]),
+            ("--weight-column", self.weight_column.as_slice()),
+            ("--indices-column", self.indices_column.as_slice()),
+            ("--values-column", self.values_column.as_slice()),
+        ];
+        by_flag.into_iter().flat_map(|(flag, names)| names.iter().map(move |name| (flag, &**name)))
+    }
 }
+
+const LABEL_FLAG: &str = "--label-column";
+/// The column that is read as text if no text, category or number column is named.
+pub(crate) const DEFAULT_TEXT_COLUMN: &str = "text";

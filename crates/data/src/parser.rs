@@ -72,12 +72,15 @@ impl<'a> Parser<'a> {
 
     /// The next rows: at least one, and no more once they reach `max_bytes`.
     pub fn next_chunk(&mut self, max_bytes: usize) -> Result<Option<Chunk>> {
+        if let Some(names) = self.source.take_index_names() {
+            self.census.name_indices(names);
+        }
         let (mut chunk, row) = (Chunk::default(), &mut self.row);
         while (chunk.rows == 0 || chunk.bytes.len() < max_bytes) && self.source.next_row(row)? {
             if row.label.is_empty() {
                 return Err(self.source.blame(Error::bad_input("the row has no label")));
             }
-            self.census.add(row);
+            self.census.add(row, || self.source.place());
             record::write(
                 &mut chunk.bytes,
                 row.label.as_bytes(),

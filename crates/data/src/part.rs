@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{Format, read::sniff, s3, store};
+use crate::{Format, ReadOptions, read::sniff, s3, store};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
@@ -16,6 +16,23 @@ pub struct Part {
     pub bytes: u64,
     /// The format that its start suggests, if it can be cut: plain lines, or Parquet.
     pub cuttable: Option<Format>,
+}
+
+impl Part {
+    /// The part as it must be cut to be read with these options. Only the options can say that a
+    /// file of lines is a table, whose pieces each need the header.
+    #[must_use]
+    pub fn read_with(self, options: &ReadOptions) -> Self {
+        let cuttable =
+            self.cuttable.map(|seen| match (seen, options.format_of(&self.name, seen)) {
+                (Format::Parquet, _) => seen,
+                (Format::Csv, chosen) | (_, chosen @ Format::Csv) if chosen != Format::Parquet => {
+                    chosen
+                }
+                _ => seen,
+            });
+        Self { cuttable, ..self }
+    }
 }
 
 /// The files at or under `paths`, in the order of [`compare_names`], which numbers the rows.

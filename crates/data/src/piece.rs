@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Format, Part,
-    read::parquet,
+    read::{parquet, table},
     store::{self, Stream},
 };
 
@@ -49,12 +49,15 @@ impl Piece {
         Self { name: name.to_owned(), range: None, bytes, format: Format::Auto }
     }
 
-    /// The bytes that [`crate::Parser::from_reader`] needs: whole lines, row groups with their
-    /// footer, or the whole part as it is stored.
+    /// The bytes that [`crate::Parser::from_reader`] needs: whole lines, a table's records with
+    /// its header, row groups with their footer, or the whole part as it is stored.
     pub fn open(&self) -> Result<Box<dyn Read + Send>> {
         let Some((start, end)) = self.range else { return store::open(&self.name, 0) };
         if self.format == Format::Parquet {
             return parquet::extract(&self.name, start..end);
+        }
+        if self.format == Format::Csv {
+            return table::open_range(&self.name, start..end);
         }
         // A line starts at `start` only if the byte before it ends one.
         let mut position = start.saturating_sub(1);
@@ -85,7 +88,11 @@ impl Piece {
 
     /// Lines are counted only once there is an error to explain, so it costs good data nothing.
     fn lines_before(&self) -> Option<u64> {
-        let head = store::open(&self.name, 0).ok()?.take(self.start() - 1);
+        let start = match self.format {
+            Format::Csv => table::record_start(&self.name, self.start()).ok()?,
+            _ => self.start(),
+        };
+        let head = store::open(&self.name, 0).ok()?.take(start - 1);
         let mut head = BufReader::with_capacity(256 << 10, head);
         let mut lines = 1;
         loop {
@@ -110,6 +117,11 @@ pub fn locate_error(pieces: &[Piece], error: Error) -> Error {
         Some(Error::new(error.kind, format!("{before}{}:{line}:{rest}", piece.name)))
     });
     located.unwrap_or(error)
+}
+
+/// Does for one of [`crate::Summary::warnings`] what [`locate_error`] does for an error.
+pub fn locate_warning(pieces: &[Piece], warning: String) -> String {
+    locate_error(pieces, Error::bad_input(warning)).message
 }
 
 /// Gives `left` bytes, and then the rest of the line that they end in.

@@ -1,8 +1,8 @@
 //! One row, as a file has it and as a model sees it.
 
-use std::ops::Range;
-
 use rotamax_base::{Error, Result};
+
+use crate::features::Terms;
 
 /// Weights are totalled in fixed point, which needs a bound.
 const LARGEST_WEIGHT: f32 = 1e12;
@@ -14,20 +14,15 @@ pub struct RawRow {
     /// Empty if the row has none.
     pub label: String,
     pub weight: f32,
-    /// Ascending. A key is the feature's index in the file or, for text, the hash of its words.
+    /// Ascending. A key is the feature's index in the file or, for text and tables, a hash of the
+    /// feature's name.
     pub keys: Vec<u64>,
-    /// Finite, and never zero. For text, how often the feature occurs.
+    /// Finite. For text it is how often the feature occurs. Only a number column's can be zero.
     pub values: Vec<f32>,
-    pub(crate) text: Option<Words>,
-}
-
-/// The names of a text row's features.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Words {
-    /// Lower-case words with one space after each, so that every n-gram is a substring.
-    pub spaced: String,
-    /// Where each key's name is in `spaced`.
-    pub spans: Vec<Range<usize>>,
+    /// The names of the features, if the row was made from text or from a table.
+    pub(crate) text: Option<Terms>,
+    /// The row is a file's first line, and reads like the names of columns.
+    pub(crate) may_be_header: bool,
 }
 
 /// A row in a catalogue's numbers, without the features that the catalogue does not know.
@@ -44,11 +39,13 @@ impl RawRow {
     /// A row of (index, value) pairs in any order. `label` may be empty.
     pub fn from_pairs(label: &str, pairs: impl IntoIterator<Item = (u64, f32)>) -> Result<Self> {
         let (keys, values) = pairs.into_iter().unzip();
-        let mut row = Self { label: label.to_owned(), weight: 1.0, keys, values, text: None };
+        let mut row =
+            Self { label: label.to_owned(), weight: 1.0, keys, values, ..Self::default() };
         row.tidy()?;
         Ok(row)
     }
 
+    /// Whether the row was made from text or from a table, and not from numbered features.
     pub fn is_text(&self) -> bool {
         self.text.is_some()
     }
@@ -56,6 +53,7 @@ impl RawRow {
     pub(crate) fn clear(&mut self) {
         self.label.clear();
         self.weight = 1.0;
+        self.may_be_header = false;
         self.keys.clear();
         self.values.clear();
     }
@@ -71,6 +69,9 @@ impl RawRow {
         self.weight = self.weight.abs();
         if self.label.len() > LONGEST_LABEL_BYTES {
             return Err(Error::bad_input(format!("the label is over {LONGEST_LABEL_BYTES} bytes")));
+        }
+        if self.is_text() {
+            return Ok(());
         }
         // Folds without an early exit, so that the usual, tidy row is checked in SIMD.
         let ascending = self.keys.windows(2).fold(true, |so_far, k| so_far & (k[0] < k[1]));

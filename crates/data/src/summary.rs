@@ -5,7 +5,7 @@ use std::{cmp::Ordering, collections::BTreeMap};
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{names::Names, sample::Sample};
+use crate::{features::NumberSamples, names::Names, sample::Sample, warnings::Suspect};
 
 /// Sample weights are added in units of 2^-48.
 const WEIGHT_ONE: f64 = (1_u64 << 48) as f64;
@@ -54,6 +54,11 @@ pub struct Summary {
     pub(crate) norms: BTreeMap<u32, u64>,
     /// Of the numeric rows that are neither empty nor of unit length.
     pub(crate) sample: Sample,
+    pub(crate) numbers: NumberSamples,
+    /// The name of each index, if the rows came from a matrix whose columns have names.
+    pub(crate) index_names: Names,
+    /// By label, for labels that only one row has.
+    pub(crate) suspects: BTreeMap<String, Suspect>,
 }
 
 impl Summary {
@@ -81,6 +86,17 @@ impl Summary {
             *total = total.saturating_add(rows);
         }
         self.sample.merge(other.sample);
+        self.numbers.merge(other.numbers);
+        if other.index_names > self.index_names {
+            self.index_names = other.index_names;
+        }
+        self.suspects.extend(other.suspects);
+        self.clear_suspects();
+    }
+
+    /// Forgets the suspect rows whose label has turned out to have other rows.
+    pub(crate) fn clear_suspects(&mut self) {
+        self.suspects.retain(|label, _| self.labels.get(label).is_some_and(|it| it.rows == 1));
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -100,7 +116,9 @@ impl Summary {
     pub fn memory_bytes(&self) -> usize {
         let labels: usize = self.labels.keys().map(|label| label.len() + 96).sum();
         let tables = labels + self.features.len() * 16 + self.norms.len() * 24;
-        tables + self.names.memory_bytes() + self.sample.memory_bytes()
+        let names = self.names.memory_bytes() + self.index_names.memory_bytes();
+        let suspects: usize = self.suspects.values().map(Suspect::memory_bytes).sum();
+        tables + names + suspects + self.sample.memory_bytes() + self.numbers.memory_bytes()
     }
 
     /// The median squared norm of the rows that are not empty, to within 0.4%.

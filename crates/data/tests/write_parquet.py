@@ -2,9 +2,11 @@
 
 import random
 import sys
+from decimal import Decimal
 from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.csv
 import pyarrow.parquet as pq
 
 out = Path(sys.argv[1])
@@ -58,6 +60,20 @@ write("text", {"label": labels, "text": [text or None for text in texts]}, row_g
 write("renamed", {"category": labels, "title": texts, "indices": indices})
 write("tiny", {k: v[:9] for k, v in sparse.items()}, compression="none", store_schema=False)
 write("checked", sparse, compression="none", write_page_checksum=True)
+
+cents = [draw.choice([None, draw.randrange(-500, 90000)]) for _ in range(ROWS)]
+listings = {
+    "category": labels,
+    "title": [text.replace(" ", ',\n"', 1) or None for text in texts],
+    "brand": [draw.choice([None, 1.0, 2.0, 30.0]) for _ in range(ROWS)],
+    "price": [amount and amount / 100 for amount in cents],
+    # The weight of the product, which must not be taken for a sample weight.
+    "weight": weights,
+}
+pyarrow.csv.write_csv(pa.table(listings), out / "listings.csv")
+write("listings", listings, row_group_size=700)
+prices = pa.array([amount and Decimal(amount) / 100 for amount in cents], pa.decimal128(9, 2))
+write("listings-decimal", {**listings, "price": prices})
 
 for name, column, wrong in [
     ("label", "label", None),

@@ -25,15 +25,10 @@ pub struct Inheritance {
 impl Inheritance {
     pub fn new(child: &Catalogue, parent: &Catalogue, parent_layout: &Layout) -> Result<Self> {
         let parent_classes: Vec<_> = child.labels().iter().map(|l| parent.class_of(l)).collect();
-        let features = (0..).zip(parent.feature_keys());
-        let shared_features: Vec<_> =
-            features.filter_map(|(old, &key)| Some((old, child.feature_of(key)?))).collect();
         if parent_classes.iter().all(Option::is_none) {
             return Err(Error::bad_input("the parent model has none of the data's labels"));
         }
-        if child.is_text() != parent.is_text() || shared_features.is_empty() {
-            return Err(Error::bad_input("the parent model has none of the data's features"));
-        }
+        let shared_features = child.shared_features(parent)?;
         Ok(Self { parent_block_width: parent_layout.block_width, parent_classes, shared_features })
     }
 

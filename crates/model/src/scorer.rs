@@ -47,6 +47,11 @@ impl<'a> Batches<'a> {
         })
     }
 
+    /// Reads rows whose feature indices are those of another model.
+    pub fn numbered_for(self, other: &Catalogue) -> Result<Self> {
+        Ok(Self { reader: self.reader.numbered_for(other)?, ..self })
+    }
+
     /// Makes a row without a label an error.
     #[must_use]
     pub fn labelled(self) -> Self {

@@ -127,6 +127,8 @@ pub struct JobView {
     pub waiting_for: Option<String>,
     /// Why it failed. A refusal has the kind `NoRoom`.
     pub error: Option<Error>,
+    /// What looks like a mistake in its data.
+    pub warnings: Vec<String>,
     pub shape: Option<Shape>,
     pub planned_epochs: u32,
     pub committed_epoch: u32,

@@ -73,6 +73,9 @@ pub struct Progress {
     /// The crashes that its work has caused: each node, and the incarnation that reported the crash.
     #[serde(default)]
     pub crashes: Vec<(NodeName, u64)>,
+    /// What looks like a mistake in the data. It is saved when the job is admitted.
+    #[serde(default)]
+    pub warnings: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

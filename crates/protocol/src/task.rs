@@ -187,7 +187,8 @@ pub enum Outcome {
     Sampled(LeastSize),
     Parsed(Parsed),
     Combined(Table),
-    Catalogued(Catalogued),
+    /// With the warnings about the data.
+    Catalogued(Catalogued, Vec<String>),
     /// No catalogue was made, because the data passes a declared bound.
     PassedBounds,
     /// The first piece with which it does, and the summary of those before.

@@ -10,7 +10,7 @@ use std::{
 use pyo3::prelude::*;
 use rotamax_base::{Error, Result};
 use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
-use rotamax_data::{CsrRows, RawRow};
+use rotamax_data::{CsrRows, RawRow, ReadOptions};
 use rotamax_protocol::{JobId, JobState, JobView};
 use rotamax_train::Source;
 use serde::{Deserialize, Serialize};
@@ -71,14 +71,16 @@ impl Cluster {
                 from_json(submission)?;
             let parent = parent.map(|job| ModelName { job, epoch: None });
             let job = NewJob::new(&user, config);
-            let job = NewJob { name, options, rings, replicas, keep_epochs, parent, ..job };
-            let (data, _parts) = prepare(source, shared)?;
+            let mut job = NewJob { name, options, rings, replicas, keep_epochs, parent, ..job };
+            let cluster = self.0.get()?;
+            cluster.run(cluster.inherit_options(&mut job))?;
+            let (data, _parts) = prepare(source, shared, &job.options)?;
             let job = self.send(task, &job, &data)?;
             let admitted = self.follow(task, job, Until::Admitted);
             if task.carry_on().is_err() {
                 self.abandon(job);
             }
-            admitted.map(|view| to_json(&view)).map_err(|error| data.locate(error))
+            admitted.map(|view| to_json(&data.locate_in(view))).map_err(|error| data.locate(error))
         })
     }
 
@@ -183,18 +185,18 @@ fn stage(view: &JobView) -> String {
 }
 
 /// The folder, if there is one, holds the parts of a matrix until they have been sent.
-fn prepare(source: Source, shared: bool) -> Result<(Data, Option<TempDir>)> {
+fn prepare(source: Source, shared: bool, options: &ReadOptions) -> Result<(Data, Option<TempDir>)> {
     match (source, shared) {
         (Source::Files(paths), true) => {
             let paths = paths.iter().map(|path| path.to_string_lossy().into_owned()).collect();
             Ok((Data::InPlace(rotamax_protocol::Source::Shared(paths)), None))
         }
-        (Source::Files(paths), false) => Ok((Data::Streamed(Input::list(paths)?), None)),
+        (Source::Files(paths), false) => Ok((Data::Streamed(Input::list(paths, options)?), None)),
         (Source::Rows(_), true) => Err(Error::bad_input("only files can be shared, not a matrix")),
         (Source::Rows(rows), false) => {
             let folder = TempDir::with_prefix("rotamax-")?;
             write_parts(rows, folder.path())?;
-            Ok((Data::Streamed(Input::list(&[folder.path()])?), Some(folder)))
+            Ok((Data::Streamed(Input::list(&[folder.path()], options)?), Some(folder)))
         }
     }
 }

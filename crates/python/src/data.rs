@@ -1,11 +1,13 @@
 //! Rows as Python hands them over. Arrays are read where they lie.
 
-use std::path::PathBuf;
+use std::{fs::File, path::PathBuf};
 
 use numpy::PyReadonlyArray1;
 use pyo3::prelude::*;
 use rotamax_data::CsrRows;
 use rotamax_train::Source;
+
+use crate::exception;
 
 /// `rotamax._data.Matrix`.
 #[derive(FromPyObject)]
@@ -16,6 +18,7 @@ pub struct Matrix<'py> {
     labels: Vec<String>,
     row_labels: PyReadonlyArray1<'py, u32>,
     weights: Option<PyReadonlyArray1<'py, f32>>,
+    index_names: Vec<String>,
 }
 
 impl Matrix<'_> {
@@ -27,8 +30,16 @@ impl Matrix<'_> {
             labels: &self.labels,
             row_labels: self.row_labels.as_slice()?,
             weights: self.weights.as_ref().map(|weights| weights.as_slice()).transpose()?,
+            index_names: &self.index_names,
         })
     }
+}
+
+/// Writes a matrix as a file that `evaluate` and `compare` can read.
+#[pyfunction]
+pub fn write_matrix(py: Python, matrix: Matrix, path: PathBuf) -> PyResult<()> {
+    let rows = matrix.rows()?;
+    py.detach(|| rows.write_to(File::create(path)?)).map_err(exception)
 }
 
 #[derive(FromPyObject)]

@@ -18,6 +18,7 @@ use serde::{Serialize, de::DeserializeOwned};
 fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_function(wrap_pyfunction!(train::train, module)?)?;
+    module.add_function(wrap_pyfunction!(data::write_matrix, module)?)?;
     module.add_function(wrap_pyfunction!(size_bytes, module)?)?;
     module.add_class::<cluster::Cluster>()?;
     module.add_class::<model::Model>()

@@ -34,13 +34,14 @@ pub struct Model(pub Home);
 #[derive(FromPyObject)]
 enum Rows<'py> {
     Matrix(Matrix<'py>),
-    Texts(Vec<String>),
+    /// One JSON object for each row.
+    Objects(Vec<String>),
 }
 
 #[derive(Clone, Copy)]
 enum RowsRef<'a> {
     Matrix(CsrRows<'a>),
-    Texts(&'a [String]),
+    Objects(&'a [String]),
 }
 
 type Array<'py, T> = Bound<'py, PyArray1<T>>;
@@ -65,6 +66,26 @@ impl Model {
 
     fn labels(&self) -> &[String] {
         self.catalogue().labels()
+    }
+
+    /// The options that the training data was read with, as JSON.
+    fn read_options(&self) -> String {
+        to_json(self.catalogue().options())
+    }
+
+    /// The columns that features are made from. There are none for numbered features.
+    fn input_columns(&self) -> Vec<&str> {
+        self.catalogue().input_columns().collect()
+    }
+
+    /// The names of the columns of the matrix that it was trained on, if they had any.
+    fn index_names(&self) -> Vec<&str> {
+        self.catalogue().index_names().collect()
+    }
+
+    fn feature_names(&self) -> Vec<String> {
+        let catalogue = self.catalogue();
+        (0..catalogue.shape().features).map(|feature| catalogue.feature_name(feature)).collect()
     }
 
     /// Each row's `top` best classes and their probabilities, row after row.
@@ -116,16 +137,18 @@ impl Model {
         Ok(all)
     }
 
-    /// Fills `table`, which has a row for each index in the data and a column for each class.
+    /// Fills `table`, which has a column for each class, and a row for each index in the data or,
+    /// for text and tables, for each feature.
     fn weights(&self, py: Python, mut table: PyReadwriteArray2<f32>) -> PyResult<()> {
         let (table, classes) = (table.as_slice_mut()?, self.labels().len());
-        let keys = self.catalogue().feature_keys();
+        let (keys, is_text) = (self.catalogue().feature_keys(), self.catalogue().is_text());
         Task::run(py, 0, None, |_| {
             self.local()?.each_group(|shards| {
                 for (shard, (feature, row)) in
                     shards.iter().flat_map(|s| s.rows().map(move |r| (s, r)))
                 {
-                    let start = keys[feature as usize] as usize * classes;
+                    let place = if is_text { feature.into() } else { keys[feature as usize] };
+                    let start = place as usize * classes;
                     table[start + shard.classes().start as usize..][..row.len()]
                         .copy_from_slice(row);
                 }
@@ -237,7 +260,7 @@ impl Rows<'_> {
     fn view(&self) -> PyResult<RowsRef<'_>> {
         match self {
             Self::Matrix(matrix) => matrix.rows().map(RowsRef::Matrix),
-            Self::Texts(texts) => Ok(RowsRef::Texts(texts)),
+            Self::Objects(objects) => Ok(RowsRef::Objects(objects)),
         }
     }
 }
@@ -246,25 +269,31 @@ impl RowsRef<'_> {
     fn len(self) -> usize {
         match self {
             Self::Matrix(matrix) => matrix.rows(),
-            Self::Texts(texts) => texts.len(),
+            Self::Objects(objects) => objects.len(),
         }
     }
 
     fn mean_nonzeros(self) -> usize {
         let total = match self {
             Self::Matrix(matrix) => matrix.indices.len(),
-            Self::Texts(texts) => texts.iter().map(|text| text.len() / 4).sum(),
+            Self::Objects(objects) => objects.iter().map(|json| json.len() / 4).sum(),
         };
         total / self.len().max(1)
     }
 
     fn query(self, index: usize, catalogue: &Catalogue) -> Result<Query> {
-        let mut row = RawRow::default();
-        match self {
-            Self::Matrix(matrix) => matrix.read_row(index, &mut row)?,
-            Self::Texts(texts) => row = catalogue.text_row("", &texts[index]),
-        }
-        catalogue.encode(&row).map(Query::from)
+        let row = match self {
+            Self::Matrix(matrix) => {
+                let mut row = RawRow::default();
+                matrix.read_row(index, &mut row)?;
+                catalogue.encode(&row)?
+            }
+            Self::Objects(objects) => serde_json::from_str(&objects[index])
+                .map_err(Error::bad_input)
+                .and_then(|object| catalogue.encode_json(&object))
+                .map_err(|error| error.at(format_args!("row {index}")))?,
+        };
+        Ok(row.into())
     }
 }
 

@@ -4,7 +4,7 @@ use std::{num::NonZero, path::PathBuf, sync::OnceLock};
 
 use pyo3::prelude::*;
 use rotamax_algorithm::Config;
-use rotamax_base::Result;
+use rotamax_base::{Error, Result};
 use rotamax_data::ReadOptions;
 use rotamax_train::{Event, Machine, Options};
 use serde::Deserialize;
@@ -14,11 +14,16 @@ use crate::{data::TrainingData, from_json, task::Task, to_json};
 
 /// Python gives a job's keys and the read options in one set of keywords.
 pub fn parse_options(json: &str) -> Result<(Config, ReadOptions)> {
-    let read_keys: Map<_, _> = from_json(&to_json(&ReadOptions::default()))?;
     let (read, config): (Map<_, _>, Map<_, _>) = from_json::<Map<String, Value>>(json)?
         .into_iter()
-        .partition(|(key, _)| read_keys.contains_key(key));
-    Ok((from_json(&to_json(&config))?, from_json(&to_json(&read))?))
+        .partition(|(key, _)| ReadOptions::KEYS.contains(&key.as_str()));
+    let config = from_json(&to_json(&config)).map_err(|error| match &error.message {
+        unknown if unknown.starts_with("unknown field") => {
+            Error::bad_input(format!("{unknown}, `{}`", ReadOptions::KEYS.join("`, `")))
+        }
+        _ => error,
+    })?;
+    Ok((config, from_json(&to_json(&read))?))
 }
 
 #[derive(Deserialize)]
@@ -29,6 +34,7 @@ struct Place {
     memory: Option<String>,
 }
 
+/// Returns the warnings about the data.
 #[pyfunction]
 pub fn train(
     py: Python,
@@ -36,7 +42,7 @@ pub fn train(
     options: &str,
     place: &str,
     on_progress: Option<Py<PyAny>>,
-) -> PyResult<()> {
+) -> PyResult<Vec<String>> {
     let source = data.source()?;
     Task::run(py, 1, on_progress.as_ref(), |task| {
         let (config, read) = parse_options(options)?;
@@ -49,7 +55,7 @@ pub fn train(
             show(task, event, &epochs);
             task.carry_on()
         };
-        rotamax_train::train(source, &config, &options, &progress).map(drop)
+        rotamax_train::train(source, &config, &options, &progress).map(|report| report.warnings)
     })
 }
 

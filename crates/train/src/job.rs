@@ -66,10 +66,14 @@ pub fn train(
     let parent_fingerprint = parent.as_ref().map(|folder| folder.manifest().provenance.fingerprint);
     let config = Config { parent: parent_fingerprint, ..config.clone() };
     let scratch = scratch_folder(options)?;
+    options.read.check_warm_start(parent.is_some())?;
+    let inherited = parent.as_ref().map(|it| options.read.inheriting(it.catalogue().options()));
+    let read = inherited.as_ref().unwrap_or(&options.read);
 
     options.machine.thread_pool()?.install(|| {
         let started = Instant::now();
-        let data = source.ingest(&options.read, options.bounds, &budget, &scratch, progress)?;
+        let data = source.ingest(read, options.bounds, &budget, &scratch, progress)?;
+        data.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
         let ingest_seconds = started.elapsed().as_secs_f64();
         let parent = parent.map(|folder| Parent::new(folder, data.catalogue())).transpose()?;
         let schedule = Schedule::new(&config, data.catalogue().stats())?
@@ -170,6 +174,7 @@ impl Job<'_> {
             c: self.schedule.c(),
             resumed_epoch,
             ingest_seconds,
+            warnings: self.data.warnings().to_vec(),
             epochs,
         }
     }

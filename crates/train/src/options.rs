@@ -123,5 +123,7 @@ pub struct Report {
     /// The epochs up to this one were run by an earlier, interrupted call.
     pub resumed_epoch: u32,
     pub ingest_seconds: f64,
+    /// What looks like a mistake in the data.
+    pub warnings: Vec<String>,
     pub epochs: Vec<EpochReport>,
 }

@@ -163,11 +163,13 @@ impl Step {
                 return Ok(None);
             }
             self.lease.grow_to(4 * summary.memory_bytes() as u64)?;
+            let warnings = summary.warnings();
             let catalogue = Catalogue::from_summary(summary, &options)?;
             let stats = postcard::to_stdvec(catalogue.stats()).expect("stats are plain data");
-            Ok(Some((self, catalogue.to_bytes(), stats, catalogue.digest(), catalogue)))
+            Ok(Some((self, catalogue.to_bytes(), stats, catalogue.digest(), catalogue, warnings)))
         };
-        let Some((step, bytes, stats, digest, catalogue)) = node.runtime.blocking(make).await?
+        let Some((step, bytes, stats, digest, catalogue, warnings)) =
+            node.runtime.blocking(make).await?
         else {
             return Ok(Outcome::PassedBounds);
         };
@@ -176,12 +178,10 @@ impl Step {
             node.save(Arc::new(stats), to, step.ticket)
         )?;
         let table = Table { object, memory_bytes: catalogue.memory_bytes() as u64 };
-        Ok(Outcome::Catalogued(Catalogued {
-            catalogue: table,
-            digest,
-            stats,
-            shape: catalogue.shape(),
-        }))
+        Ok(Outcome::Catalogued(
+            Catalogued { catalogue: table, digest, stats, shape: catalogue.shape() },
+            warnings,
+        ))
     }
 
     async fn read_catalogue(&mut self, from: &Located) -> Result<Catalogue, Failure> {

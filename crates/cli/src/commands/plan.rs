@@ -96,7 +96,7 @@ struct Report {
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
-    let config = args.job.config()?;
+    let config = args.job.config()?.0;
     if !(args.nnz >= 0.0 && args.nnz <= args.features.into()) {
         return Err(Error::bad_input("--nnz must be from 0 to the number of features"));
     }

@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 use indicatif::ProgressBar;
 use rotamax_base::{Error, Result};
 use rotamax_client::{Data, Input, ModelName, NewJob, Until, outcome};
-use rotamax_protocol::{JobId, JobView, Source};
+use rotamax_protocol::{JobId, Source};
 
 use crate::{
     Global,
@@ -72,26 +72,29 @@ pub struct RoomArgs {
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
-    let config = args.job.config()?;
+    let (config, read) = args.job.config()?;
     let cluster = global.connect()?;
     let source = args.source()?;
-    let job = NewJob {
+    let mut job = NewJob {
         key: args.key.map(|key| NewJob::key_of(&args.user, &key)),
         name: args.name,
         parent: args.warm_start,
-        options: args.read.into(),
+        options: args.read.over(read)?,
         bounds: args.bounds.into(),
         rings: args.room.rings,
         replicas: args.room.replicas,
         keep_epochs: args.room.keep_epochs,
         ..NewJob::new(&args.user, config)
     };
+    if args.data_of.is_none() {
+        cluster.run(cluster.inherit_options(&mut job))?;
+    }
     let data = match source {
         Some(source) => Data::InPlace(source),
         None => {
             // Listing reads the start of every file, and all of a pipe.
             cluster.run(cluster.check_bounds(&job))?;
-            Data::Streamed(Input::list(&args.data)?)
+            Data::Streamed(Input::list(&args.data, &job.options)?)
         }
     };
     let bar = upload_bar(&data);
@@ -100,7 +103,8 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
 
     let until = if args.wait { Until::Ended } else { Until::Admitted };
     let view = follow(&cluster, submitted?.job, until)?;
-    let view = JobView { error: view.error.map(|error| data.locate(error)), ..view };
+    let view = data.locate_in(view);
+    view.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
     if global.json || outcome(&view).is_ok() {
         global.report_job(&view)?;
     }

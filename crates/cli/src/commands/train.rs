@@ -55,9 +55,9 @@ struct Done {
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
-    let config = args.job.config()?;
+    let (config, read) = args.job.config()?;
     let options = Options {
-        read: args.read.into(),
+        read: args.read.over(read)?,
         bounds: args.bounds.into(),
         machine: args.machine.into(),
         out: args.out,

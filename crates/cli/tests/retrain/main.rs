@@ -9,5 +9,6 @@ mod operations;
 mod queries;
 mod room;
 mod sources;
+mod tables;
 mod training;
 mod watching;

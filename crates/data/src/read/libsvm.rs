@@ -26,9 +26,7 @@ impl Decoder for Libsvm<'_> {
             if line.is_empty() || line[0] == b'#' || (is_first && is_size_header(line)) {
                 continue;
             }
-            let label = label_at_start(line);
-            read_label(label, self.first_label, &mut row.label)?;
-            read_pairs(line, if label.is_empty() { 0 } else { label.len() + 1 }, row)?;
+            read_line(line, self.first_label, row)?;
             return Ok(true);
         }
     }
@@ -36,6 +34,23 @@ impl Decoder for Libsvm<'_> {
     fn position(&self) -> Position {
         Position::LineOfPiece(self.lines.number())
     }
+}
+
+/// Fills an empty row from a line that has no white space at its ends.
+#[inline]
+pub fn read_line(line: &[u8], first_label: bool, row: &mut RawRow) -> Result<()> {
+    let label = label_at_start(line);
+    read_label(label, first_label, &mut row.label)?;
+    read_pairs(line, if label.is_empty() { 0 } else { label.len() + 1 }, row)?;
+    // A line of CSV has no spaces, so all of it reads as a label.
+    if row.keys.is_empty() && row.label.contains([',', ';']) {
+        return Err(Error::bad_input(format!(
+            "{} looks like a line of CSV, not LIBSVM; to read a table, name its columns with \
+             --label-column and the like",
+            excerpt(line)
+        )));
+    }
+    Ok(())
 }
 
 /// The Extreme Classification Repository's files start with their rows, features and labels.
@@ -57,7 +72,8 @@ fn word_at(line: &[u8], at: usize) -> &[u8] {
     &rest[..rest.iter().position(u8::is_ascii_whitespace).unwrap_or(rest.len())]
 }
 
-/// Empty if the line starts with a pair. LSHTC's files put spaces in a list of labels: `4, 17`.
+/// Empty if the line starts with a pair, even a broken one, which is then refused as a pair.
+/// LSHTC's files put spaces in a list of labels: `4, 17`.
 fn label_at_start(line: &[u8]) -> &[u8] {
     let first = word_at(line, 0);
     if first.ends_with(b",") {
@@ -68,7 +84,11 @@ fn label_at_start(line: &[u8]) -> &[u8] {
             return list;
         }
     }
-    if number::any_pair(first).is_some() { &[] } else { first }
+    let is_pair = first.contains(&b':')
+        && (looks_like_pair(first)
+            || first.starts_with(b"cost:")
+            || number::any_pair(first).is_some());
+    if is_pair { &[] } else { first }
 }
 
 fn is_list_of_numbers(text: &[u8]) -> bool {

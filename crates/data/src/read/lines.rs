@@ -70,6 +70,18 @@ impl<'a> Lines<'a> {
         Ok(Some(line.strip_suffix(b"\r").unwrap_or(line)))
     }
 
+    /// The start of the first line, which is not used up. Call it before [`next`](Self::next).
+    pub fn peek_first(&mut self) -> Result<&[u8]> {
+        while !self.finished
+            && self.end < FULL_BUFFER_BYTES
+            && !self.buffer[..self.end].contains(&b'\n')
+        {
+            self.fill()?;
+        }
+        let line = self.buffer[..self.end].split(|&byte| byte == b'\n').next().unwrap_or_default();
+        Ok(line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line))
+    }
+
     fn fill(&mut self) -> Result<()> {
         let was_full = self.end == self.buffer.len();
         if self.start > 0 {

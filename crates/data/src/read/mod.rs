@@ -1,23 +1,27 @@
 //! Readers: bytes in some format go in, and tidy rows come out.
 
-mod libsvm;
+pub(crate) mod libsvm;
 mod lines;
 mod number;
 pub(crate) mod parquet;
 pub(crate) mod rows_file;
 pub(crate) mod sniff;
+pub(crate) mod table;
 pub(crate) mod text;
 
 use std::{io, path::Path, sync::Arc};
 
 use rotamax_base::{Error, Result};
 
+pub(crate) use self::number::any_value;
 use crate::{
-    Allowance, Catalogue, EncodedRow, Format, Piece, RawRow, ReadOptions, StoredBytes,
-    allowance::InOrder, cut_pieces, list_parts, locate_error, store::Stream,
+    Allowance, Catalogue, EncodedRow, Format, Piece, RawRow, ReadOptions, Renumbering, StoredBytes,
+    allowance::InOrder, cut_pieces, features::Cell, list_parts, locate_error, names::Names,
+    store::Stream,
 };
 
 const LONGEST_LINE_BYTES: usize = 256 << 20;
+const MOST_NAMES_LISTED: usize = 30;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
@@ -32,8 +36,14 @@ pub(crate) enum Purpose {
 pub(crate) trait RowSource: Send {
     /// Overwrites `row`, or returns false at the end.
     fn next_row(&mut self, row: &mut RawRow) -> Result<bool>;
+    /// Where the last row was. Its line is counted from the start of its piece.
+    fn place(&self) -> String;
     /// Attributes an error to the last row.
-    fn blame(&self, error: Error) -> Error;
+    fn blame(&self, error: Error) -> Error {
+        error.at(self.place())
+    }
+    /// The names of a matrix's columns, if this source has them and no row has been read yet.
+    fn take_index_names(&mut self) -> Option<Names>;
     fn set_longest_line(&mut self, _bytes: usize) {}
 }
 
@@ -42,6 +52,9 @@ trait Decoder: Send {
     fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool>;
     /// Where the last row was.
     fn position(&self) -> Position;
+    fn take_index_names(&mut self) -> Option<Names> {
+        None
+    }
 }
 
 /// Both count from 1.
@@ -138,13 +151,37 @@ fn decoder<'a>(
         Some(_) => (stream, piece.format),
         None => sniff::unwrap(&piece.name, stream).map_err(read_error)?,
     };
-    let format = match (options.format, seen, purpose) {
-        (Format::Auto, Format::Auto, Purpose::Query { text: true }) => Format::Tsv,
-        (Format::Auto, seen, _) => seen,
-        (chosen, ..) => chosen,
+    let format = match (options.format_of(&piece.name, seen), purpose) {
+        (Format::Auto, Purpose::Query { text: true }) => Format::Tsv,
+        (format, _) => format,
     };
+    if purpose == Purpose::Training {
+        options.check_applies_to(format)?;
+    }
+    if piece.range.is_some() && (format == Format::Csv) != (seen == Format::Csv) {
+        return Err(Error::bad_input("the file is not in the format that the options ask for"));
+    }
     let lines = |stream| lines::Lines::new(stream, piece.start() == 0);
     Ok(match format {
+        Format::Csv => {
+            let mut lines = lines(stream);
+            let is_stated = options.format == Format::Csv || sniff::extension(&piece.name) == "csv";
+            if purpose == (Purpose::Query { text: false }) {
+                return Err(Error::bad_input(
+                    "the model was trained on numbered features, so it cannot read a table",
+                ));
+            }
+            if purpose == Purpose::Training
+                || is_stated
+                || table::has_header(&piece.name, lines.peek_first()?, options)
+            {
+                return Ok(match table::Table::open(lines, piece, options, purpose)? {
+                    Some(table) => Box::new(table),
+                    None => Box::new(NoRows),
+                });
+            }
+            Box::new(text::Text::new(lines, Format::Tsv, options, purpose))
+        }
         Format::Auto | Format::Libsvm => Box::new(libsvm::Libsvm::new(lines(stream), options)),
         Format::Tsv | Format::Fasttext => {
             Box::new(text::Text::new(lines(stream), format, options, purpose))
@@ -158,6 +195,19 @@ fn decoder<'a>(
     })
 }
 
+/// An empty file, which has not even a header.
+struct NoRows;
+
+impl Decoder for NoRows {
+    fn next_row(&mut self, _: &mut RawRow, _: usize) -> Result<bool> {
+        Ok(false)
+    }
+
+    fn position(&self) -> Position {
+        Position::LineOfPiece(1)
+    }
+}
+
 impl RowSource for PieceReader<'_> {
     fn next_row(&mut self, row: &mut RawRow) -> Result<bool> {
         row.clear();
@@ -168,11 +218,19 @@ impl RowSource for PieceReader<'_> {
         .map_err(|error| self.blame(error))
     }
 
-    fn blame(&self, error: Error) -> Error {
-        let error = error.at(match self.decoder.position() {
+    fn place(&self) -> String {
+        match self.decoder.position() {
             Position::LineOfPiece(line) => self.piece.place(line),
             Position::RowOfPart(row) => format!("{}, row {row}", self.piece.name),
-        });
+        }
+    }
+
+    fn take_index_names(&mut self) -> Option<Names> {
+        self.decoder.take_index_names()
+    }
+
+    fn blame(&self, error: Error) -> Error {
+        let error = error.at(self.place());
         if self.reachable { locate_error(std::slice::from_ref(&self.piece), error) } else { error }
     }
 
@@ -190,8 +248,45 @@ pub(crate) fn read_error(error: io::Error) -> Error {
     }
 }
 
+/// A row's sample weight, from the cell that holds it.
+fn weight_of(cell: Cell) -> Result<f32> {
+    let weight = cell.number().map_err(|error| error.at("the weight"))?;
+    weight.ok_or_else(|| Error::bad_input("the weight is missing"))
+}
+
+/// The error for a table that lacks the column `name`, which `flag` chooses.
+fn no_such_column(
+    name: &str,
+    flag: &str,
+    present: impl Iterator<Item = impl AsRef<str>>,
+    purpose: Purpose,
+) -> Error {
+    let present = name_list(present);
+    Error::bad_input(match (purpose, flag) {
+        (Purpose::Query { .. }, _) => {
+            format!("the model reads a column `{name}`, but the table has only {present}")
+        }
+        (_, "--text-column") if name == crate::options::DEFAULT_TEXT_COLUMN => format!(
+            "there is no column `{name}`; choose among {present} with --text-column, \
+             --category-column and --number-column"
+        ),
+        _ => format!("there is no column `{name}`; choose among {present} with {flag}"),
+    })
+}
+
+/// Names for a message, with commas between them. A long list is cut short.
+pub(crate) fn name_list(names: impl Iterator<Item = impl AsRef<str>>) -> String {
+    let printable = |name: &str| name.chars().take(60).filter(|it| !it.is_control()).collect();
+    let mut shown: Vec<String> =
+        names.take(MOST_NAMES_LISTED + 1).map(|name| printable(name.as_ref())).collect();
+    if let Some(last) = shown.get_mut(MOST_NAMES_LISTED) {
+        "...".clone_into(last);
+    }
+    shown.join(", ")
+}
+
 /// Shows a user a little of what could not be read.
-fn excerpt(bytes: &[u8]) -> String {
+pub(crate) fn excerpt(bytes: &[u8]) -> String {
     let shown = String::from_utf8_lossy(&bytes[..bytes.len().min(40)]);
     format!("`{}{}`", shown.escape_debug(), if bytes.len() > 40 { "..." } else { "" })
 }
@@ -203,6 +298,7 @@ pub struct RowReader<'a> {
     waiting: std::vec::IntoIter<Piece>,
     current: Option<PieceReader<'static>>,
     row: RawRow,
+    renumbering: Option<Renumbering>,
 }
 
 impl<'a> RowReader<'a> {
@@ -218,6 +314,7 @@ impl<'a> RowReader<'a> {
             waiting: pieces.into_iter(),
             current: None,
             row: RawRow::default(),
+            renumbering: None,
         })
     }
 
@@ -225,6 +322,12 @@ impl<'a> RowReader<'a> {
     pub fn with_format(mut self, format: Format) -> Self {
         self.options.format = format;
         self
+    }
+
+    /// Reads rows whose indices are those of another model. See [`Catalogue::renumbering_from`].
+    pub fn numbered_for(mut self, other: &Catalogue) -> Result<Self> {
+        self.renumbering = self.catalogue.renumbering_from(other)?;
+        Ok(self)
     }
 
     /// The next row, in the catalogue's numbers.
@@ -239,6 +342,10 @@ impl<'a> RowReader<'a> {
                         "the model reads text, but this looks like LIBSVM; if it is text, use \
                          --format tsv",
                     )));
+                }
+                self.catalogue.check_query_label(&self.row).map_err(|e| reader.blame(e))?;
+                if let Some(renumbering) = &self.renumbering {
+                    renumbering.apply(&mut self.row.keys);
                 }
                 return self.catalogue.encode(&self.row).map(Some).map_err(|e| reader.blame(e));
             }

@@ -1,4 +1,5 @@
-//! Rows exactly as they were in memory: a mark, their number, and then a record for each.
+//! Rows exactly as they were in memory: a mark, their number, the length of the names of the
+//! indices, those names, and then a record for each row.
 
 use std::io::{self, BufReader, Read};
 
@@ -7,20 +8,23 @@ use rotamax_base::{Error, FormatVersion, Result};
 use super::{Decoder, Position, read_error};
 use crate::{
     RawRow,
+    names::Names,
     record::{self, Record},
     store::Stream,
 };
 
-pub const MAGIC: &[u8; 16] = b"\0rotamax rows 1\n";
+pub const MAGIC: &[u8; 16] = b"\0rotamax rows 2\n";
 /// The part of `MAGIC` that every version has.
 pub const MAGIC_PREFIX: &[u8] = b"\0rotamax rows ";
-const VERSION: FormatVersion = FormatVersion::new("the rows file format", 1);
+const VERSION: FormatVersion = FormatVersion::new("the rows file format", 2);
+const LONGEST_NAMES_BYTES: u64 = 256 << 20;
 
 pub(super) struct RowsFile<'a> {
     stream: BufReader<Stream<'a>>,
     rows: u64,
     position: u64,
     record: Vec<u8>,
+    index_names: Option<Names>,
 }
 
 impl<'a> RowsFile<'a> {
@@ -35,7 +39,17 @@ impl<'a> RowsFile<'a> {
         if &magic != MAGIC {
             return Err(Error::bad_input("this is not a file of rows"));
         }
-        Ok(Self { stream, rows: u64::from_le_bytes(rows), position: 0, record: Vec::new() })
+        let (mut length, mut names) = ([0; 8], Vec::new());
+        stream.read_exact(&mut length).map_err(cut_short)?;
+        let length = u64::from_le_bytes(length);
+        if length > LONGEST_NAMES_BYTES {
+            return Err(Error::bad_input("the names of the features take over 256 MiB"));
+        }
+        (&mut stream).take(length).read_to_end(&mut names).map_err(read_error)?;
+        let names: Names = postcard::from_bytes(&names)
+            .map_err(|_| cut_short(io::ErrorKind::UnexpectedEof.into()))?;
+        let (rows, index_names) = (u64::from_le_bytes(rows), (names.len() > 0).then_some(names));
+        Ok(Self { stream, rows, position: 0, record: Vec::new(), index_names })
     }
 }
 
@@ -65,6 +79,10 @@ impl Decoder for RowsFile<'_> {
         (row.weight, row.text) = (record.weight, None);
         record.unpack(&mut row.keys, &mut row.values);
         Ok(true)
+    }
+
+    fn take_index_names(&mut self) -> Option<Names> {
+        self.index_names.take()
     }
 
     fn position(&self) -> Position {

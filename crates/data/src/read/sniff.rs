@@ -105,6 +105,12 @@ fn compression(name: &str, head: &[u8]) -> Option<Compression> {
     }
 }
 
+/// The extension of a file's name, not counting that of its compression.
+pub fn extension(name: &str) -> &str {
+    let name = name.trim_end_matches(".gz").trim_end_matches(".zst").trim_end_matches(".bz2");
+    name.rsplit_once('.').map_or("", |(_, extension)| extension)
+}
+
 fn format(name: &str, head: &[u8]) -> Format {
     // A label may start with these letters too, but would not go on with a Thrift field.
     if head.strip_prefix(b"PAR1").and_then(|rest| rest.first()).is_some_and(|&byte| byte == 0x15) {
@@ -113,10 +119,10 @@ fn format(name: &str, head: &[u8]) -> Format {
     if head.starts_with(rows_file::MAGIC_PREFIX) {
         return Format::Rows;
     }
-    let name = name.trim_end_matches(".gz").trim_end_matches(".zst").trim_end_matches(".bz2");
-    let extension = name.rsplit_once('.').map_or("", |(_, extension)| extension);
+    let extension = extension(name);
     match extension {
         "parquet" => return Format::Parquet,
+        "csv" => return Format::Csv,
         "svm" | "libsvm" | "svmlight" => return Format::Libsvm,
         _ => {}
     }

@@ -1,14 +1,28 @@
 //! Raw text: `label<TAB>text`, or fastText's `__label__name text`.
 
-use std::ops::Range;
-
 use rotamax_base::{Error, Result};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Decoder, Position, Purpose, excerpt, lines::Lines, number::any_value};
-use crate::{Format, RawRow, ReadOptions};
+use crate::{Format, RawRow, ReadOptions, features::Featuriser};
 
 pub const LABEL_PREFIX: &[u8] = b"__label__";
+/// A first line with two of these as fields is plainly a header.
+const USUAL_COLUMN_NAMES: [&str; 14] = [
+    "brand",
+    "category",
+    "class",
+    "content",
+    "description",
+    "id",
+    "label",
+    "name",
+    "price",
+    "sentence",
+    "sku",
+    "target",
+    "text",
+    "title",
+];
 
 pub(super) struct Text<'a> {
     lines: Lines<'a>,
@@ -17,13 +31,14 @@ pub(super) struct Text<'a> {
     first_label: bool,
     /// Whether the format was only guessed, from tabs that a table of numbers has too.
     may_be_table: bool,
-    tokenizer: Tokenizer,
+    is_guessed: bool,
+    featuriser: Featuriser,
     unlabelled: Vec<u8>,
 }
 
 impl<'a> Text<'a> {
     pub fn new(lines: Lines<'a>, format: Format, options: &ReadOptions, purpose: Purpose) -> Self {
-        let (first_label, tokenizer) = (options.first_label, Tokenizer::new(options.ngrams));
+        let (first_label, featuriser) = (options.first_label, Featuriser::new(options));
         let may_be_table = options.format == Format::Auto && purpose == Purpose::Training;
         Self {
             lines,
@@ -31,7 +46,8 @@ impl<'a> Text<'a> {
             purpose,
             first_label,
             may_be_table,
-            tokenizer,
+            is_guessed: options.format == Format::Auto,
+            featuriser,
             unlabelled: Vec::new(),
         }
     }
@@ -42,8 +58,14 @@ impl Decoder for Text<'_> {
         loop {
             let number = self.lines.next_number_in_file();
             let Some(line) = self.lines.next(longest_line)? else { return Ok(false) };
-            if number == Some(1) && line.eq_ignore_ascii_case(b"label\ttext") {
-                continue;
+            if line.eq_ignore_ascii_case(b"label\ttext") {
+                if number == Some(1) {
+                    continue;
+                }
+                return Err(repeated_header());
+            }
+            if number == Some(1) && self.format == Format::Tsv {
+                row.may_be_header = reads_like_header(line, self.is_guessed)?;
             }
             // A model answers every line, so that its answers can be pasted beside them.
             if self.purpose == Purpose::Training && line.trim_ascii().is_empty() {
@@ -61,12 +83,12 @@ impl Decoder for Text<'_> {
             // Two lines, because the first may be a header.
             if self.may_be_table && matches!(number, Some(1 | 2)) && is_numeric_table(text) {
                 return Err(Error::bad_input(
-                    "the row looks like a table of numbers, not text; convert it to LIBSVM or \
-                     Parquet, or insist with --format tsv",
+                    "the row looks like a table of numbers, not text; give it a header and name \
+                     its columns with --number-column, or insist with --format tsv",
                 ));
             }
             row.label.push_str(label(name)?);
-            self.tokenizer.fill(text, row);
+            self.featuriser.fill_with_text(text, row)?;
             return Ok(true);
         }
     }
@@ -74,6 +96,31 @@ impl Decoder for Text<'_> {
     fn position(&self) -> Position {
         Position::LineOfPiece(self.lines.number())
     }
+}
+
+/// Whether every field of the line is a single name. If they are the usual names of columns it is
+/// an error, unless the user has insisted on the format.
+fn reads_like_header(line: &[u8], is_guessed: bool) -> Result<bool> {
+    let fields = || line.split(|&byte| byte == b'\t').map(<[u8]>::trim_ascii);
+    let is_usual = |field: &&[u8]| {
+        USUAL_COLUMN_NAMES.iter().any(|it| field.eq_ignore_ascii_case(it.as_bytes()))
+    };
+    if is_guessed && fields().filter(is_usual).count() >= 2 {
+        return Err(Error::bad_input(format!(
+            "{} looks like a header; name its columns with --label-column and --text-column, or \
+             insist that it is a row with --format tsv",
+            excerpt(line)
+        )));
+    }
+    let is_name = |field: &[u8]| {
+        field.first().is_some_and(u8::is_ascii_alphabetic)
+            && field.iter().all(|&byte| byte.is_ascii_alphanumeric() || byte == b'_')
+    };
+    Ok(fields().all(is_name))
+}
+
+pub(super) fn repeated_header() -> Error {
+    Error::bad_input("the header is repeated here; give each file by itself, without joining them")
 }
 
 /// Read as words, `-0.5` would be `0` and `5`, and the model nonsense.
@@ -103,77 +150,4 @@ pub(super) fn label(bytes: &[u8]) -> Result<&str> {
 
 pub(super) fn several_labels() -> Error {
     Error::bad_input("the row has several labels; keep one, or use --first-label")
-}
-
-/// Cuts text into lower-case words, and counts them and their n-grams.
-pub struct Tokenizer {
-    ngrams: usize,
-    words: Vec<Range<usize>>,
-    found: Vec<(u64, Range<usize>)>,
-}
-
-impl Tokenizer {
-    pub fn new(ngrams: u32) -> Self {
-        Self { ngrams: ngrams as usize, words: Vec::new(), found: Vec::new() }
-    }
-
-    /// Adds the text's features to a row that has none.
-    pub fn fill(&mut self, text: &[u8], row: &mut RawRow) {
-        let names = row.text.get_or_insert_default();
-        self.split(text, &mut names.spaced);
-        self.found.clear();
-        for (i, first) in self.words.iter().enumerate() {
-            for last in self.words[i..].iter().take(self.ngrams) {
-                let span = first.start..last.end;
-                self.found.push((xxh3_64(&names.spaced.as_bytes()[span.clone()]), span));
-            }
-        }
-        self.found.sort_unstable_by_key(|&(key, _)| key);
-        names.spans.clear();
-        for same in self.found.chunk_by(|a, b| a.0 == b.0) {
-            row.keys.push(same[0].0);
-            row.values.push(same.len() as f32);
-            names.spans.push(same[0].1.clone());
-        }
-    }
-
-    fn split(&mut self, text: &[u8], spaced: &mut String) {
-        spaced.clear();
-        self.words.clear();
-        for stretch in text.utf8_chunks() {
-            for letter in stretch.valid().chars() {
-                if letter.is_ascii_alphanumeric() {
-                    spaced.push(letter.to_ascii_lowercase());
-                } else if letter.is_ascii() || !is_part_of_word(letter) {
-                    self.end_word(spaced);
-                } else if is_ideograph(letter) {
-                    self.end_word(spaced);
-                    spaced.push(letter);
-                    self.end_word(spaced);
-                } else {
-                    spaced.extend(letter.to_lowercase());
-                }
-            }
-            self.end_word(spaced);
-        }
-    }
-
-    fn end_word(&mut self, spaced: &mut String) {
-        let start = self.words.last().map_or(0, |word| word.end + 1);
-        if spaced.len() > start {
-            self.words.push(start..spaced.len());
-            spaced.push(' ');
-        }
-    }
-}
-
-/// Combining accents, and the signs of Indic scripts, are not letters but belong to words.
-fn is_part_of_word(letter: char) -> bool {
-    letter.is_alphanumeric()
-        || matches!(letter, '\u{300}'..='\u{36f}' | '\u{900}'..='\u{963}' | '\u{980}'..='\u{dff}')
-}
-
-/// Chinese and Japanese have no spaces, so each of these is a word, and n-grams join them.
-fn is_ideograph(letter: char) -> bool {
-    matches!(letter, '\u{3400}'..='\u{9fff}' | '\u{f900}'..='\u{faff}' | '\u{20000}'..='\u{3ffff}')
 }

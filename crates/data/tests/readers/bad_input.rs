@@ -109,8 +109,8 @@ fn a_table_is_not_taken_for_labels_or_for_words() {
     let first_label = ReadOptions { first_label: true, ..ReadOptions::default() };
     let numeric = "the row looks like a table of numbers, not text";
     for (table, options, complaint) in [
-        ("a,0.5,1\nb,1.5,0\n", &usual, "a: no row has a feature, and `a,0.5,1` looks like CSV"),
-        ("a;0.5;1\nb;1.5;0\n", &usual, "a: no row has a feature, and `a;0.5;1` looks like CSV"),
+        ("a,0.5,1\nb,1.5,0\n", &usual, "a:1: `a,0.5,1` looks like a line of CSV"),
+        ("a;0.5;1\nb;1.5;0\n", &usual, "a:1: `a;0.5;1` looks like a line of CSV"),
         ("0,5,1\n1,7,0\n", &first_label, "a: no row has a feature, so the file may be CSV"),
         ("a\t0.5\t-1\nb\t1.5\t0\n", &usual, &format!("a:1: {numeric}")),
         ("class\tx\ty\na\t0.5\t-1\nb\t1.5\t0\n", &usual, &format!("a:2: {numeric}")),
@@ -179,6 +179,7 @@ fn more_features_than_the_memory_can_count_are_refused() {
 fn bad_rows_in_memory_are_named_and_a_cut_file_of_them_is_refused() {
     let labels = ["a".to_owned(), "b".to_owned()];
     let good = CsrRows {
+        index_names: &[],
         row_starts: &[0, 1, 2],
         indices: &[0, 1],
         values: &[1.0, 2.0],

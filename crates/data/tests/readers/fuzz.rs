@@ -7,11 +7,19 @@ use rotamax_data::{Catalogue, CsrRows, Parser, Piece, ReadOptions, Summary, asse
 use crate::{gzip, zstd};
 
 const LIBSVM: &str = "# c\n+1 qid:1 1:0.5 70000:-2e3 5000000000:1\nb cost:2 3:1 2:1\n3.0\r\n";
+const TABLE: &str =
+    "sku,category,title,brand,price\n1,a,\"red,\ncup\",x,2\n2,b,red,x,-7.5\n3,b,,,\n";
 const TEXT: &str = "a\tred cup 手机\nb\tred ÉTÉ cup\n";
 
 /// Each step's output: the summary, the chunk, the catalogue and the run.
 fn steps(bytes: &[u8]) -> Result<[Vec<u8>; 4]> {
-    let options = ReadOptions { ngrams: 2, ..ReadOptions::default() };
+    let options = match bytes.first() {
+        Some(b'a') => {
+            crate::tables::options(serde_json::json!({"ngrams": 2, "char_ngrams": "1-3"}))
+        }
+        Some(b's') => crate::tables::listing_options(),
+        _ => ReadOptions::default(),
+    };
     let mut parser = Parser::from_reader(&Piece::whole("a", 0), bytes, &options)?;
     let chunk = parser.next_chunk(usize::MAX)?.unwrap_or_default();
     let summary = parser.finish();
@@ -28,7 +36,7 @@ pub type Edits = Vec<(prop::sample::Index, u8, u8)>;
 
 pub fn any_edits() -> impl Strategy<Value = Edits> {
     let byte =
-        prop_oneof![any::<u8>(), prop::sample::select(&b"019:.-+e# \t\n\r,\x00\x01\xff"[..])];
+        prop_oneof![any::<u8>(), prop::sample::select(&b"019:.-+e# \t\n\r,\"\x00\x01\xff"[..])];
     prop::collection::vec((any::<prop::sample::Index>(), 0..8_u8, byte), 1..5)
 }
 
@@ -53,6 +61,7 @@ fn files() -> Vec<Vec<u8>> {
     let (row_starts, indices, values) = (&[0, 2, 3], &[1, 2, 70_000], &[1.0, 1.0, 2.0]);
     let mut rows = Vec::new();
     let csr = CsrRows {
+        index_names: &[],
         row_starts,
         indices,
         values,
@@ -62,7 +71,7 @@ fn files() -> Vec<Vec<u8>> {
     };
     csr.write_to(&mut rows).unwrap();
     let fasttext = "__label__a red cup\n__label__b red\n";
-    vec![LIBSVM.into(), TEXT.into(), fasttext.into(), gzip(LIBSVM), zstd(TEXT), rows]
+    vec![LIBSVM.into(), TEXT.into(), TABLE.into(), fasttext.into(), gzip(LIBSVM), zstd(TEXT), rows]
 }
 
 proptest! {
@@ -76,7 +85,7 @@ proptest! {
     }
 
     #[test]
-    fn damage_between_the_steps_is_survived(file in prop::sample::select(&[LIBSVM, TEXT][..]), edits in any_edits()) {
+    fn damage_between_the_steps_is_survived(file in prop::sample::select(&[LIBSVM, TEXT, TABLE][..]), edits in any_edits()) {
         let [summary, chunk, catalogue, run] = steps(file.as_bytes())?;
         if let Ok(mut damaged) = Summary::from_bytes(&edited(&summary, &edits)) {
             let _ = Catalogue::from_summary(damaged.clone(), &ReadOptions::default());

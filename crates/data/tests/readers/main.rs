@@ -6,7 +6,9 @@ mod fuzz;
 mod libsvm;
 mod parquet;
 mod same_data;
+mod tables;
 mod text;
+mod wrong_answers;
 
 use std::{
     io::Read,
@@ -95,7 +97,8 @@ impl rotamax_data::Allowance for AtMost {
 
 /// The four steps as a cluster takes them: through bytes, and merging in the reverse order.
 fn upload(path: &Path, piece_bytes: u64, chunk_bytes: usize, read: &ReadOptions) -> Result<Digest> {
-    let pieces = cut_pieces(&list_parts(&[path])?, piece_bytes);
+    let parts = Vec::from_iter(list_parts(&[path])?.into_iter().map(|part| part.read_with(read)));
+    let pieces = cut_pieces(&parts, piece_bytes);
     let (mut chunks, mut summaries) = (Vec::new(), Vec::new());
     for piece in &pieces {
         let mut parse = |piece: &Piece| {

@@ -55,8 +55,8 @@ fn row_groups_are_shared_among_pieces() {
 #[test]
 fn columns_can_be_chosen_and_the_model_remembers_them() {
     let folder = files();
-    let (label_column, text_column) = (Some("category".into()), Some("title".into()));
-    let options = ReadOptions { label_column, text_column, ..ReadOptions::default() };
+    let (label_column, text_columns) = (Some("category".into()), vec!["title".into()]);
+    let options = ReadOptions { label_column, text_columns, ..ReadOptions::default() };
     let path = folder.path().join("renamed.parquet");
     let data = load_with(&path, &options).unwrap();
     assert_eq!(data.hash(), load(folder.path().join("text.tsv")).unwrap().hash());
@@ -67,6 +67,25 @@ fn columns_can_be_chosen_and_the_model_remembers_them() {
         folder.refusal(load(&path)),
         "renamed.parquet: there is no column `label`; choose among category, title, indices with --label-column"
     );
+}
+
+#[test]
+fn a_table_gives_the_same_data_in_parquet_and_in_csv() {
+    let folder = files();
+    let options = crate::tables::listing_options();
+    let expected = load_with(folder.path().join("listings.csv"), &options).unwrap().hash();
+    for name in ["listings.parquet", "listings-decimal.parquet"] {
+        let path = folder.path().join(name);
+        assert_eq!(load_with(&path, &options).unwrap().hash(), expected, "{name}");
+        assert_eq!(upload(&path, 9000, 999, &options), Ok(expected), "{name}");
+    }
+}
+
+#[test]
+fn text_options_are_refused_where_the_lists_are_read() {
+    let (folder, options) = (files(), ReadOptions { ngrams: Some(2), ..ReadOptions::default() });
+    let message = folder.refusal(load_with(folder.path().join("weighted.parquet"), &options));
+    assert!(message.contains("--ngrams applies to text"), "{message}");
 }
 
 #[test]

@@ -87,6 +87,7 @@ proptest! {
         let mut row_starts = vec![0];
         rows.iter().for_each(|row| row_starts.push(row_starts.last().unwrap() + row.2.len() as u64));
         let csr = CsrRows {
+index_names: &[],
             row_starts: &row_starts,
             indices: &rows.iter().flat_map(|row| row.2.keys().rev().copied()).collect::<Vec<_>>(),
             values: &rows.iter().flat_map(|row| row.2.values().rev().copied()).collect::<Vec<_>>(),

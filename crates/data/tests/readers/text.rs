@@ -6,7 +6,8 @@ const TITLES: &str =
     "Home > Cups\tRed cup, red lid\nHome > Cups\tblue CUP\ntoys\tred ball 12:30\ntoys\t\n";
 
 fn names(text: &str, ngrams: u32) -> Vec<String> {
-    let options = ReadOptions { ngrams, min_count: Some(1), ..ReadOptions::default() };
+    let options =
+        ReadOptions { ngrams: Some(ngrams), min_count: Some(1), ..ReadOptions::default() };
     let data =
         load_with(Folder::new().write("a.tsv", format!("a\t{text}\nb\t\n")), &options).unwrap();
     let catalogue = data.catalogue();
@@ -31,7 +32,7 @@ fn values_are_tf_idf_at_unit_length_without_the_rarest_words() {
     assert_eq!([0, 1].map(|f| catalogue.feature_name(f)), ["red", "cup"]);
     assert_eq!((catalogue.shape().features, catalogue.shape().nonzeros), (2, 5));
 
-    let row = catalogue.encode(&catalogue.text_row("", "cup of RED red")).unwrap();
+    let row = catalogue.encode(&catalogue.text_row("", "cup of RED red").unwrap()).unwrap();
     let expected = [2.0 * (1.0 + (6.0_f32 / 4.0).ln()), 1.0 + (6.0_f32 / 3.0).ln()];
     assert_eq!(row.features.len(), 2);
     for (feature, value) in row.features.iter().zip(row.values) {
@@ -43,7 +44,8 @@ fn values_are_tf_idf_at_unit_length_without_the_rarest_words() {
 
 #[test]
 fn both_text_formats_give_the_same_data_however_they_are_cut() {
-    let (folder, options) = (Folder::new(), ReadOptions { ngrams: 2, ..ReadOptions::default() });
+    let (folder, options) =
+        (Folder::new(), ReadOptions { ngrams: Some(2), ..ReadOptions::default() });
     let tsv = folder.write("a", "label\ttext\nx\tred cup\n\ny\tthe red cup\ny\tthe\tball\n");
     let fasttext =
         folder.write("b", "__label__x red cup\nthe red cup __label__y\n__label__y\tthe ball");
@@ -64,6 +66,18 @@ fn a_query_gets_the_values_that_training_did_and_every_line_is_a_query() {
     assert_eq!(rows.iter().map(|row| row.features.len()).collect::<Vec<_>>(), [2, 0, 0]);
     let asked: Vec<_> = rows[0].features.iter().copied().zip(rows[0].values.clone()).collect();
     assert!(data.block(0).unwrap().iter().any(|row| row.nonzeros().eq(asked.clone())));
+}
+
+#[test]
+fn a_catalogue_of_version_1_makes_the_same_features() {
+    // Commit 655cc66 wrote it, from these titles with --ngrams 2 and --min-count 1.
+    let old = rotamax_data::Catalogue::from_bytes(include_bytes!("catalogue-1.bin")).unwrap();
+    let options = ReadOptions { ngrams: Some(2), min_count: Some(1), ..ReadOptions::default() };
+    let new = load_with(Folder::new().write("a", TITLES), &options).unwrap();
+    let row = old.encode_line("toys\tred cup, blue lid").unwrap();
+    assert_eq!((row.features.len(), row.class), (5, Some(1)));
+    assert_eq!(new.catalogue().encode_line("toys\tred cup, blue lid").unwrap(), row);
+    assert_eq!(new.catalogue().shared_features(&old).unwrap().len(), old.feature_keys().len());
 }
 
 #[test]

@@ -55,7 +55,8 @@ impl Identity {
             identical: old.1.provenance().fingerprint == new.1.provenance().fingerprint
                 && before.labels() == after.labels()
                 && before.feature_keys() == after.feature_keys()
-                && before.idf() == after.idf(),
+                && before.idf() == after.idf()
+                && have_the_same_names(before, after),
             old: side(old),
             new: side(new),
             differences: differences(old.1, new.1),
@@ -63,6 +64,13 @@ impl Identity {
             classes_gone: only_in(before, after),
         }
     }
+}
+
+/// A model whose numbered features have no names is taken to agree with any.
+fn have_the_same_names(old: &Catalogue, new: &Catalogue) -> bool {
+    let is_named = |catalogue: &Catalogue| catalogue.is_text() || catalogue.has_index_names();
+    let same = |feature| old.feature_name(feature) == new.feature_name(feature);
+    !is_named(old) || !is_named(new) || (0..old.shape().features).all(same)
 }
 
 fn differences(old: &dyn Scorer, new: &dyn Scorer) -> Vec<Difference> {
@@ -90,7 +98,9 @@ fn inputs(model: &dyn Scorer) -> Vec<(Input, String, Value)> {
         (Input::Data, "nonzeros", shape.nonzeros.into()),
         (Input::Data, "features", shape.features.into()),
         (Input::Data, "classes", shape.classes.into()),
-        (Input::Configuration, "ngrams", options.ngrams.into()),
+        (Input::Configuration, "ngrams", options.ngrams.unwrap_or(1).into()),
+        (Input::Configuration, "char_ngrams", options.char_ngrams.map(String::from).into()),
+        (Input::Configuration, "columns", Value::from_iter(model.catalogue().input_columns())),
         (Input::Configuration, "min_count", options.min_count.into()),
         (Input::Epoch, "epoch", (*epoch).into()),
     ];

@@ -48,6 +48,7 @@ impl ClassChange {
 
 impl TestSet {
     /// Each model reads the data for itself, because they may cut text into different features.
+    /// Numbered features are taken to be numbered as the new model has them.
     pub(super) fn measure(
         old: &dyn Scorer,
         new: &dyn Scorer,
@@ -61,11 +62,11 @@ impl TestSet {
         if data.iter().any(|path| is_stream(path.as_ref())) {
             return Err(twice());
         }
-        let answers = |model| -> Result<Answers> {
-            let batches = Batches::open(data, format, Scorer::catalogue(model))?.labelled();
-            Ok(Answers::new(model, batches, EVALUATED_TOP))
-        };
-        let (mut old_answers, mut new_answers) = (answers(old)?, answers(new)?);
+        let rows =
+            |model| Batches::open(data, format, Scorer::catalogue(model)).map(Batches::labelled);
+        let mut old_answers =
+            Answers::new(old, rows(old)?.numbered_for(new.catalogue())?, EVALUATED_TOP);
+        let mut new_answers = Answers::new(new, rows(new)?, EVALUATED_TOP);
         let mut counts = Counts::default();
         loop {
             match (old_answers.next_answer()?, new_answers.next_answer()?) {

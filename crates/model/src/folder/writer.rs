@@ -122,7 +122,7 @@ fn write_catalogue(staging: &Staging, catalogue: &Catalogue) -> Result<()> {
     let header = tensors::header(&specs[..1 + usize::from(idf.is_some())]);
     staging.write(FEATURES, &[&header, cast_slice(keys), cast_slice(idf.unwrap_or_default())])?;
 
-    if catalogue.is_text() {
+    if catalogue.is_text() || catalogue.has_index_names() {
         let mut file = staging.create(WORDS)?;
         file.write(b"[")?;
         for feature in 0..catalogue.shape().features {

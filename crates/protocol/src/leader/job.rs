@@ -228,6 +228,9 @@ impl Job {
         }
         let Some(ingest) = &mut self.ingest else { return Ok(()) };
         let data = ingest.advance(cluster, &self.submission, &self.progress)?;
+        if ingest.shape().is_some() && self.progress.shape.is_none() {
+            self.progress.warnings = ingest.warnings().iter().map(|it| printable(it)).collect();
+        }
         if self.progress.started || ingest.shape().is_none() {
             self.waiting_for = ingest.waiting_for.clone();
         }

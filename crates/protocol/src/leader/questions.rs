@@ -128,7 +128,7 @@ impl Leader {
         Ok(Answer::Places(places))
     }
 
-    fn submit(&mut self, submission: Submission) -> Result<Answer> {
+    fn submit(&mut self, mut submission: Submission) -> Result<Answer> {
         if let Some(job) = self.jobs.values().find(|job| job.submission.key == submission.key) {
             return Ok(Answer::Job(Box::new(job.view())));
         }
@@ -136,6 +136,10 @@ impl Leader {
             return Err(Error::not_found("the job was submitted, and has been deleted since"));
         }
         let data = self.check(&submission)?;
+        if let Source::SameAs(id) = submission.source {
+            // The record then says how its data was read, even after that job is deleted.
+            submission.options = self.jobs[&id].submission.options.clone();
+        }
         if !submission.bounds.is_empty() {
             self.check_size(&submission, Default::default(), 0)?;
         }
@@ -202,6 +206,7 @@ impl Leader {
 
     /// Returns the stored data set, if the submission names one.
     fn check(&self, submission: &Submission) -> Result<Option<DataRecord>> {
+        submission.options.check_warm_start(submission.parent.is_some())?;
         let problem = match submission {
             _ if submission.parent.is_some() != submission.config.parent.is_some() => {
                 "a warm start needs the job that has the parent model; give --warm-start JOB"
@@ -210,8 +215,17 @@ impl Leader {
                 "--rows, --features and --classes cannot apply to data that is stored already"
             }
             Submission { source: Source::SameAs(id), .. } => {
-                let data = self.jobs.get(id).ok_or_else(|| no_such_job(*id))?.data.clone();
-                return data
+                let job = self.jobs.get(id).ok_or_else(|| no_such_job(*id))?;
+                if let Some(key) = submission.options.contradiction_of(&job.submission.options) {
+                    return Err(Error::bad_input(format!(
+                        "--{} cannot apply with --data-of: job {id} has read its data already, \
+                         with other options. Submit the files again",
+                        key.replace('_', "-")
+                    )));
+                }
+                return job
+                    .data
+                    .clone()
                     .map(Some)
                     .ok_or_else(|| Error::bad_input(format!("job {id} has not stored its data")));
             }

@@ -65,6 +65,7 @@ impl Job {
             admitted: self.progress.shape.is_some(),
             waiting_for: self.reason_for_waiting(),
             error: self.progress.failure.clone(),
+            warnings: self.progress.warnings.clone(),
             shape: self.shape(),
             planned_epochs: self.planned_epochs(),
             committed_epoch: self.progress.committed_epoch,

@@ -4,67 +4,103 @@ use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 use rotamax_base::{Error, Result};
 
 use super::column::Kind::{self, Boolean, Float, Integer, Text};
-use crate::{ReadOptions, read::Purpose};
+use crate::{
+    ReadOptions,
+    features::Featuriser,
+    read::{Purpose, no_such_column},
+};
 
-/// With `T` a column's index, or the column itself. Either `text` is there or a list is, not both.
+/// With `T` a column's index, or the column itself. There are either inputs or lists, not both.
 pub struct Columns<T> {
     pub label: Option<T>,
     pub weight: Option<T>,
-    pub text: Option<T>,
+    /// The featuriser's inputs, in its order.
+    pub inputs: Vec<T>,
     pub indices: Option<T>,
     pub values: Option<T>,
 }
 
+/// What a column is wanted for.
 struct Role {
-    name: &'static str,
+    flag: &'static str,
     is_list: bool,
     kinds: &'static [Kind],
     description: &'static str,
 }
 
-#[rustfmt::skip]
-const ROLES: [Role; 5] = [
-    Role { name: "label", is_list: false, kinds: &[Text, Integer, Float, Boolean], description: "a string or a number" },
-    Role { name: "weight", is_list: false, kinds: &[Float, Integer], description: "a number" },
-    Role { name: "text", is_list: false, kinds: &[Text], description: "a string" },
-    Role { name: "indices", is_list: true, kinds: &[Integer], description: "a list of integers" },
-    Role { name: "values", is_list: true, kinds: &[Float, Integer], description: "a list of numbers" },
-];
+const INDICES: Role = Role {
+    flag: "--indices-column",
+    is_list: true,
+    kinds: &[Integer],
+    description: "a list of integers",
+};
+const VALUES: Role = Role {
+    flag: "--values-column",
+    is_list: true,
+    kinds: &[Float, Integer],
+    description: "a list of numbers",
+};
+const WEIGHT: Role = Role {
+    flag: "--weight-column",
+    is_list: false,
+    kinds: &[Float, Integer],
+    description: "a number",
+};
 
 impl Columns<usize> {
     pub fn choose(
         schema: &SchemaDescriptor,
         options: &ReadOptions,
+        featuriser: &Featuriser,
         purpose: Purpose,
     ) -> Result<Self> {
-        let [label, weight, text, indices, values] = &ROLES;
         let training = purpose == Purpose::Training;
-        // A list that was asked for by name must be there.
-        let list =
-            |role: &Role, chosen: &Option<String>| role.find(schema, chosen, chosen.is_some());
+        // A column that was asked for by name must be there.
+        let optional = |role: &Role, chosen: &Option<String>, usual: &str| match chosen {
+            Some(name) => role.require(schema, name, purpose).map(Some),
+            None => role.find(schema, usual),
+        };
+        let label = match Role::scalar("--label-column") {
+            role if training => Some(role.require(schema, options.label_name(), purpose)?),
+            role => role.find(schema, options.label_name())?,
+        };
         let (indices, values) = match purpose {
             Purpose::Query { text: true } => (None, None),
-            Purpose::Training if options.text_column.is_some() => (None, None),
-            _ => (list(indices, &options.indices_column)?, list(values, &options.values_column)?),
+            _ if options.has_feature_columns() => (None, None),
+            _ => (
+                optional(&INDICES, &options.indices_column, "indices")?,
+                optional(&VALUES, &options.values_column, "values")?,
+            ),
         };
-        let text = match (indices, values) {
-            (None, None) => text.find(schema, &options.text_column, true)?,
-            _ => None,
+        let has_lists = indices.or(values).is_some();
+        if let Some(flag) = options.text_flag().filter(|_| has_lists) {
+            return Err(Error::bad_input(format!(
+                "{flag} applies to text, but the file's lists are read; name a --text-column"
+            )));
+        }
+        if purpose == (Purpose::Query { text: false }) && !has_lists {
+            VALUES.require(schema, "values", purpose)?;
+        }
+        let inputs = featuriser.inputs().iter().filter(|_| !has_lists);
+        let inputs =
+            inputs.map(|it| Role::scalar(it.kind.flag()).require(schema, &it.name, purpose));
+        let inputs = inputs.collect::<Result<_>>()?;
+        // In a table of products, a column that is called `weight` is not a sample weight.
+        let may_guess_weight = !options.has_feature_columns();
+        let weight = match training && (may_guess_weight || options.weight_column.is_some()) {
+            true => optional(&WEIGHT, &options.weight_column, "weight")?,
+            false => None,
         };
-        let weight = match &options.weight_column {
-            chosen if training => weight.find(schema, chosen, chosen.is_some())?,
-            _ => None,
-        };
-        let label = label.find(schema, &options.label_column, training)?;
-        Ok(Self { label, weight, text, indices, values })
+        Ok(Self { label, weight, inputs, indices, values })
     }
 
     pub fn open<T>(&self, open: impl Fn(usize) -> Result<T>) -> Result<Columns<T>> {
+        let inputs = self.inputs.iter().map(|&index| open(index)).collect::<Result<_>>()?;
         let open = |index: Option<usize>| index.map(&open).transpose();
         Ok(Columns {
             label: open(self.label)?,
             weight: open(self.weight)?,
-            text: open(self.text)?,
+            inputs,
             indices: open(self.indices)?,
             values: open(self.values)?,
         })
@@ -72,19 +108,23 @@ impl Columns<usize> {
 }
 
 impl Role {
-    fn find(
-        &self,
-        schema: &SchemaDescriptor,
-        chosen: &Option<String>,
-        required: bool,
-    ) -> Result<Option<usize>> {
+    fn scalar(flag: &'static str) -> Self {
+        let kinds = &[Text, Integer, Float, Boolean];
+        Self { flag, is_list: false, kinds, description: "a string or a number" }
+    }
+
+    fn require(&self, schema: &SchemaDescriptor, name: &str, purpose: Purpose) -> Result<usize> {
+        let present = schema.root_schema().get_fields().iter().map(|field| field.name());
+        self.find(schema, name)?.ok_or_else(|| no_such_column(name, self.flag, present, purpose))
+    }
+
+    fn find(&self, schema: &SchemaDescriptor, name: &str) -> Result<Option<usize>> {
         let position =
             |name: &str| schema.columns().iter().position(|column| is_named(column, name));
-        let name = chosen.as_deref().unwrap_or(self.name);
         // Spark's vectors are a struct of the two lists, usually called `features`.
         let in_spark_vector = || position(&format!("features.{name}")).filter(|_| self.is_list);
         let Some(index) = position(name).or_else(in_spark_vector) else {
-            return if required { Err(self.missing(schema, name)) } else { Ok(None) };
+            return Ok(None);
         };
         let column = schema.column(index);
         let fits = Kind::of(&column).is_some_and(|kind| self.kinds.contains(&kind));
@@ -95,17 +135,6 @@ impl Role {
             )));
         }
         Ok(Some(index))
-    }
-
-    fn missing(&self, schema: &SchemaDescriptor, name: &str) -> Error {
-        let present: Vec<_> = schema.root_schema().get_fields().iter().map(|f| f.name()).collect();
-        let or_lists =
-            if self.name == "text" { ", or --indices-column and --values-column" } else { "" };
-        Error::bad_input(format!(
-            "there is no column `{name}`; choose among {} with --{}-column{or_lists}",
-            present.join(", "),
-            self.name
-        ))
     }
 }
 

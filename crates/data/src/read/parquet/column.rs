@@ -5,7 +5,10 @@ use std::{ops::Range, sync::Arc};
 use parquet::{
     basic::{ConvertedType, Type},
     column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader},
-    data_type::{BoolType, ByteArrayType, DataType, DoubleType, FloatType, Int32Type, Int64Type},
+    data_type::{
+        BoolType, ByteArrayType, DataType, DoubleType, FixedLenByteArrayType, FloatType, Int32Type,
+        Int64Type,
+    },
     errors::Result as ParquetResult,
     file::reader::RowGroupReader,
     schema::types::{ColumnDescPtr, ColumnDescriptor},
@@ -16,6 +19,7 @@ use super::{
     failure,
     pages::{CheckedPages, Meter},
 };
+use crate::features::Cell;
 
 /// Long rows are read fewer at a time, so that a batch stays small.
 const BATCH_ROWS: i64 = 256;
@@ -33,32 +37,20 @@ pub enum Kind {
 
 impl Kind {
     pub fn of(column: &ColumnDescriptor) -> Option<Self> {
+        let is_decimal = column.converted_type() == ConvertedType::DECIMAL;
         match column.physical_type() {
-            _ if column.converted_type() == ConvertedType::DECIMAL => None,
+            Type::INT32 | Type::INT64 if is_decimal => Some(Self::Float),
+            Type::FIXED_LEN_BYTE_ARRAY
+                if is_decimal && (1..=16).contains(&column.type_length()) =>
+            {
+                Some(Self::Float)
+            }
+            _ if is_decimal => None,
             Type::INT32 | Type::INT64 => Some(Self::Integer),
             Type::FLOAT | Type::DOUBLE => Some(Self::Float),
             Type::BOOLEAN => Some(Self::Boolean),
             Type::BYTE_ARRAY => Some(Self::Text),
             Type::INT96 | Type::FIXED_LEN_BYTE_ARRAY => None,
-        }
-    }
-}
-
-#[derive(Clone, Copy)]
-pub enum Value<'a> {
-    Integer(i128),
-    Float(f64),
-    Boolean(bool),
-    Text(&'a [u8]),
-}
-
-impl Value<'_> {
-    pub fn number(self) -> f32 {
-        match self {
-            Self::Integer(number) => number as f64 as f32,
-            Self::Float(number) => number as f32,
-            Self::Boolean(truth) => truth.into(),
-            Self::Text(_) => unreachable!("a column's kind is checked when it is chosen"),
         }
     }
 }
@@ -92,6 +84,7 @@ enum AnyBatch {
     Float(Batch<FloatType>),
     Double(Batch<DoubleType>),
     Text(Batch<ByteArrayType>),
+    Decimal(Batch<FixedLenByteArrayType>),
 }
 
 pub struct Column {
@@ -122,6 +115,9 @@ impl Column {
             ColumnReader::FloatColumnReader(reader) => AnyBatch::Float(Batch::new(reader)),
             ColumnReader::DoubleColumnReader(reader) => AnyBatch::Double(Batch::new(reader)),
             ColumnReader::ByteArrayColumnReader(reader) => AnyBatch::Text(Batch::new(reader)),
+            ColumnReader::FixedLenByteArrayColumnReader(reader) => {
+                AnyBatch::Decimal(Batch::new(reader))
+            }
             _ => unreachable!("a column's kind is checked when it is chosen"),
         };
         Ok(Self {
@@ -136,7 +132,7 @@ impl Column {
     }
 
     /// The next row's values: none for a null or an empty list. `None` for a null list.
-    pub fn next_row(&mut self) -> Result<Option<impl ExactSizeIterator<Item = Value<'_>>>> {
+    pub fn next_row(&mut self) -> Result<Option<impl ExactSizeIterator<Item = Cell<'_>>>> {
         if self.levels.is_empty() {
             self.refill()?;
         }
@@ -164,9 +160,9 @@ impl Column {
         Ok(Some((self.next_value - values..self.next_value).map(|at| column.value(at))))
     }
 
-    /// The next row's value, unless it is null.
-    pub fn next_scalar(&mut self) -> Result<Option<Value<'_>>> {
-        Ok(self.next_row()?.and_then(|mut values| values.next()))
+    /// The next row's value.
+    pub fn next_scalar(&mut self) -> Result<Cell<'_>> {
+        Ok(self.next_row()?.and_then(|mut values| values.next()).unwrap_or(Cell::Missing))
     }
 
     fn refill(&mut self) -> Result<()> {
@@ -180,6 +176,7 @@ impl Column {
             AnyBatch::Float(batch) => batch.refill(rows, defined, repeated),
             AnyBatch::Double(batch) => batch.refill(rows, defined, repeated),
             AnyBatch::Text(batch) => batch.refill(rows, defined, repeated),
+            AnyBatch::Decimal(batch) => batch.refill(rows, defined, repeated),
         };
         (self.levels, self.next_value) = (0..levels.map_err(failure)?, 0);
         if self.levels.is_empty() {
@@ -189,21 +186,37 @@ impl Column {
     }
 
     #[inline]
-    fn value(&self, at: usize) -> Value<'_> {
+    fn value(&self, at: usize) -> Cell<'_> {
         let is = |converted| self.about.converted_type() == converted;
+        let decimal = |digits: i128| {
+            let unit = (0..self.about.type_scale().min(40)).fold(1.0, |unit, _| unit * 10.0);
+            Cell::Float(digits as f64 / unit)
+        };
         match &self.batch {
-            AnyBatch::Boolean(batch) => Value::Boolean(batch.values[at]),
-            AnyBatch::Int32(batch) => Value::Integer(match batch.values[at] {
+            AnyBatch::Int32(batch) if is(ConvertedType::DECIMAL) => {
+                decimal(batch.values[at].into())
+            }
+            AnyBatch::Int64(batch) if is(ConvertedType::DECIMAL) => {
+                decimal(batch.values[at].into())
+            }
+            AnyBatch::Decimal(batch) => {
+                // The bytes are a big-endian integer in two's complement.
+                let bytes = batch.values[at].data();
+                let sign = bytes.first().map_or(0, |&first| i128::from(first.cast_signed() >> 7));
+                decimal(bytes.iter().fold(sign, |digits, &byte| digits << 8 | i128::from(byte)))
+            }
+            AnyBatch::Boolean(batch) => Cell::Boolean(batch.values[at]),
+            AnyBatch::Int32(batch) => Cell::Integer(match batch.values[at] {
                 number @ ..0 if is(ConvertedType::UINT_32) => number.cast_unsigned().into(),
                 number => number.into(),
             }),
-            AnyBatch::Int64(batch) => Value::Integer(match batch.values[at] {
+            AnyBatch::Int64(batch) => Cell::Integer(match batch.values[at] {
                 number @ ..0 if is(ConvertedType::UINT_64) => number.cast_unsigned().into(),
                 number => number.into(),
             }),
-            AnyBatch::Float(batch) => Value::Float(batch.values[at].into()),
-            AnyBatch::Double(batch) => Value::Float(batch.values[at]),
-            AnyBatch::Text(batch) => Value::Text(batch.values[at].data()),
+            AnyBatch::Float(batch) => Cell::Float(batch.values[at].into()),
+            AnyBatch::Double(batch) => Cell::Float(batch.values[at]),
+            AnyBatch::Text(batch) => Cell::Text(batch.values[at].data()),
         }
     }
 }

@@ -1,11 +1,11 @@
-//! Parquet: a label, sparse lists or a text column, and perhaps a weight.
+//! Parquet: a label, either sparse lists or the columns of a table, and perhaps a weight.
 
 mod choice;
 mod column;
 mod pages;
 mod source;
 
-use std::{cell::Cell, fmt::Write, io, ops::Range, panic, sync::Once};
+use std::{cell, io, ops::Range, panic, sync::Once};
 
 use parquet::{
     errors::ParquetError,
@@ -16,12 +16,13 @@ use parquet::{
 };
 use rotamax_base::{Error, Result};
 
-use self::{
-    choice::Columns,
-    column::{Column, Value},
+use self::{choice::Columns, column::Column};
+use super::{Decoder, Position, Purpose, read_error, text, weight_of};
+use crate::{
+    Format, Piece, RawRow, ReadOptions,
+    features::{Cell, Featuriser},
+    store::Stream,
 };
-use super::{Decoder, Position, Purpose, read_error, text};
-use crate::{Piece, RawRow, ReadOptions, store::Stream};
 pub use source::Source;
 
 /// The footer's length, and then `PAR1`.
@@ -33,7 +34,7 @@ struct Parquet {
     source: Source,
     file: SerializedFileReader<Source>,
     chosen: Columns<usize>,
-    tokenizer: text::Tokenizer,
+    featuriser: Featuriser,
     groups: Range<usize>,
     columns: Option<Columns<Column>>,
     /// The last row's number in the whole part, and that of its group's last.
@@ -47,20 +48,27 @@ pub(super) fn decoder(
     options: &ReadOptions,
     purpose: Purpose,
 ) -> Result<Box<dyn Decoder>> {
+    if !matches!(options.format, Format::Auto | Format::Parquet) {
+        return Err(Error::bad_input("the file is Parquet, but --format names another format"));
+    }
+    if purpose == Purpose::Training {
+        options.check_applies_to(Format::Parquet)?;
+    }
     guarded(|| {
         source.meter.hold(0, FOOTER_GROWTH * footer_bytes(&source).unwrap_or(0))?;
         let file = SerializedFileReader::new(source.clone()).map_err(failure)?;
         let metadata = file.metadata();
-        let chosen = Columns::choose(metadata.file_metadata().schema_descr(), options, purpose)?;
+        let (schema, featuriser) =
+            (metadata.file_metadata().schema_descr(), Featuriser::new(options));
+        let chosen = Columns::choose(schema, options, &featuriser, purpose)?;
         let (start, end) = piece.range.unwrap_or((0, u64::MAX));
         let groups = groups_in(metadata.row_groups(), start..end);
         let row = metadata.row_groups()[..groups.start].iter().map(rows).sum();
-        let tokenizer = text::Tokenizer::new(options.ngrams);
         Ok(Box::new(Parquet {
             source,
             file,
             chosen,
-            tokenizer,
+            featuriser,
             groups,
             columns: None,
             row,
@@ -125,13 +133,14 @@ impl Decoder for Parquet {
             self.row += 1;
             let columns = self.columns.as_mut().expect("a group is open");
             read_label_and_weight(columns, row)?;
-            match &mut columns.text {
-                Some(column) => match column.next_scalar()? {
-                    Some(Value::Text(text)) => self.tokenizer.fill(text, row),
-                    _ => self.tokenizer.fill(b"", row),
-                },
-                None => read_lists(columns, row)?,
+            if columns.inputs.is_empty() {
+                return read_lists(columns, row).map(|()| true);
             }
+            self.featuriser.begin(row);
+            for (input, column) in columns.inputs.iter_mut().enumerate() {
+                self.featuriser.add(input, column.next_scalar()?, row)?;
+            }
+            self.featuriser.finish(row);
             Ok(true)
         })
     }
@@ -144,19 +153,13 @@ impl Decoder for Parquet {
 fn read_label_and_weight(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<()> {
     if let Some(column) = &mut columns.label {
         match column.next_scalar()? {
-            Some(Value::Text(name)) => row.label.write_str(text::label(name)?),
-            Some(Value::Integer(number)) => write!(row.label, "{number}"),
-            Some(Value::Float(number)) if number.is_finite() => {
-                write!(row.label, "{}", number + 0.0)
-            }
-            Some(Value::Boolean(truth)) => write!(row.label, "{truth}"),
-            Some(Value::Float(_)) | None => Ok(()),
+            Cell::Text(name) => row.label.push_str(text::label(name)?),
+            Cell::Float(number) if number.is_infinite() => {}
+            other => other.write_to(&mut row.label),
         }
-        .expect("a string can be written to");
     }
     if let Some(column) = &mut columns.weight {
-        let weight = column.next_scalar()?.ok_or_else(|| Error::bad_input("the weight is null"));
-        row.weight = weight?.number();
+        row.weight = weight_of(column.next_scalar()?)?;
     }
     Ok(())
 }
@@ -165,7 +168,8 @@ fn read_label_and_weight(columns: &mut Columns<Column>, row: &mut RawRow) -> Res
 fn read_lists(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<()> {
     row.text = None;
     if let Some(column) = &mut columns.values {
-        row.values.extend(column.next_row()?.into_iter().flatten().map(Value::number));
+        let number = |cell: Cell| cell.number().ok().flatten().unwrap_or(f32::NAN);
+        row.values.extend(column.next_row()?.into_iter().flatten().map(number));
     }
     let Some(indices) = columns.indices.as_mut().map(Column::next_row).transpose()?.flatten()
     else {
@@ -174,7 +178,7 @@ fn read_lists(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<()> {
     };
     for index in indices {
         match index {
-            Value::Integer(index @ 0..) => row.keys.push(index as u64),
+            Cell::Integer(index @ 0..) => row.keys.push(index as u64),
             _ => return Err(Error::bad_input("an index is negative")),
         }
     }
@@ -191,7 +195,7 @@ fn read_lists(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<()> {
 /// The `parquet` crate panics on some damaged files. That is bad input, so the program's panic
 /// hook, which would print a trace or end a node, must not hear of it.
 fn guarded<T>(read: impl FnOnce() -> Result<T>) -> Result<T> {
-    thread_local!(static GUARDED: Cell<bool> = const { Cell::new(false) });
+    thread_local!(static GUARDED: cell::Cell<bool> = const { cell::Cell::new(false) });
     static WRAP_HOOK: Once = Once::new();
     WRAP_HOOK.call_once(|| {
         let hook = panic::take_hook();

@@ -6,7 +6,7 @@ use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_data::{Part, compare_names, cut_pieces};
 
 use super::{Cluster, Ingest, Origin, PieceState, Slot};
-use crate::{IngestStep, NodeName, Outcome, Source};
+use crate::{IngestStep, NodeName, Outcome, Source, Submission};
 
 /// Each part, with the node that has it if only one does.
 type Parts = Vec<(Part, Option<NodeName>)>;
@@ -20,14 +20,14 @@ pub(super) struct Listing {
 
 impl Ingest {
     /// True once the pieces are known.
-    pub(super) fn list(&mut self, cluster: &mut Cluster, source: &Source) -> Result<bool> {
+    pub(super) fn list(&mut self, cluster: &mut Cluster, submission: &Submission) -> Result<bool> {
         let state = |piece, origin| PieceState {
             piece,
             origin,
             parsed: Slot::default(),
             runs: Slot::default(),
         };
-        let parts = match source {
+        let parts = match &submission.source {
             Source::Uploaded(pieces) => {
                 self.pieces.extend(
                     pieces
@@ -51,6 +51,7 @@ impl Ingest {
                 .map_or(even_bytes, |owner| part.bytes.div_ceil(owner.spec.threads.into()))
                 .clamp(2 << 20, 4 * self.foreman.chunk_bytes);
             let origin = || node.clone().map_or(Origin::Anywhere, Origin::Node);
+            let part = part.read_with(&submission.options);
             self.pieces.extend(
                 cut_pieces(&[part], piece_bytes).into_iter().map(|piece| state(piece, origin())),
             );

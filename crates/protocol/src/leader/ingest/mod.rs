@@ -102,6 +102,8 @@ pub(super) struct Ingest {
     /// With their numbers of rows.
     example_blocks: Vec<Option<(Object, u64)>>,
     pub waiting_for: Option<String>,
+    /// What looks like a mistake in the data. It is known once the catalogue is.
+    warnings: Vec<String>,
 }
 
 impl Ingest {
@@ -117,6 +119,7 @@ impl Ingest {
             assembling: Vec::new(),
             example_blocks: Vec::new(),
             waiting_for: None,
+            warnings: Vec::new(),
         }
     }
 
@@ -127,6 +130,10 @@ impl Ingest {
     /// What samples of the files show, if any have been taken.
     pub fn least_size(&self) -> Option<LeastSize> {
         self.sampling.least_size()
+    }
+
+    pub fn warnings(&self) -> &[String] {
+        &self.warnings
     }
 
     pub fn measured(&self) -> Measured {
@@ -146,7 +153,7 @@ impl Ingest {
     ) -> Result<Option<DataRecord>> {
         self.foreman.admitted = progress.shape.is_some();
         self.waiting_for = self.foreman.last_fault.clone();
-        if self.pieces.is_empty() && !self.list(cluster, &submission.source)? {
+        if self.pieces.is_empty() && !self.list(cluster, submission)? {
             return Ok(None);
         }
         self.collect_pieces(cluster)?;

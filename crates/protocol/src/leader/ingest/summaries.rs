@@ -20,7 +20,9 @@ impl Ingest {
             }
         }
         match self.foreman.collect(cluster, &mut self.catalogue.claim)? {
-            Some(Outcome::Catalogued(catalogued)) => self.catalogue.output = Some(catalogued),
+            Some(Outcome::Catalogued(catalogued, warnings)) => {
+                (self.catalogue.output, self.warnings) = (Some(catalogued), warnings);
+            }
             Some(Outcome::PassedBounds) => self.excess = Some(Slot::default()),
             _ => {}
         }

@@ -1,29 +1,46 @@
 //! The numbering of a data set's labels and features, which a model keeps.
 
-use std::cmp::Reverse;
+mod matching;
+mod query;
+mod version_1;
+
+use std::{cmp::Reverse, sync::OnceLock};
 
 use foldhash::HashMap;
 use rotamax_algorithm::{ClassStats, Column, DataStats, MAX_EXAMPLE_BLOCKS, Shape};
-use rotamax_base::{Digest, Error, Hasher, Result};
+use rotamax_base::{Digest, Error, FormatVersion, Hasher, Result};
 use serde::{Deserialize, Serialize};
 
+pub use self::matching::Renumbering;
 use crate::{
-    EncodedRow, Format, RawRow, ReadOptions, Summary,
+    EncodedRow, RawRow, ReadOptions, Summary,
     columns::{self, Rescaling},
+    features::{Featuriser, Vocabulary},
     key_map::KeyMap,
     names::Names,
-    read::text,
     rescaler::Rescaler,
     summary::{LabelKey, label_key},
 };
 
 /// A word that only one row has can teach nothing about another row.
 const TEXT_MIN_COUNT: u64 = 2;
+/// The stored form starts with this, and then with one byte for its version.
+const MARK: &[u8] = b"rotamax catalogue ";
+const VERSION: FormatVersion = FormatVersion::new("the catalogue of labels and features", 2);
 
+/// The labels and features of a data set, and all that is needed to featurise a new row as the
+/// training rows were.
 #[derive(Clone, Debug)]
 pub struct Catalogue {
     options: ReadOptions,
     contents: Contents,
+    /// By feature, how many training rows have it.
+    feature_rows: Vec<u32>,
+    /// By index, if the rows came from a matrix whose columns have names.
+    index_names: Names,
+    /// Built when a name is first looked up. The keys are hashes of the names.
+    index_by_name: OnceLock<HashMap<LabelKey, u64>>,
+    featuriser: Featuriser,
     class_by_label: HashMap<LabelKey, u32>,
     /// One more than each key's feature number.
     feature_by_key: KeyMap,
@@ -52,44 +69,44 @@ struct StatsWithoutColumns {
     columns: Vec<Column>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Vocabulary {
-    ngrams: u32,
-    names: Names,
-    idf: Vec<f32>,
-}
-
 impl Catalogue {
     /// `summary` must cover every row of the data set exactly once.
-    pub fn from_summary(summary: Summary, options: &ReadOptions) -> Result<Self> {
+    pub fn from_summary(mut summary: Summary, options: &ReadOptions) -> Result<Self> {
         check_trainable(&summary, options)?;
+        let had_features = !summary.features.is_empty();
         let (rows, is_text) = (summary.rows(), summary.text_rows > 0);
         let min_count = min_count(options, is_text);
-        let count = |seen: u32| summary.features[seen as usize].1;
 
         // Frequent features come first, so that the weights which most rows touch share pages.
-        let mut kept: Vec<_> = (0..summary.features.len() as u32).collect();
-        kept.retain(|&seen| count(seen) >= min_count);
-        if kept.is_empty() && !summary.features.is_empty() {
+        let (features, nonzeros, vocabulary) = if is_text {
+            let chosen = Vocabulary::choose(&summary, options, min_count)?;
+            (chosen.features, chosen.nonzeros, Some(chosen.vocabulary))
+        } else {
+            let mut kept = std::mem::take(&mut summary.features);
+            kept.retain(|&(_, rows)| rows >= min_count);
+            kept.sort_by_key(|&(_, rows)| Reverse(rows));
+            let nonzeros = kept.iter().map(|&(_, rows)| rows).fold(0, u64::saturating_add);
+            (kept, nonzeros, None)
+        };
+        if features.is_empty() && had_features {
             return Err(Error::bad_input(format!(
                 "no feature is in {min_count} rows or more, so none is left; lower --min-count"
             )));
         }
-        kept.sort_by_cached_key(|&seen| Reverse(u32::try_from(count(seen)).unwrap_or(u32::MAX)));
         let mut labels: Vec<_> = summary.labels.iter().collect();
         labels.sort_by_cached_key(|(label, _)| label_order(label));
 
-        let features = kept.iter().map(|&seen| summary.features[seen as usize]);
         let Rescaling { columns, typical_norm, filled_nonzeros } =
-            columns::choose(&summary, features).unwrap_or_else(|| Rescaling {
+            columns::choose(&summary, features.iter().copied()).unwrap_or_else(|| Rescaling {
                 columns: vec![],
-                typical_norm: summary.typical_norm(),
+                typical_norm: vocabulary
+                    .as_ref()
+                    .map_or(summary.typical_norm(), Vocabulary::typical_norm),
                 filled_nonzeros: 0,
             });
-        let nonzeros =
-            kept.iter().map(|&seen| count(seen)).fold(filled_nonzeros, u64::saturating_add);
+        let nonzeros = nonzeros.saturating_add(filled_nonzeros);
         let stats = DataStats {
-            shape: Shape::new(rows, nonzeros, kept.len() as u32, labels.len() as u32),
+            shape: Shape::new(rows, nonzeros, features.len() as u32, labels.len() as u32),
             typical_norm: typical_norm.into(),
             columns,
             classes: labels
@@ -100,23 +117,46 @@ impl Catalogue {
         let contents = Contents {
             stats,
             labels: labels.into_iter().map(|(label, _)| label.clone()).collect(),
-            keys: kept.iter().map(|&seen| summary.features[seen as usize].0).collect(),
-            vocabulary: is_text.then(|| Vocabulary {
-                ngrams: options.ngrams,
-                names: kept.iter().map(|&seen| summary.names.get(seen as usize)).collect(),
-                idf: kept.iter().map(|&seen| idf(rows, count(seen))).collect(),
-            }),
+            keys: features.iter().map(|&(key, _)| key).collect(),
+            vocabulary,
         };
-        drop((summary, kept));
-        Ok(Self::indexed(options.clone(), contents))
+        let feature_rows =
+            features.iter().map(|&(_, rows)| u32::try_from(rows).unwrap_or(u32::MAX)).collect();
+        let index_names = std::mem::take(&mut summary.index_names);
+        drop((summary, features));
+        let catalogue =
+            Self::indexed(options.for_model(is_text), contents, feature_rows, index_names);
+        catalogue.check_index_names().map(|()| catalogue)
     }
 
-    fn indexed(options: ReadOptions, contents: Contents) -> Self {
+    fn check_index_names(&self) -> Result<()> {
+        let names = &self.index_names;
+        if !self.has_index_names() {
+            return Ok(());
+        }
+        if let Some(key) = self.feature_keys().iter().find(|&&key| key >= names.len() as u64) {
+            return Err(Error::bad_input(format!("feature {key} has no name, but others do")));
+        }
+        match (0..).zip(names.iter()).find(|&(index, name)| self.index_named(name) != Some(index)) {
+            Some((_, name)) => Err(Error::bad_input(format!("two features are called `{name}`"))),
+            None => Ok(()),
+        }
+    }
+
+    fn indexed(
+        options: ReadOptions,
+        contents: Contents,
+        feature_rows: Vec<u32>,
+        index_names: Names,
+    ) -> Self {
         let labels = contents.labels.iter().map(|label| label_key(label.as_bytes()));
         let keys = contents.keys.iter().enumerate().map(|(number, &key)| (key, number as u32 + 1));
         Self {
-            // The format was that of the training files. Later files may have another.
-            options: ReadOptions { format: Format::Auto, ..options },
+            featuriser: Featuriser::new(&options),
+            options,
+            feature_rows,
+            index_names,
+            index_by_name: OnceLock::new(),
             class_by_label: labels.zip(0..).collect(),
             feature_by_key: KeyMap::from_pairs(keys),
             rescaler: Rescaler::new(&contents.stats.columns),
@@ -124,26 +164,48 @@ impl Catalogue {
         }
     }
 
+    /// The stored form, which starts with its version.
     pub fn to_bytes(&self) -> Vec<u8> {
-        self.contents.append_to(postcard::to_stdvec(&self.options).expect("it can be serialized"))
+        let about = (&self.options, &self.feature_rows, &self.index_names);
+        let bytes = postcard::to_extend(&about, [MARK, &[VERSION.number() as u8]].concat());
+        self.contents.append_to(bytes.expect("it can be serialized"))
     }
 
+    /// Reads what [`to_bytes`](Self::to_bytes) wrote, or a catalogue of version 1.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let versioned = bytes.strip_prefix(MARK).and_then(<[u8]>::split_first);
+        versioned.map_or(Ok(()), |(&version, _)| VERSION.check(version.into()))?;
         let parse = || -> postcard::Result<_> {
-            let ((options, mut contents), rest) =
-                postcard::take_from_bytes::<(_, Contents)>(bytes)?;
+            let (options, rows, names, mut contents, rest): (
+                ReadOptions,
+                Vec<u32>,
+                _,
+                Contents,
+                _,
+            );
+            match versioned {
+                Some((_, bytes)) => {
+                    ((options, rows, names, contents), rest) = postcard::take_from_bytes(bytes)?;
+                }
+                None => {
+                    (options, contents, rest) = version_1::parse(bytes)?;
+                    (rows, names) = (Vec::new(), Names::default());
+                }
+            }
             if !rest.is_empty() {
                 contents.stats.columns = postcard::from_bytes(rest)?;
             }
-            Ok((options, contents))
+            let is_sound = contents.is_sound()
+                && [0, contents.keys.len()].contains(&rows.len())
+                && options.validate().is_ok();
+            Ok(is_sound.then(|| Self::indexed(options, contents, rows, names)))
         };
-        match parse() {
-            Ok((options, contents)) if contents.is_sound() => Ok(Self::indexed(options, contents)),
-            _ => Err(Error::damaged("the catalogue of labels and features is damaged")),
-        }
+        let damaged = || Error::damaged("the catalogue of labels and features is damaged");
+        parse().ok().flatten().ok_or_else(damaged)
     }
 
-    /// Leaves out the read options, so that the same rows in another format have the same digest.
+    /// Leaves out the read options and the names of indices, so that the same rows in another
+    /// format have the same digest.
     pub fn digest(&self) -> Digest {
         Digest::of(&self.contents.append_to(Vec::new()))
     }
@@ -179,37 +241,66 @@ impl Catalogue {
         self.feature_by_key.get(key).checked_sub(1)
     }
 
+    /// By feature number, how many training rows have the feature. For the bins of a number column
+    /// it is an estimate. It is empty in a catalogue of version 1.
+    pub fn feature_rows(&self) -> &[u32] {
+        &self.feature_rows
+    }
+
+    /// Whether the model reads text or tables, and not numbered features.
     pub fn is_text(&self) -> bool {
         self.contents.vocabulary.is_some()
     }
 
-    /// The feature's words, or its index in the files.
+    /// The columns of a table that features are made from. There are none for numbered features.
+    pub fn input_columns(&self) -> impl Iterator<Item = &str> {
+        self.featuriser.inputs().iter().filter(|_| self.is_text()).map(|input| &*input.name)
+    }
+
+    /// The feature's name for people: `red cup` for words, `[ re]` for characters, `brand = Acme`,
+    /// or `price near 9.5`. With several text columns, the column comes first, as in `title: red`.
+    /// A numbered feature has the name that it was given, or else its index.
     pub fn feature_name(&self, feature: u32) -> String {
+        let key = self.contents.keys[feature as usize];
         match &self.contents.vocabulary {
-            Some(vocabulary) => vocabulary.names.get(feature as usize).to_owned(),
-            None => self.contents.keys[feature as usize].to_string(),
+            Some(vocabulary) => vocabulary.name(feature),
+            None if key < self.index_names.len() as u64 => {
+                self.index_names.get(key as usize).into()
+            }
+            None => key.to_string(),
         }
     }
 
-    /// For text, each feature's inverse document frequency.
+    /// Whether the model was trained on a matrix whose columns have names.
+    pub fn has_index_names(&self) -> bool {
+        self.index_names.len() > 0
+    }
+
+    /// The names of that matrix's columns, in order.
+    pub fn index_names(&self) -> impl Iterator<Item = &str> {
+        self.index_names.iter()
+    }
+
+    fn index_named(&self, name: &str) -> Option<u64> {
+        let hash = |name: &str| label_key(name.as_bytes());
+        let all = || self.index_names.iter().map(hash).zip(0..).collect();
+        self.index_by_name.get_or_init(all).get(&hash(name)).copied()
+    }
+
+    /// For text, each feature's inverse document frequency. It is 1 for categories and numbers.
     pub fn idf(&self) -> Option<&[f32]> {
-        self.contents.vocabulary.as_ref().map(|vocabulary| &vocabulary.idf[..])
+        self.contents.vocabulary.as_ref().map(Vocabulary::idf)
     }
 
     /// About how much memory it takes.
     pub fn memory_bytes(&self) -> usize {
         let Contents { labels, keys, vocabulary, .. } = &self.contents;
         let labels: usize = labels.iter().map(|label| label.len() + 128).sum();
-        let words = vocabulary.as_ref().map_or(0, |v| v.names.memory_bytes() + v.idf.len() * 4);
+        let words = vocabulary.as_ref().map_or(0, Vocabulary::memory_bytes)
+            + self.index_names.memory_bytes()
+            + 48 * self.index_names.len();
         let columns = 2 * self.rescaler.memory_bytes();
-        labels + keys.len() * 8 + words + columns + self.feature_by_key.memory_bytes()
-    }
-
-    /// A row of raw text, cut into features as the training rows were. `label` may be empty.
-    pub fn text_row(&self, label: &str, text: &str) -> RawRow {
-        let mut row = RawRow { label: label.to_owned(), weight: 1.0, ..RawRow::default() };
-        text::Tokenizer::new(self.options.ngrams).fill(text.as_bytes(), &mut row);
-        row
+        labels + keys.len() * 12 + words + columns + self.feature_by_key.memory_bytes()
     }
 
     /// Fails only if a text model is given numbers, or the reverse.
@@ -234,10 +325,8 @@ impl Catalogue {
             values.retain(|_| known.next() == Some(true));
             features.retain(|&feature| feature != UNKNOWN);
         }
-        if let Some(idf) = self.idf() {
-            values.iter_mut().zip(&*features).for_each(|(v, &feature)| *v *= idf[feature as usize]);
-            let length = values.iter().map(|value| value * value).sum::<f32>().sqrt();
-            values.iter_mut().for_each(|value| *value /= length);
+        if let Some(vocabulary) = &self.contents.vocabulary {
+            vocabulary.weigh(features, values);
         }
     }
 
@@ -261,11 +350,10 @@ impl Contents {
     fn is_sound(&self) -> bool {
         let shape = self.stats.shape;
         let (classes, features) = (shape.classes as usize, shape.features as usize);
-        let named = |words: &Vocabulary| [words.names.len(), words.idf.len()] == [features; 2];
         [self.labels.len(), self.stats.classes.len()] == [classes; 2]
             && self.keys.len() == features
             && self.stats.columns.iter().all(|column| column.is_sound(shape))
-            && self.vocabulary.as_ref().is_none_or(named)
+            && self.vocabulary.as_ref().is_none_or(|vocabulary| vocabulary.is_sound(&self.keys))
             && (1..=MAX_EXAMPLE_BLOCKS).contains(&shape.example_blocks.into())
     }
 }
@@ -287,13 +375,11 @@ fn check_trainable(summary: &Summary, options: &ReadOptions) -> Result<()> {
             format!("every row has the label `{only}`, and a classifier needs at least two classes")
         }
         Some(_) if only_labels && options.first_label => {
-            "no row has a feature, so the file may be CSV; convert it to LIBSVM or Parquet"
+            "no row has a feature, so the file may be CSV; to read a table, name its columns"
                 .to_owned()
         }
-        Some(first) if only_labels && first.contains([',', ';']) => {
-            format!(
-                "no row has a feature, and `{first}` looks like CSV; convert it to LIBSVM or Parquet"
-            )
+        Some(_) if summary.text_rows > 0 && options.same_indices && !options.remembered => {
+            "--same-indices applies to numbered features, not to text or tables".to_owned()
         }
         Some(_) if summary.features.len() >= u32::MAX as usize => "too many features".to_owned(),
         Some(_) => return Ok(()),
@@ -304,11 +390,6 @@ fn check_trainable(summary: &Summary, options: &ReadOptions) -> Result<()> {
 /// The sort is stable and starts from byte order, which therefore breaks ties.
 fn label_order(label: &str) -> (bool, i128) {
     label.parse().map_or((true, 0), |number| (false, number))
-}
-
-/// scikit-learn's smoothed form.
-fn idf(rows: u64, rows_with_feature: u64) -> f32 {
-    (rotamax_kernel::ln((rows as f64 + 1.0) / (rows_with_feature as f64 + 1.0)) + 1.0) as f32
 }
 
 /// Names a data set, given the digests of its catalogue and of its example blocks in order.

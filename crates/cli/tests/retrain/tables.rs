@@ -1,0 +1,72 @@
+//! A table of listings, from its file to its model, on one machine and on a cluster.
+
+use std::fs;
+
+use crate::harness::{Cluster, TINY};
+
+const JOB_FILE: &str = r#"
+epochs = 2
+label_column = "category"
+text_column = ["title", "notes"]
+category_column = "brand"
+number_column = "price"
+ngrams = 2
+"#;
+
+/// Some 5 MB, so that a cluster cuts it into pieces. Most notes have a line break in quotes.
+fn listings(week: u64) -> String {
+    let mut table = "sku,category,title,notes,brand,price\n".to_owned();
+    for row in 0..40_000_u64 {
+        let draw = (row + week * 1_000_000).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 20;
+        let class = draw % 12;
+        // No column tells all twelve classes apart by itself.
+        let (word, brand, price) = (class % 3, class / 3 % 2, 10 + class / 6 * 500 + draw % 97);
+        let notes = format!("\"line {},\n\"\"two\"\"{}\"", draw % 1009, ", and so on".repeat(6));
+        let notes = if draw.is_multiple_of(7) { "" } else { &notes };
+        table += &format!("S{row},c{class},item{word} n{},{notes},b{brand},{price}\n", draw % 503);
+    }
+    table
+}
+
+#[test]
+fn a_table_gives_the_same_model_everywhere_and_later_needs_no_options() {
+    let cluster = Cluster::start(TINY, 3, "--memory 256MiB");
+    fs::write(cluster.path("job.toml"), JOB_FILE).unwrap();
+    fs::write(cluster.path("data/1.csv"), listings(1)).unwrap();
+    fs::write(cluster.path("data/2.csv"), listings(2)).unwrap();
+
+    let here = cluster.json("train data/1.csv --config job.toml --out old");
+    for source in ["data/1.csv", "data/1.csv --shared", "--data-of 1"] {
+        let there = cluster.json(&format!("submit {source} --config job.toml --wait"));
+        assert_eq!(there["fingerprint"], here["fingerprint"], "{source}");
+    }
+    assert!(cluster.json("evaluate 1 data/2.csv")["top1"].as_f64() > Some(0.99));
+
+    let warm = cluster.json("train data/2.csv --warm-start old --epochs 1 --out new");
+    let there = cluster.json("submit data/2.csv --warm-start 1 --epochs 1 --wait");
+    assert_eq!(there["fingerprint"], warm["fingerprint"]);
+    let comparison = cluster.json("compare old new data/2.csv");
+    assert!(comparison["test"]["top1"]["old"]["value"].as_f64() > Some(0.99), "{comparison}");
+    cluster.exits(0, "audit old data/1.csv --blocks 1");
+
+    // Job 3 has the data of job 1.
+    for job in [1, 3] {
+        let refusal = cluster.error(2, &format!("submit --data-of {job} --ngrams 1"));
+        assert!(refusal.starts_with("--ngrams cannot apply with --data-of"), "{refusal}");
+    }
+    cluster.exits(0, "submit --data-of 3 --ngrams 2 --epochs 1");
+    let refusal = cluster.error(2, "submit data/train --ngrams 2");
+    assert!(refusal.ends_with("--ngrams does not apply to LIBSVM"), "{refusal}");
+}
+
+#[test]
+fn a_junk_line_is_warned_about_with_its_place() {
+    let cluster = Cluster::start(TINY, 3, "--memory 256MiB");
+    let rows = "a 1:1 2:0.5 3:0.25\nb 4:1 5:0.5 6:0.25\n".repeat(40_000);
+    fs::write(cluster.path("junk.svm"), format!("{rows}END\n{rows}")).unwrap();
+    for command in ["train junk.svm --no-save --epochs 1", "submit junk.svm --epochs 1"] {
+        let said = String::from_utf8(cluster.exits(0, command).stderr).unwrap();
+        assert!(said.contains("junk.svm:80001: the label `END` occurs only here"), "{said}");
+    }
+    assert!(cluster.text("status 1").contains("the label `END`"));
+}

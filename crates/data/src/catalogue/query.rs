@@ -1,0 +1,120 @@
+//! Single rows that come from a program and not from a file.
+
+use rotamax_base::{Error, Result};
+use serde_json::{Map, Value};
+
+use super::Catalogue;
+use crate::{
+    EncodedRow, RawRow,
+    features::Cell,
+    read::{self, excerpt},
+};
+
+impl Catalogue {
+    /// Makes the features of one row. A JSON string is read by [`encode_line`](Self::encode_line).
+    ///
+    /// For a model of text or tables, an object maps the names of columns to their values. A column
+    /// that is absent or null is missing, and other keys are ignored, as a table's other columns
+    /// are. For a model of numbered features, it maps indices or feature names to numbers.
+    pub fn encode_json(&self, row: &Value) -> Result<EncodedRow> {
+        match row {
+            Value::String(line) => self.encode_line(line),
+            Value::Object(cells) if self.is_text() => self.encode(&self.table_row(cells)?),
+            Value::Object(pairs) => self.encode(&self.numbered_row(pairs)?),
+            _ => Err(Error::bad_input("a row must be a string or an object")),
+        }
+    }
+
+    /// Makes the features of one line as `predict` reads it: LIBSVM for a model of numbered
+    /// features, or text for a model of one text column. The line may start with a label, which
+    /// in text is followed by a tab.
+    pub fn encode_line(&self, line: &str) -> Result<EncodedRow> {
+        if self.is_text() {
+            let (label, text) = line.split_once('\t').unwrap_or(("", line));
+            return self.encode(&self.text_row(label.trim_ascii(), text)?);
+        }
+        let mut row = RawRow { weight: 1.0, ..RawRow::default() };
+        read::libsvm::read_line(line.trim_ascii().as_bytes(), self.options.first_label, &mut row)?;
+        row.tidy()?;
+        self.check_query_label(&row)?;
+        self.encode(&row)
+    }
+
+    /// A row of raw text, cut into features as the training rows were. `label` may be empty.
+    ///
+    /// It fails if the model reads a table that has more than one text column.
+    pub fn text_row(&self, label: &str, text: &str) -> Result<RawRow> {
+        let mut row = RawRow { label: label.to_owned(), weight: 1.0, ..RawRow::default() };
+        self.featuriser.clone().fill_with_text(text.as_bytes(), &mut row)?;
+        Ok(row)
+    }
+
+    /// A LIBSVM query needs no label, so a broken first pair would otherwise pass for one.
+    pub(crate) fn check_query_label(&self, row: &RawRow) -> Result<()> {
+        let label = &row.label;
+        if row.is_text() || label.is_empty() || self.class_of(label).is_some() {
+            return Ok(());
+        }
+        let is_number = |text: &str| text.parse::<f64>().is_ok();
+        let halves = label.split_once([':', '=', ';']);
+        let is_broken_pair =
+            halves.is_some_and(|(left, right)| is_number(left) || is_number(right));
+        if is_broken_pair || (row.keys.is_empty() && !is_number(label)) {
+            return Err(Error::bad_input(format!(
+                "{} is neither a label of the model nor index:value, like 12:0.5",
+                excerpt(label.as_bytes())
+            )));
+        }
+        Ok(())
+    }
+
+    fn table_row(&self, cells: &Map<String, Value>) -> Result<RawRow> {
+        let inputs = self.featuriser.inputs();
+        if !inputs.iter().any(|input| cells.contains_key(&input.name)) {
+            return Err(Error::bad_input(format!(
+                "the row has none of the model's columns, which are {}",
+                self.featuriser.column_list()
+            )));
+        }
+        let mut featuriser = self.featuriser.clone();
+        let mut row = RawRow { weight: 1.0, ..RawRow::default() };
+        featuriser.begin(&mut row);
+        for (index, input) in inputs.iter().enumerate() {
+            let cell = cells.get(&input.name).map_or(Some(Cell::Missing), cell_of);
+            let cell = cell.ok_or_else(|| {
+                let name = &input.name;
+                Error::bad_input(format!("column `{name}`: it must hold a string or a number"))
+            })?;
+            featuriser.add(index, cell, &mut row)?;
+        }
+        featuriser.finish(&mut row);
+        Ok(row)
+    }
+
+    fn numbered_row(&self, pairs: &Map<String, Value>) -> Result<RawRow> {
+        let pair = |(name, value): (&String, &Value)| {
+            let shown = || excerpt(name.as_bytes());
+            let index = self.index_named(name).or_else(|| name.parse().ok()).ok_or_else(|| {
+                Error::bad_input(format!("{} is not the index or the name of a feature", shown()))
+            })?;
+            let value = value.as_f64().ok_or_else(|| {
+                Error::bad_input(format!("the value of feature {} is not a number", shown()))
+            })?;
+            Ok((index, value as f32))
+        };
+        RawRow::from_pairs("", pairs.iter().map(pair).collect::<Result<Vec<_>>>()?)
+    }
+}
+
+/// `None` for a list or an object.
+fn cell_of(value: &Value) -> Option<Cell<'_>> {
+    match value {
+        Value::Null => Some(Cell::Missing),
+        Value::Bool(truth) => Some(Cell::Boolean(*truth)),
+        Value::Number(number) => {
+            number.as_i128().map(Cell::Integer).or(number.as_f64().map(Cell::Float))
+        }
+        Value::String(text) => Some(Cell::Text(text.as_bytes())),
+        Value::Array(_) | Value::Object(_) => None,
+    }
+}

@@ -1,0 +1,330 @@
+//! Makes features from the cells of a table's row. A line of raw text is a row with one cell.
+//!
+//! It takes two steps. A [`Featuriser`] looks at one row alone, and gives each word, run of
+//! characters, category and number column a key. Once all rows have been counted, the
+//! [`Vocabulary`] turns keys into feature numbers, and counts and numbers into feature values.
+
+mod bins;
+mod tokens;
+mod vocabulary;
+
+use std::{fmt::Write, ops::Range};
+
+use rotamax_base::{Error, Result};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub(crate) use self::{bins::NumberSamples, vocabulary::Vocabulary};
+use crate::{
+    CharNgrams, RawRow, ReadOptions,
+    options::DEFAULT_TEXT_COLUMN,
+    read::{any_value, excerpt},
+};
+
+/// How spreadsheets, pandas and R write a missing number. Case does not matter.
+const MISSING_NUMBERS: [&str; 7] = ["", "na", "n/a", "nan", "null", "none", "\\n"];
+
+/// One value of a table.
+#[derive(Clone, Copy)]
+pub(crate) enum Cell<'a> {
+    Missing,
+    Integer(i128),
+    Float(f64),
+    Boolean(bool),
+    Text(&'a [u8]),
+}
+
+impl Cell<'_> {
+    /// The cell as a number, or `None` if it is missing. The number may be infinite.
+    pub fn number(self) -> Result<Option<f32>> {
+        let number = match self {
+            Self::Missing => return Ok(None),
+            Self::Integer(number) => number as f64 as f32,
+            Self::Float(number) => number as f32,
+            Self::Boolean(truth) => truth.into(),
+            Self::Text(text) => {
+                let text = text.trim_ascii();
+                if MISSING_NUMBERS.iter().any(|word| text.eq_ignore_ascii_case(word.as_bytes())) {
+                    return Ok(None);
+                }
+                any_value(text)
+                    .or_else(|| boolean(text).map(f32::from))
+                    .ok_or_else(|| Error::bad_input(format!("{} is not a number", excerpt(text))))?
+            }
+        };
+        Ok(Some(number).filter(|number| !number.is_nan()))
+    }
+
+    /// Appends the cell as a CSV file would have it. A missing value appends nothing.
+    pub fn write_to(self, out: &mut String) {
+        match self {
+            Self::Missing => Ok(()),
+            Self::Integer(number) => write!(out, "{number}"),
+            Self::Float(number) if number.is_nan() => Ok(()),
+            Self::Float(number) => write!(out, "{}", number + 0.0),
+            Self::Boolean(truth) => write!(out, "{truth}"),
+            Self::Text(text) => out.write_str(&String::from_utf8_lossy(text)),
+        }
+        .expect("a string can be written to");
+    }
+}
+
+fn boolean(text: &[u8]) -> Option<bool> {
+    let spelling = |word: &str| text.eq_ignore_ascii_case(word.as_bytes());
+    (spelling("true") || spelling("false")).then(|| spelling("true"))
+}
+
+/// The way in which features are made from a column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Kind {
+    /// Runs of one to this many words.
+    Words(u32),
+    Characters(CharNgrams),
+    Category,
+    Number,
+}
+
+impl Kind {
+    /// Tells the kinds apart whatever their lengths of n-gram are.
+    fn tag(self) -> u64 {
+        match self {
+            Self::Words(_) => 0,
+            Self::Characters(_) => 1,
+            Self::Category => 2,
+            Self::Number => 3,
+        }
+    }
+
+    fn is_text(self) -> bool {
+        matches!(self, Self::Words(_) | Self::Characters(_))
+    }
+
+    /// The flag that names a column of this kind.
+    pub fn flag(self) -> &'static str {
+        match self {
+            Self::Words(_) | Self::Characters(_) => "--text-column",
+            Self::Category => "--category-column",
+            Self::Number => "--number-column",
+        }
+    }
+}
+
+/// A group of features: those of one kind that come from one column.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Group {
+    /// The column's name. It is left empty for the only text column, so that the same texts give
+    /// the same features in a table and in a file of plain lines.
+    column: String,
+    kind: Kind,
+}
+
+impl Group {
+    /// What the hashes of the group's terms are seeded with. A term is a run of words or of
+    /// characters, a category, or the number of a bin.
+    fn seed(&self) -> u64 {
+        match (self.column.as_str(), self.kind) {
+            ("", Kind::Words(_)) => 0,
+            (column, kind) => xxh3_64_with_seed(column.as_bytes(), kind.tag()),
+        }
+    }
+
+    fn key(&self, term: &str) -> u64 {
+        xxh3_64_with_seed(term.as_bytes(), self.seed())
+    }
+}
+
+/// A column that a reader must supply, and the groups of features that are made from it.
+#[derive(Clone, Debug)]
+pub(crate) struct Input {
+    pub name: String,
+    /// The kind of its first group.
+    pub kind: Kind,
+    groups: Range<usize>,
+}
+
+/// The names of a row's features, in the order of its keys.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Terms {
+    /// Every term is a substring of this.
+    text: String,
+    /// Each key's group, and where its term is in `text`.
+    places: Vec<(u16, Range<usize>)>,
+    /// The group and the value of each number column that is not missing.
+    numbers: Vec<(u16, f32)>,
+}
+
+impl Terms {
+    /// Overwrites `name` with the name that a summary keeps for the row's key at `index`: one
+    /// character that holds the group's number, and then the term.
+    pub fn write_name(&self, index: usize, name: &mut String) {
+        let (group, span) = &self.places[index];
+        name.clear();
+        name.push(char::from_u32((*group).into()).expect("columns are bounded"));
+        name.push_str(&self.text[span.clone()]);
+    }
+}
+
+/// Undoes [`Terms::write_name`].
+fn split_name(name: &str) -> Option<(usize, &str)> {
+    let mut letters = name.chars();
+    Some((letters.next()? as usize, letters.as_str()))
+}
+
+/// One occurrence of a term in a row.
+#[derive(Clone, Debug)]
+struct Found {
+    key: u64,
+    group: u16,
+    span: Range<usize>,
+    value: f32,
+}
+
+/// Gives a row its keys. Call [`begin`](Self::begin), [`add`](Self::add) for each of the
+/// [`inputs`](Self::inputs), and then [`finish`](Self::finish).
+#[derive(Clone, Debug)]
+pub(crate) struct Featuriser {
+    inputs: Vec<Input>,
+    groups: Vec<Group>,
+    found: Vec<Found>,
+    /// Scratch space for cutting a text.
+    spans: Vec<Range<usize>>,
+}
+
+impl Featuriser {
+    /// The order in which the options list the columns makes no difference.
+    pub fn new(options: &ReadOptions) -> Self {
+        let default = [DEFAULT_TEXT_COLUMN.to_owned()];
+        let texts =
+            if options.has_feature_columns() { &options.text_columns[..] } else { &default };
+        let words = Some(options.ngrams.unwrap_or(1)).filter(|&longest| longest > 0);
+        let text_kinds = [words.map(Kind::Words), options.char_ngrams.map(Kind::Characters)];
+        let (mut inputs, mut groups) = (Vec::new(), Vec::new());
+        for (names, kinds) in [
+            (texts, text_kinds),
+            (&options.category_columns[..], [Some(Kind::Category), None]),
+            (&options.number_columns[..], [Some(Kind::Number), None]),
+        ] {
+            let mut names = names.to_vec();
+            names.sort_unstable();
+            for name in names {
+                let first = groups.len();
+                groups.extend(kinds.into_iter().flatten().map(|kind| {
+                    let is_only_text = kind.is_text() && texts.len() == 1;
+                    Group { column: if is_only_text { String::new() } else { name.clone() }, kind }
+                }));
+                let kind = groups.get(first).map_or(Kind::Words(0), |group| group.kind);
+                inputs.push(Input { name, kind, groups: first..groups.len() });
+            }
+        }
+        Self { inputs, groups, found: Vec::new(), spans: Vec::new() }
+    }
+
+    /// The columns that it reads. A column that is used in two ways is listed twice.
+    pub fn inputs(&self) -> &[Input] {
+        &self.inputs
+    }
+
+    /// Whether a row is one text and nothing else, so that a plain line can stand for it.
+    pub fn reads_one_text(&self) -> bool {
+        matches!(&self.inputs[..], [only] if only.kind.is_text())
+    }
+
+    /// Refuses to go on unless a plain line can stand for a row.
+    pub fn check_reads_one_text(&self) -> Result<()> {
+        if self.reads_one_text() {
+            return Ok(());
+        }
+        Err(Error::bad_input(format!(
+            "the model reads a table with the columns {}, not plain lines of text",
+            self.column_list()
+        )))
+    }
+
+    /// The names of the columns that it reads, for a message.
+    pub fn column_list(&self) -> String {
+        crate::read::name_list(self.inputs.iter().map(|input| &*input.name))
+    }
+
+    /// Starts on a row that has no features yet.
+    pub fn begin(&mut self, row: &mut RawRow) {
+        let terms = row.text.get_or_insert_default();
+        terms.text.clear();
+        terms.places.clear();
+        terms.numbers.clear();
+        self.found.clear();
+    }
+
+    /// Adds the features of one cell. `input` is the cell's place among the inputs.
+    pub fn add(&mut self, input: usize, cell: Cell, row: &mut RawRow) -> Result<()> {
+        let terms = row.text.as_mut().expect("the row was begun");
+        for group in self.inputs[input].groups.clone() {
+            self.add_to_group(group, cell, terms)
+                .map_err(|error| error.at(format_args!("column `{}`", self.inputs[input].name)))?;
+        }
+        Ok(())
+    }
+
+    fn add_to_group(&mut self, group: usize, cell: Cell, terms: &mut Terms) -> Result<()> {
+        let (kind, seed) = (self.groups[group].kind, self.groups[group].seed());
+        let mut written = String::new();
+        let text = match cell {
+            Cell::Text(text) => text,
+            _ if kind == Kind::Number => &[],
+            _ => {
+                cell.write_to(&mut written);
+                written.as_bytes()
+            }
+        };
+        let (found, group) = (&mut self.found, group as u16);
+        let mut emit = |all: &str, span: Range<usize>, value| {
+            let key = xxh3_64_with_seed(&all.as_bytes()[span.clone()], seed);
+            found.push(Found { key, group, span, value });
+        };
+        let (out, spans) = (&mut terms.text, &mut self.spans);
+        match kind {
+            Kind::Words(longest) => {
+                tokens::words(text, longest as usize, out, spans, |all, span| emit(all, span, 1.0));
+            }
+            Kind::Characters(lengths) => {
+                tokens::characters(text, lengths, out, spans, |all, span| emit(all, span, 1.0));
+            }
+            Kind::Category => {
+                if let Some(span) = tokens::category(text, out) {
+                    emit(out, span, 1.0);
+                }
+            }
+            Kind::Number => match cell.number()? {
+                Some(number) if number.is_infinite() => {
+                    return Err(Error::bad_input("numbers must be finite as 32-bit floats"));
+                }
+                Some(number) => {
+                    // Adding zero turns -0 into 0.
+                    emit("", 0..0, number + 0.0);
+                    terms.numbers.push((group, number + 0.0));
+                }
+                None => {}
+            },
+        }
+        Ok(())
+    }
+
+    /// Writes the row's keys in ascending order, each with its count or its number.
+    pub fn finish(&mut self, row: &mut RawRow) {
+        let terms = row.text.as_mut().expect("the row was begun");
+        self.found.sort_unstable_by_key(|found| found.key);
+        for same in self.found.chunk_by(|a, b| a.key == b.key) {
+            row.keys.push(same[0].key);
+            row.values.push(same[0].value * same.len() as f32);
+            terms.places.push((same[0].group, same[0].span.clone()));
+        }
+    }
+
+    /// All three steps for a row that is one text. See [`reads_one_text`](Self::reads_one_text).
+    pub fn fill_with_text(&mut self, text: &[u8], row: &mut RawRow) -> Result<()> {
+        self.check_reads_one_text()?;
+        self.begin(row);
+        self.add(0, Cell::Text(text), row)?;
+        self.finish(row);
+        Ok(())
+    }
+}

@@ -1,0 +1,169 @@
+//! Tables as text: a header line, and then one record for each row.
+
+mod cut;
+mod record;
+
+use rotamax_base::{Error, Result};
+
+pub(crate) use self::cut::{open_range, record_start};
+use self::record::{Record, separator_of};
+use super::{Decoder, Position, Purpose, lines::Lines, no_such_column, text};
+use crate::{
+    Piece, RawRow, ReadOptions,
+    features::{Cell, Featuriser},
+};
+
+pub(super) struct Table<'a> {
+    lines: Lines<'a>,
+    record: Record,
+    header: Vec<Vec<u8>>,
+    label: Option<usize>,
+    weight: Option<usize>,
+    /// The field that holds each of the featuriser's inputs.
+    inputs: Vec<usize>,
+    featuriser: Featuriser,
+    /// Whether a blank line is a row whose only field is missing.
+    keeps_blank_lines: bool,
+    is_cut: bool,
+    /// A piece from the middle of a file starts with a copy of the header, which is not its line.
+    added_lines: u64,
+    record_line: u64,
+}
+
+impl<'a> Table<'a> {
+    /// Reads the header and finds the columns in it. It is `None` for an empty file.
+    pub fn open(
+        mut lines: Lines<'a>,
+        piece: &Piece,
+        options: &ReadOptions,
+        purpose: Purpose,
+    ) -> Result<Option<Self>> {
+        let Some(line) = lines.next(cut::LONGEST_HEADER_BYTES)? else { return Ok(None) };
+        let (record, header) = read_header(&piece.name, line)?;
+        let find = |name: &str, flag: &str, required: bool| {
+            let mut places = (0..header.len()).filter(|&field| header[field] == name.as_bytes());
+            match (places.next(), places.next()) {
+                (Some(_), Some(_)) => {
+                    Err(Error::bad_input(format!("the header has two columns called `{name}`")))
+                }
+                (None, _) if required => {
+                    let present = header.iter().map(|name| String::from_utf8_lossy(name));
+                    Err(no_such_column(name, flag, present, purpose))
+                }
+                (place, _) => Ok(place),
+            }
+        };
+        let (featuriser, training) = (Featuriser::new(options), purpose == Purpose::Training);
+        let label = find(options.label_name(), "--label-column", training)?;
+        let weight = options.weight_column.as_deref().filter(|_| training);
+        let weight = weight.map_or(Ok(None), |name| find(name, "--weight-column", true))?;
+        let inputs = featuriser.inputs().iter().map(|it| find(&it.name, it.kind.flag(), true));
+        let inputs = inputs.filter_map(Result::transpose).collect::<Result<_>>()?;
+        Ok(Some(Self {
+            keeps_blank_lines: !training && header.len() == 1,
+            is_cut: piece.range.is_some(),
+            added_lines: (piece.start() > 0).into(),
+            record_line: 1,
+            lines,
+            record,
+            header,
+            label,
+            weight,
+            inputs,
+            featuriser,
+        }))
+    }
+
+    /// Reads lines until they make a whole record. It is false at the end of the data.
+    fn next_record(&mut self, longest_line: usize) -> Result<bool> {
+        self.record.clear();
+        loop {
+            if !self.record.is_open() {
+                self.record_line = self.lines.number() + 1;
+            }
+            let Some(line) = self.lines.next(longest_line)? else {
+                return if self.record.is_open() { Err(self.open_quote()) } else { Ok(false) };
+            };
+            if line.is_empty() && !self.record.is_open() && !self.keeps_blank_lines {
+                continue;
+            }
+            self.record.push_line(line)?;
+            if !self.record.is_open() {
+                return Ok(true);
+            }
+            if self.record.bytes() > longest_line {
+                return Err(self.open_quote());
+            }
+        }
+    }
+
+    fn open_quote(&self) -> Error {
+        let other_cause = match self.is_cut {
+            true => {
+                "; if it is closed, the file could not be cut here, so compress it or use Parquet"
+            }
+            false => "",
+        };
+        Error::bad_input(format!("a quote opens in this row and is not closed{other_cause}"))
+    }
+}
+
+impl Decoder for Table<'_> {
+    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool> {
+        if !self.next_record(longest_line)? {
+            return Ok(false);
+        }
+        let record = &self.record;
+        if record.len() != self.header.len() {
+            return Err(Error::bad_input(format!(
+                "the header has {} fields but this row has {}; {}",
+                self.header.len(),
+                record.len(),
+                record.quoting_advice()
+            )));
+        }
+        let repeats_header = |field: usize| record.field(field).trim_ascii() == self.header[field];
+        if record.len() > 1 && (0..record.len()).all(repeats_header) {
+            return Err(text::repeated_header());
+        }
+        if let Some(field) = self.label {
+            row.label.push_str(text::label(record.field(field).trim_ascii())?);
+        }
+        if let Some(field) = self.weight {
+            row.weight = super::weight_of(Cell::Text(record.field(field)))?;
+        }
+        self.featuriser.begin(row);
+        for (input, &field) in self.inputs.iter().enumerate() {
+            self.featuriser.add(input, Cell::Text(record.field(field)), row)?;
+        }
+        self.featuriser.finish(row);
+        Ok(true)
+    }
+
+    fn position(&self) -> Position {
+        Position::LineOfPiece(self.record_line - self.added_lines)
+    }
+}
+
+/// The names in a header line, and a record that is set up to read the lines after it.
+fn read_header(file_name: &str, line: &[u8]) -> Result<(Record, Vec<Vec<u8>>)> {
+    let mut record = Record::new(separator_of(file_name, line));
+    record.push_line(line)?;
+    if record.is_open() {
+        return Err(Error::bad_input("a quote opens in the header and is not closed on its line"));
+    }
+    let names = (0..record.len()).map(|field| record.field(field).trim_ascii().to_vec()).collect();
+    Ok((record, names))
+}
+
+/// Whether a query for a model that was trained on a table is a table too. A model of one text
+/// column also takes plain lines, each perhaps with a label and a tab before it.
+pub(super) fn has_header(file_name: &str, first_line: &[u8], options: &ReadOptions) -> bool {
+    let featuriser = Featuriser::new(options);
+    let is_known = |name: &Vec<u8>| {
+        [options.label_name(), &featuriser.inputs()[0].name].iter().any(|it| it.as_bytes() == name)
+    };
+    !featuriser.reads_one_text()
+        || memchr::memchr_iter(b'\t', first_line).count() > 1
+        || read_header(file_name, first_line).is_ok_and(|(_, names)| names.iter().any(is_known))
+}

@@ -1,0 +1,171 @@
+//! Splits the lines of a table into fields.
+
+use csv_core::{ReadRecordResult, Reader, ReaderBuilder, Terminator};
+use rotamax_base::{Error, Result};
+
+use crate::read::sniff;
+
+/// The separator of a table with this header line.
+pub(super) fn separator_of(file_name: &str, header: &[u8]) -> u8 {
+    let usual = if sniff::extension(file_name) == "tsv" { b'\t' } else { b',' };
+    [b'\t', b',', b';'].into_iter().find(|byte| header.contains(byte)).unwrap_or(usual)
+}
+
+/// Where a reader of CSV is within a field.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Quoting {
+    FieldStart,
+    Unquoted,
+    Quoted,
+    /// Just after a quote in a quoted field. It either closes the field or is the first of a pair.
+    AfterQuote,
+}
+
+impl Quoting {
+    /// The state after `byte`, and whether the byte breaks RFC 4180. The `csv` crates accept such
+    /// bytes without saying so.
+    pub fn step(self, byte: u8, separator: u8) -> (Self, bool) {
+        match (self, byte) {
+            (Self::Quoted, b'"') => (Self::AfterQuote, false),
+            (Self::Quoted, _) | (Self::FieldStart | Self::AfterQuote, b'"') => {
+                (Self::Quoted, false)
+            }
+            _ if byte == separator || byte == b'\n' => (Self::FieldStart, false),
+            (Self::AfterQuote, b'\r') => (Self::Unquoted, false),
+            (Self::AfterQuote, _) | (Self::Unquoted, b'"') => (Self::Unquoted, true),
+            _ => (Self::Unquoted, false),
+        }
+    }
+}
+
+/// One record, built from one line, or from several if a quoted field has line breaks in it.
+pub(super) struct Record {
+    separator: u8,
+    reader: Box<Reader>,
+    /// The fields end to end, without their quotes. Only the first `used_bytes` are meaningful.
+    text: Vec<u8>,
+    used_bytes: usize,
+    /// Where each field ends in `text`. Only the first `fields` are meaningful.
+    ends: Vec<usize>,
+    fields: usize,
+    is_open: bool,
+}
+
+impl Record {
+    pub fn new(separator: u8) -> Self {
+        let reader =
+            ReaderBuilder::new().delimiter(separator).terminator(Terminator::Any(b'\n')).build();
+        Self {
+            separator,
+            reader: Box::new(reader),
+            text: Vec::new(),
+            used_bytes: 0,
+            ends: vec![0; 16],
+            fields: 0,
+            is_open: false,
+        }
+    }
+
+    pub fn clear(&mut self) {
+        (self.used_bytes, self.fields) = (0, 0);
+    }
+
+    /// Whether the last line ended inside quotes, so that the record needs another.
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
+    pub fn len(&self) -> usize {
+        self.fields
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.used_bytes
+    }
+
+    pub fn field(&self, index: usize) -> &[u8] {
+        let start = index.checked_sub(1).map_or(0, |before| self.ends[before]);
+        &self.text[start..self.ends[index]]
+    }
+
+    /// What to tell a user whose row has the wrong number of fields.
+    pub fn quoting_advice(&self) -> &'static str {
+        match self.separator {
+            b'\t' => "in a tab-separated table a value cannot hold a line break",
+            _ => "a value that holds the separator must be in double quotes",
+        }
+    }
+
+    /// Adds a line that has no line ending.
+    pub fn push_line(&mut self, line: &[u8]) -> Result<()> {
+        self.text.resize(self.text.len().max(self.used_bytes + line.len() + 2), 0);
+        if self.is_open {
+            self.check_closing_quote(line)?;
+        } else if !line.contains(&b'"') || (self.separator == b'\t' && !self.is_well_quoted(line)) {
+            // Most programs write tab-separated text without quoting it, so there a quote that
+            // does not enclose a whole field is an ordinary character.
+            self.split_plainly(line);
+            return Ok(());
+        }
+        self.feed(line);
+        self.is_open = !self.feed(b"\n");
+        Ok(())
+    }
+
+    fn split_plainly(&mut self, line: &[u8]) {
+        let mut start = 0;
+        for end in memchr::memchr_iter(self.separator, line).chain([line.len()]) {
+            self.text[self.used_bytes..][..end - start].copy_from_slice(&line[start..end]);
+            self.used_bytes += end - start;
+            self.ends.resize(self.ends.len().max(self.fields + 1), 0);
+            self.ends[self.fields] = self.used_bytes;
+            (self.fields, start) = (self.fields + 1, end + 1);
+        }
+    }
+
+    /// Returns whether the record has ended.
+    fn feed(&mut self, mut input: &[u8]) -> bool {
+        // The reader would take an empty input for the end of the file.
+        while !input.is_empty() {
+            if self.fields == self.ends.len() {
+                self.ends.resize(2 * self.fields, 0);
+            }
+            let (text, ends) = (&mut self.text[self.used_bytes..], &mut self.ends[self.fields..]);
+            let (result, read, written, ended) = self.reader.read_record(input, text, ends);
+            input = &input[read..];
+            self.used_bytes += written;
+            self.fields += ended;
+            if result == ReadRecordResult::Record {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn is_well_quoted(&self, line: &[u8]) -> bool {
+        let end = line.iter().try_fold(Quoting::FieldStart, |state, &byte| {
+            let (next, is_fault) = state.step(byte, self.separator);
+            (!is_fault).then_some(next)
+        });
+        end.is_some_and(|state| state != Quoting::Quoted)
+    }
+
+    /// A quote that was opened by mistake swallows rows until the next one. That next quote is
+    /// seldom at the end of a field, which gives the mistake away.
+    fn check_closing_quote(&self, line: &[u8]) -> Result<()> {
+        let mut state = Quoting::Quoted;
+        for &byte in line {
+            state = match state.step(byte, self.separator) {
+                (_, true) => {
+                    return Err(Error::bad_input(
+                        "a quote opens in this row, and closes in the middle of a value on a later \
+                         line; inside quotes, write a quote as \"\"",
+                    ));
+                }
+                (Quoting::FieldStart, _) => break,
+                (next, _) => next,
+            };
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,270 @@
+//! Tables as text, the features that are made from their columns, and single rows.
+
+use proptest::prelude::*;
+use rotamax_data::{Catalogue, EncodedRow, ReadOptions, RowReader};
+use serde_json::json;
+
+use crate::{Folder, gzip, load, load_with, rows_of, upload};
+
+const LISTINGS: &str = "sku,category,title,brand,price\n\
+                        1,cups,\"Red cup, red lid\",Acme,2\n\
+                        2,cups,blue cup,,4\n\
+                        3,toys,red ball,Acme,NA\n\
+                        4,toys,,Zed,10\n";
+
+pub fn options(keys: serde_json::Value) -> ReadOptions {
+    serde_json::from_value(keys).unwrap()
+}
+
+pub fn listing_options() -> ReadOptions {
+    options(json!({
+        "label_column": "category", "text_column": "title", "category_column": "brand",
+        "number_column": "price",
+    }))
+}
+
+fn catalogue_of(table: &str, options: &ReadOptions) -> Catalogue {
+    let data = load_with(Folder::new().write("a.csv", table), options).unwrap();
+    Catalogue::from_bytes(&data.catalogue().to_bytes()).unwrap()
+}
+
+/// The row's non-zeros as `name:value`, sorted.
+fn named(catalogue: &Catalogue, row: &EncodedRow) -> Vec<String> {
+    let pairs = row.features.iter().zip(&row.values).filter(|(_, value)| **value != 0.0);
+    let mut all = Vec::from_iter(
+        pairs.map(|(&f, value)| format!("{}:{value:.2}", catalogue.feature_name(f))),
+    );
+    all.sort();
+    all
+}
+
+fn queries(catalogue: &Catalogue, name: &str, text: &str) -> Result<Vec<Vec<String>>, String> {
+    let folder = Folder::new();
+    let mut reader = RowReader::open(&[folder.write(name, text)], catalogue).unwrap();
+    let rows: Result<Vec<_>, _> = std::iter::from_fn(|| reader.next_row().transpose()).collect();
+    match rows {
+        Ok(rows) => Ok(rows.iter().map(|row| named(catalogue, row)).collect()),
+        error => Err(folder.refusal(error)),
+    }
+}
+
+#[test]
+fn each_kind_of_column_gives_its_features() {
+    let catalogue = catalogue_of(LISTINGS, &listing_options());
+    let row = |object| named(&catalogue, &catalogue.encode_json(&object).unwrap());
+    assert_eq!(
+        row(json!({"title": "RED cup", "brand": "Acme", "price": 5.5, "sku": 9})),
+        ["brand = Acme:1.00", "cup:0.71", "price near 10:0.25", "price near 4:0.75", "red:0.71"]
+    );
+    assert_eq!(row(json!({"brand": "Zed", "price": "-7e9"})), ["price near 2:1.00"]);
+    assert_eq!(row(json!({"title": null, "price": 1e30})), ["price near 10:1.00"]);
+    for (bad, complaint) in [
+        (json!({"name": "cup"}), "the row has none of the model's columns, which are title, brand"),
+        (json!({"price": "cheap"}), "column `price`: `cheap` is not a number"),
+        (json!({"title": ["cup"]}), "column `title`: it must hold a string or a number"),
+        (json!("red cup"), "the model reads a table with the columns title, brand, price"),
+        (json!(3), "a row must be a string or an object"),
+    ] {
+        let message = catalogue.encode_json(&bad).unwrap_err().message;
+        assert!(message.starts_with(complaint), "{message}");
+    }
+}
+
+#[test]
+fn a_query_gets_the_values_that_training_did_whatever_the_order_of_its_columns() {
+    let data = load_with(Folder::new().write("a.csv", LISTINGS), &listing_options()).unwrap();
+    let catalogue = data.catalogue();
+    let mut trained = Vec::new();
+    for index in 0..catalogue.shape().example_blocks {
+        for row in data.block(index).unwrap().iter() {
+            let (features, values) = row.nonzeros().unzip();
+            trained.push(EncodedRow { features, values, ..EncodedRow::default() });
+        }
+    }
+    let nonzeros: usize = trained.iter().map(|row| row.features.len()).sum();
+    assert_eq!(nonzeros as u64, catalogue.shape().nonzeros);
+    let mut trained = Vec::from_iter(trained.iter().map(|row| named(catalogue, row)));
+    let table = "price\tbrand\ttitle\n2\tAcme\tRed cup, red lid\n4\t\tblue cup\n\tAcme\tred ball\n10\tZed\t\n";
+    let mut asked = queries(catalogue, "stdin", table).unwrap();
+    asked.sort();
+    trained.sort();
+    assert_eq!(asked, trained);
+    assert_eq!(
+        queries(catalogue, "q.csv", "title,price\ncup,1\n").unwrap_err(),
+        "q.csv: the model reads a column `brand`, but the table has only title, price"
+    );
+}
+
+#[test]
+fn a_model_of_one_text_column_takes_tables_lines_and_objects() {
+    let one = options(json!({"label_column": "category", "text_column": "title"}));
+    let catalogue = catalogue_of(LISTINGS, &one);
+    let expected = vec![vec!["cup:1.00".to_owned()]];
+    for text in ["a cup, please\n", "toys\ta cup\n", "title\na cup\n", "sku,title\n7,a cup\n"] {
+        assert_eq!(queries(&catalogue, "stdin", text).as_ref(), Ok(&expected), "{text}");
+    }
+    for row in [json!("a cup"), json!({"title": "a cup"})] {
+        assert_eq!(named(&catalogue, &catalogue.encode_json(&row).unwrap()), expected[0]);
+    }
+    assert!(queries(&catalogue, "q.tsv", "sku\tkind\tname\n1\tcups\tcup\n").is_err());
+    let lines = "cups\tRed cup, red lid\ncups\tblue cup\ntoys\tred ball\ntoys\t\n";
+    assert_eq!(
+        catalogue.digest(),
+        load(Folder::new().write("a", lines)).unwrap().catalogue().digest()
+    );
+}
+
+#[test]
+fn numbered_rows_can_be_lines_or_objects() {
+    let data = load(Folder::new().write("a", "a 1:1 2:1\nb 2:1\n")).unwrap();
+    let catalogue = data.catalogue();
+    for row in [json!("2:0.5 9:1"), json!("b 2:0.5\n"), json!({"2": 0.5, "9": 1})] {
+        assert_eq!(named(catalogue, &catalogue.encode_json(&row).unwrap()), ["2:0.50"]);
+    }
+    for bad in
+        [json!("2:x 1:1"), json!("hello"), json!({"x": 1}), json!({"2": "1"}), json!({"2": 1e99})]
+    {
+        assert!(catalogue.encode_json(&bad).is_err(), "{bad}");
+    }
+}
+
+#[test]
+fn character_ngrams_are_those_of_scikit_learn() {
+    let keys = json!({"ngrams": 0, "char_ngrams": "3-4", "min_count": 1});
+    let catalogue = catalogue_of("label,text\na,Él x-1\nb,i\n", &options(keys));
+    let mut names =
+        Vec::from_iter((0..catalogue.shape().features).map(|f| catalogue.feature_name(f)));
+    names.sort();
+    let expected =
+        ["[ i ]", "[ x-1]", "[ x-]", "[ él ]", "[ él]", "[-1 ]", "[x-1 ]", "[x-1]", "[él ]"];
+    assert_eq!(names, expected);
+}
+
+#[test]
+fn text_columns_are_kept_apart_and_each_has_unit_length() {
+    let keys = |columns| json!({"text_column": columns, "min_count": 1});
+    let table = "label,a,b\nx,red,red cup\ny,cup,\n";
+    let catalogue = catalogue_of(table, &options(keys(json!(["b", "a"]))));
+    let row = catalogue.encode_json(&json!({"a": "red", "b": "cup red"})).unwrap();
+    assert_eq!(named(&catalogue, &row), ["a: red:1.00", "b: cup:0.71", "b: red:0.71"]);
+    assert_eq!(catalogue.digest(), catalogue_of(table, &options(keys(json!(["a", "b"])))).digest());
+}
+
+#[test]
+fn other_spellings_of_a_table_are_the_same_data() {
+    let (folder, options) = (Folder::new(), listing_options());
+    let expected = load_with(folder.write("a.csv", LISTINGS), &options).unwrap().hash();
+    let tabs = LISTINGS.replace(',', "\t").replace("cup\t red", "cup, red");
+    for (name, bytes) in [
+        ("a.tsv", tabs.clone().into_bytes()),
+        ("b.tsv", tabs.replace("\"Red cup, red lid\"", "\"Red\" cup, red lid").into_bytes()),
+        ("a.txt", format!("\u{feff}{}\r\n", LISTINGS.replace('\n', "\r\n")).into_bytes()),
+        (
+            "b.csv",
+            LISTINGS.replace(',', ";").replace("cup;", "cup\n").replace("cup\n;", "cup;;").into(),
+        ),
+        ("a.csv.gz", gzip(LISTINGS.trim_end())),
+    ] {
+        let path = folder.write(name, &bytes);
+        assert_eq!(load_with(&path, &options).unwrap().hash(), expected, "{name}");
+        for piece_bytes in 1..bytes.len() as u64 {
+            assert_eq!(
+                upload(&path, piece_bytes, 1, &options),
+                Ok(expected),
+                "{name} {piece_bytes}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_bad_row_is_named_with_its_line_however_the_table_is_cut() {
+    let (folder, options) = (Folder::new(), listing_options());
+    let good = LISTINGS.replace("Red cup,", "Red cup,\n");
+    for (row, complaint) in [
+        ("5,toys,a, b,Zed,1", "the header has 5 fields but this row has 6"),
+        ("5,toys,ball,Zed,$3", "column `price`: `$3` is not a number"),
+        ("5,toys,ball,Zed,inf", "column `price`: numbers must be finite"),
+        ("5,,ball,Zed,3", "the row has no label"),
+        ("sku,category,title,brand,price", "the header is repeated here"),
+        ("5,toys,\"ball,Zed,3", "a quote opens in this row and is not closed"),
+    ] {
+        let path = folder.write("a.csv", format!("{good}{row}\n6,toys,kite,Zed,1\n"));
+        for piece_bytes in [20, 33, 50, 70, 90, 1000] {
+            let message = folder.refusal(upload(&path, piece_bytes, 1, &options));
+            assert!(
+                message.starts_with(&format!("a.csv:7: {complaint}")),
+                "{piece_bytes}: {message}"
+            );
+        }
+    }
+    let swallowing = format!("{good}5,toys,\"ball,Zed,3\n6,toys,\"kite\",Zed,1\n");
+    let message = folder.refusal(load_with(folder.write("a.csv", swallowing), &options));
+    assert!(message.starts_with("a.csv:7: a quote opens in this row, and closes in"), "{message}");
+    assert_eq!(
+        folder.refusal(load(folder.write("a.csv", LISTINGS))),
+        "a.csv: there is no column `label`; choose among sku, category, title, brand, price with --label-column"
+    );
+    let no_brands = LISTINGS.replace("Acme", "").replace("Zed", "");
+    assert_eq!(
+        folder.refusal(load_with(folder.write("a.csv", no_brands), &options)),
+        "a.csv: the column `brand` is empty in every row"
+    );
+}
+
+#[test]
+fn bins_do_not_depend_on_how_many_rows_are_shared_among_parsers() {
+    let row = |i: u64| format!("{},{},{}\n", i % 3, (i * 7919 % 5003) as f64 / 7.0, i % 2);
+    let table = "label,x,y\n".to_owned() + &String::from_iter((0..9000).map(row));
+    let (folder, options) = (Folder::new(), options(json!({"number_column": ["x", "y"]})));
+    let path = folder.write("a.csv", table);
+    let data = load_with(&path, &options).unwrap();
+    assert_eq!(data.catalogue().shape().features, 32 + 2);
+    for piece_bytes in [5000, 40_000] {
+        assert_eq!(upload(&path, piece_bytes, 999, &options), Ok(data.hash()));
+    }
+}
+
+#[test]
+fn a_warm_start_matches_features_by_column_and_term() {
+    let mut options = ReadOptions { min_count: Some(1), ..listing_options() };
+    let parent = catalogue_of(LISTINGS, &options);
+    options.text_columns.push("notes".into());
+    let table = "category,title,notes,brand,price\ncups,lid,red,Zed,3.9\ntoys,kite,,Other,11\n";
+    let child = catalogue_of(table, &options);
+    let pairs = child.shared_features(&parent).unwrap().into_iter();
+    let mut names =
+        Vec::from_iter(pairs.map(|(a, b)| parent.feature_name(a) + " > " + &child.feature_name(b)));
+    names.sort();
+    let expected = [
+        "brand = Zed > brand = Zed",
+        "lid > title: lid",
+        "price near 10 > price near 11",
+        "price near 4 > price near 3.9",
+    ];
+    assert_eq!(names, expected);
+}
+
+proptest! {
+    /// Values that are made of separators, quotes and line breaks can fool the guess at a cut.
+    /// That must then be an error, and never other rows.
+    #[test]
+    fn a_cut_never_changes_the_rows(
+        cells in prop::collection::vec(("[ab,\"\n]{0,6}", "[ab,\"\n]{0,6}"), 2..12),
+        piece_bytes in 1..60_u64,
+    ) {
+        let quoted = |cell: &str| match cell.contains([',', '"', '\n']) {
+            true => format!("\"{}\"", cell.replace('"', "\"\"")),
+            false => cell.to_owned(),
+        };
+        let rows = cells.iter().enumerate().map(|(i, (x, y))| format!("{},{i},{}\n", quoted(x), quoted(y)));
+        let folder = Folder::new();
+        let path = folder.write("a.csv", format!("x,label,y\na,first,b\n{}", String::from_iter(rows)));
+        let options = options(json!({"category_column": ["x", "y"], "min_count": 1}));
+        let whole = load_with(&path, &options).unwrap();
+        prop_assert_eq!(rows_of(&whole).len(), cells.len() + 1);
+        if let Ok(hash) = upload(&path, piece_bytes, 1, &options) {
+            prop_assert_eq!(hash, whole.hash());
+        }
+    }
+}

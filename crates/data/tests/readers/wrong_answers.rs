@@ -1,0 +1,126 @@
+//! Inputs that would give a wrong model without a word, unless they were refused or warned about.
+
+use rotamax_data::{CsrRows, Dataset, IngestOptions, RowReader, ingest_rows};
+use serde_json::json;
+
+use crate::{Folder, load, load_bytes, load_with, synthetic, tables::options};
+
+#[test]
+fn an_option_that_cannot_apply_is_an_error() {
+    let folder = Folder::new();
+    folder.write("a.svm", "a 1:1\nb 2:1\n");
+    folder.write("a.tsv", "a\tred cup\nb\tred ball\n");
+    folder.write("a.txt", "__label__a red\n__label__b red\n");
+    folder.write("a.csv", "label,text,n\na,red,1\nb,red,2\n");
+    for (file, keys, complaint) in [
+        ("a.svm", json!({"ngrams": 2}), "--ngrams does not apply to LIBSVM"),
+        ("a.svm", json!({"char_ngrams": "2-3"}), "--char-ngrams does not apply to LIBSVM"),
+        ("a.svm", json!({"label_column": "a"}), "--label-column does not apply to LIBSVM"),
+        ("a.txt", json!({"text_column": "a"}), "--text-column does not apply to fastText's"),
+        ("a.tsv", json!({"first_label": true}), "--first-label does not apply to tab-separated"),
+        ("a.tsv", json!({"weight_column": "w"}), "there is no column `label`"),
+        ("a.tsv", json!({"same_indices": true}), "--same-indices applies to numbered features"),
+        ("a.csv", json!({"indices_column": "n"}), "--indices-column does not apply to a table"),
+        ("a.csv", json!({"text_column": "text", "values_column": "n"}), "use --number-column"),
+        ("a.csv", json!({"number_column": "n", "ngrams": 2}), "no --text-column is named"),
+        ("a.csv", json!({"number_column": "n", "min_count": 2}), "--min-count does not apply"),
+        ("a.csv", json!({"category_column": "label"}), "`label` holds the label"),
+        ("a.csv", json!({"number_column": ["n", "n"]}), "--number-column names `n` twice"),
+    ] {
+        let message = folder.refusal(load_with(folder.path().join(file), &options(keys)));
+        assert!(message.contains(complaint), "{message}");
+    }
+}
+
+#[test]
+fn a_tsv_is_read_by_its_named_columns_and_not_by_its_first() {
+    let rows = (0..30).map(|i| format!("S{i}\t{}\tred cup 12:30 1:1 2:2 3:3\n", i % 3));
+    let folder = Folder::new();
+    let path = folder.write("a.tsv", format!("sku\tcategory\ttitle\n{}", String::from_iter(rows)));
+    let named = options(json!({"label_column": "category", "text_column": "title"}));
+    assert_eq!(load_with(&path, &named).unwrap().catalogue().labels(), ["0", "1", "2"]);
+    let insisting = load_with(&path, &options(json!({"format": "tsv"}))).unwrap();
+    let [header, identifiers] = insisting.warnings() else { panic!("{:?}", insisting.warnings()) };
+    assert!(header.contains("a.tsv:1: the label `sku` occurs only here"), "{header}");
+    assert!(identifiers.starts_with("the 31 rows have 31 different labels"), "{identifiers}");
+}
+
+#[test]
+fn what_is_plainly_not_a_row_is_refused() {
+    let folder = Folder::new();
+    for (text, complaint) in [
+        ("a 1:1\nid,name,cost\nb 2:1\n", "a:2: `id,name,cost` looks like a line of CSV"),
+        ("a 1:1\n3:0,5 4:1\nb 2:1\n", "a:2: expected index:value"),
+        ("category\ttitle\nx\tred cup\ny\tred\n", "a:1: `category\\ttitle` looks like a header"),
+        ("x\tred cup\nlabel\ttext\ny\tred\n", "a:2: the header is repeated here"),
+    ] {
+        let message = folder.refusal(load(folder.write("a", text)));
+        assert!(message.starts_with(complaint), "{message}");
+    }
+}
+
+#[test]
+fn a_lone_label_without_features_is_warned_about_with_its_line() {
+    // The file is large enough to be cut into pieces. `empty` has two rows, in different pieces.
+    let (folder, good) = (Folder::new(), synthetic(6000));
+    let path = folder.write("a.svm", [b"empty\n", &good[..], b"EOF\n", &good, b"empty\n"].concat());
+    let data = load(path).unwrap();
+    let [warning] = data.warnings() else { panic!("{:?}", data.warnings()) };
+    assert!(warning.contains("a.svm:6002: the label `EOF` occurs only here"), "{warning}");
+    assert!(load_bytes("a.svm", good).warnings().is_empty());
+}
+
+#[test]
+fn a_broken_first_pair_of_a_query_is_not_a_label() {
+    let (data, folder) = (load_bytes("a", "A:1 1:1\nb 2:1\n"), Folder::new());
+    let ask =
+        |line: &str| RowReader::open(&[folder.write("q.svm", line)], data.catalogue())?.next_row();
+    for line in
+        ["1:abc 2:1", "1:0,5 2:1", "1: 2:1", "-1:1 2:1", ":1 2:1", "1=0.5 2:1", "x:1 2:1", "hello"]
+    {
+        assert!(folder.refusal(ask(line)).starts_with("q.svm:1: "), "{line}");
+    }
+    for line in ["A:1 2:1", "new 2:1", "qid:3 2:1"] {
+        assert_eq!(ask(line).unwrap().unwrap().features.len(), 1, "{line}");
+    }
+}
+
+/// 4,000 rows of two words. The even words under 80 are common and the rest are rare. Word `w` has the
+/// index `w + shift`, as if `shift` new words had been added at the start of the alphabet.
+fn vectorised(shift: u32, is_named: bool, keys: serde_json::Value) -> Dataset {
+    let words = (0..4000).flat_map(|row| [row % 40 * 2, 100 + row % 2000 * 3]);
+    let names = (0..7000_i64).map(|index| format!("w{}", index - i64::from(shift)));
+    let rows = CsrRows {
+        row_starts: &Vec::from_iter((0..=4000).map(|row| 2 * row)),
+        indices: &Vec::from_iter(words.map(|word| word + shift)),
+        values: &[1.0; 8000],
+        labels: &["a".into(), "b".into()],
+        row_labels: &Vec::from_iter((0..4000).map(|row| row % 2)),
+        weights: None,
+        index_names: &Vec::from_iter(names.filter(|_| is_named)),
+    };
+    ingest_rows(rows, &IngestOptions { read: options(keys), ..IngestOptions::default() }).unwrap()
+}
+
+#[test]
+fn renumbered_features_are_matched_by_name_or_refused() {
+    let shared =
+        |child: &Dataset, parent: &Dataset| child.catalogue().shared_features(parent.catalogue());
+    let unnamed = |shift| vectorised(shift, false, json!({}));
+    assert_eq!(shared(&unnamed(0), &unnamed(0)).unwrap().len(), 2040);
+    let refusal = shared(&unnamed(1), &unnamed(0)).unwrap_err().message;
+    assert!(refusal.contains("number their features differently"), "{refusal}");
+    assert!(shared(&unnamed(101), &unnamed(0)).is_err());
+    assert!(shared(&vectorised(101, false, json!({"same_indices": true})), &unnamed(0)).is_ok());
+
+    let (old, new) = (vectorised(0, true, json!({})), vectorised(1, true, json!({})));
+    let pairs = shared(&new, &old).unwrap();
+    let (old, new) = (old.catalogue(), new.catalogue());
+    assert_eq!(pairs.len(), 2040);
+    assert!(pairs.iter().all(|&(a, b)| old.feature_name(a) == new.feature_name(b)));
+
+    let folder = Folder::new();
+    let reader = RowReader::open(&[folder.write("q.svm", "a 0:1 3:1\n")], old).unwrap();
+    let row = reader.numbered_for(new).unwrap().next_row().unwrap().unwrap();
+    assert_eq!(Vec::from_iter(row.features.iter().map(|&f| old.feature_name(f))), ["w2"]);
+}

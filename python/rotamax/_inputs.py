@@ -1,0 +1,265 @@
+"""Decides what kind of data a user has given, and prepares it for the native module."""
+
+import os
+import re
+import tempfile
+import warnings
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike
+from scipy import sparse
+
+from . import _data, _native
+from ._data import Matrix
+from ._table import FEATURE_KEYS, Table, as_table, is_texts
+from .errors import BadInputError
+
+_WEIGHT_COLUMN = "sample_weight"
+
+
+class Reading(NamedTuple):
+    """How a model read its training data."""
+
+    options: dict[str, Any]
+    columns: list[str]
+    """The columns that it makes features from. There are none if it was trained on a matrix."""
+    index_names: list[str]
+    """The names of that matrix's columns, if they had any."""
+
+
+@dataclass(frozen=True)
+class Prepared:
+    """Training data as the native module takes it, with the options to read it by."""
+
+    rows: Matrix | list[str]
+    options: Mapping[str, Any]
+    table_file: Path | None = None
+    """The temporary file that holds the rows, if they were a table in memory."""
+
+    def shared_paths(self) -> list[str]:
+        """The paths as the nodes of a cluster must be given them."""
+        if isinstance(self.rows, Matrix) or self.table_file:
+            raise BadInputError("only files can be shared, not a matrix or a table in memory")
+        return [path if "://" in path else os.path.abspath(path) for path in self.rows]
+
+    def warn(self, messages: Sequence[str]) -> None:
+        """Shows the warnings about the data."""
+        for message in messages:
+            warnings.warn(_in_rows(message, self.table_file), UserWarning, stacklevel=3)
+
+
+@contextmanager
+def training_data(
+    data: Any,
+    y: ArrayLike | None,
+    sample_weight: ArrayLike | None,
+    feature_names: ArrayLike | None,
+    options: Mapping[str, Any],
+    parent: Reading | None,
+) -> Iterator[Prepared]:
+    """`parent` is the model that a warm start begins from, whose columns are the default."""
+    options = {key: value for key, value in options.items() if value is not None}
+    table = as_table(data)
+    names_columns = any(key in options for key in FEATURE_KEYS)
+    if table is None and y is not None and is_texts(data):
+        if names_columns:
+            raise BadInputError("a list of strings has no columns to name; give a table")
+        name = _only_text_column(parent) if parent and parent.columns else "text"
+        table, options["text_column"] = Table({name: data}), name
+    elif table is not None and not names_columns and parent and parent.columns:
+        options |= {key: parent.options[key] for key in FEATURE_KEYS}
+        options["text_column"] = options["text_column"] or _default_text(parent)
+    elif table is not None and not names_columns and y is not None and table.is_numeric():
+        is_named = all(isinstance(name, str) for name in getattr(data, "columns", ()))
+        if feature_names is None and is_named:
+            feature_names = list(table.columns)
+        data, table = _numbers(table, list(table.columns)), None
+
+    if table is None and y is not None:
+        yield Prepared(_data.matrix(data, y, sample_weight, feature_names), options)
+    elif feature_names is not None:
+        raise BadInputError("feature_names is for the columns of a matrix")
+    elif table is None:
+        if sample_weight is not None:
+            raise BadInputError("sample_weight needs y; in files, use weight_column")
+        yield Prepared(_paths(data), options)
+    else:
+        names = _add_labels_and_weights(table, y, sample_weight, options, parent)
+        with _temporary_file("table.csv") as path:
+            table.write_csv(names, path)
+            yield Prepared([str(path)], options, path)
+
+
+def _add_labels_and_weights(
+    table: Table,
+    y: ArrayLike | None,
+    sample_weight: ArrayLike | None,
+    options: dict[str, Any],
+    parent: Reading | None,
+) -> list[str]:
+    """Makes `y` and `sample_weight` columns, and returns the names of all columns that are read."""
+    inherited = parent.options if parent else {}
+    if y is not None and "label_column" in options:
+        raise BadInputError("give the labels as y or as label_column, not both")
+    if sample_weight is not None and "weight_column" in options:
+        raise BadInputError("give the weights as sample_weight or as weight_column, not both")
+    label = options.get("label_column") or inherited.get("label_column") or "label"
+    if y is None and label not in table.columns and "label_column" not in options:
+        raise BadInputError(
+            f"say which column holds the labels with label_column, or give them as y; the table "
+            f"has {table.names()}"
+        )
+    features = [name for key in FEATURE_KEYS for name in _listed(options.get(key, []))]
+    if not features and set(table.columns) - {label} != {"text"}:
+        raise BadInputError(
+            "say which columns to learn from with text_column, category_column and number_column. "
+            f"For this table, perhaps: {table.suggestion(label) or table.names()}"
+        )
+    features = features or ["text"]
+    table.require(features)
+    if y is not None:
+        table.columns[label] = _data.checked_labels(y)
+    options["label_column"] = label
+
+    weight = options.get("weight_column") or inherited.get("weight_column")
+    if sample_weight is not None:
+        weight = options["weight_column"] = weight or _WEIGHT_COLUMN
+        table.columns[weight] = np.asarray(sample_weight)
+    elif weight == _WEIGHT_COLUMN and "weight_column" not in options:
+        # The parent was given `sample_weight`, and this job is not.
+        table.columns.setdefault(weight, np.ones(len(table.columns[features[0]])))
+    return list(dict.fromkeys([*features, label, *([weight] if weight else [])]))
+
+
+def queries(X: Any, model: Reading) -> Matrix | list[str]:
+    """The rows to predict: a matrix, or a JSON object for each row."""
+    if isinstance(X, str | os.PathLike):
+        raise BadInputError("give a list of strings, even if there is only one")
+    if isinstance(X, Iterator):
+        X = list(X)
+    if not model.columns:
+        return _matrix_for(X, None, model)
+    if isinstance(X, list | tuple) and not X:
+        return []
+    return _table_for(X, model).json_rows(list(dict.fromkeys(model.columns)))
+
+
+@contextmanager
+def test_files(data: Any, y: ArrayLike | None, models: Sequence[Reading]) -> Iterator[list[str]]:
+    """Labelled rows as files that each of the models can read."""
+    newest = models[-1]
+    if y is None and as_table(data) is None:
+        yield _paths(data)
+    elif not newest.columns:
+        if y is None:
+            raise BadInputError("the model was trained on a matrix, so give the labels as y")
+        with _temporary_file("rows") as path:
+            _native.write_matrix(_matrix_for(data, y, newest), path)
+            yield [str(path)]
+    else:
+        tables = [_table_for(data, model) for model in models]
+        table = Table({name: it for part in tables for name, it in part.columns.items()})
+        labels = [model.options["label_column"] or "label" for model in models]
+        if y is None:
+            table.require(labels[-1:])
+        truth = table.columns[labels[-1]] if y is None else _data.checked_labels(y)
+        table.columns |= dict.fromkeys(labels, truth)
+        with _temporary_file("table.csv") as path:
+            names = [name for model in models for name in model.columns] + labels
+            table.write_csv(list(dict.fromkeys(names)), path)
+            yield [str(path)]
+
+
+def _table_for(X: Any, model: Reading) -> Table:
+    table = as_table(X)
+    if table is None:
+        is_blank = isinstance(X, list | tuple) and all(row is None for row in X)
+        if not (is_texts(X) or is_blank):
+            raise BadInputError(
+                f"the model reads text or a table with the columns {model.columns}, but was given "
+                f"{type(X).__name__}"
+            )
+        return Table({_only_text_column(model): X})
+    if isinstance(X, list | tuple) and any(name in table.columns for name in model.columns):
+        # A key that a dictionary leaves out is a missing value.
+        return Table({name: [None] * len(X) for name in model.columns} | table.columns)
+    return table
+
+
+def _matrix_for(X: Any, y: ArrayLike | None, model: Reading) -> Matrix:
+    table = as_table(X)
+    if is_texts(X) or (table and not model.index_names and not table.is_numeric()):
+        raise BadInputError(
+            "the model reads numbers, but was given text; transform the rows as the training rows "
+            "were, or train on the text itself"
+        )
+    if table:
+        X = _numbers(table, model.index_names or list(table.columns))
+    rows = _data.matrix(X, y)
+    if model.index_names and np.shape(X)[1] != len(model.index_names):
+        raise BadInputError(
+            f"X has {np.shape(X)[1]} columns, but the model has {len(model.index_names)}"
+        )
+    return rows
+
+
+def _numbers(table: Table, names: Sequence[str]) -> Any:
+    table.require(names)
+    return np.column_stack([np.asarray(table.columns[name]) for name in names])
+
+
+def _default_text(model: Reading) -> list[str]:
+    """A model of plain lines names no columns, and reads the one that is called `text`."""
+    return [] if any(model.options[key] for key in FEATURE_KEYS) else model.columns
+
+
+def _only_text_column(model: Reading) -> str:
+    if len(model.columns) > 1 or model.options["category_column"] or model.options["number_column"]:
+        raise BadInputError(
+            f"the model reads a table with the columns {model.columns}, not a list of strings"
+        )
+    return model.columns[0]
+
+
+def _listed(names: Any) -> list[str]:
+    return [names] if isinstance(names, str) else list(names)
+
+
+def _paths(data: Any) -> list[str]:
+    is_one = isinstance(data, str | os.PathLike)
+    is_list = not sparse.issparse(data) and hasattr(data, "__iter__")
+    items: list[Any] = [data] if is_one else list(data) if is_list else [None]
+    if not all(isinstance(item, str | os.PathLike) for item in items):
+        raise BadInputError("give the labels as y, or give the paths of labelled files")
+    paths = [os.fspath(item) for item in items]
+    if len(paths) > 1 and not any("://" in path or os.path.exists(path) for path in paths):
+        raise BadInputError(
+            f"{paths[0]}: no such file or folder; if these are texts, give their labels as y"
+        )
+    return paths
+
+
+@contextmanager
+def _temporary_file(name: str) -> Iterator[Path]:
+    """An error that mentions the file is rewritten to speak of the user's rows instead."""
+    with tempfile.TemporaryDirectory(prefix="rotamax-") as folder:
+        path = Path(folder) / name
+        try:
+            yield path
+        except BadInputError as error:
+            raise BadInputError(_in_rows(str(error), path)) from None
+
+
+def _in_rows(message: str, path: Path | None) -> str:
+    """Rows count from 0. A table's row N is on line N + 2 of its file."""
+    if path is None:
+        return message
+    name = re.escape(str(path))
+    message = re.sub(rf"{name}:(\d+):", lambda found: f"row {int(found[1]) - 2}:", message)
+    message = re.sub(rf"{name}, row (\d+):", lambda found: f"row {int(found[1]) - 1}:", message)
+    return message.replace(f"{path}: ", "")

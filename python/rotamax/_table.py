@@ -1,0 +1,163 @@
+"""Tables from pandas, Polars and Arrow, dictionaries of columns, and lists of strings.
+
+None of those libraries is imported. Cells are handed to the native module as the text that a CSV
+file would hold, so a table and its file give the same features.
+"""
+
+import csv
+import json
+import numbers
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from .errors import BadInputError
+
+FEATURE_KEYS = "text_column", "category_column", "number_column"
+_ROWS_AT_ONCE = 65_536
+_MOST_NAMES_SHOWN = 30
+# A line break is white space to every kind of column. Without any, row N is on line N + 2.
+_ON_ONE_LINE = str.maketrans("\r\n\0", "   ")
+
+
+class Table:
+    """Columns of equal length, by name."""
+
+    def __init__(self, columns: Mapping[str, Any]) -> None:
+        self.columns = dict(columns)
+
+    def require(self, names: Iterable[str]) -> None:
+        """Raises an error unless these are columns of one length."""
+        lengths = {}
+        for name in names:
+            if name not in self.columns:
+                raise BadInputError(f"the table has no column {name!r}; it has {self.names()}")
+            column = self.columns[name]
+            if isinstance(column, str) or not hasattr(column, "__len__"):
+                raise BadInputError(f"column {name!r} must be a list, with a value for each row")
+            if getattr(column, "ndim", 1) != 1:
+                raise BadInputError(f"column {name!r} must have one value for each row")
+            lengths[name] = len(column)
+        if len(set(lengths.values())) > 1:
+            raise BadInputError(f"the columns have different numbers of rows: {lengths}")
+
+    def names(self) -> str:
+        """The names of the columns, for a message."""
+        shown = [repr(name) for name in self.columns][:_MOST_NAMES_SHOWN]
+        return ", ".join(shown) + (", ..." if len(self.columns) > len(shown) else "")
+
+    def sample(self, name: str) -> list[Any]:
+        """The values that are not missing among the first few of a column."""
+        return [value for value in _values(self.columns[name], 0, 100) if not is_missing(value)]
+
+    def is_numeric(self) -> bool:
+        """Whether every column holds numbers, so that the table can be used as a matrix."""
+        samples = (value for name in self.columns for value in self.sample(name))
+        return all(isinstance(value, numbers.Number | np.bool_) for value in samples)
+
+    def suggestion(self, label: str) -> str:
+        """The keywords that would probably read this table, for a message."""
+        names: dict[str, list[str]] = {key: [] for key in FEATURE_KEYS}
+        for name in [name for name in self.columns if name != label][:_MOST_NAMES_SHOWN]:
+            sample = self.sample(name)
+            if all(isinstance(value, numbers.Number) for value in sample):
+                names["number_column"].append(name)
+            elif 2 * sum(" " in str(value) for value in sample) > len(sample):
+                names["text_column"].append(name)
+            elif len(set(map(str, sample))) < len(sample):
+                names["category_column"].append(name)
+        return ", ".join(f"{key}={found!r}" for key, found in names.items() if found)
+
+    def rows(self, names: Sequence[str]) -> Iterator[tuple[str, ...]]:
+        """These columns as text, row by row. A missing value is an empty string."""
+        self.require(names)
+        for start in range(0, len(self.columns[names[0]]), _ROWS_AT_ONCE):
+            parts = (_texts(name, self.columns[name], start) for name in names)
+            yield from zip(*parts, strict=True)
+
+    def write_csv(self, names: Sequence[str], path: Path) -> None:
+        """Writes these columns as a file that the command could read."""
+        with path.open("w", encoding="utf-8", errors="replace", newline="") as file:
+            writer = csv.writer(file, lineterminator="\n")
+            writer.writerow(names)
+            writer.writerows(self.rows(names))
+
+    def json_rows(self, names: Sequence[str]) -> list[str]:
+        """Each row of these columns as a JSON object."""
+        return [json.dumps(dict(zip(names, row, strict=True))) for row in self.rows(names)]
+
+
+def as_table(data: Any) -> Table | None:
+    """`data` as a table, if it is a data frame, a dict of columns or a list of dicts."""
+    if isinstance(data, Mapping) and not hasattr(data, "tocsr"):
+        return Table({str(name): column for name, column in data.items()})
+    if isinstance(data, list | tuple) and data and all(isinstance(row, Mapping) for row in data):
+        keys = dict.fromkeys(key for row in data for key in row)
+        return Table({str(key): [row.get(key) for row in data] for key in keys})
+    if type(data).__name__ == "LazyFrame":
+        raise BadInputError("the table is lazy; call its collect() first")
+    names = getattr(data, "column_names", None) or getattr(data, "columns", None)
+    if names is None:
+        return None
+    if len(set(map(str, names))) < len(names):
+        raise BadInputError("two of the table's columns have the same name")
+    return Table({str(name): data[name] for name in names})
+
+
+def is_texts(data: Any) -> bool:
+    """Whether `data` is one column of strings, some of which may be missing."""
+    is_column = isinstance(data, list | tuple) or hasattr(data, "to_pylist")
+    if not is_column and len(getattr(data, "shape", ())) != 1:
+        return False
+    if hasattr(data, "tocsr") or as_table(data) is not None:
+        return False
+    first = next((v for v in _each_value(data) if not is_missing(v)), None)
+    return isinstance(first, str)
+
+
+def is_missing(value: Any) -> bool:
+    """Whether it is None, NaN, or one of pandas' missing values."""
+    try:
+        return value is None or bool(value != value)
+    except TypeError:  # pandas' NA is neither equal nor unequal to itself.
+        return True
+    except ValueError:  # An array has no single truth value.
+        return False
+
+
+def _each_value(column: Any) -> Iterator[Any]:
+    for start in range(0, len(column), 100):
+        yield from _values(column, start, start + 100)
+
+
+def _values(column: Any, start: int, stop: int) -> list[Any]:
+    part = getattr(column, "iloc", column)[start:stop]
+    for method in "to_pylist", "to_list", "tolist":
+        if hasattr(part, method):
+            return list(getattr(part, method)())
+    return list(part)
+
+
+def _texts(name: str, column: Any, start: int) -> list[str]:
+    texts = []
+    for value in _values(column, start, start + _ROWS_AT_ONCE):
+        if isinstance(value, bytes):
+            value = value.decode(errors="replace")
+        if isinstance(value, str):
+            texts.append(value if value.isprintable() else value.translate(_ON_ONE_LINE))
+        elif isinstance(value, list | tuple | Mapping | np.ndarray):
+            raise BadInputError(
+                f"column {name!r} holds lists; a value must be a string or a number"
+            )
+        else:
+            texts.append("" if is_missing(value) else text_of(value))
+    return texts
+
+
+def text_of(value: Any) -> str:
+    """The value as a file would have it, so that 3, 3.0 and "3" train the same model."""
+    if isinstance(value, float | np.floating) and float(value).is_integer():
+        return str(int(value))
+    return str(value)

@@ -1,0 +1,160 @@
+"""Tables and lists of strings, and matrices whose columns are renumbered from week to week."""
+
+import pickle
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+from conftest import command
+from sklearn.feature_extraction.text import TfidfVectorizer
+from sklearn.model_selection import cross_val_score
+from sklearn.pipeline import make_pipeline
+
+import rotamax
+from rotamax import SoftmaxClassifier
+from rotamax.errors import BadInputError
+
+COLUMNS = {"text_column": "title", "category_column": "brand", "number_column": "price"}
+
+
+def listings(week, rows=3000):
+    """No column tells all twelve classes apart by itself. Each week has rare words of its own."""
+    draw = np.random.default_rng(week)
+    classes = draw.integers(12, size=rows)
+    common = draw.integers(40, size=rows)
+    rare = draw.integers(2000, size=(rows, 2))
+    titles = [
+        f"w{c % 3}00k, w{10 + w}5c\nw{a}r w{b}r"
+        for c, w, (a, b) in zip(classes, common, rare, strict=True)
+    ]
+    prices = np.round(10 + classes // 6 * 500 + draw.random(rows) * 99, 2)
+    return pd.DataFrame(
+        {
+            "sku": [f"S{row}" for row in range(rows)],
+            "category": [f"c{c}" for c in classes],
+            "title": titles,
+            "brand": np.where(draw.random(rows) < 0.02, np.nan, classes // 3 % 2),
+            "price": np.where(draw.random(rows) < 0.02, np.nan, prices),
+        }
+    )
+
+
+def test_every_kind_of_table_gives_the_model_of_its_file(tmp_path, cluster):
+    frame, options = listings(1), {"label_column": "category", **COLUMNS}
+    frame.to_csv(tmp_path / "a.csv", index=False)
+    frame.to_parquet(tmp_path / "a.parquet")
+    flags = [word for key, name in options.items() for word in ("--" + key.replace("_", "-"), name)]
+    expected = command("train", tmp_path / "a.csv", *flags, "--out", tmp_path / "m")["fingerprint"]
+    arrow = pa.Table.from_pandas(frame)
+    tables = frame, arrow, pl.from_arrow(arrow), arrow.to_pydict(), arrow.to_pylist()
+    for data in *tables, tmp_path / "a.parquet":
+        assert rotamax.train(data, **options).fingerprint == expected
+    model = rotamax.train(frame.drop(columns="category"), frame["category"], **COLUMNS)
+    assert model.fingerprint == expected
+    client = rotamax.Client(cluster)
+    job = client.wait(client.submit(frame, **options), progress=False)
+    assert job.fingerprint == expected
+
+    answers = command("predict", tmp_path / "m", tmp_path / "a.csv", "--top", 1)["predictions"]
+    for data in tables:
+        found = client.model(job).predict(data, top=1)
+        assert list(found.labels[:, 0]) == [row[0]["label"] for row in answers]
+        assert np.allclose(found.probabilities[:, 0], [row[0]["probability"] for row in answers])
+    client.delete(job)
+
+
+def test_next_week_needs_no_options():
+    frame = listings(1)
+    weights = np.ones(len(frame))
+    old = rotamax.train(frame, label_column="category", sample_weight=weights, **COLUMNS)
+    assert "brand = 1" in old.feature_names
+    new, test = rotamax.train(listings(2), warm_start=old, epochs=1), listings(3)
+    assert new.evaluate(test)["top1"] > 0.95
+    assert old.compare(new, test)["test"]["top1"]["old"]["value"] == old.evaluate(test)["top1"]
+
+
+def test_a_list_of_strings_is_text(tmp_path):
+    frame = listings(1)
+    titles, y = [title.replace("\n", " ") for title in frame["title"]], list(frame["category"])
+    (tmp_path / "a.tsv").write_text("".join(map("{}\t{}\n".format, y, titles)))
+    model = rotamax.train(tmp_path / "a.tsv", char_ngrams="2-3")
+    for texts in titles, frame["title"], np.array(titles), pl.Series(titles), pa.array(titles):
+        assert rotamax.train(texts, y, char_ngrams=(2, 3)).fingerprint == model.fingerprint
+    assert model.evaluate(titles, y) == model.evaluate(tmp_path / "a.tsv")
+    assert model.predict([None, "w100k"], top=1).labels.shape == (2, 1)
+
+
+def test_the_estimator_takes_tables_and_strings():
+    frame = listings(1)
+    classifier = SoftmaxClassifier(**COLUMNS)
+    assert min(cross_val_score(classifier, frame, frame["category"], cv=2)) > 0.9
+    classifier = pickle.loads(pickle.dumps(classifier.fit(frame, frame["category"])))
+    best = classifier.classes_[classifier.predict_proba(frame).argmax(axis=1)]
+    assert list(best) == list(classifier.predict(frame))
+    word = list(classifier.model_.feature_names).index("w100k")
+    assert classifier.classes_[classifier.coef_[:, word].argmax()] in ("c1", "c4", "c7", "c10")
+    assert SoftmaxClassifier().fit(["red cup", "red ball"] * 2, [0, 1] * 2).predict(["ball"]) == [1]
+
+
+def test_a_wrong_input_is_explained_in_its_own_terms():
+    frame, label = listings(1, rows=200), {"label_column": "category"}
+    model = rotamax.train(frame, **label, **COLUMNS)
+    numeric = rotamax.train(np.eye(2), [0, 1])
+    priced = frame.assign(price=["1"] * 7 + ["free"] * 193)
+    for call, complaint in [
+        (lambda: rotamax.train(frame), "say which column holds the labels.*'sku', 'category'"),
+        (lambda: rotamax.train(frame, **label), r"perhaps: text_column=\['title'\], number_col"),
+        (lambda: rotamax.train(frame, **label, text_column="titel"), "no column 'titel'; it has"),
+        (lambda: rotamax.train(priced, **label, **COLUMNS), "^row 7: column `price`: `free` is"),
+        (lambda: rotamax.train(frame, [0, 1], **COLUMNS), "different numbers of rows"),
+        (lambda: rotamax.train(["red cup", "blue ball"]), "if these are texts, give their labels"),
+        (lambda: rotamax.train(np.eye(2), [0, 1], ngrams=2), "ngrams does not apply to a matrix"),
+        (lambda: rotamax.train(np.eye(2), [0, 1], ngram=2), "unknown field `ngram`.*`ngrams`"),
+        (lambda: model.predict(["red cup"]), "reads a table with the columns"),
+        (lambda: model.predict(frame[["title"]]), "no column 'brand'"),
+        (lambda: model.predict(priced), "^row 7: column `price`"),
+        (lambda: numeric.predict(["red cup"]), "reads numbers, but was given text"),
+    ]:
+        with pytest.raises(BadInputError, match=complaint):
+            call()
+    with pytest.warns(UserWarning, match="200 rows have 200 different labels"):
+        rotamax.train(frame, label_column="sku", text_column="title")
+
+
+def test_a_refitted_vectoriser_is_matched_by_name_or_refused():
+    weeks = [listings(week) for week in (1, 2, 3)]
+    titles, y = (
+        [it["title"] for it in weeks],
+        [it["category"].str[1:].astype(int) % 3 for it in weeks],
+    )
+    vectorisers = [TfidfVectorizer().fit(texts) for texts in titles[:2]]
+    X = [
+        vectoriser.transform(texts) for vectoriser, texts in zip(vectorisers, titles, strict=False)
+    ]
+    X_test = vectorisers[1].transform(titles[2])
+
+    old, new = rotamax.train(X[0], y[0]), rotamax.train(X[1], y[1])
+    with pytest.raises(BadInputError, match="number their features differently"):
+        old.compare(new, X_test, y[2])
+    pipeline = make_pipeline(TfidfVectorizer(), SoftmaxClassifier(warm_start=True))
+    with pytest.raises(BadInputError, match="number their features differently"):
+        pipeline.fit(titles[0], y[0]).fit(titles[1], y[1])
+
+    names = [vectoriser.get_feature_names_out() for vectoriser in vectorisers]
+    old = rotamax.train(X[0], y[0], feature_names=names[0])
+    # The step is too small to learn anything, so all that it knows is inherited.
+    new = rotamax.train(X[1], y[1], feature_names=names[1], warm_start=old, epochs=1, step=1e-9)
+    top1 = old.compare(new, X_test, y[2])["test"]["top1"]
+    assert top1["old"]["value"] > 0.99 and top1["new"]["value"] > 0.99
+
+
+def test_the_names_of_a_matrix_reach_a_cluster_and_order_its_columns(cluster):
+    frame = pd.DataFrame(np.random.default_rng(0).normal(size=(300, 3)), columns=["x", "y", "z"])
+    client = rotamax.Client(cluster)
+    job = client.wait(client.submit(frame, frame["x"] > 0), progress=False)
+    model = client.model(job)
+    assert sorted(model.feature_names) == ["x", "y", "z"]
+    assert model.evaluate(frame[["z", "y", "x"]], frame["x"] > 0)["top1"] > 0.9
+    client.delete(job)
