@@ -31,10 +31,9 @@ impl Inheritance {
         if child_classes.iter().all(|&class| class == GONE) {
             return Err(Error::bad_input("the parent model has none of the data's labels"));
         }
-        let keys = parent.feature_keys().iter();
-        let child_features = Vec::from_iter(keys.map(|&key| child.feature_of(key).unwrap_or(GONE)));
-        if child.is_text() != parent.is_text() || child_features.iter().all(|&f| f == GONE) {
-            return Err(Error::bad_input("the parent model has none of the data's features"));
+        let mut child_features = vec![GONE; parent.shape().features as usize];
+        for (parent_feature, child_feature) in child.shared_features(parent)? {
+            child_features[parent_feature as usize] = child_feature;
         }
         Ok(Self { child_classes, child_features })
     }

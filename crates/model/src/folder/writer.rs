@@ -178,7 +178,7 @@ fn write_features(staging: &Staging, catalogue: &Catalogue) -> Result<()> {
 }
 
 fn write_words(staging: &Staging, catalogue: &Catalogue) -> Result<()> {
-    if catalogue.is_text() {
+    if catalogue.is_text() || catalogue.has_index_names() {
         let mut file = staging.create(WORDS)?;
         file.write(b"[")?;
         for feature in 0..catalogue.shape().features {
