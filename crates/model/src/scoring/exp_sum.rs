@@ -5,6 +5,8 @@
 //! exactly to its own band's integer. Only the highest band and the one below it are kept: a
 //! lower one is dropped whenever it comes, and each of its terms is under e^−32 of the total.
 
+use std::sync::LazyLock;
+
 use rotamax_kernel::{exp, ln};
 use serde::{Deserialize, Serialize};
 
@@ -25,12 +27,15 @@ impl ExpSum {
     pub const EMPTY: Self = Self { foot: f64::MIN, highest: 0, below: 0 };
 
     /// `factor · e^score`.
+    #[inline(always)]
     pub fn term(score: f32, factor: f32) -> Self {
         let score = f64::from(score);
         let foot = (score / BAND).floor() * BAND;
-        Self { foot, highest: (f64::from(factor) * exp(score - foot) * ONE) as u128, below: 0 }
+        let highest = (f64::from(factor) * exp_in_band(score - foot) * ONE) as u128;
+        Self { foot, highest, below: 0 }
     }
 
+    #[inline(always)]
     pub fn add(&mut self, mut other: Self) {
         if other.foot > self.foot {
             std::mem::swap(self, &mut other);
@@ -48,6 +53,20 @@ impl ExpSum {
         let sum = (self.highest as f64 + self.below as f64 * exp(-BAND)) / ONE;
         (f64::from(score) - self.foot - ln(sum)).min(0.0)
     }
+}
+
+/// `e^x` for `x` from 0 to [`BAND`], to a relative error under 1e-9. It is taken once for each class
+/// block and query, and is several times faster than [`exp`].
+#[inline(always)]
+fn exp_in_band(x: f64) -> f64 {
+    const STEPS_PER_UNIT: usize = 8;
+    static STEPS: LazyLock<[f64; BAND as usize * STEPS_PER_UNIT + 1]> =
+        LazyLock::new(|| std::array::from_fn(|step| exp(step as f64 / STEPS_PER_UNIT as f64)));
+    let step = (x * STEPS_PER_UNIT as f64 + 0.5) as u32;
+    let r = x - f64::from(step) / STEPS_PER_UNIT as f64;
+    // The Taylor series of e^r to r⁵, grouped so that its three parts are worked out side by side.
+    let (square, high) = (r * r, 1.0 / 24.0 + r * (1.0 / 120.0));
+    STEPS[step as usize] * ((1.0 + r) + square * ((0.5 + r * (1.0 / 6.0)) + square * high))
 }
 
 #[cfg(test)]

@@ -67,6 +67,7 @@ impl TableSize {
         let mut groups: Vec<(Range<usize>, Self)> = Vec::new();
         for (index, block) in blocks.into_iter().enumerate() {
             if let Some((run, size)) = groups.last_mut()
+                && !block.is_best_alone()
                 && let joined = size.plus(block)
                 && joined.is_fast()
                 && fits(joined)
@@ -89,6 +90,12 @@ impl TableSize {
     /// The further memory that making the table takes, without the blocks themselves.
     pub fn building_bytes(self) -> u64 {
         20 * self.rows
+    }
+
+    /// Whether this is a large block with mostly full rows, as the exact recipe makes. In a shared
+    /// table, most of those rows would become pairs, which take more memory and more time.
+    fn is_best_alone(self) -> bool {
+        self.rows >= 4096 && self.nonzeros * 3 >= self.rows * self.classes
     }
 
     /// Whether several blocks of this total size are better in one table than in two.
@@ -228,25 +235,30 @@ struct EachScore<'a, F> {
 impl<F: FnMut(usize, &[f32])> WithSimd for EachScore<'_, F> {
     type Output = ();
 
-    /// Much of the time goes on waiting for weights, so the next query's are fetched while this one's
-    /// are added.
+    /// Much of the time goes on waiting for memory. So each query takes three rounds of the loop: the
+    /// first fetches where its weights are, the second fetches the weights, and the third adds them.
     #[inline(always)]
     fn with_simd<S: Simd>(mut self, simd: S) {
         let ScoreTable { intercepts, features, starts, words, .. } = self.table;
         let words: &[f32] = cast_slice(words);
         let mut scores = vec![0.0; intercepts.len() + LANES];
-        let (mut terms, mut next_terms) = (Vec::new(), Vec::new());
-        for next in 0..=self.queries.len() {
+        let (mut ranks, mut terms, mut next_terms) =
+            (Vec::<(usize, f32)>::new(), Vec::new(), Vec::new());
+        for round in 0..self.queries.len() + 2 {
             next_terms.clear();
-            for &(feature, value) in self.queries.get(next).map_or(&[][..], |q| &q.nonzeros) {
+            for (rank, value) in ranks.drain(..) {
+                let weights: &[f32] = &words[starts[rank] as usize..starts[rank + 1] as usize];
+                prefetch(weights.as_ptr(), weights.len().min(PREFETCHED_WORDS));
+                next_terms.push((weights, value));
+            }
+            for &(feature, value) in self.queries.get(round).map_or(&[][..], |q| &q.nonzeros) {
                 // Readers give finite values. Any other would tell a stored zero from a missing one.
                 if let Some(rank) = features.rank(feature).filter(|_| value.is_finite()) {
-                    let weights = &words[starts[rank] as usize..starts[rank + 1] as usize];
-                    prefetch(weights.as_ptr(), weights.len().min(PREFETCHED_WORDS));
-                    next_terms.push((weights, value));
+                    prefetch(&raw const starts[rank], 1);
+                    ranks.push((rank, value));
                 }
             }
-            if let Some(row) = next.checked_sub(1) {
+            if let Some(row) = round.checked_sub(2) {
                 add_up(simd, intercepts, &terms, &mut scores[..intercepts.len()]);
                 (self.found)(row, &scores);
             }
