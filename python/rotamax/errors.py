@@ -45,6 +45,12 @@ class UnavailableError(RotamaxError, ConnectionError):
     kind = "unavailable"
 
 
+class NeedsRecoveryError(RotamaxError):
+    """etcd has lost changes, and the cluster waits for `rotamax cluster recover`."""
+
+    kind = "needs_recovery"
+
+
 class FencedError(RotamaxError):
     """The sender had been replaced, and what it sent was rejected."""
 

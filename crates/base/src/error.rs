@@ -25,6 +25,8 @@ pub enum ErrorKind {
     Io,
     /// A bug in rotamax: some work panicked, or crashed its node. Trying again is unlikely to help.
     Internal,
+    /// etcd has lost changes, and the cluster waits for `rotamax cluster recover`.
+    NeedsRecovery,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

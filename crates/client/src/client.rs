@@ -9,9 +9,9 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_host::{Dialer, Network, Runtime};
-use rotamax_protocol::{Answer, Question, Request, versions::PROTOCOL};
+use rotamax_protocol::{Answer, Question, RecoverOptions, Recovery, Request, versions::PROTOCOL};
 
 use crate::hedge::{Backoff, first_answer, is_passing};
 
@@ -94,6 +94,46 @@ impl Client {
             Ok(answer)
         });
         first_answer(&*self.runtime, ASK_HEDGE, attempts.collect()).await
+    }
+
+    /// Has a node write the latest replica of the records back to etcd, if etcd has lost changes,
+    /// and then waits for a leader. It needs a node's credentials. It is tried for a while, because
+    /// nodes may still be starting.
+    pub async fn recover(&self, options: RecoverOptions) -> Result<Recovery> {
+        let (request, deadline) = (Request::Recover(options), self.runtime.now() + ASK_LIMIT);
+        let mut refusal = None;
+        for address in self.nodes.iter().cycle() {
+            let error = match self.ask_to_recover(address, &request).await {
+                Ok(Ok(recovery)) => return self.await_leader().await.map(|()| recovery),
+                Ok(Err(error)) => refusal.insert(error).clone(),
+                Err(error) => refusal.clone().unwrap_or(error.at(address)),
+            };
+            if !is_passing(&error) || self.runtime.now() > deadline {
+                return Err(error);
+            }
+            self.runtime.sleep(ASK_HEDGE).await;
+        }
+        unreachable!("a client has a node to ask")
+    }
+
+    /// The outer error is the connection's, and the inner one is the node's answer.
+    async fn ask_to_recover(&self, address: &str, request: &Request) -> Result<Result<Recovery>> {
+        let mut connection = self.dialer.connect(address).await?;
+        connection.sender.send(request).await?;
+        connection.await_reply().await
+    }
+
+    /// Nodes take a moment to see that a recovery has ended.
+    async fn await_leader(&self) -> Result<()> {
+        let deadline = self.runtime.now() + ASK_LIMIT;
+        loop {
+            match self.ask(Question::Jobs).await {
+                Err(error)
+                    if error.kind == ErrorKind::NeedsRecovery && self.runtime.now() < deadline => {}
+                answer => return answer.map(drop),
+            }
+            self.runtime.sleep(ASK_HEDGE).await;
+        }
     }
 
     pub(crate) fn suspect(&self, address: &Arc<str>) {

@@ -34,6 +34,8 @@ pub enum Compare {
     CreatedAt { key: String, revision: u64 },
     /// The key exists, and its value sorts before these bytes.
     ValueBelow { key: String, value: Vec<u8> },
+    /// The key exists, and its value sorts after these bytes.
+    ValueAbove { key: String, value: Vec<u8> },
 }
 
 #[derive(Clone, Debug)]

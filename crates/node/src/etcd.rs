@@ -248,6 +248,9 @@ fn comparison(compare: Compare) -> etcd_client::Compare {
         Compare::CreatedAt { key, revision } => {
             etcd_client::Compare::create_revision(key, CompareOp::Equal, revision as i64)
         }
+        Compare::ValueAbove { key, value } => {
+            etcd_client::Compare::value(key, CompareOp::Greater, value)
+        }
         Compare::ValueBelow { key, value } => {
             etcd_client::Compare::value(key, CompareOp::Less, value)
         }

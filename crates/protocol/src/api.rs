@@ -199,6 +199,8 @@ pub struct ClusterView {
     /// Objects that have fewer copies than they should, and those of them that have none.
     pub copies_to_repair: u64,
     pub objects_unavailable: u64,
+    /// The machines that are up and hold a replica of the records. The node that leads fills it in.
+    pub record_replicas: u64,
     /// What this leader has refused from fenced-off senders. Each node's meters count its own.
     pub rejections: u64,
     /// This leader's load.

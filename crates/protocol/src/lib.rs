@@ -6,6 +6,7 @@ pub mod leader;
 pub mod limits;
 mod names;
 pub mod plan;
+mod position;
 pub mod record;
 mod request;
 mod score;
@@ -16,6 +17,7 @@ pub mod versions;
 
 pub use api::*;
 pub use names::*;
+pub use position::*;
 pub use request::*;
 pub use score::*;
 pub use session::*;

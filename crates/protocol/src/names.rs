@@ -10,7 +10,8 @@ pub type NodeName = Arc<str>;
 /// Jobs are numbered from 1, and a number is never used again.
 pub type JobId = u64;
 
-/// The etcd revision at which a leader was elected. A later leader has a higher one.
+/// The etcd revision at which a leader was elected, raised after each recovery of the records
+/// ([`Position::term_at`](crate::Position::term_at)). A later leader has a higher one.
 pub type Term = u64;
 
 /// Names a task, a ring's generation or a batch. No leader ever repeats one, so it is also the

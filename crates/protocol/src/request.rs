@@ -5,7 +5,10 @@ use std::ops::Range;
 use rotamax_base::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::{Durability, Hello, JobId, NodeName, Object, Pin, Question, ScoreRequest, Ticket};
+use crate::{
+    Durability, Hello, JobId, NodeName, Object, Pin, Position, Question, RecoverOptions,
+    ScoreRequest, Ticket,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -25,6 +28,15 @@ pub enum Request {
     Backlog { generation: Ticket },
     /// Reply `()` when there is room, then the sender's queries, then reply `Scores`.
     Score(ScoreRequest),
+    /// Moves a replica of the records to `position`, from `after` or else from nothing. Reply `()`,
+    /// then the sender's pages, then reply whether the next update should have every record.
+    SaveRecords { incarnation: u64, after: Option<Position>, position: Position },
+    /// Reply with the node's name and its `DiskPositions`, after checking its replica.
+    SurveyRecords,
+    /// Reply with each page of the replica in turn, and then with an empty page.
+    ReadRecords,
+    /// Write the latest replica back to etcd. Reply `Recovery`.
+    Recover(RecoverOptions),
 }
 
 /// Carried by every hand-off, for its receiver to check.

@@ -9,13 +9,17 @@ use std::{ops::Range, time::Duration};
 use rotamax_base::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::{Failure, JobId, NodeSpec, Outcome, StoredCopy, Task, Term, Ticket};
+use crate::{
+    DiskPositions, Failure, JobId, NodeSpec, Outcome, Position, StoredCopy, Task, Term, Ticket,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
     pub spec: NodeSpec,
     /// The cluster that this node's disk belongs to, once it has joined one.
     pub cluster: Option<u64>,
+    /// What its disk holds about the records.
+    pub records: DiskPositions,
     /// The newest term that this node has served.
     pub term: Term,
     /// Tickets from an earlier session that it was still working on. They are all rejected.
@@ -44,6 +48,8 @@ pub enum Order {
     Release(Ticket),
     /// Delete the copies with these numbers.
     Remove(Vec<u64>),
+    /// The records have reached this position. The node saves it, to notice if etcd goes back.
+    Position(Position),
 }
 
 /// Worker to leader.

@@ -80,6 +80,7 @@ fn joining(session: u64) -> [Event; 3] {
     let hello = Hello {
         spec,
         cluster: None,
+        records: Default::default(),
         term: 0,
         held: Vec::new(),
         slice: None,

@@ -5,7 +5,9 @@ use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 use rotamax_base::{FormatVersion, Result};
 use rotamax_client::Client;
 use rotamax_host::{Connection, Dialer};
-use rotamax_protocol::{NodeSpec, Peer, Timeouts, plan::seat_budget_bytes};
+use rotamax_protocol::{
+    NodeSpec, Peer, RecoverOptions, Recovery, Timeouts, plan::seat_budget_bytes,
+};
 use rotamax_worker::{Host, Machine, Node};
 
 use crate::{
@@ -122,6 +124,13 @@ impl Cluster {
         let (network, runtime) = (Arc::new(Interface(CLIENTS)), Arc::new(Process::WORLD));
         let dialer = Dialer::new(network, runtime, protocol, self.timeouts.silence);
         dialer.connect(&network::address(node)).await
+    }
+
+    /// `rotamax cluster recover`, run with a node's credentials.
+    pub async fn recover(&self, options: RecoverOptions) -> Result<Recovery> {
+        let addresses: Vec<String> = self.nodes().into_iter().map(network::address).collect();
+        let operator = Arc::new(Interface(network::OPERATOR));
+        Client::new(&addresses, operator, Arc::new(Process::WORLD)).recover(options).await
     }
 
     pub fn nodes(&self) -> Vec<usize> {

@@ -7,7 +7,7 @@ use rotamax_host::{Connection, Receiver, Sender};
 use rotamax_protocol::{Hello, JobId, Peer, Report, Request, Term, Welcome};
 use tokio::sync::mpsc;
 
-use crate::Node;
+use crate::{Node, election::Revision};
 
 /// How many waiting orders, or reports, are sent together.
 pub(crate) const MESSAGES_AT_ONCE: usize = 64;
@@ -24,6 +24,8 @@ pub(crate) struct Allegiance {
     epoch: Option<(JobId, u32, Duration)>,
     /// It stands in no election before this.
     pub abstain_until: Duration,
+    /// Why it cannot lead, if that needs an operator. Clients are told this while there is no leader.
+    pub obstacle: Option<Error>,
 }
 
 /// One session's way to the leader. It holds at most a report or two for each task and copy, and
@@ -55,6 +57,16 @@ impl Node {
                         waiting_since = self.runtime.now();
                     }
                     known = found;
+                }
+                Err(error)
+                    if matches!(error.kind, ErrorKind::NeedsRecovery | ErrorKind::BadInput) =>
+                {
+                    known = None;
+                    let before = self.allegiance.lock().unwrap().obstacle.replace(error.clone());
+                    if before.as_ref() != Some(&error) {
+                        tracing::error!("this node cannot lead: {error}");
+                    }
+                    self.runtime.sleep(self.timeouts.beat()).await;
                 }
                 // The last leader may still be there for a node that has only lost etcd.
                 Err(error) => tracing::warn!("cannot reach etcd: {error}"),
@@ -93,10 +105,11 @@ impl Node {
     }
 
     /// A leader whose machine says that its process is gone is not worth waiting a lease for.
-    async fn end_term_if_dead(&self, leader: &Peer, term: Term) {
+    async fn end_term_if_dead(&self, leader: &Peer, term: Revision) {
         // Its sessions close a moment before its port does, and the first node to act is enough.
         self.sleep_at_random(0.05, 0.5).await;
-        let still_leads = |found: Option<(Peer, Term)>| found.is_some_and(|(_, now)| now == term);
+        let still_leads =
+            |found: Option<(Peer, Revision)>| found.is_some_and(|(_, now)| now == term);
         if self.dialer.is_refused(&leader.address).await
             && self.find_leader().await.is_ok_and(still_leads)
         {
@@ -105,7 +118,7 @@ impl Node {
         }
     }
 
-    async fn look_for_leader(self: &Arc<Self>) -> Result<Option<(Peer, Term)>> {
+    async fn look_for_leader(self: &Arc<Self>) -> Result<Option<(Peer, Revision)>> {
         let is_leading = self.office.lock().unwrap().is_some();
         match self.find_leader().await? {
             // It is this node before its restart, so there is no need to wait for the lease.
@@ -113,14 +126,19 @@ impl Node {
                 self.end_term(term).await?
             }
             None if !is_leading => {}
-            found => return Ok(found),
+            found => {
+                self.allegiance.lock().unwrap().obstacle = None;
+                return Ok(found);
+            }
         }
+        self.check_alarm().await?;
         if self.runtime.now() < self.allegiance.lock().unwrap().abstain_until {
             return Ok(None);
         }
+        self.allegiance.lock().unwrap().obstacle = None;
         let Some(mandate) = self.campaign().await? else { return self.find_leader().await };
-        let term = mandate.term;
-        self.take_office(mandate)?;
+        let term = mandate.fence.revision();
+        self.take_office(mandate).await?;
         Ok(Some((self.spec.peer.clone(), term)))
     }
 
@@ -131,6 +149,7 @@ impl Node {
             Hello {
                 spec: self.spec.clone(),
                 cluster: self.store.cluster(),
+                records: self.disk_positions(),
                 term,
                 held: self.tasks.open_batches(),
                 slice,
@@ -143,9 +162,11 @@ impl Node {
         let mut connection = self.dialer.connect(&leader.address).await?;
         connection.sender.send(&Request::Join(Box::new(hello))).await?;
         let welcome: Welcome = connection.await_reply().await??;
-        if self.store.cluster().is_none() {
-            let store = self.store.clone();
-            self.runtime.blocking(move || store.join_cluster(welcome.cluster)).await?;
+        if self.store.cluster() != Some(welcome.cluster) {
+            let (store, files, cluster) =
+                (self.store.clone(), self.record_files.clone(), welcome.cluster);
+            let join = move || files.keep_only(cluster).and_then(|()| store.join_cluster(cluster));
+            self.runtime.blocking(join).await?;
         }
         self.allegiance.lock().unwrap().term = welcome.term;
         tracing::info!("following {} in term {}", leader.name, welcome.term);

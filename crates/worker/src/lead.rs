@@ -1,7 +1,7 @@
 //! The shell round the leader's state machine: its sessions, its clients, its lease and etcd.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     convert::Infallible,
     sync::{
         Arc, Mutex,
@@ -9,16 +9,21 @@ use std::{
     },
 };
 
-use futures::{FutureExt, future::Fuse};
-use rotamax_base::{Error, Result};
+use futures::{FutureExt, StreamExt, future::Fuse, stream::FuturesUnordered};
+use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_host::{Connection, LeaseId, Receiver, Sender};
 use rotamax_protocol::{
-    Answer, Hello, Order, Question, Term, Welcome,
+    Answer, Hello, History, Order, Position, Question, Welcome,
     leader::{Action, Attendance, Event, Leader, QuestionId, SessionId},
 };
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Node, election::Mandate, follow::MESSAGES_AT_ONCE};
+use crate::{
+    Node,
+    election::{Fence, Mandate, Revision},
+    follow::MESSAGES_AT_ONCE,
+    records::{Alarm, Replicator},
+};
 
 /// When this many events are waiting, their senders wait too.
 const MAX_EVENTS: usize = 4096;
@@ -28,7 +33,11 @@ const MAX_EVENTS: usize = 4096;
 pub(crate) struct Office {
     letters: mpsc::Sender<Letter>,
     next_id: Arc<AtomicU64>,
+    safe_position: SafePosition,
 }
+
+/// How far the records are saved on the nodes' disks. Every session passes it on to its node.
+type SafePosition = Arc<Mutex<Option<Position>>>;
 
 /// An event, and where any reply to it goes.
 enum Letter {
@@ -68,18 +77,24 @@ struct Desk {
     leader: Leader,
     sessions: BTreeMap<SessionId, SessionEnd>,
     askers: BTreeMap<QuestionId, oneshot::Sender<Result<Answer>>>,
+    replicator: Replicator,
+    /// Answers and removals, each with the position that must be safe before it goes out.
+    held: VecDeque<(Position, Action)>,
+    safe_position: SafePosition,
 }
 
 impl Desk {
-    fn open(&mut self, letter: Letter) -> Event {
-        match letter {
+    fn open(&mut self, letter: Letter) -> Result<Event, Alarm> {
+        Ok(match letter {
             Letter::Plain(event) => {
                 if let Event::Left(session) = event {
                     self.sessions.remove(&session);
+                    self.replicator.remove(session);
                 }
                 event
             }
-            Letter::Join(session, hello, end) => {
+            Letter::Join(session, mut hello, end) => {
+                self.replicator.admit(session, &mut hello)?;
                 self.sessions.insert(session, end);
                 Event::Joined(session, hello)
             }
@@ -87,6 +102,37 @@ impl Desk {
                 self.askers.insert(id, reply);
                 Event::Asked(id, question)
             }
+        })
+    }
+
+    /// Holds back whatever would be wrong or harmful if etcd then lost the records behind it.
+    fn deliver_or_hold(&mut self, mut action: Action) {
+        let must_wait = match &mut action {
+            Action::Answer(_, Ok(Answer::Cluster(view))) => {
+                let safe = self.safe_position.lock().unwrap().unwrap_or(self.replicator.position());
+                view.record_replicas = self.replicator.replicas_at(safe) as u64;
+                false
+            }
+            Action::Answer(_, Err(error)) => error.kind != ErrorKind::Unavailable,
+            Action::Answer(..) | Action::Order(_, Order::Remove(_)) => true,
+            _ => false,
+        };
+        if must_wait {
+            self.held.push_back((self.replicator.position(), action));
+        } else {
+            self.deliver(action);
+        }
+    }
+
+    /// The records are safe up to this position.
+    fn release(&mut self, safe: Option<Position>) {
+        let safe = {
+            let mut shared = self.safe_position.lock().unwrap();
+            *shared = safe.max(*shared);
+            *shared
+        };
+        while let Some((_, action)) = self.held.pop_front_if(|(needs, _)| Some(*needs) <= safe) {
+            self.deliver(action);
         }
     }
 
@@ -97,7 +143,10 @@ impl Desk {
                 self.sessions.get_mut(&session)?.welcome.take()?.send(welcome).ok()
             }
             Action::Order(session, order) => self.sessions.get(&session)?.orders.send(order).ok(),
-            Action::Close(session) => self.sessions.remove(&session).map(drop),
+            Action::Close(session) => {
+                self.replicator.remove(session);
+                self.sessions.remove(&session).map(drop)
+            }
             Action::Answer(id, answer) => self.askers.remove(&id)?.send(answer).ok(),
             Action::Transact { .. } => unreachable!("transactions go to etcd"),
         }
@@ -105,22 +154,59 @@ impl Desk {
 }
 
 impl Node {
-    pub(crate) fn take_office(self: &Arc<Self>, mandate: Mandate) -> Result<()> {
-        let Mandate { term, lease, records } = mandate;
+    /// Starts leading. If this node cannot lead with these records, it gives up the leader key.
+    pub(crate) async fn take_office(self: &Arc<Self>, mandate: Mandate) -> Result<()> {
+        let lease = mandate.lease;
+        let taken = self.start_leader(mandate).await;
+        if taken.is_err() {
+            let _ = self.etcd.revoke(lease).await;
+        }
+        taken
+    }
+
+    async fn start_leader(self: &Arc<Self>, mandate: Mandate) -> Result<()> {
+        let Mandate { fence, lease, records } = mandate;
         let (now, name) = (self.runtime.now(), self.spec.peer.name.clone());
-        let leader = Leader::new(name, term, records, self.timeouts, now, self.runtime.random())?;
+        let history = records.history().inspect_err(|_| self.abstain())?;
+        let history = history.unwrap_or_else(|| History::new(self.runtime.random()));
+        let (cluster, term) =
+            (history.position().cluster(), history.position().term_at(fence.revision()));
+        let own = self.disk_positions().latest;
+        if let Err(alarm) = Alarm::check(&name, own, &records, &history) {
+            return Err(self.raise_alarm(fence, alarm).await);
+        }
+        if own.is_some_and(|own| own.cluster() != cluster && !history.has_replaced(own.cluster())) {
+            self.abstain();
+            return Err(Error::bad_input(
+                "its disk belongs to another cluster than etcd's records",
+            ));
+        }
+        let leader = records
+            .state()
+            .and_then(|state| Leader::new(name, term, state, self.timeouts, now, cluster))
+            .map_err(|error| Error::bad_input(error).at("cannot read etcd's records"))
+            .inspect_err(|_| self.abstain())?;
         tracing::info!("leading in term {term}");
         let (letters, inbox) = mpsc::channel(MAX_EVENTS);
-        *self.office.lock().unwrap() = Some(Office { letters, next_id: Arc::default() });
+        let desk = Desk {
+            leader,
+            sessions: BTreeMap::new(),
+            askers: BTreeMap::new(),
+            replicator: Replicator::new(records, history, term, fence.owner(), self.timeouts),
+            held: VecDeque::new(),
+            safe_position: SafePosition::default(),
+        };
+        let safe_position = desk.safe_position.clone();
+        *self.office.lock().unwrap() =
+            Some(Office { letters, next_id: Arc::default(), safe_position });
         let node = self.clone();
         self.runtime.spawn_boxed(Box::pin(async move {
-            let attendance = Mutex::new(leader.attendance());
-            let desk = Desk { leader, sessions: BTreeMap::new(), askers: BTreeMap::new() };
+            let attendance = Mutex::new(desk.leader.attendance());
             let Err(why) = tokio::select! {
                 biased;
                 ended = node.keep_lease(lease) => ended,
-                ended = node.stay_reachable(term, &attendance) => ended,
-                ended = node.lead(term, desk, inbox, &attendance) => ended,
+                ended = node.stay_reachable(fence.revision(), &attendance) => ended,
+                ended = node.lead(fence, desk, inbox, &attendance) => ended,
             };
             tracing::warn!("no longer leading term {term}: {why}");
             *node.office.lock().unwrap() = None;
@@ -131,35 +217,50 @@ impl Node {
 
     async fn lead(
         self: &Arc<Self>,
-        term: Term,
+        fence: Fence,
         mut desk: Desk,
         mut inbox: mpsc::Receiver<Letter>,
         attendance: &Mutex<Attendance>,
     ) -> Result<Infallible> {
         let mut transaction = Box::pin(Fuse::terminated());
+        let mut updates = FuturesUnordered::new();
         let mut letters = Vec::new();
         loop {
             for action in desk.leader.advance(self.runtime.now()) {
                 match action {
                     Action::Transact { sequence, writes } => {
-                        transaction.set(self.clone().write_fenced(term, sequence, writes).fuse())
+                        let changes = desk.replicator.begin(writes);
+                        transaction.set(self.clone().write_fenced(fence, sequence, changes).fuse())
                     }
-                    action => drop(desk.deliver(action)),
+                    action => desk.deliver_or_hold(action),
                 }
+            }
+            // Until the nodes have had time to join, one of them may yet show that etcd has gone back.
+            if desk.leader.is_settled() {
+                let send = |update| async move { (self.send_update(&update).await, update) };
+                updates
+                    .extend(desk.replicator.next_updates(self.runtime.now()).into_iter().map(send));
+                desk.release(desk.replicator.safe_position(self.runtime.now()));
             }
             *attendance.lock().unwrap() = desk.leader.attendance();
             tokio::select! {
                 biased;
                 written = &mut transaction => {
                     written?;
+                    desk.replicator.confirm();
                     letters.push(Letter::Plain(Event::Confirmed));
+                }
+                Some((result, update)) = updates.next() => {
+                    desk.replicator.finish(self.runtime.now(), &update, result);
                 }
                 _ = inbox.recv_many(&mut letters, MAX_EVENTS) => {}
                 () = self.runtime.sleep(self.timeouts.beat() / 4) => {}
             }
             for letter in letters.drain(..) {
-                let event = desk.open(letter);
-                desk.leader.handle(self.runtime.now(), event);
+                match desk.open(letter) {
+                    Ok(event) => desk.leader.handle(self.runtime.now(), event),
+                    Err(alarm) => return Err(self.raise_alarm(fence, alarm).await),
+                }
             }
         }
     }
@@ -189,7 +290,7 @@ impl Node {
     /// Even a few are enough once it has been able to run nothing without them for a while.
     async fn stay_reachable(
         &self,
-        term: Term,
+        term: Revision,
         attendance: &Mutex<Attendance>,
     ) -> Result<Infallible> {
         const SILENCES_STALLED: u32 = 5;
@@ -203,8 +304,7 @@ impl Node {
             if (has_stalled || 2 * up <= known)
                 && self.complaints(term).await.is_ok_and(|complaints| complaints > most_borne)
             {
-                self.allegiance.lock().unwrap().abstain_until =
-                    self.runtime.now() + 4 * self.timeouts.silence;
+                self.abstain();
                 return Err(Error::unavailable("nodes that it needs cannot reach it"));
             }
         }
@@ -229,7 +329,7 @@ impl Node {
             welcome?;
             tokio::select! {
                 biased;
-                ended = self.send_orders(&mut connection.sender, unsent) => ended,
+                ended = self.send_orders(&mut connection.sender, unsent, &office) => ended,
                 ended = take_reports(&mut connection.receiver, &office, session) => ended,
             }
         };
@@ -242,7 +342,9 @@ impl Node {
         &self,
         sender: &mut Sender,
         mut unsent: mpsc::UnboundedReceiver<Order>,
+        office: &Office,
     ) -> Result<Infallible> {
+        let (mut told, mut next_telling) = (None, self.runtime.now());
         loop {
             let mut orders = Vec::new();
             tokio::select! {
@@ -254,6 +356,12 @@ impl Node {
             }
             if orders.is_empty() {
                 return Err(out_of_office(()));
+            }
+            // At most once a heartbeat, because the node writes it to its disk.
+            let position = *office.safe_position.lock().unwrap();
+            if position != told && self.runtime.now() >= next_telling {
+                (told, next_telling) = (position, self.runtime.now() + self.timeouts.beat());
+                orders.extend(position.map(Order::Position));
             }
             sender.send_all(&orders).await?;
         }

@@ -16,6 +16,7 @@ mod meters;
 mod node;
 mod pages;
 mod parse;
+mod records;
 mod score;
 mod seat;
 mod sections;
@@ -25,6 +26,7 @@ mod transfer;
 mod trial;
 mod watchdog;
 
-pub use election::{LEADER_KEY, STATE_PREFIX};
+pub use election::{HISTORY_KEY, LEADER_KEY, STATE_PREFIX};
 pub use node::{Caller, Host, Machine, Node};
 pub use pages::CopyFile;
+pub use records::ALARM_KEY;

@@ -13,8 +13,8 @@ use rotamax_protocol::{
 use tokio::sync::Semaphore;
 
 use crate::{
-    cores::Cores, follow::Allegiance, lead::Office, memory::Memory, meters::Counters, store::Store,
-    tasks::Tasks, watchdog::Watchdog,
+    cores::Cores, follow::Allegiance, lead::Office, memory::Memory, meters::Counters,
+    records::RecordFiles, store::Store, tasks::Tasks, watchdog::Watchdog,
 };
 
 /// Longer than a dialer keeps an idle connection, so that it is the dialer that hangs up.
@@ -64,6 +64,7 @@ pub struct Node {
     pub(crate) machine: Arc<dyn Machine>,
     pub(crate) dialer: Dialer,
     pub(crate) store: Arc<Store>,
+    pub(crate) record_files: Arc<RecordFiles>,
     pub(crate) watchdog: Arc<Watchdog>,
     pub(crate) memory: Arc<Memory>,
     pub(crate) cores: Cores,
@@ -87,10 +88,14 @@ impl Node {
         let (capacity_bytes, random) = (spec.disk_bytes, runtime.random());
         let watchdog = Watchdog::new(runtime.clone(), timeouts);
         let disk = watchdog.watch(disk);
-        let store = runtime.blocking(move || Store::open(disk, capacity_bytes, random)).await?;
+        let open = move || -> Result<_> {
+            Ok((Store::open(disk.clone(), capacity_bytes, random)?, RecordFiles::open(disk)?))
+        };
+        let (store, record_files) = runtime.blocking(open).await?;
         let node = Arc::new(Self {
             dialer: Dialer::new(network, runtime.clone(), PROTOCOL, timeouts.silence),
             store: Arc::new(store),
+            record_files: Arc::new(record_files),
             watchdog,
             memory: Arc::new(Memory::new(spec.memory_bytes)),
             cores: Cores::new(runtime.clone(), spec.threads),
@@ -145,6 +150,10 @@ impl Node {
     ) -> Result<()> {
         let for_nodes_only = match &request {
             Request::Join(_) | Request::HandOff { .. } | Request::Backlog { .. } => true,
+            Request::SaveRecords { .. }
+            | Request::SurveyRecords
+            | Request::ReadRecords
+            | Request::Recover(_) => true,
             Request::Write { pin, .. } => !matches!(pin, Pin::Upload(_)),
             _ => false,
         };
@@ -176,6 +185,20 @@ impl Node {
             Request::Backlog { generation } => {
                 connection.reply(self.tasks.seats.get(generation).map(|seat| seat.backlog())).await
             }
+            Request::SaveRecords { incarnation, after, position } => {
+                let save = self.serve_save_records(connection, incarnation, after, position);
+                Box::pin(self.watchdog.guard(save)).await
+            }
+            Request::SurveyRecords => {
+                Box::pin(self.watchdog.guard(self.serve_survey(connection))).await
+            }
+            Request::ReadRecords => {
+                Box::pin(self.watchdog.guard(self.serve_read_records(connection))).await
+            }
+            Request::Recover(options) => {
+                let recovery = Box::pin(connection.keep_waiting(self.recover(options))).await?;
+                connection.reply(recovery).await
+            }
             Request::Score(request) => {
                 assert!(!Sabotage::FaultyQueries.is_on(), "the failpoint of queries");
                 Box::pin(self.watchdog.guard(self.serve_score(connection, request))).await
@@ -195,10 +218,9 @@ impl Node {
             (None, Some(leader)) if !passed_on => {
                 self.dialer.call(&leader, &Request::Ask { question, passed_on: true }).await
             }
-            _ => Err(Error::unavailable(format!(
-                "{} has no leader at the moment",
-                self.spec.peer.name
-            ))),
+            _ => Err(self.allegiance.lock().unwrap().obstacle.clone().unwrap_or_else(|| {
+                Error::unavailable(format!("{} has no leader at the moment", self.spec.peer.name))
+            })),
         }
     }
 

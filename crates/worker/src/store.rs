@@ -66,6 +66,10 @@ impl Store {
     pub fn join_cluster(&self, cluster: u64) -> Result<()> {
         let format = format!("{FORMAT_FILE_PREFIX}{}", NODE_FOLDER.number());
         self.disk.create()?.finish(&format, true)?;
+        if let Some(former) = self.cluster() {
+            self.disk.remove(&format!("{CLUSTER_FILE_PREFIX}{former:x}"))?;
+            self.state.lock().unwrap().cluster = None;
+        }
         self.disk.create()?.finish(&format!("{CLUSTER_FILE_PREFIX}{cluster:x}"), true)?;
         self.state.lock().unwrap().cluster = Some(cluster);
         Ok(())

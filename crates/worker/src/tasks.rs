@@ -71,7 +71,11 @@ impl Tasks {
 impl Node {
     pub(crate) fn obey(self: &Arc<Self>, order: Order, reports: &Reports) {
         match order {
-            Order::Beat => {}
+            Order::Beat => self.save_position(),
+            Order::Position(position) => {
+                self.record_files.note(position);
+                self.save_position();
+            }
             Order::Start(ticket, job, task) => {
                 let (node, reports) = (self.clone(), reports.clone());
                 let run = async move {

@@ -189,7 +189,7 @@ impl LocalCluster {
 
     /// Starts whatever is down. Returns once every etcd member votes and the leader knows every
     /// node. `joined` asks the leader for the pids of the nodes that it counts as up.
-    pub async fn up(&self, joined: impl AsyncFn() -> Vec<u32>) -> Result<()> {
+    pub async fn up(&self, joined: impl AsyncFn() -> Result<Vec<u32>>) -> Result<()> {
         member::check_version()?;
         let tls = EtcdTls::of(&self.credentials(), Holder::Etcd)?;
         let (mut members, mut nodes) =
@@ -202,7 +202,7 @@ impl LocalCluster {
             // Nodes started before there is a quorum would only log that there is none.
             if voters.contains(&true) {
                 let pids = nodes.tend()?;
-                let joined = joined().await;
+                let joined = joined().await?;
                 ready.extend(pids.iter().map(|pid| joined.contains(pid)));
             }
             let Some(late) = ready.iter().position(|ready| !ready) else { return Ok(()) };

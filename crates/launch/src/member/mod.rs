@@ -5,12 +5,13 @@
 //!
 //! - With a disk that looks like its own, it has them commit a write and then resumes. That write
 //!   puts the whole log on a majority that does not include it, so nothing rests on its memory.
-//! - With a disk that is empty, is a copy, or that etcd gives up on, it is removed, added again as a
+//! - With a disk that is empty, is a copy, or that etcd says it cannot use, it is removed, added again as a
 //!   learner, and promoted once it has caught up. That leaves two voters for a while, neither of
 //!   which may lose its disk. So a member never gives up its vote while its own disk is good.
 //!
 //! If they have none, `roll_call` decides who starts first, and the rest then find a quorum.
 
+mod exit;
 mod roll_call;
 mod server;
 mod store;
@@ -86,19 +87,20 @@ pub async fn run(mut settings: Settings) -> Result<()> {
         let mut etcd = launcher.start(has_given_up).await?;
         launcher.running.store(true, Relaxed);
         let started = Instant::now();
+        let log = tokio::spawn(exit::relay_log(etcd.stderr.take().expect("it is piped")));
         let status = tokio::select! {
             status = etcd.wait() => status?,
             () = launcher.get_promoted() => etcd.wait().await?,
         };
         launcher.running.store(false, Relaxed);
+        has_given_up = log.await.unwrap_or(false);
         false_starts = if started.elapsed() < 2 * CHANGE_TIME { false_starts + 1 } else { 0 };
         if status.signal().is_some() || false_starts == MAX_FALSE_STARTS {
-            return Err(Error::unavailable(format!("etcd has ended ({status})")));
+            return Err(Error::unavailable(format!(
+                "etcd has ended ({status}), and its disk is left as it is. If its log shows that the disk is damaged, remove the folder `data` and start again"
+            )));
         }
         launcher.settings.check_machine().map_err(|error| error.at("etcd cannot run"))?;
-        // So it has learned that it was removed, or that its log is damaged or shorter than it had
-        // told the leader. The cure for each is to rejoin.
-        has_given_up = true;
         tracing::warn!("etcd has ended ({status}); starting it again");
         sleep(Duration::from_millis(200)).await;
     }
@@ -232,8 +234,9 @@ impl Launcher {
     }
 
     /// Returns the peer URLs of the cluster that it has joined.
-    async fn rejoin(&self, client: Client, has_given_up: bool) -> Result<Vec<String>> {
-        if has_given_up || !self.store.inspect().is_some_and(|disk| disk.sealed) {
+    async fn rejoin(&self, mut client: Client, has_given_up: bool) -> Result<Vec<String>> {
+        let is_sealed = self.store.inspect().is_some_and(|disk| disk.sealed);
+        if has_given_up || !is_sealed || self.find_myself(&mut client).await?.is_none() {
             return self.become_learner(client).await;
         }
         self.pass_barrier(client).await?;

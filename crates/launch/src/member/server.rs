@@ -77,6 +77,7 @@ impl Settings {
         let mut command = Command::new("etcd");
         command.args(FIXED_FLAGS).arg("--data-dir").arg(store.data());
         command.args(self.flags(state, cluster)).args(self.tls_flags()).stdin(Stdio::null());
+        command.stderr(Stdio::piped());
         // etcd refuses to start if a variable shadows a flag.
         for (name, _) in
             env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"ETCD_"))

@@ -46,9 +46,11 @@ impl Store {
         Some(format!("inode {} born {}\n", folder.ino(), born.unwrap_or_default().as_nanos()))
     }
 
-    /// Empties the data directory. The last one with a log in it is kept for an operator.
+    /// Empties the data directory. Two that had a log in them are kept for an operator: the first,
+    /// which is never removed, and the latest. The latest may be only a learner's part of the log.
     pub fn set_aside(&self) -> Result<()> {
-        let previous = self.0.join("data.previous");
+        let first = self.0.join("data.previous");
+        let previous = if first.exists() { self.0.join("data.latest") } else { first };
         let moved = if self.inspect().is_some() {
             let _ = fs::remove_dir_all(&previous);
             fs::rename(self.data(), previous)

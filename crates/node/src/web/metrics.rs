@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 
+use rotamax_base::{Error, ErrorKind};
 use rotamax_protocol::{ClusterView, EpochTime, JobState, JobView, NodeView};
 
 use super::Overview;
@@ -10,10 +11,11 @@ use super::Overview;
 type Metric<T> = (&'static str, &'static str, fn(&T) -> Option<f64>);
 
 #[rustfmt::skip]
-const CLUSTER: [Metric<ClusterView>; 6] = [
+const CLUSTER: [Metric<ClusterView>; 7] = [
     ("leader_term", "The etcd revision at which the leader was elected.", |c| Some(c.term as f64)),
     ("copies_to_repair", "Objects with too few copies.", |c| Some(c.copies_to_repair as f64)),
     ("objects_unavailable", "Objects with no copy.", |c| Some(c.objects_unavailable as f64)),
+    ("record_replicas", "Machines with a replica of etcd's records.", |c| Some(c.record_replicas as f64)),
     ("leader_rejections_total", "Fenced-off results refused.", |c| Some(c.rejections as f64)),
     ("leader_transactions_total", "Transactions made in etcd.", |c| Some(c.transactions as f64)),
     ("leader_reports_total", "Reports received from nodes.", |c| Some(c.reports as f64)),
@@ -63,9 +65,13 @@ fn time(job: &JobView) -> Option<EpochTime> {
     Some(job.epochs.last()?.time)
 }
 
-/// Without an overview there is still one metric, to alert on.
-pub fn render(overview: Option<&Overview>) -> String {
+/// Without an overview there are still two metrics, to alert on.
+pub fn render(overview: Result<&Overview, &Error>) -> String {
     let mut text = String::new();
+    let is_stopped = overview.is_err_and(|error| error.kind == ErrorKind::NeedsRecovery);
+    let help = "1 while etcd has lost changes, and the cluster waits for a recovery.";
+    family(&mut text, "needs_recovery", help, [(String::new(), f64::from(is_stopped))]);
+    let overview = overview.ok();
     let reachable = [(String::new(), f64::from(overview.is_some()))];
     family(&mut text, "leader_reachable", "1 if a leader answered this node.", reachable);
     let Some(Overview { cluster, jobs }) = overview else { return text };

@@ -94,7 +94,7 @@ impl Site {
                 Err(error) => refusal(StatusCode::SERVICE_UNAVAILABLE, error.message),
             },
             "/metrics" => {
-                let text = metrics::render(self.overview().await.ok().as_deref());
+                let text = metrics::render(self.overview().await.as_deref());
                 page("text/plain; version=0.0.4", text)
             }
             _ => refusal(StatusCode::NOT_FOUND, "there is no such page"),

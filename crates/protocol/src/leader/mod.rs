@@ -125,6 +125,11 @@ impl Leader {
         Ok(leader)
     }
 
+    /// False just after an election, while nodes that are up may not have been heard from yet.
+    pub fn is_settled(&self) -> bool {
+        self.cluster.settled
+    }
+
     pub fn attendance(&self) -> Attendance {
         let Cluster { circle, members, short_since, copies, .. } = &self.cluster;
         let (up, known) = (circle.len(), members.len());
@@ -245,7 +250,7 @@ impl Leader {
     }
 
     fn join(&mut self, session: SessionId, hello: Hello) -> Result<Welcome> {
-        let Hello { spec, cluster, term, held, slice, epoch, crashed_by } = hello;
+        let Hello { spec, cluster, term, held, slice, epoch, crashed_by, .. } = hello;
         let name = spec.peer.name.clone();
         if cluster.is_some_and(|cluster| cluster != self.record.id) {
             return Err(Error::bad_input(format!(

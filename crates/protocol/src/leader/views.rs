@@ -179,6 +179,7 @@ impl Leader {
             nodes: nodes.collect(),
             copies_to_repair: cluster.short_since.len() as u64,
             objects_unavailable: unavailable.count() as u64,
+            record_replicas: 0,
             rejections: self.rejections,
             transactions: cluster.log.transactions,
             reports: self.reports,

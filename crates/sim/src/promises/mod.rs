@@ -3,6 +3,7 @@
 
 mod answers;
 mod at_rest;
+mod recovery;
 mod transactions;
 
 use std::{
@@ -13,6 +14,7 @@ use std::{
 
 pub(crate) use answers::{check_answers, check_view, highest_epoch_shown};
 pub(crate) use at_rest::{unfinished_job, untidy_copy, untidy_record};
+pub(crate) use recovery::{check_recovery, checkpoint, keeps_checkpoints};
 use rotamax_base::Digest;
 use rotamax_protocol::{
     JobId, Object, SavedBlock, Span, Ticket,
@@ -95,6 +97,7 @@ thread_local! {
 
 pub(crate) fn reset() {
     LEDGER.take();
+    recovery::reset();
 }
 
 pub(crate) fn expect(job: impl FnOnce(String) -> TinyJob) -> Rc<TinyJob> {

@@ -170,6 +170,21 @@ pub fn flip_bit(node: usize, digest: Digest) {
     note_if_lost(digest);
 }
 
+/// The files of the node's replica of etcd's records.
+pub fn record_files(node: usize) -> Vec<String> {
+    let is_replica = |name: &&String| name.starts_with("records.");
+    with(node, |drive| drive.files.0.keys().filter(is_replica).cloned().collect())
+}
+
+/// Flips a bit in a file that is not a copy of an object.
+pub fn flip_bit_in(node: usize, name: &str) {
+    with(node, |drive| {
+        let bytes = Arc::make_mut(&mut drive.files.0.get_mut(name).expect("it exists").bytes);
+        let at = random::below(bytes.len());
+        bytes[at] ^= 1 << random::below(8);
+    });
+}
+
 /// `NoRoom` is a disk that something other than the node has filled. `None` mends it.
 pub fn fail_writes(node: usize, kind: Option<ErrorKind>) {
     with(node, |drive| drive.write_error = kind);

@@ -9,10 +9,11 @@ use rotamax_host::{
     Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict, async_trait,
 };
 use rotamax_protocol::{
-    Term,
+    History, Position, Term,
+    leader::Write,
     record::{JobKey, Key},
 };
-use rotamax_worker::{LEADER_KEY, STATE_PREFIX};
+use rotamax_worker::{ALARM_KEY, HISTORY_KEY, LEADER_KEY, STATE_PREFIX};
 
 use super::{
     Weather,
@@ -48,6 +49,10 @@ struct Store {
     outages: u32,
     /// The next request waits this long on its way.
     hold: Option<Duration>,
+    /// This node's transactions fail, though its other calls work.
+    refused: Option<usize>,
+    /// The records' position after their last change, even if etcd has lost it since.
+    position: Option<Position>,
 }
 
 thread_local! {
@@ -58,8 +63,9 @@ pub(super) fn reset() {
     STORE.set(Store { revision: 1, ..Store::default() });
 }
 
+/// The present revision, in a form that can be compared with terms.
 pub(super) fn revision() -> u64 {
-    STORE.with_borrow(|store| store.revision)
+    STORE.with_borrow(|store| store.term_at(store.revision))
 }
 
 /// The node that holds the leader's key, and its term.
@@ -69,8 +75,55 @@ pub fn leader() -> Option<(usize, Term)> {
     })
 }
 
-pub(crate) fn record_keys() -> Vec<Key> {
+/// The keys of the leader's state.
+pub fn record_keys() -> Vec<Key> {
     STORE.with_borrow(|store| store.keys.keys().filter_map(|key| record_key(key)).collect())
+}
+
+/// All that etcd held at some time, with its leases.
+#[derive(Clone)]
+pub struct Snapshot {
+    revision: u64,
+    keys: BTreeMap<String, Entry>,
+    leases: Vec<(LeaseId, Duration)>,
+}
+
+/// Call it before etcd is restored or erased: the checker then starts to keep what it will need.
+pub fn snapshot() -> Snapshot {
+    STORE.with_borrow(|store| {
+        promises::checkpoint(store.position.map_or(0, Position::changes), store.state());
+        let leases = store.leases.iter().map(|(&id, lease)| (id, lease.ttl)).collect();
+        Snapshot { revision: store.revision, keys: store.keys.clone(), leases }
+    })
+}
+
+/// Every member is restored from the snapshot. Requests on their way reach the restored etcd.
+pub fn restore(Snapshot { revision, keys, leases }: Snapshot) {
+    diary::note(format_args!("FAULT etcd goes back to revision {revision}"));
+    STORE.with_borrow_mut(|store| {
+        (store.revision, store.keys) = (revision, keys);
+        store.past.clear();
+        store.leases.clear();
+        for (id, ttl) in leases {
+            store.leases.insert(id, Lease { ttl, expires_at: now() + ttl });
+            Process::WORLD.spawn(expire(id));
+        }
+    });
+}
+
+/// Every member loses its disk.
+pub fn erase() {
+    restore(Snapshot { revision: 1, keys: BTreeMap::new(), leases: Vec::new() });
+}
+
+/// Overwrites the records' history, as another version of the program might have.
+pub fn forge_history(json: &[u8]) {
+    STORE.with_borrow_mut(|store| store.keys.get_mut(HISTORY_KEY).unwrap().value = json.to_vec());
+}
+
+/// From now on, every transaction of this node gets an error.
+pub fn refuse_transactions_of(node: Option<usize>) {
+    STORE.with_borrow_mut(|store| store.refused = node);
 }
 
 /// Delays the next transaction that is on its way, whatever becomes of its sender.
@@ -103,8 +156,43 @@ impl Store {
             Compare::CreatedAt { key, revision } => {
                 self.keys.get(key).map_or(0, |entry| entry.created_at) == *revision
             }
+            Compare::ValueAbove { key, value } => {
+                self.keys.get(key).is_some_and(|entry| entry.value > *value)
+            }
             Compare::ValueBelow { key, value } => {
                 self.keys.get(key).is_some_and(|entry| entry.value < *value)
+            }
+        }
+    }
+
+    fn term_at(&self, revision: u64) -> Term {
+        self.position.map_or(revision, |position| position.term_at(revision))
+    }
+
+    fn state(&self) -> BTreeMap<String, Vec<u8>> {
+        self.read(STATE_PREFIX, 0).into_iter().map(|found| (found.key, found.value)).collect()
+    }
+
+    /// Gives the checker a transaction. A recovery is checked as a whole, when it removes the alarm.
+    fn check(&mut self, node: usize, term: Option<Term>, changes: Vec<Write>, had_alarm: bool) {
+        let history = self.keys.get(HISTORY_KEY).and_then(|it| History::from_json(&it.value).ok());
+        let position = history.map(|history| history.position());
+        if had_alarm {
+            if !self.keys.contains_key(ALARM_KEY) {
+                self.position = position;
+                promises::check_recovery(position.map_or(0, Position::changes), self.state());
+            }
+            return;
+        }
+        promises::check_transaction(node, term.map(|term| self.term_at(term)), changes);
+        // After a loss, a leader may write a little before it meets a node that knows more.
+        let follows = |new: &Position| {
+            self.position.is_none_or(|old| old.cluster() == new.cluster() && old < *new)
+        };
+        if let Some(position) = position.filter(follows) {
+            self.position = Some(position);
+            if promises::keeps_checkpoints() {
+                promises::checkpoint(position.changes(), self.state());
             }
         }
     }
@@ -143,6 +231,9 @@ impl Store {
         sent_in: Option<Term>,
         transaction: Transaction,
     ) -> Result<Verdict> {
+        if self.refused == Some(from.node) {
+            return Err(Error::unavailable("etcd refuses this transaction"));
+        }
         if !transaction.when.iter().all(|compare| self.holds(compare)) {
             return Ok(Verdict { applied: false, revision: self.revision, read: Vec::new() });
         }
@@ -154,6 +245,7 @@ impl Store {
             return Err(Error::unavailable("requested lease not found"));
         }
         let term = self.term_of(from).filter(|&term| Some(term) == sent_in);
+        let had_alarm = self.keys.contains_key(ALARM_KEY);
         let mut changes = Vec::new();
         let mut read = Vec::new();
         self.revision += 1;
@@ -180,7 +272,7 @@ impl Store {
             }
             self.set(key, entry);
         }
-        promises::check_transaction(from.node, term, changes);
+        self.check(from.node, term, changes, had_alarm);
         Ok(Verdict { applied: true, revision: self.revision, read })
     }
 

@@ -29,6 +29,8 @@ use crate::{Moment, diary, random};
 
 pub const CLIENTS: usize = usize::MAX;
 pub const ETCD: usize = usize::MAX - 1;
+/// A machine that has a node's credentials, but runs no node.
+pub(crate) const OPERATOR: usize = usize::MAX - 2;
 const FRAME_HEADER_BYTES: usize = 8;
 
 /// One direction of a connection.

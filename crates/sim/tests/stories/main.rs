@@ -6,6 +6,7 @@ mod connections;
 mod full_disks;
 mod losses;
 mod ownership;
+mod recovery;
 mod reports;
 mod requests;
 mod room;

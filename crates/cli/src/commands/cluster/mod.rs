@@ -1,3 +1,4 @@
+mod recover;
 mod status;
 mod up;
 
@@ -28,6 +29,7 @@ enum Action {
     Status,
     /// End every process of a cluster on this machine. Its jobs and models stay in the folder
     Down,
+    Recover(recover::Args),
     /// Say that a node which is down will not come back, so that no job waits for it
     Forget {
         node: String,
@@ -41,6 +43,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     match args.action {
         Action::Up(args) => up::run(args, path, global),
         Action::Status => status::run(path, global),
+        Action::Recover(args) => recover::run(args, path, global),
         Action::Down => down(path, global),
         Action::Forget { node } => {
             let cluster = Blocking::connect(path)?;

@@ -27,6 +27,8 @@ struct Status {
     term: Option<u64>,
     copies_to_repair: Option<u64>,
     objects_unavailable: Option<u64>,
+    /// The machines that hold an up-to-date replica of etcd's records.
+    record_replicas: Option<u64>,
     /// By this leader. Each node counts its own.
     rejections: Option<u64>,
     transactions: Option<u64>,
@@ -146,6 +148,7 @@ impl From<ClusterView> for Status {
             term: Some(view.term),
             copies_to_repair: Some(view.copies_to_repair),
             objects_unavailable: Some(view.objects_unavailable),
+            record_replicas: Some(view.record_replicas),
             rejections: Some(view.rejections),
             transactions: Some(view.transactions),
             reports: Some(view.reports),
@@ -206,6 +209,9 @@ fn text(status: &Status) -> String {
     let _ = writeln!(text, "\nLeader:  {}", leader.map_or("", String::as_str));
     if let (Some(short), Some(none)) = (status.copies_to_repair, status.objects_unavailable) {
         let _ = writeln!(text, "Copies:  {short} to repair, {none} objects unavailable");
+    }
+    if let Some(replicas) = status.record_replicas {
+        let _ = writeln!(text, "Records: in etcd, with {replicas} replicas on nodes");
     }
     if !status.etcd.is_empty() {
         let members: Vec<_> =

@@ -1,7 +1,7 @@
 use std::{iter, path::Path, time::Duration};
 
 use clap::Parser;
-use rotamax_base::{ByteSize, Error, Result};
+use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_client::Client;
 use rotamax_launch::local::{LocalCluster, Settings};
 use rotamax_net::{BitRate, TokioRuntime};
@@ -57,8 +57,14 @@ pub fn run(args: Args, folder: &Path, global: &Global) -> Result<()> {
     block_on(async {
         let client = Client::new(&file.nodes, file.network()?, TokioRuntime::current());
         let joined = async || match timeout(ASK_TIME, client.cluster()).await {
-            Ok(Ok(view)) => view.nodes.iter().filter(|n| n.up).map(|node| node.spec.pid).collect(),
-            _ => Vec::new(),
+            Ok(Ok(view)) => Ok(view.nodes.iter().filter(|n| n.up).map(|it| it.spec.pid).collect()),
+            // Only an operator can mend these. The processes are left running for that.
+            Ok(Err(error))
+                if matches!(error.kind, ErrorKind::NeedsRecovery | ErrorKind::BadInput) =>
+            {
+                Err(error)
+            }
+            _ => Ok(Vec::new()),
         };
         cluster.up(joined).await
     })?;

@@ -1,0 +1,59 @@
+//! `rotamax cluster recover`.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use rotamax_base::{Error, Result};
+use rotamax_client::Client;
+use rotamax_launch::local::LocalCluster;
+use rotamax_net::{ConnectionFile, Credentials, Holder, Link, TcpNetwork, TokioRuntime};
+use rotamax_protocol::{RecoverOptions, Recovery};
+
+use super::block_on;
+use crate::Global;
+
+/// Make etcd's records again from the nodes' disks, after etcd was emptied or restored
+#[derive(clap::Args)]
+#[command(after_help = "Start etcd and every node first. See docs/recovery.md.")]
+pub struct Args {
+    /// The folder made by `rotamax credentials`. A user's connection file is not enough
+    /// [default: that of a cluster on this machine]
+    #[arg(long, value_name = "DIR")]
+    credentials: Option<PathBuf>,
+    /// Go on although some nodes do not answer, or have seen changes that no replica has. Jobs and
+    /// epochs that the chosen records lack are then deleted
+    #[arg(long)]
+    force: bool,
+    /// Use this node's replica of the records, and not the latest one
+    #[arg(long, value_name = "NODE")]
+    from: Option<String>,
+}
+
+pub fn run(args: Args, path: &Path, global: &Global) -> Result<()> {
+    let file = ConnectionFile::load(path)?;
+    let local = LocalCluster::open(path)?.map(|cluster| cluster.credentials());
+    let credentials = args.credentials.map(Credentials::at).or(local);
+    if credentials.is_none() && file.tls.is_some() {
+        return Err(Error::bad_input("a recovery needs the nodes' keys; give --credentials DIR"));
+    }
+    let identity = credentials.map(|it| it.identity(Holder::Node)).transpose()?;
+    let options = RecoverOptions { force: args.force, from: args.from.map(Into::into) };
+    let recovery = block_on(async {
+        let network = TcpNetwork::new(identity.as_ref(), Link::new(None))?;
+        Client::new(&file.nodes, Arc::new(network), TokioRuntime::current()).recover(options).await
+    })?;
+    recovery.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    global.report(&recovery, text)
+}
+
+fn text(Recovery { recovered, source, records, .. }: &Recovery) -> String {
+    match source {
+        _ if !recovered => {
+            "etcd has lost nothing that these nodes know of; nothing was done".into()
+        }
+        Some(node) => format!("recovered {records} records from {node}; the cluster is running"),
+        None => format!("kept the {records} records in etcd; the cluster is running"),
+    }
+}

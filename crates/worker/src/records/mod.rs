@@ -1,0 +1,127 @@
+//! Surviving the loss of etcd's data. `docs/recovery.md` describes it for operators.
+//!
+//! The leader copies every change of its records to a few nodes' disks (`replicator`, `files`) and
+//! tells every node the records' position. A node whose position etcd does not have raises an alarm,
+//! which stops all elections (`alarm`) until `rotamax cluster recover` has written the latest
+//! replica back to etcd (`recover`). Keys and values are opaque here, so a new kind of record needs
+//! no change in this module.
+
+mod alarm;
+mod files;
+mod recover;
+mod replicator;
+mod transfer;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+pub use alarm::ALARM_KEY;
+pub(crate) use alarm::Alarm;
+pub(crate) use files::RecordFiles;
+pub(crate) use replicator::Replicator;
+use rotamax_base::{Error, Result};
+use rotamax_host::KeyValue;
+use rotamax_protocol::{
+    History,
+    record::{ClusterRecord, Key},
+    versions::RECORDS,
+};
+
+use crate::election::{HISTORY_KEY, STATE_PREFIX};
+
+/// Below etcd's default limits of 128 operations and 1.5 MiB in one request.
+const PAGE_CHANGES: usize = 100;
+const PAGE_BYTES: usize = 1 << 20;
+
+/// An etcd key with its new value, or with `None` if it is deleted.
+pub(crate) type Change = (String, Option<Arc<[u8]>>);
+
+/// Cuts changes into pages that each fit in one message, and in one etcd transaction.
+fn into_pages(changes: impl IntoIterator<Item = Change>) -> Vec<Vec<Change>> {
+    let (mut pages, mut page_bytes) = (Vec::<Vec<Change>>::new(), 0);
+    for change in changes {
+        let bytes = change.1.as_ref().map_or(0, |value| value.len());
+        let has_room = page_bytes + bytes <= PAGE_BYTES;
+        match pages.last_mut().filter(|page| has_room && page.len() < PAGE_CHANGES) {
+            Some(page) => {
+                page.push(change);
+                page_bytes += bytes;
+            }
+            None => {
+                pages.push(vec![change]);
+                page_bytes = bytes;
+            }
+        }
+    }
+    pages
+}
+
+/// The leader's state and its history, by their etcd keys.
+#[derive(Default)]
+pub(crate) struct Records(BTreeMap<String, Arc<[u8]>>);
+
+impl Records {
+    /// Keeps those of `found` that are records.
+    pub fn from_etcd(found: Vec<KeyValue>) -> Self {
+        let is_record = |it: &KeyValue| it.key.starts_with(STATE_PREFIX) || it.key == HISTORY_KEY;
+        Self(found.into_iter().filter(is_record).map(|it| (it.key, it.value.into())).collect())
+    }
+
+    /// `None` if there are no records. Records of another version are an error.
+    pub fn history(&self) -> Result<Option<History>> {
+        match self.0.get(HISTORY_KEY) {
+            Some(json) => History::from_json(json).map(Some),
+            None if self.0.is_empty() => Ok(None),
+            // Version 1 had no history.
+            None => RECORDS.check(1).map(|()| None),
+        }
+    }
+
+    /// The state in the form that a new leader reads.
+    pub fn state(&self) -> Result<BTreeMap<Key, Vec<u8>>> {
+        let state = self.below("");
+        state.map(|(key, value)| Ok((key.parse()?, value.to_vec()))).collect()
+    }
+
+    /// The records whose keys begin with `STATE_PREFIX` and then `prefix`, without both.
+    fn below<'a>(&'a self, prefix: &str) -> impl Iterator<Item = (&'a str, &'a [u8])> + use<'a> {
+        let prefix = format!("{STATE_PREFIX}{prefix}");
+        let rest = self.0.range(prefix.clone()..);
+        rest.map_while(move |(key, value)| Some((key.strip_prefix(&prefix)?, &**value)))
+    }
+
+    fn apply(&mut self, (key, value): Change) {
+        match value {
+            Some(value) => self.0.insert(key, value),
+            None => self.0.remove(&key),
+        };
+    }
+
+    fn all(&self) -> impl Iterator<Item = Change> {
+        self.0.iter().map(|(key, value)| (key.clone(), Some(value.clone())))
+    }
+
+    fn cluster_record(&self) -> Result<Option<ClusterRecord>> {
+        let json = self.0.get(&format!("{STATE_PREFIX}{}", Key::Cluster));
+        json.map(|json| serde_json::from_slice(json).map_err(Error::damaged)).transpose()
+    }
+
+    fn cluster_change(&self) -> Option<Change> {
+        let (key, value) = self.0.get_key_value(&format!("{STATE_PREFIX}{}", Key::Cluster))?;
+        Some((key.clone(), Some(value.clone())))
+    }
+
+    /// Whether a job has ever been submitted. If not, the records are safe to overwrite.
+    fn have_had_jobs(&self) -> bool {
+        self.cluster_record().map_or(true, |record| record.is_some_and(|it| it.next_job > 1))
+    }
+
+    /// Makes sure that the next `count` job numbers are not given out.
+    fn skip_job_numbers(&mut self, count: u64) -> Result<()> {
+        if let Some(mut record) = self.cluster_record()?.filter(|_| count > 0) {
+            record.next_job += count;
+            let json = serde_json::to_vec(&record).expect("records are plain data");
+            self.0.insert(format!("{STATE_PREFIX}{}", Key::Cluster), json.into());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,235 @@
+//! `rotamax cluster recover`: writes the latest replica of the records back to etcd.
+//!
+//! The alarm stays until the last transaction, so no leader sees half-written records, and a
+//! recovery that is interrupted can simply be run again. The nodes' disks are only read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, stream};
+use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_host::{Operation, Transaction};
+use rotamax_protocol::{
+    DiskPositions, History, NodeName, NodeSpec, Position, Question, RecoverOptions, Recovery,
+};
+
+use super::{
+    Change, Records,
+    alarm::{ALARM_KEY, Alarm, WAITING_PREFIX},
+    into_pages,
+};
+use crate::{
+    Node,
+    election::{Fence, HISTORY_KEY, KEY_PREFIX},
+};
+
+/// How many nodes a message names.
+const NAMES_SHOWN: usize = 8;
+
+/// What the nodes have said about their disks.
+#[derive(Default)]
+struct Survey {
+    asked: BTreeSet<String>,
+    /// Each node's address and answer.
+    answers: BTreeMap<NodeName, (String, DiskPositions)>,
+}
+
+impl Survey {
+    /// The replica to recover from: the latest one of this cluster, or that of the node `from`.
+    fn best(&self, cluster: u64, from: Option<&NodeName>) -> Option<(Position, &NodeName, &str)> {
+        let answers = self.answers.iter().filter(|(name, _)| from.is_none_or(|from| from == *name));
+        let replicas =
+            answers.filter_map(|(name, (address, it))| Some((it.replica?, name, &**address)));
+        replicas.filter(|(position, ..)| position.cluster() == cluster).max()
+    }
+
+    /// Every position of this cluster that some node knows of.
+    fn known<'a>(&'a self, alarm: &'a Alarm) -> impl Iterator<Item = (&'a NodeName, Position)> {
+        let known = self.answers.iter().filter_map(|(name, (_, it))| Some((name, it.latest?)));
+        let known = known.chain([(&alarm.witness, alarm.position)]);
+        known.filter(|(_, position)| position.cluster() == alarm.position.cluster())
+    }
+}
+
+/// Records to recover from.
+struct Source {
+    /// `None` for etcd's own.
+    node: Option<NodeName>,
+    records: Records,
+    history: History,
+}
+
+fn nodes_in(records: &Records) -> Result<Vec<NodeSpec>> {
+    let parse = |(_, json)| serde_json::from_slice(json).map_err(Error::damaged);
+    records.below("nodes/").map(parse).collect()
+}
+
+fn list<'a>(names: impl IntoIterator<Item = &'a NodeName>) -> String {
+    let names: BTreeSet<&str> = names.into_iter().map(|name| &**name).collect();
+    let shown = Vec::from_iter(names.iter().copied().take(NAMES_SHOWN)).join(", ");
+    match names.len().saturating_sub(NAMES_SHOWN) {
+        0 => shown,
+        more => format!("{shown} and {more} more"),
+    }
+}
+
+/// Why recovering from `source` might lose something. Only `--force` goes on in spite of these.
+fn objections(source: &Source, survey: &Survey, alarm: &Alarm) -> Result<Vec<Error>> {
+    let mut objections = Vec::new();
+    let nodes = nodes_in(&source.records)?;
+    let names = nodes.iter().map(|node| &node.peer.name);
+    let silent = list(names.filter(|name| !survey.answers.contains_key(*name)));
+    if !silent.is_empty() {
+        objections.push(Error::unavailable(format!(
+            "no answer from {silent}, which may have later records"
+        )));
+    }
+    let ahead = survey.known(alarm).filter(|&(_, position)| !source.history.contains(position));
+    let ahead = list(ahead.map(|(name, _)| name));
+    if !ahead.is_empty() {
+        let source = source.node.as_deref().unwrap_or("etcd");
+        objections.push(Error::unavailable(format!(
+            "the records on {source} lack changes that were seen by {ahead}"
+        )));
+    }
+    Ok(objections)
+}
+
+impl Node {
+    /// An `Unavailable` error may pass by itself, as nodes start or notice that etcd has changed.
+    pub(crate) async fn recover(&self, options: RecoverOptions) -> Result<Recovery> {
+        let Some((alarm, revision)) = self.find_alarm().await? else {
+            // An answer needs a transaction, which fails if etcd has gone back under the leader.
+            return match self.ask(Question::Jobs).await {
+                Ok(_) => Ok(Recovery::default()),
+                Err(error) if error.kind == ErrorKind::BadInput => Err(error),
+                Err(error) => Err(Error::unavailable(error)),
+            };
+        };
+        // Taking the fence stops any other recovery.
+        let owner = self.runtime.random();
+        let fence = Fence::new(ALARM_KEY, revision, owner);
+        let verdict = self.etcd.transact(Transaction {
+            when: vec![fence.key_is_unchanged()],
+            then: vec![
+                Fence::first_sequence(owner),
+                Operation::Read { prefix: KEY_PREFIX.to_owned() },
+            ],
+        });
+        let verdict = verdict.await?;
+        if !verdict.applied {
+            return Err(Error::unavailable("another recovery has just finished"));
+        }
+        let waiting = verdict.read.iter().filter(|found| found.key.starts_with(WAITING_PREFIX));
+        let mut addresses: Vec<String> =
+            waiting.map(|it| String::from_utf8_lossy(&it.value).into_owned()).collect();
+        addresses.push(self.spec.peer.address.to_string());
+        let in_etcd = Records::from_etcd(verdict.read);
+        let etcd_keys: Vec<String> = in_etcd.0.keys().cloned().collect();
+
+        // An interrupted recovery leaves records without a history, which are of no use.
+        let cluster = alarm.position.cluster();
+        let history =
+            in_etcd.0.get(HISTORY_KEY).map(|json| History::from_json(json)).transpose()?;
+        let replaced =
+            history.as_ref().map(|it| it.position().cluster()).filter(|&id| id != cluster);
+        let own = history.filter(|_| replaced.is_none());
+        let own = own.map(|history| Source { node: None, records: in_etcd, history });
+        let (source, survey) = self.find_source(own, addresses, cluster, options.from).await?;
+
+        let objections = match &source {
+            Some(source) => objections(source, &survey, &alarm)?,
+            None => vec![Error::unavailable("no node that answers has a replica of the records")],
+        };
+        if let Some(objection) = objections.first().filter(|_| !options.force) {
+            return Err(Error::unavailable(format!(
+                "{objection}. Start every node and try again. If that cannot help, see --force"
+            )));
+        }
+        let warnings = objections.into_iter().map(|objection| objection.message).collect();
+        let mut recovery = Recovery { recovered: true, warnings, ..Recovery::default() };
+        let (mut pages, mut last) = (Vec::new(), vec![(ALARM_KEY.to_owned(), None)]);
+        if let Some(Source { node, mut records, history }) = source {
+            // Each lost change may have given out one job number.
+            let known = || survey.known(&alarm).map(|(_, position)| position);
+            let lost = known().filter(|&it| !history.contains(it)).map(Position::changes).max();
+            records
+                .skip_job_numbers(lost.unwrap_or(0).saturating_sub(history.position().changes()))?;
+            let history = history.recovered(known(), self.runtime.random(), replaced);
+            last.push((HISTORY_KEY.to_owned(), Some(history.to_json().into())));
+            records.0.remove(HISTORY_KEY);
+            (recovery.records, recovery.source) = (records.0.len() as u64, node);
+            if recovery.source.is_some() {
+                // The old history goes in the first page, so nobody takes a mixture for the old records.
+                let stale = etcd_keys.into_iter().filter(|key| !records.0.contains_key(key));
+                pages = into_pages(stale.map(|key| (key, None)).chain(records.all()));
+            } else {
+                last.extend(records.cluster_change());
+            }
+        }
+        pages.push(last);
+        for (sequence, page) in (1..).zip(pages) {
+            self.write_page(fence, sequence, page).await?;
+        }
+        tracing::warn!("the records have been recovered: {recovery:?}");
+        Ok(recovery)
+    }
+
+    /// Surveys the nodes at `addresses`, and those that the best records found so far name, until
+    /// there are no better records.
+    async fn find_source(
+        &self,
+        mut source: Option<Source>,
+        mut addresses: Vec<String>,
+        cluster: u64,
+        from: Option<NodeName>,
+    ) -> Result<(Option<Source>, Survey)> {
+        let mut survey = Survey::default();
+        loop {
+            if let Some(source) = &source {
+                addresses.extend(
+                    nodes_in(&source.records)?.iter().map(|it| it.peer.address.to_string()),
+                );
+            }
+            addresses.retain(|address| survey.asked.insert(address.clone()));
+            let ask = async |address: String| (self.survey(&address).await, address);
+            let asking = stream::iter(std::mem::take(&mut addresses)).map(ask);
+            for (answer, address) in asking.buffered(self.calls_at_once()).collect::<Vec<_>>().await
+            {
+                match answer {
+                    Ok((name, positions)) => {
+                        drop(survey.answers.insert(name, (address, positions)))
+                    }
+                    Err(error) => tracing::warn!("cannot survey a node: {error}"),
+                }
+            }
+            let is_better = |position: Position| match &source {
+                Some(source) if from.is_some() => source.node != from,
+                // etcd may have more changes and still lack some: a leader can write a few, unseen
+                // by anyone, before it meets a node that knows more.
+                Some(Source { node: None, history, .. }) => !history.contains(position),
+                Some(source) => position > source.history.position(),
+                None => true,
+            };
+            let best = survey.best(cluster, from.as_ref());
+            let Some((position, node, address)) = best.filter(|best| is_better(best.0)) else {
+                return match from.filter(|_| best.is_none()) {
+                    Some(from) => Err(Error::unavailable(format!("{from} offers no replica"))),
+                    None => Ok((source, survey)),
+                };
+            };
+            drop(source);
+            let records = self.read_replica(address).await.map_err(|error| error.at(node))?;
+            let history = records.history()?.filter(|history| history.position() == position);
+            let history =
+                history.ok_or_else(|| Error::unavailable("its replica has changed").at(node))?;
+            source = Some(Source { node: Some(node.clone()), records, history });
+        }
+    }
+
+    async fn write_page(&self, fence: Fence, sequence: u64, page: Vec<Change>) -> Result<()> {
+        match self.transact_in_sequence(fence.transaction(sequence, page)).await? {
+            true => Ok(()),
+            false => Err(Error::unavailable("another recovery has taken over")),
+        }
+    }
+}

@@ -1,0 +1,279 @@
+//! The leader's side of replication: which nodes hold replicas of the records, what each is sent
+//! next, and how far the records are safe. It does no I/O.
+//!
+//! Replicas follow etcd, and transactions do not wait for them. Only what clients are told, and the
+//! removal of files, wait until two machines have the records that they rest on. So whatever a
+//! recovery from replicas leaves out, nobody has seen it or acted on it.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use rotamax_base::Result;
+use rotamax_protocol::{
+    Hello, History, NodeSpec, Position, Term, Timeouts,
+    leader::{SessionId, Write},
+};
+
+use super::{Change, Records, alarm::Alarm, into_pages};
+use crate::election::{HISTORY_KEY, STATE_PREFIX};
+
+/// One more than is waited for, so that a slow replica delays nothing.
+const REPLICAS: usize = 3;
+const REPLICAS_WAITED_FOR: usize = 2;
+/// A replica that is more transactions behind than this is sent all the records.
+const RECENT_TRANSACTIONS: usize = 1024;
+/// An update may take one failure timeout, and time to move its bytes this slowly.
+const SLOWEST_BYTES_PER_SECOND: f64 = 5e6;
+
+/// What to send to one replica.
+pub(crate) struct Update {
+    pub session: SessionId,
+    pub(super) address: Arc<str>,
+    pub(super) incarnation: u64,
+    /// `None` if the pages have every record.
+    pub(super) after: Option<Position>,
+    pub(super) position: Position,
+    pub(super) pages: Vec<Vec<Change>>,
+}
+
+/// A node in session, which may be chosen to hold a replica.
+struct Candidate {
+    spec: NodeSpec,
+    replica: Option<Position>,
+    needs_all: bool,
+    is_sending: bool,
+    /// Set by an update, and cleared when one succeeds. After this time the node is not waited for.
+    due_at: Option<Duration>,
+    retry_at: Duration,
+}
+
+impl Candidate {
+    fn is_overdue(&self, now: Duration) -> bool {
+        self.due_at.is_some_and(|due| now > due)
+    }
+}
+
+/// The records as etcd has confirmed them in this term, and the state of their replicas.
+pub(crate) struct Replicator {
+    timeouts: Timeouts,
+    term: Term,
+    writer: u64,
+    records: Records,
+    history: History,
+    /// The transaction in flight, and the history that it stores.
+    unconfirmed: Option<(Vec<Change>, History)>,
+    /// For the latest transactions, the position before each and the keys that it changed.
+    recent: VecDeque<(Position, Vec<String>)>,
+    candidates: BTreeMap<SessionId, Candidate>,
+    chosen: Vec<SessionId>,
+}
+
+impl Replicator {
+    /// `writer` is random, and names this term's changes.
+    pub fn new(
+        records: Records,
+        history: History,
+        term: Term,
+        writer: u64,
+        timeouts: Timeouts,
+    ) -> Self {
+        Self {
+            timeouts,
+            term,
+            writer,
+            records,
+            history,
+            unconfirmed: None,
+            recent: VecDeque::new(),
+            candidates: BTreeMap::new(),
+            chosen: Vec::new(),
+        }
+    }
+
+    /// The position that etcd has confirmed.
+    pub fn position(&self) -> Position {
+        self.history.position()
+    }
+
+    /// Returns the changes to make in etcd for the leader's next transaction.
+    pub fn begin(&mut self, writes: Vec<Write>) -> Vec<Change> {
+        let change = |(key, value): Write| (format!("{STATE_PREFIX}{key}"), value.map(Arc::from));
+        let mut changes: Vec<Change> = writes.into_iter().map(change).collect();
+        if !changes.is_empty() {
+            let mut history = self.history.clone();
+            history.advance(self.writer);
+            changes.push((HISTORY_KEY.to_owned(), Some(history.to_json().into())));
+            self.unconfirmed = Some((changes.clone(), history));
+        }
+        changes
+    }
+
+    /// etcd has applied the transaction that was last begun.
+    pub fn confirm(&mut self) {
+        let Some((changes, history)) = self.unconfirmed.take() else { return };
+        if self.recent.len() == RECENT_TRANSACTIONS {
+            self.recent.pop_front();
+        }
+        let keys = changes.iter().map(|(key, _)| key.clone()).collect();
+        self.recent.push_back((self.position(), keys));
+        changes.into_iter().for_each(|change| self.records.apply(change));
+        self.history = history;
+    }
+
+    /// Checks a joining node against the records, and makes it a candidate. An alarm means that the
+    /// node knows more than this leader does: either etcd has gone back, or this term is over.
+    pub fn admit(&mut self, session: SessionId, hello: &mut Hello) -> Result<(), Alarm> {
+        let is_replaced = |cluster| self.history.has_replaced(cluster);
+        hello.cluster.take_if(|cluster| is_replaced(*cluster));
+        hello.records.latest.take_if(|position| is_replaced(position.cluster()));
+        hello.records.replica.take_if(|position| is_replaced(position.cluster()));
+        let name = &hello.spec.peer.name;
+        Alarm::check(name, hello.records.latest, &self.records, &self.history)?;
+        let cluster = self.position().cluster();
+        let is_foreign = hello.records.latest.is_some_and(|it| it.cluster() != cluster);
+        if is_foreign {
+            // The leader's state machine refuses it.
+            hello.cluster = hello.records.latest.map(Position::cluster);
+            return Ok(());
+        }
+        if hello.term > self.term {
+            return Err(Alarm::for_later_term(name, hello.term, self.position()));
+        }
+        let candidate = Candidate {
+            spec: hello.spec.clone(),
+            replica: hello.records.replica,
+            needs_all: false,
+            is_sending: false,
+            due_at: None,
+            retry_at: Duration::ZERO,
+        };
+        self.candidates.insert(session, candidate);
+        Ok(())
+    }
+
+    /// The session has ended.
+    pub fn remove(&mut self, session: SessionId) {
+        self.candidates.remove(&session);
+        self.chosen.retain(|&chosen| chosen != session);
+    }
+
+    /// The updates to start now. Give each one's result to [`Self::finish`].
+    pub fn next_updates(&mut self, now: Duration) -> Vec<Update> {
+        while let Some(session) = self.next_choice(now) {
+            self.chosen.push(session);
+        }
+        let mut updates = Vec::new();
+        for &session in &self.chosen {
+            let candidate = &self.candidates[&session];
+            if candidate.is_sending || candidate.replica == Some(self.position()) {
+                continue;
+            }
+            let update = self.update_for(session, candidate);
+            let values = update.pages.iter().flatten().flat_map(|(_, value)| value);
+            let bytes: usize = values.map(|value| value.len()).sum();
+            let moving = Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
+            let candidate = self.candidates.get_mut(&session).expect("it was chosen");
+            candidate.is_sending = true;
+            candidate.due_at.get_or_insert(now + self.timeouts.silence + moving);
+            updates.push(update);
+        }
+        updates
+    }
+
+    /// One more node to hold a replica, if too few machines that keep up have one.
+    fn next_choice(&self, now: Duration) -> Option<SessionId> {
+        let chosen = || self.chosen.iter().map(|session| &self.candidates[session]);
+        let keeping_up = || chosen().filter(|it| !it.is_overdue(now));
+        if keeping_up().count() >= REPLICAS || self.chosen.len() >= 2 * REPLICAS {
+            return None;
+        }
+        let is_eligible = |(session, it): &(&SessionId, &Candidate)| {
+            now >= it.retry_at
+                && !self.chosen.contains(session)
+                && keeping_up().all(|other| other.spec.host != it.spec.host)
+        };
+        let shares_zone =
+            |it: &Candidate| keeping_up().any(|other| other.spec.zone == it.spec.zone);
+        let rank = |it: &Candidate| (it.due_at.is_some(), shares_zone(it), Reverse(it.replica));
+        let best = self.candidates.iter().filter(is_eligible).min_by_key(|(_, it)| rank(it));
+        best.map(|(&session, _)| session)
+    }
+
+    fn update_for(&self, session: SessionId, candidate: &Candidate) -> Update {
+        let after = candidate.replica.filter(|_| !candidate.needs_all);
+        let first = self.recent.iter().rposition(|(before, _)| Some(*before) == after);
+        let pages = match first {
+            Some(first) => {
+                let keys: BTreeSet<&String> =
+                    self.recent.range(first..).flat_map(|it| &it.1).collect();
+                into_pages(
+                    keys.into_iter().map(|key| (key.clone(), self.records.0.get(key).cloned())),
+                )
+            }
+            None => into_pages(self.records.all()),
+        };
+        Update {
+            session,
+            address: candidate.spec.peer.address.clone(),
+            incarnation: candidate.spec.incarnation,
+            after: first.and(after),
+            position: self.position(),
+            pages,
+        }
+    }
+
+    /// `result` says whether the replica wants all the records next time.
+    pub fn finish(&mut self, now: Duration, update: &Update, result: Result<bool>) {
+        let Some(candidate) = self.candidates.get_mut(&update.session) else { return };
+        candidate.is_sending = false;
+        candidate.needs_all = result != Ok(false);
+        let Err(error) = result else {
+            (candidate.replica, candidate.due_at) = (Some(update.position), None);
+            return;
+        };
+        if candidate.is_overdue(now) {
+            tracing::warn!(
+                "{} cannot keep a replica of the records: {error}",
+                candidate.spec.peer.name
+            );
+            candidate.retry_at = now + 4 * self.timeouts.silence;
+        } else {
+            candidate.retry_at = now + self.timeouts.beat() / 2;
+        }
+        self.chosen.retain(|&chosen| chosen != update.session);
+    }
+
+    /// The latest position that two machines have saved. Where fewer than two are able to, it is
+    /// what those have: otherwise nobody could delete a job to make room on full disks.
+    pub fn safe_position(&self, now: Duration) -> Option<Position> {
+        let mut able = BTreeSet::new();
+        for candidate in self.candidates.values().filter(|it| !it.is_overdue(now)) {
+            if able.insert(&candidate.spec.host) && able.len() == REPLICAS_WAITED_FOR {
+                break;
+            }
+        }
+        match able.len().checked_sub(1) {
+            Some(last) => self.saved_by_machine().get(last).copied(),
+            None => Some(self.position()),
+        }
+    }
+
+    /// How many machines that are up have the records as they were at `position`, or later.
+    pub fn replicas_at(&self, position: Position) -> usize {
+        self.saved_by_machine().iter().filter(|&&saved| saved >= position).count()
+    }
+
+    /// Each chosen machine's position, latest first.
+    fn saved_by_machine(&self) -> Vec<Position> {
+        let chosen = self.chosen.iter().map(|session| &self.candidates[session]);
+        let mut saved: Vec<_> =
+            chosen.filter_map(|it| Some((it.replica?, &it.spec.host))).collect();
+        saved.sort_by_key(|&(position, _)| Reverse(position));
+        let mut hosts = BTreeSet::new();
+        saved.into_iter().filter(|(_, host)| hosts.insert(*host)).map(|it| it.0).collect()
+    }
+}
