@@ -94,6 +94,10 @@ class Client:
     def cluster_status(self) -> dict | None:
         return self._call("cluster status", [], lambda answer: answer)["answer"]
 
+    def recover(self) -> dict:
+        args = ["--credentials", self.connection.parent]
+        return self._call("cluster recover", args, lambda answer: answer)
+
     def ask(self, op: str, job: Job, query: int, epoch: int | None = None) -> dict:
         model = job.number if epoch is None else f"{job.number}@{epoch}"
         rows = self.catalogue.query(job.spec, query)

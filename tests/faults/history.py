@@ -5,10 +5,10 @@ import json
 import os
 import threading
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from pathlib import Path
 
-from .record import LEADER, STATE, Recorder, spawn
+from .record import HISTORY, LEADER, REVISIONS_PER_RECOVERY, STATE, Recorder, spawn
 
 # We fork all the time, and only to exec. gRPC reads these when it is imported.
 os.environ.update(GRPC_ENABLE_FORK_SUPPORT="0", GRPC_VERBOSITY="NONE")
@@ -64,7 +64,19 @@ def _change(event: bytes) -> tuple[int, list]:
     if fields[1] == [1]:
         return revision, [key, None]
     text = b"".join(pair[5]).decode(errors="replace")
-    return revision, [key, json.loads(text) if key.startswith(STATE) else text]
+    return revision, [key, json.loads(text) if key.startswith((STATE, HISTORY)) else text]
+
+
+def _update(state: dict, changes: list):
+    for key, value in changes:
+        if value is None:
+            state.pop(key, None)
+        else:
+            state[key] = value
+
+
+def _records(state: dict) -> dict:
+    return {key: value for key, value in state.items() if key.startswith(STATE)}
 
 
 class History:
@@ -80,6 +92,9 @@ class History:
         self.seen = dict.fromkeys(members, 1)
         self.last_tick = (0.0, 1)  # When it was sent, and its revision.
         self.listeners = []
+        self._losses = 0  # How often every member has lost its data.
+        self._unrecovered = {}  # What each member has shown since, until the recovery.
+        self._recent = deque(maxlen=100)  # The latest states, with their revisions.
         for member in members:
             spawn(self._follow, member)
         spawn(self._tick, members)
@@ -90,13 +105,42 @@ class History:
     def leader(self) -> str | None:
         return json.loads(self._state.get(LEADER, "{}")).get("name")
 
+    def start_again(self):
+        """Call it while every member is down, after their data has been lost.
+
+        The new revisions are recorded as empty until the recovery, which must bring back exactly
+        a recent state. So the other checks see one history, less the changes after that state.
+        """
+        with self._lock:
+            self._losses += 1
+            self._unrecovered = {member: {} for member in self.seen}
+            self.seen = dict.fromkeys(self.seen, self._losses * REVISIONS_PER_RECOVERY + 1)
+
+    def _during_recovery(self, member: str, revision: int, changes: list) -> list:
+        """Returns the changes to record."""
+        _update(state := self._unrecovered[member], changes)
+        position = state.get(HISTORY, {}).get("position", {})
+        if position.get("recoveries") != self._losses:
+            return []
+        del self._unrecovered[member]
+        if revision > self.revision:
+            matches = [
+                at for at, old in self._recent if old == (position["changes"], _records(state))
+            ]
+            self._recorder.add("expect", that="a recent state is recovered", ok=bool(matches))
+            self._recorder.add("recovery", revision=max(matches, default=self.revision))
+            self._state = state
+            self._recent.clear()
+        return [[LEADER, None]]
+
     def _connect(self, member: str) -> grpc.Channel:
         return grpc.secure_channel(member, self._tls, list(_OPTIONS.items()))
 
     def _follow(self, member: str):
         while True:
             keys = _field(1, b"\0") + _field(2, b"\0")  # Every key.
-            request = _field(1, keys + _field(3, self.seen[member] + 1))
+            losses, start = divmod(self.seen[member] + 1, REVISIONS_PER_RECOVERY)
+            request = _field(1, keys + _field(3, start))
             try:
                 with self._connect(member) as channel:
                     # The time-out is how we leave a connection whose other end lost power.
@@ -104,22 +148,26 @@ class History:
                     for response in watch(iter([request]), timeout=10):
                         changes = map(_change, _fields(response)[11])
                         for revision, group in itertools.groupby(changes, lambda each: each[0]):
-                            self._apply(member, revision, [change for _, change in group])
+                            self._apply(member, losses, revision, [change for _, change in group])
             except grpc.RpcError:
                 time.sleep(0.1)
 
-    def _apply(self, member: str, revision: int, changes: list):
-        self._recorder.add("revision", member=member, revision=revision, changes=changes)
-        self.seen[member] = revision
+    def _apply(self, member: str, losses: int, revision: int, changes: list):
+        revision += losses * REVISIONS_PER_RECOVERY
         with self._lock:
+            if losses != self._losses:
+                raise grpc.RpcError("this watch began before etcd was replaced")
+            if member in self._unrecovered:
+                changes = self._during_recovery(member, revision, changes)
+            self._recorder.add("revision", member=member, revision=revision, changes=changes)
+            self.seen[member] = revision
             if revision <= self.revision:
                 return
             self.revision = revision
-            for key, value in changes:
-                if value is None:
-                    self._state.pop(key, None)
-                else:
-                    self._state[key] = value
+            _update(self._state, changes)
+            if history := dict(changes).get(HISTORY):
+                state = history["position"]["changes"], _records(self._state)
+                self._recent.append((revision, state))
             for listener, change in itertools.product(list(self.listeners), changes):
                 listener(*change)
 
@@ -130,9 +178,11 @@ class History:
                 with self._connect(member) as channel:
                     put = channel.unary_unary("/etcdserverpb.KV/Put")
                     while True:
-                        start = time.time()
+                        start, losses = time.time(), self._losses
                         header = _fields(put(_field(1, _TICK), timeout=1))[1][0]
-                        revision = _fields(header)[3][0]
+                        if losses != self._losses:
+                            break
+                        revision = losses * REVISIONS_PER_RECOVERY + _fields(header)[3][0]
                         self._recorder.add("tick", t=start, end=time.time(), revision=revision)
                         self.last_tick = start, revision
                         time.sleep(0.1)

@@ -5,6 +5,7 @@
 | `call`      | clients    | One command, from `t` to `end`, with its exit status and answer   |
 | `revision`  | history    | One etcd transaction, as one `member` showed it                   |
 | `tick`      | history    | A write of our own, which places a revision between `t` and `end` |
+| `recovery`  | history    | The `revision` that etcd's records were recovered to              |
 | `machine`   | disks      | A node's host and budgets                                         |
 | `scan`      | disks      | Every intact copy on a disk                                       |
 | `copy`      | disks      | A copy appeared, and was read and hashed                          |
@@ -24,6 +25,9 @@ from pathlib import Path
 
 LEADER = "rotamax/leader"
 STATE = "rotamax/state/"
+HISTORY = "rotamax/history"
+# etcd's revisions start again when it is replaced. Ours go on, from the next multiple of this.
+REVISIONS_PER_RECOVERY = 1 << 40
 
 
 class Recorder:

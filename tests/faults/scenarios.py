@@ -4,7 +4,7 @@ import functools
 import time
 from dataclasses import replace
 
-from . import capacity, harm, moments, seats
+from . import capacity, harm, moments, recovery, seats
 from .bed import SPECS, Bed
 from .clients import Job
 from .record import wait_for
@@ -341,3 +341,5 @@ def _frozen_in_training(bed: Bed, spec, key: str, *options) -> Job:
 
 scenario(capacity.just_over_and_just_under)
 scenario(capacity.memory_under_churn)
+scenario(recovery.etcd_is_restored_from_a_snapshot)
+scenario(recovery.etcd_loses_every_disk)

@@ -35,8 +35,11 @@ impl Members {
         members
     }
 
+    /// A program named `etcd` in the scratch folder's `bin` takes the place of the real one.
     fn start(&mut self, member: usize) {
         let mut command = Command::new(env!("CARGO_BIN_EXE_rotamax"));
+        let path = std::env::var("PATH").unwrap();
+        command.env("PATH", format!("{}:{path}", self.scratch.path().join("bin").display()));
         let log = fs::File::create(self.log_path(member)).unwrap();
         command.args(&self.cluster.etcd_members()[member].arguments).stderr(log);
         self.launchers[member] = Some(command.spawn().unwrap());
@@ -348,4 +351,55 @@ async fn a_member_that_cannot_run_keeps_its_vote() {
     members.start(0);
     members.all_vote().await;
     assert_eq!(write(&etcd, put("/later", None)).await, ["/kept", "/later"]);
+}
+
+/// etcd can also end for want of memory, threads or a certificate. None of those is the disk's fault.
+#[tokio::test]
+async fn an_unexplained_exit_of_etcd_costs_a_member_neither_its_vote_nor_its_disk() {
+    let mut members = Members::found().await;
+    let (id, _) = members.identify(0).await;
+    members.kill(0);
+    let script = r#"#!/bin/sh
+[ "$1" = --version ] || ! mkdir "$0.failed" || { echo "fatal error: out of memory" >&2; exit 2; }
+PATH=${PATH#*:} exec etcd "$@"
+"#;
+    fs::create_dir(members.scratch.path().join("bin")).unwrap();
+    // Written by a child, so that no other test's fork can hold the file open when it is run.
+    let mut install = Command::new("sh");
+    install.args(["-c", r#"printf %s "$0" > bin/etcd && chmod +x bin/etcd"#, script]);
+    assert!(install.current_dir(&members.scratch).status().unwrap().success());
+    members.start(0);
+    members.all_vote().await;
+    assert!(members.has_logged(0, "out of memory"));
+    assert_eq!(members.identify(0).await.0, id);
+    assert!(!members.data(0).with_extension("previous").exists());
+}
+
+#[tokio::test]
+async fn a_damaged_log_is_replaced_and_a_second_one_does_not_overwrite_the_first() {
+    let mut members = Members::found().await;
+    let etcd = members.client(1);
+    for round in ["first", "second"] {
+        let marker = format!("/{round} marker");
+        write(&etcd, put(&marker, None)).await;
+        let log = members.data(0).join("member/wal/0000000000000000-0000000000000000.wal");
+        let find =
+            |bytes: &[u8]| bytes.windows(marker.len()).position(|it| it == marker.as_bytes());
+        let began = Instant::now();
+        while find(&fs::read(&log).unwrap()).is_none() {
+            assert!(began.elapsed() < Duration::from_secs(60), "the member never logs the write");
+            sleep(Duration::from_millis(50)).await;
+        }
+        members.kill(0);
+        let mut bytes = fs::read(&log).unwrap();
+        let at = find(&bytes).unwrap();
+        bytes[at] ^= 1;
+        fs::write(&log, bytes).unwrap();
+        fs::write(members.data(0).join(round), "").unwrap();
+        members.start(0);
+        members.until_logged(0, "promoted to a voting member").await;
+        members.all_vote().await;
+    }
+    assert!(members.data(0).with_extension("previous").join("first").exists());
+    assert!(members.data(0).with_extension("latest").join("second").exists());
 }

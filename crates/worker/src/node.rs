@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Error, Result, Sabotage};
+use rotamax_base::{Error, ErrorKind, Result, Sabotage};
 use rotamax_host::{Connection, Dialer, Disk, Etcd, Network, Runtime, Stream};
 use rotamax_protocol::{
     Answer, JobId, NodeSpec, Pin, Question, Request, Timeouts, versions::PROTOCOL,
@@ -218,10 +218,19 @@ impl Node {
             (None, Some(leader)) if !passed_on => {
                 self.dialer.call(&leader, &Request::Ask { question, passed_on: true }).await
             }
-            _ => Err(self.allegiance.lock().unwrap().obstacle.clone().unwrap_or_else(|| {
-                Error::unavailable(format!("{} has no leader at the moment", self.spec.peer.name))
-            })),
+            _ => Err(self.why_no_leader().await),
         }
+    }
+
+    async fn why_no_leader(&self) -> Error {
+        let mut obstacle = self.allegiance.lock().unwrap().obstacle.clone();
+        // A recovery may have ended since this node last looked, and the client would not try again.
+        if obstacle.as_ref().is_some_and(|it| it.kind == ErrorKind::NeedsRecovery) {
+            obstacle = self.check_alarm().await.err();
+        }
+        let name = &self.spec.peer.name;
+        obstacle
+            .unwrap_or_else(|| Error::unavailable(format!("{name} has no leader at the moment")))
     }
 
     /// Counts and logs something refused because its sender had been fenced off.

@@ -3,6 +3,7 @@
 import heapq
 from collections import defaultdict
 
+from ..record import REVISIONS_PER_RECOVERY
 from .run import Run, job_key
 
 
@@ -15,8 +16,10 @@ def etcd_has_one_history(run: Run):
             yield f"{first['member']} and {event['member']} differ at revision {event['revision']}"
     if not shown:
         yield "etcd's history was not recorded"
-    elif missing := sorted(set(range(2, max(shown))) - set(shown)):
-        yield f"no member showed revisions {missing[:10]}"
+    for first in range(0, max(shown, default=0), REVISIONS_PER_RECOVERY):
+        last = max(each for each in shown if each < first + REVISIONS_PER_RECOVERY)
+        if missing := sorted(set(range(first + 2, last)) - set(shown)):
+            yield f"no member showed revisions {missing[:10]}"
     for before, after in zip(run.of("tick"), run.of("tick")[1:], strict=False):
         if after["revision"] <= before["revision"]:
             yield f"etcd acknowledged revision {after['revision']} after {before['revision']}"

@@ -6,7 +6,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from ..record import LEADER, STATE
+from ..record import LEADER, REVISIONS_PER_RECOVERY, STATE
 
 
 @dataclass
@@ -100,9 +100,16 @@ class Run:
 
     def _replay(self):
         term, values = None, {}
+        recovered_to = [event["revision"] for event in self.of("recovery")]
         first_shown = {event["revision"]: event for event in reversed(self.of("revision"))}
         for number, event in sorted(first_shown.items()):
             changes = dict(event["changes"])
+            # A recovery may undo changes. If a client had been shown one, another check says so.
+            if any(
+                to < number < to - to % REVISIONS_PER_RECOVERY + REVISIONS_PER_RECOVERY
+                for to in recovered_to
+            ):
+                changes = {}
             state = {k.removeprefix(STATE): v for k, v in changes.items() if k.startswith(STATE)}
             # A transaction whose answer was lost is sent again, and then changes nothing.
             changed = {key: value for key, value in state.items() if value != values.get(key)}

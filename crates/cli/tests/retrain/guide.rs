@@ -1,4 +1,4 @@
-//! The examples in the README and `docs/cluster.md` work as they are written.
+//! The examples in the README, `docs/cluster.md` and `docs/recovery.md` work as they are written.
 
 use std::{env, iter, path::Path, process::Command};
 
@@ -12,6 +12,11 @@ fn every_example_in_the_readme_runs() {
 #[test]
 fn every_example_in_the_guide_runs() {
     run_examples(include_str!("../../../../docs/cluster.md"));
+}
+
+#[test]
+fn the_steps_for_backup_recovery_and_upgrade_work() {
+    run_examples(include_str!("../../../../docs/recovery.md"));
 }
 
 fn run_examples(guide: &str) {

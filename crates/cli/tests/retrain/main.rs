@@ -7,6 +7,7 @@ mod harness;
 mod jobs;
 mod operations;
 mod queries;
+mod recovery;
 mod room;
 mod sources;
 mod tables;

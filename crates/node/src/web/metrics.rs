@@ -12,7 +12,7 @@ type Metric<T> = (&'static str, &'static str, fn(&T) -> Option<f64>);
 
 #[rustfmt::skip]
 const CLUSTER: [Metric<ClusterView>; 7] = [
-    ("leader_term", "The etcd revision at which the leader was elected.", |c| Some(c.term as f64)),
+    ("leader_term", "Rises at every election.", |c| Some(c.term as f64)),
     ("copies_to_repair", "Objects with too few copies.", |c| Some(c.copies_to_repair as f64)),
     ("objects_unavailable", "Objects with no copy.", |c| Some(c.objects_unavailable as f64)),
     ("record_replicas", "Machines with a replica of etcd's records.", |c| Some(c.record_replicas as f64)),
