@@ -98,6 +98,7 @@ fn real_host(settings: &Settings, link: Arc<Link>) -> Result<Host> {
         runtime,
         network: Arc::new(TcpNetwork::new(identity.as_ref(), link.clone())?),
         disk: Arc::new(Folder::open(&settings.folder.join("objects"))?),
+        records_disk: Arc::new(Folder::open(&settings.folder.join("records"))?),
         etcd: Arc::new(etcd),
         machine: Arc::new(ThisMachine { roots: DataRoots::new(&settings.data_roots)?, link }),
     })

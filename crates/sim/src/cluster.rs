@@ -171,6 +171,8 @@ impl Cluster {
             runtime: Arc::new(process),
             network: Arc::new(Interface(node)),
             disk: Arc::new(Folder(node)),
+            // The two kinds of file have different names, so one simulated folder holds both.
+            records_disk: Arc::new(Folder(node)),
             etcd: Arc::new(Session { node, process }),
             machine: Arc::new(Unmetered),
         };

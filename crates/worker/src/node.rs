@@ -30,6 +30,8 @@ pub struct Host {
     pub runtime: Arc<dyn Runtime>,
     pub network: Arc<dyn Network>,
     pub disk: Arc<dyn Disk>,
+    /// For the replica of etcd's records, which is not counted in the node's disk budget.
+    pub records_disk: Arc<dyn Disk>,
     pub etcd: Arc<dyn Etcd>,
     pub machine: Arc<dyn Machine>,
 }
@@ -84,12 +86,12 @@ pub struct Node {
 impl Node {
     /// Reads the disk, and from then on works by itself for as long as the runtime does.
     pub async fn start(spec: NodeSpec, timeouts: Timeouts, host: Host) -> Result<Arc<Self>> {
-        let Host { runtime, network, disk, etcd, machine } = host;
+        let Host { runtime, network, disk, records_disk, etcd, machine } = host;
         let (capacity_bytes, random) = (spec.disk_bytes, runtime.random());
         let watchdog = Watchdog::new(runtime.clone(), timeouts);
-        let disk = watchdog.watch(disk);
+        let (disk, records_disk) = (watchdog.watch(disk), watchdog.watch(records_disk));
         let open = move || -> Result<_> {
-            Ok((Store::open(disk.clone(), capacity_bytes, random)?, RecordFiles::open(disk)?))
+            Ok((Store::open(disk, capacity_bytes, random)?, RecordFiles::open(records_disk)?))
         };
         let (store, record_files) = runtime.blocking(open).await?;
         let node = Arc::new(Self {

@@ -145,12 +145,16 @@ impl Cluster {
         self.status_when(job, |status| status["committed_epoch"].as_u64() >= Some(epoch))
     }
 
-    /// The size of each node's folder, as the file system has it.
+    /// The size of each node's `objects` folder, as the file system has it.
     pub fn disk_bytes(&self) -> Vec<u64> {
         let folders = fs::read_dir(self.path("cluster/nodes")).unwrap();
         // A file may be collected between the listing and the look at it.
         let size = |file: PathBuf| file.metadata().map_or(0, |file| file.len());
-        folders.map(|node| files_under(&node.unwrap().path()).into_iter().map(size).sum()).collect()
+        folders
+            .map(|node| {
+                files_under(&node.unwrap().path().join("objects")).into_iter().map(size).sum()
+            })
+            .collect()
     }
 }
 
