@@ -8,13 +8,13 @@ use std::{
 use indicatif::{ProgressBar, ProgressStyle};
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::{Blocking, Until};
-use rotamax_protocol::{EpochView, JobId, JobState, JobView, RingView, plan::strand_length};
+use rotamax_protocol::{EpochView, JobId, JobState, JobView, SliceView};
 
 use crate::Global;
 
-/// A thousand nodes make too many rings to read.
-const RINGS_SHOWN: usize = 8;
-const MEMBERS_SHOWN: usize = 6;
+/// A thousand nodes make too many slices and holders to read.
+const SLICES_SHOWN: usize = 8;
+const HOLDERS_SHOWN: usize = 6;
 
 impl Global {
     pub fn connect(&self) -> Result<Blocking> {
@@ -112,26 +112,26 @@ impl fmt::Display for Status<'_> {
         if let Some(fingerprint) = job.fingerprint {
             writeln!(f, "fingerprint  {fingerprint}")?;
         }
-        write_rings(f, &job.rings)?;
+        write_slices(f, &job.slices)?;
         write_epochs(f, &job.epochs)
     }
 }
 
-fn write_rings(f: &mut fmt::Formatter<'_>, rings: &[RingView]) -> fmt::Result {
-    for RingView { generation, members, laps_in_flight } in rings.iter().take(RINGS_SHOWN) {
-        let length = strand_length(members.iter().map(|(_, slice)| slice));
-        let holders = |place: usize| {
-            Vec::from_iter(members[place..].iter().step_by(length).map(|(it, _)| &**it)).join("|")
-        };
-        let shown = length.min((MEMBERS_SHOWN * length / members.len()).max(2));
-        write!(f, "ring         {}", Vec::from_iter((0..shown).map(holders)).join(" > "))?;
-        if length > shown {
-            write!(f, " > {} more", members.len() / length * (length - shown))?;
+fn write_slices(f: &mut fmt::Formatter<'_>, slices: &[SliceView]) -> fmt::Result {
+    for (index, SliceView { example_blocks, holders }) in
+        slices.iter().enumerate().take(SLICES_SHOWN)
+    {
+        let shown = Vec::from_iter(holders.iter().take(HOLDERS_SHOWN).map(|name| &**name));
+        let shown = if shown.is_empty() { "no node".to_owned() } else { shown.join(", ") };
+        let (first, last) = (example_blocks.start, example_blocks.end - 1);
+        write!(f, "slice {index:<6} example blocks {first} to {last}, on {shown}")?;
+        if holders.len() > HOLDERS_SHOWN {
+            write!(f, " and {} more", holders.len() - HOLDERS_SHOWN)?;
         }
-        writeln!(f, " (generation {generation}, {laps_in_flight} laps in flight)")?;
+        writeln!(f)?;
     }
-    if rings.len() > RINGS_SHOWN {
-        writeln!(f, "             and {} more rings", rings.len() - RINGS_SHOWN)?;
+    if slices.len() > SLICES_SHOWN {
+        writeln!(f, "             and {} more slices", slices.len() - SLICES_SHOWN)?;
     }
     Ok(())
 }

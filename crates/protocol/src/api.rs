@@ -10,7 +10,7 @@ use rotamax_base::{Digest, Error};
 use rotamax_data::{Bounds, LeastSize, Piece, ReadOptions};
 use serde::{Deserialize, Serialize};
 
-use crate::{Destination, JobId, Located, Meters, NodeName, NodeSpec, Object, Span, Term, Ticket};
+use crate::{Destination, JobId, Located, Meters, NodeName, NodeSpec, Object, Span, Term};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
@@ -82,7 +82,7 @@ pub struct Submission {
     /// The job is refused if these would not fit, and fails if its data passes them.
     #[serde(default)]
     pub bounds: Bounds,
-    /// Fixes the number of rings, which is otherwise chosen from memory.
+    /// Fixes how many nodes hold each slice, which the planner otherwise chooses.
     pub rings: Option<u32>,
     pub replicas: u8,
     /// Keep every epoch's weights, not only the latest.
@@ -136,10 +136,12 @@ pub struct JobView {
     pub epochs: Vec<EpochView>,
     /// Of the epoch in progress.
     pub laps_done: u32,
+    pub laps_in_flight: u32,
     pub class_blocks: u32,
     /// From submission to the first tile, if one leader saw both.
     pub loading_seconds: Option<f64>,
-    pub rings: Vec<RingView>,
+    /// In the order in which a class block visits them. Empty while the job has no nodes.
+    pub slices: Vec<SliceView>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -152,7 +154,7 @@ pub struct EpochView {
     pub time: EpochTime,
 }
 
-/// Where an epoch's time went, for the average thread in its rings. The four times add up to it.
+/// Where an epoch's time went, for the average thread of its holders. The four times add up to it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct EpochTime {
     pub arithmetic_seconds: f64,
@@ -162,16 +164,15 @@ pub struct EpochTime {
     pub tail_seconds: f64,
     /// From the last lap to the commit.
     pub commit_seconds: f64,
-    /// Class blocks handed on over the busiest link.
+    /// Class blocks sent over the busiest link.
     pub bytes_per_link: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RingView {
-    pub generation: Ticket,
-    /// Each member and the example blocks that it holds: strand after strand, if it is a braid.
-    pub members: Vec<(NodeName, Range<u32>)>,
-    pub laps_in_flight: u32,
+/// One slice of a job's data, and the nodes that hold it in memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SliceView {
+    pub example_blocks: Range<u32>,
+    pub holders: Vec<NodeName>,
 }
 
 /// One committed epoch of one job.
@@ -184,9 +185,9 @@ pub struct ModelView {
     pub shape: Shape,
     pub data_hash: Digest,
     pub catalogue: Located,
-    /// Packed class blocks, with their canonical digests. A block whose every copy is down or lost
-    /// has no holders.
-    pub blocks: Vec<(Located, Digest)>,
+    pub schedule: Located,
+    /// The class blocks. One whose every copy is down or lost has no holders.
+    pub blocks: Vec<Located>,
     /// From 1 to `epoch`.
     pub epochs: Vec<EpochView>,
 }
@@ -199,6 +200,8 @@ pub struct ClusterView {
     /// Objects that have fewer copies than they should, and those of them that have none.
     pub copies_to_repair: u64,
     pub objects_unavailable: u64,
+    /// The machines that are up and hold a replica of the records. The node that leads fills it in.
+    pub record_replicas: u64,
     /// What this leader has refused from fenced-off senders. Each node's meters count its own.
     pub rejections: u64,
     /// This leader's load.

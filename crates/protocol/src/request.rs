@@ -5,7 +5,9 @@ use std::ops::Range;
 use rotamax_base::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::{Durability, Hello, JobId, NodeName, Object, Pin, Question, ScoreRequest, Ticket};
+use crate::{
+    Durability, Hello, Object, Pin, Position, Question, RecoverOptions, ScoreRequest, Ticket,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -17,24 +19,30 @@ pub enum Request {
     Read(Vec<(Digest, Range<u64>)>),
     /// Reply `()`, then the sender's bytes, then reply `()` once they are stored.
     Write { object: Object, durability: Durability, pin: Pin },
-    /// Reply `true` when there is room, then the sender's bytes, then reply `()`. The block's lap
-    /// began at `home`. If it `has_choice` of members, one that has no room now replies `false`.
-    HandOff { stamp: Stamp, bytes: u64, home: NodeName, has_choice: bool },
-    /// Reply with the seconds in which this member would be done with another class block, or with
-    /// `None` if it has no room for one.
-    Backlog { generation: Ticket },
+    /// Read from a holder's memory. Reply with the length of each byte string, and then send their
+    /// bytes. The caller sends `()` once it has them all.
+    Pull(Pull),
     /// Reply `()` when there is room, then the sender's queries, then reply `Scores`.
     Score(ScoreRequest),
+    /// Moves a replica of the records to `position`, from `after` or else from nothing. Reply `()`,
+    /// then the sender's pages, then reply whether the next update should have every record.
+    SaveRecords { incarnation: u64, after: Option<Position>, position: Position },
+    /// Reply with the node's name and its `DiskPositions`, after checking its replica.
+    SurveyRecords,
+    /// Reply with each page of the replica in turn, and then with an empty page.
+    ReadRecords,
+    /// Write the latest replica back to etcd. Reply `Recovery`.
+    Recover(RecoverOptions),
 }
 
-/// Carried by every hand-off, for its receiver to check.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp {
-    pub job: JobId,
-    pub generation: Ticket,
-    pub batch: Ticket,
-    pub epoch: u32,
-    pub class_block: u32,
-    /// How many of the lap's tiles are done.
-    pub step: u32,
+/// Something in the memory of a node that holds a slice.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Pull {
+    /// The class blocks that the stage with this ticket has made.
+    Output(Ticket),
+    /// For each of these example blocks, two byte strings: which class blocks the accumulator has
+    /// counted, and their mass.
+    Mass { accumulator: Ticket, blocks: Range<u32> },
+    /// One example block, as it has been indexed for this schedule.
+    Examples { schedule: Digest, example_block: Digest },
 }

@@ -9,18 +9,22 @@ use std::{ops::Range, time::Duration};
 use rotamax_base::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::{Failure, JobId, NodeSpec, Outcome, StoredCopy, Task, Term, Ticket};
+use crate::{
+    DiskPositions, Failure, JobId, NodeSpec, Outcome, Position, StoredCopy, Task, Term, Ticket,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
     pub spec: NodeSpec,
     /// The cluster that this node's disk belongs to, once it has joined one.
     pub cluster: Option<u64>,
+    /// What its disk holds about the records.
+    pub records: DiskPositions,
     /// The newest term that this node has served.
     pub term: Term,
     /// Tickets from an earlier session that it was still working on. They are all rejected.
     pub held: Vec<Ticket>,
-    /// The slice still in its memory, and the stats object of its data set.
+    /// The slice still in its memory, and the digest of its job's schedule.
     pub slice: Option<(Digest, Range<u32>)>,
     /// The epoch that it last worked on, and how long ago it began to.
     pub epoch: Option<(JobId, u32, Duration)>,
@@ -42,8 +46,12 @@ pub enum Order {
     Start(Ticket, Option<JobId>, Box<Task>),
     /// Stop the task if it is running, and free what it holds.
     Release(Ticket),
+    /// If this stage is still waiting for its input, report that it was not started.
+    Abandon(Ticket),
     /// Delete the copies with these numbers.
     Remove(Vec<u64>),
+    /// The records have reached this position. The node saves it, to notice if etcd goes back.
+    Position(Position),
 }
 
 /// Worker to leader.
@@ -56,14 +64,12 @@ pub enum Report {
     /// The copy was found damaged, and is gone.
     Lost(StoredCopy),
     Finished(Ticket, Result<Outcome, Failure>),
-    /// A class block of this batch could not be handed on.
-    Broke(Ticket, Failure),
 }
 
 /// Running totals since the process started.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Meters {
-    /// Weights read by tiles, and the thread-seconds that took.
+    /// The work done by tiles, in rows scored, and the thread-seconds that took.
     pub arithmetic: Rate,
     /// Bytes of class blocks, and the seconds during which any were moving.
     pub sending: Rate,
@@ -72,7 +78,7 @@ pub struct Meters {
     pub sent_bytes: u64,
     pub memory_bytes: u64,
     pub peak_memory_bytes: u64,
-    /// Hand-offs and writes refused because their sender had been fenced off.
+    /// Transfers and writes refused because their sender had been fenced off.
     pub rejections: u64,
     pub damaged_copies: u64,
 }

@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use rotamax_algorithm::{Config, Shape};
+use rotamax_algorithm::{Config, Layout, Shape};
 use rotamax_base::Result;
 use rotamax_protocol::{
-    Answer, Durability, EpochTime, EpochView, Hello, NodeSpec, Object, Order, Peer, Pin, Question,
-    Report, SavedBlock, Source, Span, StoredCopy, Submission, Timeouts,
+    Answer, Durability, EpochTime, EpochView, Hello, IngestStep, NodeSpec, Object, Order, Outcome,
+    Peer, Pin, Question, Report, SavedBlock, Source, Span, StoredCopy, Submission, Task, Ticket,
+    Timeouts,
     leader::{Action, Event, Leader},
     record::{DataRecord, JobKey, Key, Progress},
 };
@@ -38,21 +39,36 @@ fn submission(epochs: u32) -> Submission {
     }
 }
 
+fn shape(example_blocks: u32) -> Shape {
+    Shape { example_blocks, ..Shape::new(100_000, 100_000, 10, 2) }
+}
+
 /// Job 1, with one epoch still to run. Each committed epoch's normalizers are in `spans` objects.
 fn records(committed_epoch: u32, spans: u32) -> BTreeMap<Key, Vec<u8>> {
     let (object, digest) = (object(), object().digest);
-    let shape = Shape { example_blocks: spans, ..Shape::new(100_000, 100_000, 10, 2) };
+    let shape = shape(spans);
     let progress =
         Progress { committed_epoch, shape: Some(shape), started: true, ..Progress::default() };
     let example_blocks = vec![object; spans as usize];
-    let data = DataRecord { hash: digest, shape, catalogue: object, stats: object, example_blocks };
+    let data = DataRecord {
+        hash: digest,
+        shape,
+        catalogue: object,
+        stats: object,
+        order: object,
+        scaled_columns: 0,
+        example_blocks,
+    };
     let spans: Vec<Span> = (0..spans).map(|at| Span { blocks: at..at + 1, object }).collect();
     let epochs = (1..=committed_epoch).flat_map(|epoch| {
         let time = EpochTime::default();
         let view = EpochView { epoch, seconds: 1.0, loss: 1.0, fingerprint: digest, time };
         [
             record(JobKey::Epoch(epoch), &view),
-            record(JobKey::Blocks(epoch, 0), &[SavedBlock { object, digest }]),
+            record(
+                JobKey::Blocks(epoch, 0),
+                &[SavedBlock { object, writer: Ticket { term: 0, serial: 1 } }],
+            ),
             record(JobKey::Normalizers(epoch), &spans),
         ]
     });
@@ -60,6 +76,7 @@ fn records(committed_epoch: u32, spans: u32) -> BTreeMap<Key, Vec<u8>> {
         record(JobKey::Submission, &submission(committed_epoch + 1)),
         record(JobKey::Progress, &progress),
         record(JobKey::Data, &data),
+        record(JobKey::Schedule, &object),
     ];
     epochs.chain(job).collect()
 }
@@ -80,6 +97,7 @@ fn joining(session: u64) -> [Event; 3] {
     let hello = Hello {
         spec,
         cluster: None,
+        records: Default::default(),
         term: 0,
         held: Vec::new(),
         slice: None,
@@ -113,6 +131,15 @@ fn tell(leader: &mut Leader, events: impl IntoIterator<Item = Event>) -> Option<
                     leader.handle(Duration::ZERO, Event::Confirmed);
                     is_writing = true;
                 }
+                Action::Order(session, Order::Start(ticket, _, task)) => {
+                    if let Task::Ingest { step: IngestStep::ReadSchedule(_), .. } = *task {
+                        let layout = Layout::estimate(&submission(1).config, shape(4)).into();
+                        let outcome = Ok(Outcome::Scheduled { schedule: object(), layout });
+                        let report = Report::Finished(ticket, outcome);
+                        leader.handle(Duration::ZERO, Event::Reported(session, report));
+                        is_writing = true;
+                    }
+                }
                 Action::Answer(_, answer) => last = Some(answer),
                 _ => {}
             }
@@ -134,10 +161,10 @@ fn a_model_of_a_hundred_epochs_on_a_thousand_nodes_is_described_briefly() {
 }
 
 #[test]
-fn a_node_can_be_forgotten_before_its_ring_has_been_dissolved() {
+fn a_node_can_be_forgotten_before_its_slice_has_been_taken_away() {
     let mut leader = leader_of_two(records(0, 4));
     let Ok(Answer::Job(job)) = ask(&mut leader, Question::Job(1)) else { panic!("no job") };
-    assert_eq!(job.rings.len(), 2);
+    assert_eq!(job.slices[0].holders.len(), 2);
     let forget = Event::Asked(1, Question::Forget("node-1".into()));
     let answer = tell(&mut leader, [Event::Left(1), forget, Event::Asked(2, Question::Cluster)]);
     let Some(Ok(Answer::Cluster(cluster))) = answer else { panic!("no cluster") };

@@ -58,8 +58,10 @@ impl Node {
                 self.runtime.blocking(move || work.sample(&pieces, &options, sample_bytes)).await
             }
             IngestStep::Parse(step) => self.parse(ticket, *step, work.lease).await,
+            IngestStep::MakeSchedule(step) => self.make_schedule(ticket, &step, work.lease).await,
+            IngestStep::ReadSchedule(schedule) => self.describe_schedule(&schedule).await,
             IngestStep::Inherit(step) => {
-                self.inherit(ticket, &step, work.lease).await.map(Outcome::Inherited)
+                self.inherit(ticket, &step, work.lease).await.map(Outcome::Saved)
             }
             IngestStep::Combine { summaries, to } => work.combine(&summaries, &to).await,
             IngestStep::Catalogue { summary, options, bounds, to } => {
@@ -179,7 +181,13 @@ impl Step {
         )?;
         let table = Table { object, memory_bytes: catalogue.memory_bytes() as u64 };
         Ok(Outcome::Catalogued(
-            Catalogued { catalogue: table, digest, stats, shape: catalogue.shape() },
+            Catalogued {
+                catalogue: table,
+                digest,
+                stats,
+                shape: catalogue.shape(),
+                scaled_columns: catalogue.stats().columns.len() as u32,
+            },
             warnings,
         ))
     }

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use rotamax_algorithm::ExampleBlock;
+use rotamax_algorithm::Examples;
 use rotamax_base::{ByteSize, Digest, Error};
 use rotamax_protocol::{
     Failure,
@@ -13,11 +13,18 @@ use rotamax_protocol::{
 };
 use tokio::sync::Notify;
 
-/// An example block in memory. It outlives its seat until the memory is needed, so that a ring
-/// that is formed again, or next week's job on the same data, need not load it again.
+/// An example block in memory. It outlives its slice until the memory is needed, so that a node
+/// need not load it again after a change of leader, a lost connection or a new cut of the data.
 pub(crate) struct Resident {
-    pub examples: ExampleBlock,
+    pub examples: Examples,
     _lease: Lease,
+}
+
+/// An example block is indexed differently for each schedule.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ResidentKey {
+    pub schedule: Digest,
+    pub example_block: Digest,
 }
 
 pub(crate) struct Memory {
@@ -26,7 +33,7 @@ pub(crate) struct Memory {
     comfortable_bytes: u64,
     leased_bytes: Mutex<u64>,
     freed: Notify,
-    residents: Mutex<BTreeMap<Digest, Arc<Resident>>>,
+    residents: Mutex<BTreeMap<ResidentKey, Arc<Resident>>>,
 }
 
 pub(crate) struct Lease {
@@ -83,13 +90,13 @@ impl Memory {
         Failure { memory_bytes: Some(bytes), ..error.into() }
     }
 
-    pub fn resident(&self, digest: &Digest) -> Option<Arc<Resident>> {
-        self.residents.lock().unwrap().get(digest).cloned()
+    pub fn resident(&self, key: ResidentKey) -> Option<Arc<Resident>> {
+        self.residents.lock().unwrap().get(&key).cloned()
     }
 
-    pub fn keep(&self, digest: Digest, examples: ExampleBlock, lease: Lease) -> Arc<Resident> {
+    pub fn keep(&self, key: ResidentKey, examples: Examples, lease: Lease) -> Arc<Resident> {
         let resident = Arc::new(Resident { examples, _lease: lease });
-        self.residents.lock().unwrap().insert(digest, resident.clone());
+        self.residents.lock().unwrap().insert(key, resident.clone());
         resident
     }
 }

@@ -60,7 +60,7 @@ pub struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Placement")]
 pub struct RoomArgs {
-    /// How many rings, each with a copy of the data in memory [default: the fastest that fit]
+    /// How many copies of the data to hold in memory [default: the fastest number that fits]
     #[arg(long, value_name = "R", value_parser = clap::value_parser!(u32).range(1..))]
     pub rings: Option<u32>,
     /// How many machines hold each saved thing

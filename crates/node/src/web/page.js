@@ -121,22 +121,19 @@ function epochTime({ epochs }) {
 
 const condition = (node) => (!node?.up ? "down" : node.straggler ? "straggler" : "");
 
-function rings(job, nodes) {
-  if (!job.rings.length) return [span("quiet", "It is on no ring now.")];
+function slices(job, nodes) {
+  if (!job.slices.length) return [span("quiet", "No node holds its data now.")];
   const named = new Map(nodes.map((node) => [node.spec.peer.name, node]));
-  const member = ([name, slice]) => {
+  const holder = (name) => {
     const kind = condition(named.get(name));
-    const title = `example blocks ${slice.start} to ${slice.end - 1}`;
-    return html("span", { class: `member ${kind}`, title }, kind ? `${name} · ${kind}` : name);
+    return html("span", { class: `member ${kind}` }, kind ? `${name} · ${kind}` : name);
   };
-  return job.rings.map(({ generation: { term, serial }, members, laps_in_flight }) =>
-    html(
-      "div",
-      { class: "ring" },
-      row(span("quiet", `Generation ${term}.${serial}`), span("quiet", `${laps_in_flight} laps in flight`)),
-      members.map(member),
+  return [
+    span("quiet", `${job.laps_in_flight} laps in flight`),
+    ...job.slices.map(({ example_blocks: { start, end }, holders }) =>
+      html("div", { class: "ring" }, row(span("quiet", `Example blocks ${start} to ${end - 1}`)), holders.map(holder)),
     ),
-  );
+  ];
 }
 
 function detail(job, nodes) {
@@ -151,7 +148,7 @@ function detail(job, nodes) {
       { class: "columns" },
       panel("Running loss", lossCurve(job)),
       panel("The last epoch's time", ...epochTime(job)),
-      panel("Rings", ...rings(job, nodes)),
+      panel("Slices", ...slices(job, nodes)),
     ),
   ];
 }

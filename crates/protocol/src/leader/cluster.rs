@@ -30,6 +30,8 @@ pub(super) struct Cluster {
     pub copying: BTreeMap<Digest, BTreeMap<NodeName, Claim>>,
     /// Since when each wanted object has had too few copies.
     pub short_since: BTreeMap<Digest, Duration>,
+    /// Rises whenever an object may have lost its last copy.
+    pub copies_lost: u64,
     /// Until when each upload is pinned.
     pub uploads: BTreeMap<u64, Duration>,
     pub tickets: Tickets,
@@ -52,6 +54,7 @@ impl Cluster {
             copies: BTreeMap::new(),
             copying: BTreeMap::new(),
             short_since: BTreeMap::new(),
+            copies_lost: 0,
             uploads: BTreeMap::new(),
             tickets: Tickets::new(term),
             log: Log::default(),
@@ -70,6 +73,11 @@ impl Cluster {
 
     pub fn is_benched(&self, member: &Member) -> bool {
         member.benched_until > self.now
+    }
+
+    /// It is benched, and has failed to reach a peer or to be reached by one.
+    pub fn has_suspect_link(&self, member: &Member) -> bool {
+        self.is_benched(member) && !member.quarrels.is_empty()
     }
 
     /// What it can take before it is crowded.
@@ -107,6 +115,13 @@ impl Cluster {
         claim
     }
 
+    /// Tells a stage's holder to give up, unless it has its input already. It reports either way.
+    pub fn abandon(&mut self, stage: &Claim) {
+        if let Some(session) = self.tickets.session_of(stage) {
+            self.actions.push(Action::Order(session, Order::Abandon(stage.ticket)));
+        }
+    }
+
     pub fn release_retired(&mut self) {
         while let Some((ticket, post)) = self.tickets.next_retired() {
             let member = self.members.get_mut(&post.node);
@@ -138,6 +153,7 @@ impl Cluster {
 
     pub fn end_session(&mut self, node: &NodeName, session: SessionId) {
         self.tickets.fail_session(session);
+        self.copies_lost += 1;
         self.circle.retain(|other| other != node);
         self.copies.retain(|_, copies| {
             copies.retain(|(holder, _)| holder != node);
@@ -166,30 +182,43 @@ impl Cluster {
             |(holder, held): &(NodeName, StoredCopy)| holder == node && held.number == copy.number;
         let Some(place) = copies.iter().position(is_it) else { return };
         copies.remove(place);
+        self.copies_lost += 1;
         if copies.is_empty() {
             self.copies.remove(&copy.object.digest);
         }
         self.member_mut(node).stored_bytes -= copy.object.file_bytes();
     }
 
-    /// Learns from a fault which node to work round. One broken conversation is usually a peer
-    /// dying a moment before the leader hears of it, so it takes two to suspect a link.
-    pub fn blame(&mut self, fault: &Fault) {
+    /// Learns from a fault which node to work round, and returns it. One broken conversation is
+    /// usually a peer dying a moment before the leader hears of it, so it takes two to suspect a link.
+    pub fn blame(&mut self, fault: &Fault) -> Option<NodeName> {
         let Fault { node, failure } = fault;
         if !self.is_up(node) {
-            return;
+            return None;
         }
+        let (now, beat) = (self.now, self.timeouts.beat());
         let suspect = match &failure.peer {
             Some(peer) if peer != node && self.is_up(peer) => {
-                *self.member_mut(peer).quarrels.entry(node.clone()).or_default() += 1;
-                *self.member_mut(node).quarrels.entry(peer.clone()).or_default() += 1;
+                // Transfers that were under way together fail together, and count as one. A peer that
+                // is silent towards the leader too has no bad link: it is about to be found down.
+                let is_repeat =
+                    self.members[node].quarrels.get(peer).is_some_and(|it| now < it.last + beat);
+                let is_silent =
+                    |name| self.members[name].meters.is_some_and(|(_, at)| now > at + 4 * beat);
+                if is_repeat || is_silent(peer) || is_silent(node) {
+                    return None;
+                }
+                for (one, other) in [(peer, node), (node, peer)] {
+                    let quarrel = self.member_mut(one).quarrels.entry(other.clone()).or_default();
+                    (quarrel.count, quarrel.last) = (quarrel.count + 1, now);
+                }
                 let quarrels = |name| self.members[name].quarrels.len();
                 // If working round the peer has not helped, it may have been the wrong one.
                 let peer_was_tried =
                     quarrels(node) == quarrels(peer) && self.is_benched(&self.members[peer]);
                 let worse =
                     if quarrels(node) > quarrels(peer) || peer_was_tried { node } else { peer };
-                (self.members[node].quarrels[peer] > 1).then_some(worse)
+                (self.members[node].quarrels[peer].count > 1).then_some(worse)
             }
             None if failure.error.kind == ErrorKind::Io => Some(node),
             None if failure.error.kind == ErrorKind::NoRoom && failure.memory_bytes.is_none() => {
@@ -197,9 +226,9 @@ impl Cluster {
             }
             _ => None,
         };
-        if let Some(suspect) = suspect {
-            tracing::warn!("working round {suspect} for a while: {node} says: {}", failure.error);
-            self.member_mut(suspect).benched_until = self.now + 10 * self.timeouts.silence;
-        }
+        let suspect = suspect?;
+        tracing::warn!("working round {suspect} for a while: {node} says: {}", failure.error);
+        self.member_mut(suspect).benched_until = now + 10 * self.timeouts.silence;
+        Some(suspect.clone())
     }
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use rotamax_base::Digest;
 
 use super::{SessionId, pace::Gauge};
-use crate::{Meters, NodeName, NodeSpec, plan::task_budget_bytes};
+use crate::{Meters, NodeName, NodeSpec, Object, plan::task_budget_bytes};
 
 pub(super) struct Member {
     pub spec: NodeSpec,
@@ -20,12 +20,19 @@ pub(super) struct Member {
     pub claimed_bytes: u64,
     pub ingest_tasks: u32,
     pub stored_bytes: u64,
-    /// The slice that it last loaded, by its data set's stats object.
+    /// The slice that it last loaded, and the digest of its job's schedule.
     pub slice: Option<(Digest, Range<u32>)>,
     /// Until then it gets work only if nobody else can do it.
     pub benched_until: Duration,
     /// How often it has failed to reach, or be reached by, each peer while both were up.
-    pub quarrels: BTreeMap<NodeName, u32>,
+    pub quarrels: BTreeMap<NodeName, LinkFailures>,
+}
+
+/// The failures of the link between two nodes.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LinkFailures {
+    pub count: u32,
+    pub last: Duration,
 }
 
 impl Member {
@@ -48,6 +55,11 @@ impl Member {
 
     pub fn name(&self) -> &NodeName {
         &self.spec.peer.name
+    }
+
+    /// The example blocks that it has in memory for the job with this schedule.
+    pub fn slice_of(&self, schedule: Object) -> Option<&Range<u32>> {
+        self.slice.as_ref().filter(|(digest, _)| *digest == schedule.digest).map(|(_, slice)| slice)
     }
 
     pub fn free_memory_bytes(&self) -> u64 {

@@ -1,25 +1,29 @@
 //! Which jobs run, and on how many nodes.
 //!
-//! Jobs are ordered by their turn, which interleaves users. A node is in one ring at a time, so jobs
-//! that run together share the cluster out in whole rings.
+//! Jobs are ordered by their turn, which interleaves users. A node holds one slice at a time, so
+//! jobs that run together share the nodes out. None is given more than would make it faster.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use rotamax_base::{ByteSize, JobScope};
 
-use super::{Leader, cluster::Cluster, job::Job, training::Training};
+use super::{
+    Leader,
+    job::Job,
+    training::{Offer, Training},
+};
 use crate::{
     JobId, NodeName, NodeSpec,
     plan::{Needs, Verdict, admit},
 };
 
-/// From this many nodes up, the leader is given a seat only if no ring can do without it. It is
-/// busy enough to hold its ring back, and its own memory has outgrown what a seat leaves.
+/// From this many nodes up, the leader is given a slice only if the job cannot run otherwise. It is
+/// busy enough to hold a job back, and its own memory has outgrown what a slice leaves.
 const NODES_FOR_A_FULL_TIME_LEADER: usize = 100;
 
 struct Share {
     job: JobId,
-    /// The nodes in its shortest ring, and the most that it has laps for.
+    /// The fewest nodes that can hold its data, and the most that would make it faster.
     unit: usize,
     useful: usize,
     nodes: usize,
@@ -92,25 +96,22 @@ impl Leader {
         (!restarting || !matches!(verdict, Verdict::Never(_))).then_some(verdict)
     }
 
-    /// Gives each job in turn one ring's worth of nodes, then more to whichever has fewest.
+    /// Gives each job in turn the fewest nodes that it needs, then more to whichever has fewest.
     fn shares(&mut self) -> Vec<Share> {
         let cluster = &self.cluster;
         let mut memories: Vec<u64> = cluster.up().map(|member| member.spec.memory_bytes).collect();
         memories.sort_unstable();
-        let threads = cluster.up().map(|member| member.spec.threads).min().unwrap_or(1);
+        let is_alone = self.trainings().count() == 1;
         let (mut shares, mut left) = (Vec::new(), memories.len());
         for id in self.in_turn(|job| job.training.is_some()) {
             let job = self.jobs.get_mut(&id).expect("it exists");
-            job.training.iter_mut().for_each(|training| training.squeeze_into(&memories));
-            let training = job.training.as_ref().expect("it was filtered for");
-            let footprint = &training.footprint;
-            let unit = footprint.length_from_any_of(&memories);
-            let all_used = training.ring_limit.map(|_| memories.len());
-            let useful =
-                all_used.unwrap_or(footprint.layout.class_blocks.div_ceil(threads) as usize);
-            let has_data =
-                !training.rings.is_empty() || training.data.objects().all(|o| cluster.has(o));
             let inheritance = job.awaited_inheritance();
+            let training = job.training.as_mut().expect("it was filtered for");
+            training.squeeze_into(&memories);
+            let useful = if is_alone { left } else { training.useful_nodes(cluster, &job.history) };
+            let footprint = training.footprint();
+            let unit = footprint.length_from_any_of(&memories);
+            let has_data = training.can_reach_data(cluster);
             let nodes =
                 unit.filter(|&unit| unit <= left && has_data && inheritance.is_none()).unwrap_or(0);
             left -= nodes;
@@ -138,42 +139,35 @@ impl Leader {
     /// Moves each job towards its share of the nodes.
     pub(super) fn share_nodes(&mut self) {
         let shares = self.shares();
-        let held: BTreeMap<JobId, usize> =
-            self.trainings().map(|t| (t.job, t.nodes().count())).collect();
-        let someone_is_short = shares
-            .iter()
-            .any(|share| share.unit > 0 && held[&share.job] + share.unit <= share.nodes);
+        let held = |share: &Share| {
+            self.jobs[&share.job].training.as_ref().map_or(0, |it| it.nodes().len())
+        };
+        let all_held: usize = shares.iter().map(held).sum();
+        let lacking: usize = shares.iter().map(|it| it.nodes.saturating_sub(held(it))).sum();
+        let others_are_short = all_held + lacking > self.cluster.circle.len();
         for share in shares {
-            let busy: BTreeSet<&NodeName> = self.trainings().flat_map(Training::nodes).collect();
-            let room = share.nodes.saturating_sub(held[&share.job]);
             let training = self.jobs[&share.job].training.as_ref().expect("it has a share");
-            let (sound, benched) = free_nodes(&self.cluster, &self.name, &busy, training);
-            let job = self.jobs.get_mut(&share.job).expect("it exists");
-            let (training, cluster) =
-                (job.training.as_mut().expect("it has a share"), &mut self.cluster);
-            if someone_is_short {
-                retire_down_to(training, share.nodes);
+            if !training.wants_a_change(share.nodes, others_are_short) {
+                continue;
             }
-            let at_boundary = std::mem::take(&mut training.at_boundary);
-            let first = |nodes: &[NodeName]| nodes[..room.min(nodes.len())].to_vec();
+            let (free, reluctant) = self.free_nodes();
+            let offer = Offer { free, reluctant, share: share.nodes, others_are_short };
+            let job = self.jobs.get_mut(&share.job).expect("it exists");
+            let training = job.training.as_mut().expect("it has a share");
             JobScope::enter(Some(share.job), || {
-                if at_boundary
-                    && !training.rings.is_empty()
-                    && training.rings.iter().all(|ring| !ring.retiring)
-                {
-                    training.recut(cluster, &job.history, &first(&sound));
-                } else if room > 0 && cluster.now >= training.resting_until {
-                    training.add_rings(cluster, &job.history, &first(&sound));
-                    if training.rings.is_empty() && !benched.is_empty() {
-                        training.add_rings(
-                            cluster,
-                            &job.history,
-                            &first(&[sound, benched].concat()),
-                        );
-                    }
-                }
+                training.use_nodes(&mut self.cluster, &job.history, offer)
             });
         }
+    }
+
+    /// The nodes that hold no slice: those that are sound, and those that are better left alone.
+    fn free_nodes(&self) -> (Vec<NodeName>, Vec<NodeName>) {
+        let cluster = &self.cluster;
+        let busy: BTreeSet<&NodeName> = self.trainings().flat_map(Training::nodes).collect();
+        let spared = (cluster.circle.len() >= NODES_FOR_A_FULL_TIME_LEADER).then_some(&self.name);
+        let free = cluster.up().map(|member| member.name()).filter(|name| !busy.contains(name));
+        free.cloned()
+            .partition(|it| Some(it) != spared && !cluster.is_benched(&cluster.members[it]))
     }
 
     pub(super) fn trainings(&self) -> impl Iterator<Item = &Training> {
@@ -181,7 +175,8 @@ impl Leader {
     }
 }
 
-/// Gives the nodes that are `left` to whichever job has fewest: by whole rings, then one by one.
+/// Gives the nodes that are `left` to whichever job has fewest: a whole copy of its data at
+/// a time, and then one by one.
 fn share_out(shares: &mut [Share], mut left: usize) {
     for whole_rings in [true, false] {
         let step = |share: &Share| if whole_rings { share.unit } else { 1 };
@@ -193,35 +188,6 @@ fn share_out(shares: &mut [Share], mut left: usize) {
         {
             left -= step(share);
             share.nodes += step(share);
-        }
-    }
-}
-
-/// The nodes in no ring, those that hold some of this job's data first: the sound, and the benched.
-fn free_nodes(
-    cluster: &Cluster,
-    leader: &NodeName,
-    busy: &BTreeSet<&NodeName>,
-    training: &Training,
-) -> (Vec<NodeName>, Vec<NodeName>) {
-    let mut free: Vec<_> = cluster.up().filter(|member| !busy.contains(member.name())).collect();
-    let least_seat_bytes = training.footprint.least_seat_bytes();
-    free.sort_by_cached_key(|member| {
-        let too_small = crate::plan::seat_budget_bytes(member.spec.memory_bytes) < least_seat_bytes;
-        let holds_data =
-            member.slice.as_ref().is_some_and(|(data, _)| *data == training.data.stats.digest);
-        (too_small, !holds_data, std::cmp::Reverse(member.spec.memory_bytes))
-    });
-    let names = free.into_iter().map(|member| member.name().clone());
-    let spared = (cluster.circle.len() >= NODES_FOR_A_FULL_TIME_LEADER).then_some(leader);
-    names.partition(|name| Some(name) != spared && !cluster.is_benched(&cluster.members[name]))
-}
-
-fn retire_down_to(training: &mut Training, mut nodes: usize) {
-    for ring in training.rings.iter_mut().filter(|ring| !ring.retiring) {
-        match nodes.checked_sub(ring.places.len()) {
-            Some(left) => nodes = left,
-            None => ring.retiring = true,
         }
     }
 }

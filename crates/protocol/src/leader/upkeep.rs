@@ -70,7 +70,7 @@ impl Cluster {
             });
             !receivers.is_empty()
         });
-        faults.iter().for_each(|fault| self.blame(fault));
+        faults.iter().for_each(|fault| drop(self.blame(fault)));
     }
 
     pub fn keep_up(&mut self, wanted: &Wanted) {

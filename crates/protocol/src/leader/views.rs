@@ -2,61 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rotamax_algorithm::Layout;
 use rotamax_base::{Error, Result};
 
-use super::{
-    Leader, cluster::Cluster, history::History, job::Job, members::Member, pace::Horizon,
-    ring::Ring, training::Training,
-};
-use crate::{ClusterView, JobView, Located, ModelView, NodeView, READ_LEASE, RingView, Span};
+use super::{Leader, cluster::Cluster, job::Job, training::Training};
+use crate::{ClusterView, JobView, Located, ModelView, NodeView, READ_LEASE, Span};
 
 /// The most epochs in the list of all jobs, which has to fit in one message.
 const MAX_LISTED_EPOCHS: usize = 16_000;
 
-impl Training {
-    /// Why a job that has nodes is not getting on, if it is not.
-    pub fn waiting_for(&self, cluster: &Cluster, history: &History) -> Option<String> {
-        if let Some(goal) = self.rebuilding() {
-            let (count, epoch) = (goal.class_blocks.len(), goal.epoch);
-            return Some(format!(
-                "{count} class blocks of epoch {epoch} to be rebuilt, because copies were lost"
-            ));
-        }
-        if self.rings.iter().any(|ring| ring.laps_in_flight() > 0) {
-            return None;
-        }
-        let hosts: BTreeSet<&str> = cluster.up().map(|member| member.spec.host.as_str()).collect();
-        if hosts.len() < usize::from(history.replicas) {
-            return Some(format!(
-                "more nodes: a commit needs copies on {} machines",
-                history.replicas
-            ));
-        }
-        let retry =
-            self.last_fault.as_ref().map(|fault| format!("another try, after a fault on {fault}"));
-        retry.or_else(|| {
-            // Copies are short for a while after any node's death, and that is no lack of room.
-            let is_overdue = |&since| cluster.now > since + 3 * cluster.timeouts.grace();
-            let uncommitted =
-                self.pass()?.all_laps_accepted() && cluster.short_since.values().any(is_overdue);
-            uncommitted.then(|| "room for every copy of the epoch, to commit it".to_owned())
-        })
-    }
-}
-
 impl Job {
     pub fn view(&self) -> JobView {
-        let rings = self.training.as_ref().map_or(&[][..], |training| &training.rings);
-        let ring_view = |ring: &Ring| RingView {
-            generation: ring.generation.ticket,
-            members: ring.members(),
-            laps_in_flight: ring.laps_in_flight() as u32,
-        };
-        let accepted =
-            self.training.as_ref().and_then(Training::pass).map_or(0, |pass| pass.laps().count());
-        let finished: usize =
-            rings.iter().flat_map(|ring| &ring.batches).map(|batch| batch.finished.len()).sum();
+        let training = self.training.as_ref();
         JobView {
             job: self.id,
             name: self.submission.name.clone(),
@@ -71,12 +27,11 @@ impl Job {
             committed_epoch: self.progress.committed_epoch,
             fingerprint: self.history.epochs.last().map(|last| last.view.fingerprint),
             epochs: self.history.epochs.iter().map(|committed| committed.view.clone()).collect(),
-            laps_done: (accepted + finished) as u32,
-            class_blocks: self
-                .shape()
-                .map_or(0, |shape| Layout::new(&self.submission.config, shape).class_blocks),
+            laps_done: training.map_or(0, Training::laps_done) as u32,
+            laps_in_flight: training.map_or(0, Training::laps_in_flight) as u32,
+            class_blocks: self.class_blocks(),
             loading_seconds: self.progress.loading_seconds,
-            rings: rings.iter().map(ring_view).collect(),
+            slices: training.map(Training::slices).unwrap_or_default(),
         }
     }
 
@@ -84,7 +39,9 @@ impl Job {
     pub fn read_model(&mut self, cluster: &mut Cluster, epoch: Option<u32>) -> Result<ModelView> {
         let (id, history) = (self.id, &mut self.history);
         let epoch = epoch.unwrap_or(history.last_epoch());
-        let (Some(committed), Some(data)) = (history.epoch(epoch), &self.data) else {
+        let (Some(committed), Some(data), Some(schedule)) =
+            (history.epoch(epoch), &self.data, &self.schedule)
+        else {
             return Err(self.uncommitted(epoch));
         };
         let whole = || committed.blocks.iter().all(|block| cluster.has(&block.object));
@@ -103,12 +60,8 @@ impl Job {
             shape: data.shape,
             data_hash: data.hash,
             catalogue: cluster.locate(data.catalogue),
-            blocks: committed
-                .blocks
-                .iter()
-                .map(|block| (cluster.locate(block.object), block.digest))
-                .collect(),
-
+            schedule: cluster.locate(*schedule),
+            blocks: committed.blocks.iter().map(|block| cluster.locate(block.object)).collect(),
             epochs: past.iter().map(|past| past.view.clone()).collect(),
         };
         history.read_leases.insert(epoch, cluster.now + READ_LEASE);
@@ -150,18 +103,8 @@ impl Leader {
         let cluster = &self.cluster;
         let (mut seated, mut stragglers) = (BTreeMap::new(), BTreeSet::new());
         for training in self.trainings() {
-            seated.extend(training.nodes().map(|node| (node, training.job)));
-        }
-        for training in self.trainings() {
-            // A node that was too slow to keep its seat still holds some of the job's data.
-            let has_worked = |member: &&Member| match seated.get(member.name()) {
-                Some(&job) => job == training.job,
-                None => member.slice.as_ref().is_some_and(|it| it.0 == training.data.stats.digest),
-            };
-            let nodes = Vec::from_iter(cluster.up().filter(has_worked).map(Member::name).cloned());
-            let candidates = training.candidates(cluster, &nodes, Horizon::Lasting);
-            let judged = nodes.into_iter().zip(candidates);
-            stragglers.extend(judged.filter(|(_, it)| it.straggler).map(|(node, _)| node));
+            seated.extend(training.nodes().map(|node| (node, training.job())));
+            stragglers.extend(training.stragglers(cluster));
         }
         let nodes = cluster.members.values().map(|member| NodeView {
             spec: member.spec.clone(),
@@ -179,6 +122,7 @@ impl Leader {
             nodes: nodes.collect(),
             copies_to_repair: cluster.short_since.len() as u64,
             objects_unavailable: unavailable.count() as u64,
+            record_replicas: 0,
             rejections: self.rejections,
             transactions: cluster.log.transactions,
             reports: self.reports,

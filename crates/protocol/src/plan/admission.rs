@@ -4,11 +4,7 @@ use std::collections::BTreeSet;
 
 use rotamax_base::{ByteSize, Error};
 
-use super::{
-    Booking, Footprint, Measured,
-    footprint::{MIN_BUFFERS, memory_for_seat},
-    seat_budget_bytes,
-};
+use super::{Booking, Footprint, Measured, footprint::memory_for_seat, seat_budget_bytes};
 use crate::NodeSpec;
 
 #[derive(Clone, Debug)]
@@ -48,13 +44,13 @@ impl Needs {
         let rings = self.rings.unwrap_or(1) as usize;
         let mut memories: Vec<u64> = nodes.iter().map(|node| node.memory_bytes).collect();
         memories.sort_unstable_by(|a, b| b.cmp(a));
-        let ring =
-            |first| footprint.ring_length(memories.iter().copied().skip(first).step_by(rings));
-        if (0..rings).all(|first| ring(first).is_some()) {
+        // The holders of a slice are nodes of like size, and the smallest of them limits it.
+        let smallest_holders = memories.iter().copied().skip(rings - 1).step_by(rings);
+        if footprint.ring_length(smallest_holders).is_some() {
             return None;
         }
         let largest = memories.first().copied().unwrap_or(0);
-        let buffers = ByteSize(footprint.overhead_bytes(MIN_BUFFERS));
+        let buffers = ByteSize(footprint.least_overhead_bytes());
         let data = ByteSize(footprint.all_slices_bytes());
         let usable = ByteSize(memories.iter().copied().map(seat_budget_bytes).sum());
         let each = footprint.least_seat_bytes()
@@ -63,7 +59,7 @@ impl Needs {
         let enough = std::iter::repeat_n(largest, footprint.example_blocks() as usize);
         let remedy = match footprint.ring_length(enough) {
             Some(length) => format!("{} nodes of {}", length * rings, ByteSize(largest)),
-            None => "a smaller block_width".to_owned(),
+            None => "larger nodes".to_owned(),
         };
         Some(format!(
             "{rings} ring(s) must each hold {data} of data and normalizers in memory, and every \
@@ -107,39 +103,5 @@ pub fn admit(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
         Verdict::Later(format!("other jobs to finish: {}", figures(taken.now_bytes)))
     } else {
         Verdict::Fits
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rotamax_algorithm::{Config, Layout, Shape};
-
-    use super::*;
-
-    fn needs(shape: Shape, warm_start: bool) -> Needs {
-        let footprint = Footprint::estimated(Layout::new(&Config::default(), shape));
-        Needs {
-            footprint,
-            epochs: 10,
-            replicas: 2,
-            keep_epochs: false,
-            warm_start,
-            rings: None,
-            upload_bytes: 0,
-            reads_files: true,
-            measured: Measured::default(),
-        }
-    }
-
-    #[test]
-    fn only_weights_that_far_outnumber_the_nonzeros_count_as_less_than_dense() {
-        let titles = Shape::new(2_500_000, 32_500_000, 2_000_000, 2_400);
-        let (cold, warm) = (needs(titles, false), needs(titles, true));
-        assert_eq!(cold.stored_weights_bytes() * 100 / cold.weights_bytes(), 50);
-        assert!(cold.booking(&[]).bytes() > 2 * cold.weights_bytes());
-        assert_eq!(warm.stored_weights_bytes(), warm.weights_bytes());
-
-        let small = needs(Shape::new(4_000_000, 160_000_000, 50_000, 8_000), false);
-        assert_eq!(small.stored_weights_bytes(), small.weights_bytes());
     }
 }

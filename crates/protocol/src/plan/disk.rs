@@ -5,23 +5,19 @@
 
 use std::collections::BTreeMap;
 
-use rotamax_algorithm::{Normalizer, Tally};
+use rotamax_algorithm::Normalizer;
 use rotamax_base::Sabotage;
 use serde::{Deserialize, Serialize};
 
-use super::{Footprint, Needs, braid::MAX_STRANDS, seat_budget_bytes};
-use crate::{NodeSpec, record::BLOCKS_PER_PAGE};
+use super::{Needs, seat_budget_bytes};
+use crate::NodeSpec;
 
 /// Each copy carries a checksum for every page, and a disk cannot be filled to its last byte.
 const DISK_SLACK: f64 = 1.05;
 
-/// An epoch's mass is saved in about this many batches, and one more for each ring.
-pub(crate) const BATCHES_PER_EPOCH: u32 = 12;
-
 /// Ingest combines this many summaries at a time.
 pub(crate) const SUMMARY_FAN_IN: usize = 12;
 
-const WEIGHT_BYTES: u64 = size_of::<f32>() as u64;
 /// What an object spends on finding one section in it, at most.
 const INDEX_BYTES: u64 = 16;
 /// A scattered row carries its number too.
@@ -37,6 +33,8 @@ pub struct Measured {
     pub parsed_bytes: u64,
     pub chunks: u64,
     pub largest_chunk_bytes: u64,
+    /// How many columns are rescaled.
+    pub scaled_columns: u32,
 }
 
 impl Measured {
@@ -49,6 +47,7 @@ impl Measured {
                 + levels * summary_bytes.iter().sum::<u64>(),
             chunks: chunk_bytes.len() as u64,
             largest_chunk_bytes: chunk_bytes.iter().copied().max().unwrap_or(0),
+            scaled_columns: 0,
         }
     }
 }
@@ -81,27 +80,10 @@ impl Booking {
 }
 
 impl Needs {
-    /// Dense, because nobody knows beforehand which rows will stay zero.
-    pub fn weights_bytes(&self) -> u64 {
-        let layout = self.footprint.layout;
-        u64::from(layout.class_blocks).saturating_mul(layout.block_buffer_bytes)
-    }
-
-    /// The most that one epoch's packed blocks are taken to need.
-    ///
-    /// A weight packs into a byte unless it has moved by more than 127 spacings of the grid. Each
-    /// visit to a non-zero moves its feature's weights by `16 × epochs` spacings in all, at most, on
-    /// average over the job. So where weights far outnumber non-zeros, few of them can be large.
-    /// A parent's weights may be anything. The leader checks the argument against what is written.
+    /// The most that one epoch's class blocks take. Training keeps each block within its bound.
     pub fn stored_weights_bytes(&self) -> u64 {
-        let (layout, epochs) = (self.footprint.layout, u64::from(self.epochs.max(10)));
-        let lanes = u64::from(layout.class_blocks) * u64::from(layout.block_width);
-        let rows = lanes.saturating_mul(u64::from(layout.shape.features) * WEIGHT_BYTES);
-        let large = layout.shape.nonzeros.saturating_mul(epochs * epochs / 8);
-        let packed = (rows / 3).saturating_add(large.saturating_mul(WEIGHT_BYTES));
-        // A block's header, intercepts and directory do not pack.
-        let saved = if self.warm_start { 0 } else { rows - packed.clamp(rows / 2, rows) };
-        (self.weights_bytes() - saved) / if Sabotage::Underbooked.is_on() { 10 } else { 1 }
+        self.footprint.layout().max_model_bytes()
+            / if Sabotage::Underbooked.is_on() { 100 } else { 1 }
     }
 
     /// Every copy of what stays on disk once the job is done.
@@ -113,14 +95,16 @@ impl Needs {
         let models = if self.keep_epochs { u64::from(self.epochs) } else { 1 };
         let normalizers = self.per_row_bytes::<Normalizer>() * u64::from(self.epochs);
         let weights = weights_bytes.saturating_mul(models);
-        self.on_disk(weights.saturating_add(self.data_set_bytes() + normalizers))
+        self.on_disk(
+            weights.saturating_add(self.data_set_bytes() + self.schedule_bytes() + normalizers),
+        )
     }
 
     pub fn booking(&self, nodes: &[&NodeSpec]) -> Booking {
         self.booking_for(self.stored_weights_bytes(), nodes)
     }
 
-    /// If each epoch's packed blocks take this much.
+    /// If each epoch's class blocks take this much.
     pub(crate) fn booking_for(&self, weights_bytes: u64, nodes: &[&NodeSpec]) -> Booking {
         let loading = self.on_disk(self.upload_bytes + self.data_set_bytes());
         Booking {
@@ -129,16 +113,16 @@ impl Needs {
         }
     }
 
-    /// A second epoch of weights and its mass, or else ingest's scratch. A rebuild fits in the same
-    /// room, with one copy of each of two old epochs.
+    /// A second epoch of weights and normalizers, with the parts of its split laps, or else ingest's
+    /// scratch. A rebuild fits in the same room, with one copy of each of two old epochs.
     fn working_bytes(&self, weights_bytes: u64, nodes: &[&NodeSpec]) -> u64 {
-        let class_blocks = self.footprint.layout.class_blocks;
-        let batches = BATCHES_PER_EPOCH.max(class_blocks / (BLOCKS_PER_PAGE / MAX_STRANDS) as u32);
-        let mass = self.per_row_bytes::<Tally>() * u64::from(batches.min(class_blocks));
+        let split = self.footprint.layout().blocks().iter().filter(|block| block.parts > 1);
+        let parts: u64 = split.map(|block| u64::from(block.parts) * block.max_stored_bytes).sum();
         let has_every_epoch = self.keep_epochs && !self.warm_start;
         let second_epoch = if has_every_epoch { 0 } else { weights_bytes };
-        let training =
-            self.on_disk(second_epoch.saturating_add(mass + self.per_row_bytes::<Normalizer>()));
+        let training = self
+            .on_disk(second_epoch.saturating_add(self.per_row_bytes::<Normalizer>()))
+            .saturating_add((parts as f64 * DISK_SLACK) as u64);
         let margins = self.room_bytes(nodes, |_| 0) - self.room_bytes(nodes, |n| self.margin(n));
         training.max(self.ingest_bytes(nodes.len() as u64)).saturating_add(margins)
     }
@@ -149,7 +133,7 @@ impl Needs {
         if !self.reads_files {
             return 0;
         }
-        let (shape, measured) = (self.footprint.layout.shape, self.measured);
+        let (shape, measured) = (self.footprint.layout().shape, self.measured);
         let indexes = measured.chunks * u64::from(shape.example_blocks) * INDEX_BYTES;
         let runs =
             shape.data_bytes() + shape.rows * RUN_ROW_BYTES + indexes.max(shape.data_bytes() / 8);
@@ -159,42 +143,42 @@ impl Needs {
         self.on_disk(runs).max(((scattering as f64 * DISK_SLACK) as u64).saturating_sub(unused))
     }
 
-    /// What each node has besides its share of the copies: the catalogue, and the mass of its
-    /// ring's last batch. And a copy is not split, so the last part of a disk is of no use, and as
-    /// much again is needed to move one from a fuller disk.
+    /// What each node has besides its share of the copies: the catalogue and the schedule. And a
+    /// copy is not split, so the last part of a disk is of no use, and as much again is needed to
+    /// move one from a fuller disk.
     fn margin(&self, node: &NodeSpec) -> u64 {
         self.catalogue_bytes()
-            + self.slice_mass_bytes(node.memory_bytes)
+            + self.schedule_bytes()
             + 2 * self.largest_object_bytes(node.memory_bytes)
     }
 
     pub(crate) fn largest_object_bytes(&self, memory_bytes: u64) -> u64 {
-        let layout = self.footprint.layout;
+        let layout = self.footprint.layout();
         let example_block = layout.shape.data_bytes() / u64::from(layout.shape.example_blocks);
-        layout.block_buffer_bytes.max(example_block).max(self.slice_mass_bytes(memory_bytes))
+        let class_block = layout.blocks().iter().map(|block| block.max_stored_bytes).max();
+        let share =
+            seat_budget_bytes(memory_bytes) as f64 / self.footprint.all_slices_bytes() as f64;
+        let normalizers = (self.per_row_bytes::<Normalizer>() as f64 * share.min(1.0)) as u64;
+        class_block.unwrap_or(0).max(example_block).max(normalizers)
     }
 
-    fn slice_mass_bytes(&self, memory_bytes: u64) -> u64 {
-        // By the shape alone, so that a booking does not grow once the example blocks are made.
-        let shape = self.footprint.layout.shape;
-        let all_bytes = shape.data_bytes() + Footprint::state_bytes(shape.rows);
-        let share = seat_budget_bytes(memory_bytes) as f64 / all_bytes as f64;
-        (self.per_row_bytes::<Tally>() as f64 * share.min(1.0)) as u64
+    fn schedule_bytes(&self) -> u64 {
+        self.footprint.schedule_bytes() + u64::from(self.measured.scaled_columns) * 16
     }
 
     fn catalogue_bytes(&self) -> u64 {
-        let shape = self.footprint.layout.shape;
+        let shape = self.footprint.layout().shape;
         let usual = u64::from(shape.features) * 16 + u64::from(shape.classes) * 64;
         usual.max(self.measured.catalogue_bytes)
     }
 
     fn data_set_bytes(&self) -> u64 {
-        self.footprint.layout.shape.data_bytes() + self.catalogue_bytes()
+        self.footprint.layout().shape.data_bytes() + self.catalogue_bytes()
     }
 
     /// One `T` for each row, however they are cut into spans.
     fn per_row_bytes<T>(&self) -> u64 {
-        let shape = self.footprint.layout.shape;
+        let shape = self.footprint.layout().shape;
         shape.rows * size_of::<T>() as u64 + u64::from(shape.example_blocks) * INDEX_BYTES
     }
 

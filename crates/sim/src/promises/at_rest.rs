@@ -23,7 +23,7 @@ pub(crate) fn untidy_copy(with_uploads: bool) -> Option<String> {
 
 pub(crate) fn untidy_record() -> Option<String> {
     let is_stale = |key: &Key| match key {
-        Key::Job(_, JobKey::Ring(_) | JobKey::Batch(_)) => true,
+        Key::Job(_, JobKey::Placement) => true,
         Key::Job(id, _) => LEDGER.with_borrow(|ledger| !ledger.jobs.contains_key(id)),
         _ => false,
     };

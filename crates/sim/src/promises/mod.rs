@@ -1,8 +1,10 @@
 //! The checker. It sees what an auditor with perfect sight would: every change to etcd, every file
-//! on every disk, and every answer to a client. It never looks inside a node.
+//! on every disk, every order and report, and every answer to a client. It never looks inside a node.
 
 mod answers;
 mod at_rest;
+mod recovery;
+mod sessions;
 mod transactions;
 
 use std::{
@@ -13,11 +15,13 @@ use std::{
 
 pub(crate) use answers::{check_answers, check_view, highest_epoch_shown};
 pub(crate) use at_rest::{unfinished_job, untidy_copy, untidy_record};
+pub(crate) use recovery::{check_recovery, checkpoint, keeps_checkpoints};
 use rotamax_base::Digest;
 use rotamax_protocol::{
-    JobId, Object, SavedBlock, Span, Ticket,
-    record::{BatchRecord, DataRecord, Progress},
+    JobId, Object, SavedBlock, Span,
+    record::{DataRecord, Progress},
 };
+pub(crate) use sessions::{see_order, see_report};
 pub(crate) use transactions::check_transaction;
 
 use crate::{TinyJob, diary::require, world::disk};
@@ -33,9 +37,9 @@ pub struct JobRecords {
     /// By epoch and page.
     pages: BTreeMap<(u32, u32), Vec<SavedBlock>>,
     pub normalizers: BTreeMap<u32, Vec<Span>>,
-    /// The members of each generation that has not been fenced off.
-    pub rings: BTreeMap<Ticket, Vec<usize>>,
-    batches: BTreeMap<Ticket, BatchRecord>,
+    pub schedule: Option<Object>,
+    /// The holders of each slice, in the order in which class blocks visit them.
+    pub slices: Vec<Vec<usize>>,
     /// The digests of `kept`, as of the last transaction.
     needed: BTreeSet<Digest>,
 }
@@ -66,6 +70,7 @@ impl JobRecords {
         let last = self.progress.committed_epoch;
         let epochs = if self.job.plan.keep_epochs { 1..=last } else { last..=last };
         let mut kept = self.inputs();
+        kept.extend(self.schedule);
         kept.extend(epochs.flat_map(|epoch| self.blocks(epoch)).map(|block| block.object));
         kept.extend(self.normalizers.values().flatten().map(|span| span.object));
         kept
@@ -87,6 +92,7 @@ struct Ledger {
     given_up: BTreeSet<JobId>,
     /// The highest counter that any client has been shown.
     shown: BTreeMap<JobId, u32>,
+    writers: sessions::Writers,
 }
 
 thread_local! {
@@ -95,6 +101,7 @@ thread_local! {
 
 pub(crate) fn reset() {
     LEDGER.take();
+    recovery::reset();
 }
 
 pub(crate) fn expect(job: impl FnOnce(String) -> TinyJob) -> Rc<TinyJob> {

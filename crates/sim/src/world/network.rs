@@ -15,7 +15,7 @@ use std::{
 use futures::FutureExt;
 use rotamax_base::{Error, Result};
 use rotamax_host::{Network, Stream, async_trait};
-use rotamax_protocol::Request;
+use rotamax_protocol::{Pull, Request};
 use rotamax_worker::{Caller, Node};
 use slab::Slab;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -25,10 +25,16 @@ use super::{
     executor::{Process, Sleep, now, sleep},
     latency,
 };
-use crate::{Moment, diary, random};
+use crate::{
+    Moment, diary,
+    promises::{see_order, see_report},
+    random,
+};
 
 pub const CLIENTS: usize = usize::MAX;
 pub const ETCD: usize = usize::MAX - 1;
+/// A machine that has a node's credentials, but runs no node.
+pub(crate) const OPERATOR: usize = usize::MAX - 2;
 const FRAME_HEADER_BYTES: usize = 8;
 
 /// One direction of a connection.
@@ -48,6 +54,8 @@ struct Connection {
     open_sockets: u8,
     /// It began with a greeting, so its frames are reports and not requests.
     is_session: Option<bool>,
+    /// For a session, what each side has sent of a frame that is not yet whole.
+    unread: [Vec<u8>; 2],
     /// What the caller has sent, if it is to be replayed.
     recording: Option<Vec<u8>>,
 }
@@ -92,14 +100,35 @@ impl Net {
 }
 
 impl Connection {
-    fn watch_for_hand_off(&mut self, frame: &[u8]) {
-        let is_greeting = || matches!(request_in(frame), Some((Request::Join(_), _)));
-        if !*self.is_session.get_or_insert_with(is_greeting)
-            && Moment::HandOff.is_awaited()
-            && matches!(request_in(frame), Some((Request::HandOff { .. }, _)))
-        {
-            Moment::HandOff.announce(self.ends[0]);
+    /// Shows the checker what one side is sending.
+    fn watch(&mut self, side: usize, bytes: &[u8]) {
+        let is_greeting = || matches!(request_in(bytes), Some((Request::Join(_), _)));
+        match self.is_session {
+            None if is_greeting() => return self.is_session = Some(true),
+            Some(true) => return self.watch_session(side, bytes),
+            _ => self.is_session = Some(false),
         }
+        if side == 0
+            && Moment::Transfer.is_awaited()
+            && matches!(request_in(bytes), Some((Request::Pull(Pull::Output(_)), _)))
+        {
+            Moment::Transfer.announce(self.ends[1]);
+        }
+    }
+
+    fn watch_session(&mut self, side: usize, bytes: &[u8]) {
+        let (unread, mut start) = (&mut self.unread[side], 0);
+        unread.extend(bytes);
+        while let Some((body, length)) = frame_in(&unread[start..]) {
+            start += length;
+            match side {
+                0 => postcard::from_bytes(body)
+                    .into_iter()
+                    .for_each(|it| see_report(self.ends[1], it)),
+                _ => postcard::from_bytes(body).into_iter().for_each(see_order),
+            }
+        }
+        unread.drain(..start);
     }
 }
 
@@ -213,6 +242,7 @@ fn open(caller: usize, server: usize, recording: Option<Vec<u8>>) -> Option<Sock
         pipes: Default::default(),
         open_sockets: 2,
         is_session: None,
+        unread: Default::default(),
         recording,
     };
     let connection = NET.with_borrow_mut(|net| net.connections.insert(connection));
@@ -222,10 +252,15 @@ fn open(caller: usize, server: usize, recording: Option<Vec<u8>>) -> Option<Sock
     Some(near)
 }
 
+/// The body of the frame that these bytes begin with, and where it ends.
+fn frame_in(bytes: &[u8]) -> Option<(&[u8], usize)> {
+    let end = FRAME_HEADER_BYTES + u32::from_le_bytes(*bytes.first_chunk()?) as usize;
+    Some((bytes.get(FRAME_HEADER_BYTES..end)?, end))
+}
+
 /// The request that these bytes begin with, after any handshake, and where it ends.
 fn request_in(frame: &[u8]) -> Option<(Request, usize)> {
-    let end = FRAME_HEADER_BYTES + u32::from_le_bytes(*frame.first_chunk()?) as usize;
-    let body = frame.get(FRAME_HEADER_BYTES..end)?;
+    let (body, end) = frame_in(frame)?;
     if body.starts_with(b"rotamax") {
         return request_in(&frame[end..]).map(|(request, length)| (request, end + length));
     }
@@ -321,9 +356,7 @@ impl AsyncRead for Socket {
 
 impl AsyncWrite for Socket {
     fn poll_write(self: Pin<&mut Self>, _: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        if self.side == 0 {
-            self.with(|connection| connection.watch_for_hand_off(bytes));
-        }
+        self.with(|connection| connection.watch(self.side, bytes));
         self.send(bytes.to_vec());
         Poll::Ready(Ok(bytes.len()))
     }

@@ -68,7 +68,7 @@ fn a_rebuild_fits_beside_a_half_written_epoch() {
         while cluster.look(job).await.unwrap().laps_done < 60 {
             sleep(Duration::from_millis(20)).await;
         }
-        // The next batch to be opened will read them.
+        // The next holder to open the epoch would read them.
         let normalizers = records(job).unwrap().normalizers;
         let spans = normalizers[&2].iter().chain(&normalizers[&3]);
         spans.for_each(|span| damage_every_copy(span.object.digest));
@@ -153,7 +153,7 @@ fn a_job_whose_weights_outgrow_their_booking_fails_and_says_so() {
         // The checker allows no admitted job to fail for want of room.
         let violation = run.violation.expect("it cannot finish");
         assert!(
-            violation.contains("failed") && violation.contains("were taken to pack into"),
+            violation.contains("failed") && violation.contains("were booked at"),
             "{violation}"
         );
     }

@@ -30,11 +30,11 @@ fn a_worker_that_sleeps_with_a_block_is_turned_away_when_it_wakes() {
         let leader = cluster.leader().await;
         let mut worker = leader;
         while worker == leader {
-            worker = Moment::HandOff.comes().await;
+            worker = Moment::Transfer.comes().await;
         }
         cluster.pause(worker, assert_finishes(&cluster, job)).await;
         sleep(seconds(5)).await;
-        assert!(count_of("rejected: a result") + count_of("rejected: a hand-off") > 0);
+        assert!(count_of("rejected: a result") + count_of("rejected: a transfer") > 0);
         cluster.come_to_rest().await;
     });
 }
@@ -69,11 +69,11 @@ fn a_machine_is_destroyed_between_the_first_copy_and_the_second() {
 fn a_ring_is_formed_again_round_a_link_that_stays_cut() {
     tell(|| async {
         let (cluster, job) = start_job(small_nodes(5), JobPlan::default()).await;
-        while records(job).unwrap().rings.is_empty() {
-            Moment::HandOff.comes().await;
+        while holders(job).is_empty() {
+            Moment::Transfer.comes().await;
         }
-        let ring = records(job).unwrap().rings.pop_first().unwrap().1;
-        let _cut = network::cut(&[ring[0]], &[ring[1]]);
+        let slices = records(job).unwrap().slices;
+        let _cut = network::cut(&slices[0][..1], &slices[1][..1]);
         assert_finishes(&cluster, job).await;
     });
 }
@@ -84,7 +84,7 @@ fn a_node_that_stays_cut_off_from_half_the_others_is_worked_round() {
         let plan =
             JobPlan { rows: 400, classes: 48, epochs: 40, rings: Some(6), ..JobPlan::default() };
         let (cluster, job) = start_job(NodePlan::roomy(6), plan).await;
-        while records(job).unwrap().rings.is_empty() {
+        while holders(job).is_empty() {
             sleep(Duration::from_millis(1)).await;
         }
         let followers = cluster.others(&[cluster.leader().await]);
@@ -94,9 +94,9 @@ fn a_node_that_stays_cut_off_from_half_the_others_is_worked_round() {
 }
 
 #[test]
-fn a_suspect_whose_merge_fails_loses_its_seat() {
+fn a_suspect_whose_merge_fails_loses_its_slice() {
     tell(|| async {
-        // Two rings of one never hand a block on, so only their merges need the link between them.
+        // Two holders of the only slice never transfer a block, so only their merges need the link between them.
         let mut nodes = NodePlan::roomy(3);
         nodes[0].seat_bytes = 0;
         let cluster = Cluster::start(nodes).await;
@@ -108,11 +108,10 @@ fn a_suspect_whose_merge_fails_loses_its_seat() {
             JobPlan { rows: 400, classes: 48, epochs: 5, rings: Some(2), ..JobPlan::default() };
         let job = cluster.submit(&plan.prepare()).await.unwrap();
         Moment::BeforeAccept.comes().await;
-        let rings = records(job).unwrap().rings;
-        assert_eq!(Vec::from_iter(rings.values().map(Vec::len)), [1, 1]);
+        assert_eq!(records(job).unwrap().slices, [[1, 2]]);
         let _cut = network::cut(&[1], &[2]);
-        cluster.eventually("a ring is fenced", async || records(job).unwrap().rings != rings).await;
-        assert!(records(job).unwrap().is_active(), "both kept their seats to the end");
+        cluster.eventually("a holder is fenced", async || holders(job).len() < 2).await;
+        assert!(records(job).unwrap().is_active(), "both kept their slices to the end");
         assert_finishes(&cluster, job).await;
     });
 }
@@ -137,22 +136,20 @@ fn a_deposed_leader_s_clean_up_spares_an_identical_job() {
 #[test]
 fn a_thousand_nodes_lose_their_leader_and_a_rack_in_mid_epoch() {
     let story = async {
-        let nodes = NodePlan::roomy(1000).into_iter().map(|plan| NodePlan {
-            zone: Some(plan.host / 20),
-            seat_bytes: 80_000,
-            ..plan
-        });
         let plan = JobPlan {
             rows: 1000,
             classes: 1000,
             block_width: 1,
             parts: 50,
             epochs: 2,
+            rings: Some(150),
             ..JobPlan::default()
         };
+        let nodes = nodes_for_slices(1000, &plan, 4).into_iter();
+        let nodes = nodes.map(|plan| NodePlan { zone: Some(plan.host / 20), ..plan });
         let (cluster, job) = start_job(nodes.collect(), plan).await;
         Moment::AfterCommit.comes().await;
-        assert!(records(job).unwrap().rings.values().flatten().count() > 500);
+        assert!(holders(job).len() > 500);
         let leader = Moment::BeforeAccept.comes().await;
         (leader / 20 * 20..).take(20).for_each(|node| cluster.lose_power(node));
         assert_finishes(&cluster, job).await;

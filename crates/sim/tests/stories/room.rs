@@ -27,7 +27,8 @@ pub fn least_nodes(
 }
 
 fn least_memory(needs: &Needs, count: usize) -> Vec<NodePlan> {
-    let empty = NodePlan::roomy(count).into_iter().map(|plan| NodePlan { seat_bytes: 0, ..plan });
+    let seat_bytes = needs.footprint.least_overhead_bytes();
+    let empty = NodePlan::roomy(count).into_iter().map(|plan| NodePlan { seat_bytes, ..plan });
     least_nodes(needs, empty.collect(), |node| node.seat_bytes += 8)
 }
 
@@ -38,7 +39,7 @@ fn a_ring_that_needs_every_node_parts_the_ends_of_a_cut_link() {
         let cluster = Cluster::start(least_memory(&job.needs, 5)).await;
         let job = cluster.submit(&job).await.unwrap();
         Moment::AfterCommit.comes().await;
-        let ring = records(job).unwrap().rings.pop_first().unwrap().1;
+        let ring = holders(job);
         assert_eq!(ring.len(), 5);
         // A node that cannot reach the leader is down, and is waited for.
         let leader = cluster.leader().await;
@@ -166,7 +167,8 @@ fn nodes_too_small_for_the_largest_example_block_are_not_counted_on() {
         let story = async move {
             let job = JobPlan { data_seed, rows: 25, classes: 10, ..JobPlan::default() }.prepare();
             let mut nodes = least_memory(&job.needs, 4);
-            nodes[0].seat_bytes = nodes[0].seat_bytes * 3 / 2;
+            nodes[0].seat_bytes +=
+                (nodes[0].seat_bytes - job.needs.footprint.least_overhead_bytes()) / 2;
             let cluster = Cluster::start(nodes).await;
             assert_finishes(&cluster, cluster.submit(&job).await.unwrap()).await;
         };
@@ -207,7 +209,19 @@ fn a_job_is_given_enough_nodes_in_whatever_order_they_are_seated() {
             block_width: 4,
             ..JobPlan::default()
         };
-        let sized = NodePlan::roomy(5).into_iter().zip([1952, 1952, 1952, 2928, 5856]);
+        // The memory for data is in the proportions 2, 2, 2, 3 and 6, and the first four only just do.
+        let needs = plan.clone().prepare().needs.clone();
+        let overhead = needs.footprint.least_overhead_bytes();
+        let seats = |unit: u64| [2, 2, 2, 3, 6].map(|share| overhead + share * unit);
+        let memory =
+            |seat_bytes| NodePlan { seat_bytes, ..NodePlan::roomy(1).remove(0) }.memory_bytes();
+        let fits = |&unit: &u64| {
+            needs
+                .footprint
+                .ring_length(seats(unit)[..4].iter().rev().copied().map(memory))
+                .is_some()
+        };
+        let sized = NodePlan::roomy(5).into_iter().zip(seats((0..).find(fits).unwrap()));
         let cluster =
             Cluster::start(sized.map(|(it, seat_bytes)| NodePlan { seat_bytes, ..it }).collect())
                 .await;

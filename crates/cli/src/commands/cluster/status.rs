@@ -27,6 +27,8 @@ struct Status {
     term: Option<u64>,
     copies_to_repair: Option<u64>,
     objects_unavailable: Option<u64>,
+    /// The machines that hold an up-to-date replica of etcd's records.
+    record_replicas: Option<u64>,
     /// By this leader. Each node counts its own.
     rejections: Option<u64>,
     transactions: Option<u64>,
@@ -56,7 +58,7 @@ struct Node {
     disk_budget_bytes: u64,
     sent_bytes: u64,
     /// The weights that its tiles have read, and the thread-seconds that took: its pace.
-    weights_read: f64,
+    rows_scored: f64,
     arithmetic_seconds: f64,
     rejections: u64,
     damaged_copies: u64,
@@ -146,6 +148,7 @@ impl From<ClusterView> for Status {
             term: Some(view.term),
             copies_to_repair: Some(view.copies_to_repair),
             objects_unavailable: Some(view.objects_unavailable),
+            record_replicas: Some(view.record_replicas),
             rejections: Some(view.rejections),
             transactions: Some(view.transactions),
             reports: Some(view.reports),
@@ -174,7 +177,7 @@ impl From<NodeView> for Node {
             stored_bytes,
             disk_budget_bytes: spec.disk_bytes,
             sent_bytes: meters.sent_bytes,
-            weights_read: meters.arithmetic.amount,
+            rows_scored: meters.arithmetic.amount,
             arithmetic_seconds: meters.arithmetic.seconds,
             rejections: meters.rejections,
             damaged_copies: meters.damaged_copies,
@@ -206,6 +209,9 @@ fn text(status: &Status) -> String {
     let _ = writeln!(text, "\nLeader:  {}", leader.map_or("", String::as_str));
     if let (Some(short), Some(none)) = (status.copies_to_repair, status.objects_unavailable) {
         let _ = writeln!(text, "Copies:  {short} to repair, {none} objects unavailable");
+    }
+    if let Some(replicas) = status.record_replicas {
+        let _ = writeln!(text, "Records: in etcd, with {replicas} replicas on nodes");
     }
     if !status.etcd.is_empty() {
         let members: Vec<_> =

@@ -1,0 +1,485 @@
+//! Runs one epoch on a placement: opens it on each holder, starts stages, has their results saved,
+//! and has the mass merged.
+//!
+//! Nothing here is written to etcd. If the leader changes, the epoch starts again.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
+
+use rotamax_algorithm::{Layout, LossSum, Normalizer};
+use rotamax_base::Result;
+
+use super::{
+    groups::{Group, GroupLimits, Lap},
+    merges::Merges,
+    placement::SlicePlacement,
+    results::Results,
+    stages::{Assignment, Capacity, HolderId, StageQueue},
+    stopwatch::Spent,
+};
+use crate::{
+    Combine, Durability, JobId, LapTiles, Merge, Object, Open, Outcome, Peer, SavedBlock, Span,
+    Stage, StageInput, Task, Ticket,
+    leader::{
+        cluster::Cluster,
+        history::{Goal, Inputs},
+        tickets::{Claim, Fault},
+        upkeep::{Want, Wanted},
+    },
+    plan::{GROUPS_PER_THREAD, Workload},
+};
+
+/// So many groups of the largest size fit in the smallest buffer, unless a single lap is larger.
+const GROUPS_PER_BUFFER: u64 = 8;
+
+/// One holder's normalizers and mass for this epoch. Dropping `claim` frees them.
+struct Accumulator {
+    peer: Peer,
+    /// The ticket under which the node holds its slice.
+    hold: Ticket,
+    capacity: Capacity,
+    claim: Claim,
+    is_open: bool,
+}
+
+/// A split lap whose parts are being combined.
+struct Combining {
+    claim: Claim,
+    holder: HolderId,
+}
+
+/// All that an epoch has made.
+pub(super) struct EpochResult {
+    pub blocks: Vec<SavedBlock>,
+    pub normalizers: Vec<Span>,
+    pub loss: LossSum,
+}
+
+/// One epoch, or some laps of one. Call [`Self::collect`] and then [`Self::dispatch`] until
+/// [`Self::result`] gives something. Dropping it stops all its tasks.
+pub(super) struct EpochDriver {
+    job: JobId,
+    goal: Goal,
+    layout: Arc<Layout>,
+    cut: Vec<Range<u32>>,
+    accumulators: BTreeMap<HolderId, Accumulator>,
+    stages: StageQueue<Claim>,
+    /// By group, with the holder that is doing the saving.
+    saves: BTreeMap<usize, (HolderId, Claim)>,
+    /// By class block.
+    combining: BTreeMap<u32, Combining>,
+    results: Results,
+    merges: Merges,
+    spent: Spent,
+    /// The cluster's count of lost copies when the results were last checked.
+    copies_lost: u64,
+}
+
+impl EpochDriver {
+    /// With `by_bounds`, laps are grouped as if every class block were as large as it can be.
+    pub fn new(
+        job: JobId,
+        goal: Goal,
+        layout: Arc<Layout>,
+        by_bounds: bool,
+        placement: &SlicePlacement,
+    ) -> Self {
+        let laps = laps_of(&goal.class_blocks, &layout, by_bounds);
+        let groups = GROUPS_PER_THREAD * u64::from(placement.threads());
+        let limits = GroupLimits {
+            cost: laps.iter().map(|lap| lap.cost).sum::<u64>() / groups.max(1),
+            usual_bytes: placement.least_buffer_bytes() / GROUPS_PER_BUFFER,
+        };
+        let cut = placement.cut().to_vec();
+        let groups = Group::form(laps, &cut, limits);
+        Self {
+            job,
+            layout,
+            accumulators: BTreeMap::new(),
+            stages: StageQueue::new(groups, cut.len(), goal.merge, placement.least_buffer_bytes()),
+            saves: BTreeMap::new(),
+            combining: BTreeMap::new(),
+            results: Results::default(),
+            merges: Merges::new(&cut),
+            spent: Spent::default(),
+            copies_lost: 0,
+            goal,
+            cut,
+        }
+    }
+
+    /// False if the placement has changed so much that the epoch must start again.
+    pub fn suits(&self, placement: &SlicePlacement) -> bool {
+        self.cut == placement.cut()
+            && placement
+                .loaded()
+                .all(|it| it.allowance.buffer_bytes >= self.stages.least_buffer_bytes())
+    }
+
+    /// True if the epoch must start again, with its laps grouped by their bounds.
+    pub fn has_oversized_group(&self) -> bool {
+        self.stages.has_oversized_group()
+    }
+
+    /// Whether it will make all that `goal` asks for.
+    pub fn covers(&self, goal: &Goal) -> bool {
+        (self.goal.epoch, self.goal.merge) == (goal.epoch, goal.merge)
+            && goal.class_blocks.is_subset(&self.goal.class_blocks)
+    }
+
+    pub fn epoch(&self) -> u32 {
+        self.goal.epoch
+    }
+
+    pub fn spent(&self) -> &Spent {
+        &self.spent
+    }
+
+    /// The class blocks that have been saved so far.
+    pub fn blocks(&self) -> impl ExactSizeIterator<Item = (u32, &SavedBlock)> {
+        self.results.blocks()
+    }
+
+    pub fn has_queued_laps(&self) -> bool {
+        self.stages.has_queued()
+    }
+
+    pub fn laps_in_flight(&self) -> usize {
+        self.stages.laps_in_flight()
+    }
+
+    /// True if no stage, save or merge is under way.
+    pub fn is_idle(&self) -> bool {
+        self.stages.is_idle() && self.merges.is_idle()
+    }
+
+    /// True if it can do no more until some of last epoch's objects are back.
+    pub fn is_blocked(&self, cluster: &Cluster, inputs: Inputs) -> bool {
+        let lacks = |object: &Object| !cluster.has(object);
+        let objects = inputs.blocks.iter().map(|block| &block.object);
+        let mut objects = objects.chain(inputs.normalizers.iter().map(|span| &span.object));
+        let is_done =
+            self.blocks().len() == self.goal.class_blocks.len() && self.merges.result().is_some();
+        self.is_idle() && !is_done && objects.any(lacks)
+    }
+
+    /// Frees the buffers of an idle epoch for another's use. Its mass and its results are kept.
+    pub fn free_buffers(&mut self) {
+        self.stages.drop_waiting();
+    }
+
+    /// Present once every class block and every span of normalizers has at least one copy.
+    pub fn result(&self) -> Option<EpochResult> {
+        if self.blocks().len() < self.layout.class_blocks() as usize {
+            return None;
+        }
+        let (normalizers, loss) = self.merges.result()?;
+        Some(EpochResult { blocks: self.blocks().map(|(_, it)| *it).collect(), normalizers, loss })
+    }
+
+    pub fn want(&self, wanted: &mut Wanted, block_copies: u8, replicas: u8) {
+        wanted.add(self.blocks().map(|(_, block)| &block.object), Want::urgently(block_copies));
+        wanted.add(self.merges.objects(), Want::urgently(replicas));
+        wanted.add(self.results.part_objects(), Want::KEPT);
+    }
+
+    /// Takes in what the holders have finished. Failures that a retry may get past are added to
+    /// `faults`. An error means that the job must fail.
+    pub fn collect(
+        &mut self,
+        cluster: &mut Cluster,
+        placement: &SlicePlacement,
+        faults: &mut Vec<Fault>,
+    ) -> Result<()> {
+        self.follow(cluster, placement);
+        self.poll_opens(cluster, faults);
+        self.poll_stages(cluster, faults);
+        self.poll_saves(cluster, faults);
+        self.merges.poll(cluster, faults)?;
+        if std::mem::replace(&mut self.copies_lost, cluster.copies_lost) != cluster.copies_lost {
+            self.forget_lost_results(cluster);
+        }
+        for slice in 0..self.cut.len() {
+            self.stages.set_needs_mass(slice, self.goal.merge && !self.merges.is_merged(slice));
+        }
+        Ok(())
+    }
+
+    /// Drops the accumulators of nodes that are holders no longer.
+    fn follow(&mut self, cluster: &mut Cluster, placement: &SlicePlacement) {
+        let gone =
+            self.accumulators.iter().filter(|(_, it)| !placement.holds(&it.peer.name, it.hold));
+        for id in Vec::from_iter(gone.map(|(&id, _)| id)) {
+            self.drop_accumulator(cluster, id);
+        }
+    }
+
+    fn drop_accumulator(&mut self, cluster: &mut Cluster, id: HolderId) {
+        let Some(accumulator) = self.accumulators.remove(&id) else { return };
+        self.stages.readers_of(id).for_each(|claim| cluster.abandon(claim));
+        self.saves.retain(|_, (holder, _)| *holder != id);
+        self.combining.retain(|_, combining| combining.holder != id);
+        self.merges.cancel(accumulator.capacity.slice);
+        let (job, stages) = (self.job, self.stages.remove_holder(id));
+        if stages > 0 {
+            let node = &accumulator.peer.name;
+            tracing::warn!("job {job}: running {stages} stages again, whose mass {node} had");
+        }
+    }
+
+    fn poll_opens(&mut self, cluster: &Cluster, faults: &mut Vec<Fault>) {
+        self.accumulators.retain(|&id, accumulator| {
+            if accumulator.is_open {
+                return true;
+            }
+            match cluster.tickets.poll(&accumulator.claim) {
+                Ok(None) => {}
+                Ok(Some(_)) => {
+                    accumulator.is_open = true;
+                    self.stages.add_holder(id, accumulator.capacity);
+                }
+                Err(fault) => {
+                    faults.push(fault);
+                    return false;
+                }
+            }
+            true
+        });
+    }
+
+    fn poll_stages(&mut self, cluster: &mut Cluster, faults: &mut Vec<Fault>) {
+        let polls = self
+            .stages
+            .running()
+            .map(|(group, holder, claim)| (group, holder, cluster.tickets.poll(claim)));
+        let ended = Vec::from_iter(
+            polls.filter_map(|(group, holder, poll)| Some((group, holder, poll.transpose()?))),
+        );
+        let mut spoilt = BTreeSet::new();
+        for (group, holder, outcome) in ended {
+            let node = &self.accumulators[&holder].peer.name;
+            match outcome {
+                Ok(&Outcome::Ran { bytes, seconds }) => {
+                    self.spent.add_stage(node, bytes, seconds);
+                    self.stages.finished(group, bytes);
+                }
+                Ok(Outcome::NotStarted(failure)) => {
+                    faults.push(Fault { node: node.clone(), failure: failure.clone() });
+                    self.stages.not_started(group);
+                }
+                Ok(other) => panic!("a stage cannot end with {other:?}"),
+                // Some of the stage's mass may be in the accumulator, so all of it must go.
+                Err(fault) => {
+                    faults.push(fault);
+                    spoilt.insert(holder);
+                }
+            }
+        }
+        spoilt.into_iter().for_each(|holder| self.drop_accumulator(cluster, holder));
+    }
+
+    fn poll_saves(&mut self, cluster: &Cluster, faults: &mut Vec<Fault>) {
+        self.saves.retain(|&group, (_, claim)| {
+            match cluster.tickets.poll(claim) {
+                Ok(Some(Outcome::Saved(objects))) => {
+                    self.results.add_group(&self.stages.groups()[group], objects, claim.ticket);
+                    self.stages.saved(group);
+                }
+                Ok(_) => return true,
+                Err(fault) => faults.push(fault),
+            }
+            false
+        });
+        self.combining.retain(|&class_block, Combining { claim, holder }| {
+            match cluster.tickets.poll(claim) {
+                Ok(Some(Outcome::Saved(objects))) => {
+                    let saved = SavedBlock { object: objects[0], writer: claim.ticket };
+                    self.results.add_block(class_block, saved);
+                }
+                Ok(_) => return true,
+                Err(fault) => faults.push(fault),
+            }
+            self.stages.release(*holder, self.layout.combine_bytes(class_block));
+            false
+        });
+    }
+
+    /// Running laps again is quicker than waiting for a node that may not return.
+    fn forget_lost_results(&mut self, cluster: &Cluster) {
+        self.results.retain(|object| cluster.has(object));
+        self.merges.forget_lost(cluster);
+        for group in 0..self.stages.groups().len() {
+            let lacks = self.results.lacks(&self.stages.groups()[group]);
+            self.stages.set_needs_result(group, lacks);
+        }
+    }
+
+    /// Gives the holders all the work that they should have now.
+    pub fn dispatch(&mut self, cluster: &mut Cluster, placement: &SlicePlacement, inputs: Inputs) {
+        self.follow(cluster, placement);
+        self.open_accumulators(cluster, placement, inputs);
+        self.start_saves(cluster, inputs);
+        self.start_combining(cluster, inputs);
+        self.start_stages(cluster, inputs);
+        if self.goal.merge {
+            self.start_merges(cluster, inputs);
+        }
+    }
+
+    /// Like [`Self::dispatch`], but only finishes what is under way, so that it becomes idle.
+    pub fn wind_down(&mut self, cluster: &mut Cluster, placement: &SlicePlacement, inputs: Inputs) {
+        self.follow(cluster, placement);
+        self.start_saves(cluster, inputs);
+    }
+
+    fn open_accumulators(
+        &mut self,
+        cluster: &mut Cluster,
+        placement: &SlicePlacement,
+        inputs: Inputs,
+    ) {
+        if placement.loaded().count() == self.accumulators.len() {
+            return;
+        }
+        let opened = BTreeSet::from_iter(self.accumulators.values().map(|it| it.hold));
+        for holder in placement.loaded().filter(|holder| !opened.contains(&holder.ticket)) {
+            let normalizers = cluster.locate_spans(inputs.normalizers, &self.cut[holder.slice]);
+            if normalizers.iter().any(|span| span.object.holders.is_empty()) {
+                continue;
+            }
+            let open = Open { hold: holder.ticket, epoch: self.goal.epoch, normalizers };
+            let claim = cluster.start(&holder.peer.name, Task::Open(open), 0);
+            let (window, buffer_bytes) = (holder.allowance.window, holder.allowance.buffer_bytes);
+            let accumulator = Accumulator {
+                peer: holder.peer.clone(),
+                hold: holder.ticket,
+                capacity: Capacity { slice: holder.slice, window, buffer_bytes },
+                claim,
+                is_open: false,
+            };
+            self.accumulators.insert(accumulator.claim.ticket, accumulator);
+        }
+    }
+
+    fn start_stages(&mut self, cluster: &mut Cluster, inputs: Inputs) {
+        let start_block =
+            |lap: &Lap| Some(inputs.blocks.get(lap.tiles.class_block as usize)?.object);
+        let (accumulators, cut) = (&self.accumulators, &self.cut);
+        let can_begin = |cluster: &Cluster, group: &Group| {
+            group.laps().iter().filter_map(start_block).all(|object| cluster.has(&object))
+        };
+        let start = |cluster: &mut Cluster, assignment: Assignment<Claim>| {
+            let Assignment { group, stage, holder, counts, room_bytes, input } = assignment;
+            let input = match input {
+                Some(output) => StageInput::Output {
+                    from: accumulators[&output.holder].peer.clone(),
+                    stage: output.task.ticket,
+                },
+                None if inputs.blocks.is_empty() => StageInput::Initial,
+                None => {
+                    let objects = group.laps().iter().filter_map(start_block);
+                    StageInput::Stored(objects.map(|object| cluster.locate(object)).collect())
+                }
+            };
+            let laps = group.tiles_of(stage, cut);
+            let task = Task::Stage(Stage { accumulator: holder, laps, counts, room_bytes, input });
+            cluster.start(&accumulators[&holder].peer.name, task, 0)
+        };
+        self.stages.dispatch(cluster, can_begin, start);
+    }
+
+    fn start_saves(&mut self, cluster: &mut Cluster, inputs: Inputs) {
+        for (index, output) in self.stages.saving() {
+            if self.saves.contains_key(&index) {
+                continue;
+            }
+            let node = &self.accumulators[&output.holder].peer.name;
+            let (copies, durability) = match self.stages.groups()[index].is_part() {
+                true => (1, Durability::Scratch),
+                false => (inputs.replicas, Durability::Fsynced),
+            };
+            let to = cluster.destination(node, output.bytes, copies, durability);
+            let claim = cluster.start(node, Task::Save { stage: output.task.ticket, to }, 0);
+            self.saves.insert(index, (output.holder, claim));
+        }
+    }
+
+    fn start_combining(&mut self, cluster: &mut Cluster, inputs: Inputs) {
+        for (class_block, parts) in self.results.parts() {
+            let layout = self.layout.block(class_block);
+            let start = inputs.blocks.get(class_block as usize).map(|block| block.object);
+            if parts.len() < layout.parts as usize
+                || self.combining.contains_key(&class_block)
+                || start.is_some_and(|object| !cluster.has(&object))
+            {
+                continue;
+            }
+            let Some(holder) = self.stages.reserve(self.layout.combine_bytes(class_block)) else {
+                continue;
+            };
+            let Accumulator { peer, hold, .. } = &self.accumulators[&holder];
+            let bytes = parts.values().map(|part| part.bytes).max().unwrap_or(0);
+            let combine = Combine {
+                hold: *hold,
+                class_block,
+                start: start.map(|object| cluster.locate(object)),
+                parts: parts.values().map(|&part| cluster.locate(part)).collect(),
+                to: cluster.destination(&peer.name, bytes, inputs.replicas, Durability::Fsynced),
+            };
+            let claim = cluster.start(&peer.name, Task::Combine(Box::new(combine)), 0);
+            self.combining.insert(class_block, Combining { claim, holder });
+        }
+    }
+
+    fn start_merges(&mut self, cluster: &mut Cluster, inputs: Inputs) {
+        let shape = self.layout.shape;
+        let block_bytes =
+            shape.rows.div_ceil(shape.example_blocks.into()) * size_of::<Normalizer>() as u64;
+        for slice in 0..self.cut.len() {
+            if !self.stages.is_counted(slice) || !self.merges.has_gaps(slice) {
+                continue;
+            }
+            let holders =
+                self.accumulators.values().filter(|it| it.is_open && it.capacity.slice == slice);
+            let sources = Vec::from_iter(holders.map(|it| (it.peer.clone(), it.claim.ticket)));
+            let mut turn = cluster.next_turn();
+            self.merges.start(slice, sources.len(), |blocks| {
+                turn += 1;
+                let (peer, accumulator) = &sources[turn % sources.len()];
+                let bytes = block_bytes * blocks.len() as u64;
+                let to = cluster.destination(
+                    &peer.name,
+                    bytes,
+                    inputs.normalizer_replicas,
+                    Durability::Fsynced,
+                );
+                let merge =
+                    Merge { accumulator: *accumulator, blocks, sources: sources.clone(), to };
+                cluster.start(&peer.name, Task::Merge(merge), 0)
+            });
+        }
+    }
+}
+
+/// The laps and parts of these class blocks.
+fn laps_of(class_blocks: &BTreeSet<u32>, layout: &Layout, by_bounds: bool) -> Vec<Lap> {
+    let mut laps = Vec::new();
+    for &class_block in class_blocks {
+        let parts = layout.block(class_block).parts;
+        let cost = (Workload::lap_cost(layout, class_block) / u64::from(parts)).max(1);
+        for part in 0..parts {
+            let mut example_blocks = layout.tiles(class_block, part);
+            let first = example_blocks.next().expect("a part has a tile");
+            let tiles =
+                LapTiles { class_block, part, first, count: 1 + example_blocks.len() as u32 };
+            let bound_bytes = layout.max_transfer_bytes(class_block);
+            let stored_bytes = layout.block(class_block).max_stored_bytes;
+            let usual_bytes = if by_bounds { bound_bytes } else { stored_bytes };
+            laps.push(Lap { tiles, is_part: parts > 1, cost, usual_bytes, bound_bytes });
+        }
+    }
+    laps
+}

@@ -1,0 +1,124 @@
+//! Slices that have several holders.
+
+use rotamax_sim::{Moment, count_of, network, sleep};
+
+use crate::*;
+
+/// Sixteen nodes of unlike speeds, with small buffers and many laps, in four slices. Returns the
+/// holders, slice after slice.
+async fn replicated_job(replicas: u8) -> (Cluster, JobId, Vec<usize>) {
+    let plan = JobPlan {
+        rows: 200,
+        classes: 100,
+        block_width: 1,
+        epochs: 5,
+        rings: Some(4),
+        replicas,
+        ..JobPlan::default()
+    };
+    let node = |plan: NodePlan| NodePlan {
+        longest_work: plan.longest_work * (2 + plan.host as u32 % 2),
+        ..plan
+    };
+    let nodes = nodes_for_slices(16, &plan, 4).into_iter().map(node).collect();
+    let (cluster, job) = start_job(nodes, plan).await;
+    Moment::Transfer.comes().await;
+    cluster.eventually("the placement is recorded", async || !holders(job).is_empty()).await;
+    assert_eq!(Vec::from_iter(records(job).unwrap().slices.iter().map(Vec::len)), [4; 4]);
+    (cluster, job, holders(job))
+}
+
+#[test]
+fn crowded_holders_keep_moving() {
+    tell(|| async {
+        let (cluster, job, _) = replicated_job(2).await;
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
+fn one_holder_after_another_is_lost() {
+    tell(|| async {
+        // Both are gone for good, and the second before the first one's copies are made again.
+        let (cluster, job, members) = replicated_job(3).await;
+        for member in members.into_iter().step_by(3).take(2) {
+            cluster.lose_power(member);
+            Moment::AfterCommit.comes().await;
+        }
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
+fn with_two_copies_it_needs_only_one_of_two_lost_members_back() {
+    tell(|| async {
+        let (cluster, job, members) = replicated_job(2).await;
+        cluster.lose_power(members[0]);
+        Moment::AfterCommit.comes().await;
+        cluster.lose_power(members[3]);
+        sleep(seconds(20)).await;
+        cluster.boot(members[0]);
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
+fn a_holder_that_is_cut_off_from_half_of_the_others_is_worked_round() {
+    tell(|| async {
+        let (cluster, job, members) = replicated_job(2).await;
+        let _cut = network::cut(&members[..1], &members[members.len() / 2..]);
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
+fn losing_a_holder_in_mid_epoch_disturbs_no_other() {
+    tell(|| async {
+        let (cluster, job, members) = replicated_job(2).await;
+        let leader = cluster.leader().await;
+        while cluster.look(job).await.unwrap().laps_done < 20 {
+            sleep(Duration::from_millis(20)).await;
+        }
+        let (epoch, lost) = (counter(job), *members.iter().find(|&&it| it != leader).unwrap());
+        let mut others = holders(job);
+        others.retain(|&node| node != lost);
+        cluster.lose_power(lost);
+        cluster.eventually("it is fenced off", async || !holders(job).contains(&lost)).await;
+        assert_eq!((counter(job), holders(job)), (epoch, others));
+        assert_finishes(&cluster, job).await;
+        assert_eq!(count_of("recovered: stages counted again"), 1);
+        assert_eq!(count_of("recovered: rebuilds begun"), 0);
+    });
+}
+
+#[test]
+fn training_goes_on_from_memory_when_both_copies_of_some_data_are_cut_off() {
+    tell(|| async {
+        let (cluster, job, _) = replicated_job(2).await;
+        let leader = cluster.leader().await;
+        let blocks = records(job).unwrap().data.unwrap().example_blocks;
+        let disks = |it: &rotamax_protocol::Object| {
+            Vec::from_iter(disk::saved_copies(it.digest).iter().map(|copy| copy.node))
+        };
+        let far = blocks.iter().map(disks).find(|nodes| !nodes.contains(&leader)).unwrap();
+        let _cut = network::cut(&far, &cluster.others(&far));
+        sleep(seconds(4)).await;
+        // The new leader has to find the slices in the nodes' memories.
+        cluster.crash(leader);
+        cluster.boot(leader);
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
+fn a_brief_outage_of_both_copies_of_old_normalizers_starts_no_rebuild() {
+    tell(|| async {
+        let (cluster, job) = finished_job(4).await;
+        let copies = disk::saved_copies(records(job).unwrap().normalizers[&2][0].object.digest);
+        copies.iter().for_each(|copy| cluster.crash(copy.node));
+        sleep(seconds(20)).await;
+        copies.iter().for_each(|copy| cluster.boot(copy.node));
+        cluster.come_to_rest().await;
+        assert_eq!(count_of("recovered: rebuilds begun"), 0);
+    });
+}

@@ -1,0 +1,95 @@
+//! Reading from another holder's memory, and that holder's side of it.
+
+use rotamax_base::{Buffer, Error, Result};
+use rotamax_host::Connection;
+use rotamax_protocol::{Failure, Peer, Pull, Request};
+
+use crate::{Node, memory::ResidentKey, meters::Direction, transfer::blame};
+
+impl Node {
+    /// Gives each byte string to `take` as it arrives.
+    pub(crate) async fn pull(
+        &self,
+        peer: &Peer,
+        what: Pull,
+        mut take: impl FnMut(Buffer) -> Result<()>,
+    ) -> Result<(), Failure> {
+        let transfer = async {
+            let (mut conversation, lengths): (_, Vec<u64>) =
+                self.dialer.open(&peer.address, &Request::Pull(what)).await?;
+            let began = self.runtime.now();
+            for &length in &lengths {
+                if length > self.spec.memory_bytes {
+                    return Err(Error::damaged(format!("it offers {length} bytes")));
+                }
+                let mut bytes = Buffer::zeroed(length as usize);
+                conversation.receiver.receive_bytes(&mut bytes).await?;
+                take(bytes)?;
+            }
+            self.count_transfer(Direction::In, lengths.iter().sum(), began);
+            conversation.sender.send(&()).await?;
+            conversation.end();
+            Ok(())
+        };
+        transfer.await.map_err(|error| blame(peer, error))
+    }
+
+    pub(crate) async fn pull_all(&self, peer: &Peer, what: Pull) -> Result<Vec<Buffer>, Failure> {
+        let mut all = Vec::new();
+        self.pull(peer, what, |bytes| Ok(all.push(bytes))).await?;
+        Ok(all)
+    }
+
+    pub(crate) async fn serve_pull(&self, connection: &mut Connection, what: Pull) -> Result<()> {
+        let refusal = match what {
+            Pull::Output(stage) => match self.tasks.outputs.get(stage) {
+                Ok(output) => {
+                    let lengths = output.iter().map(|block| block.len() as u64).collect();
+                    return self
+                        .send_pulled(connection, lengths, output.iter().map(|it| &it[..]))
+                        .await;
+                }
+                Err(_) => self.reject(format!("a transfer of the output of stage {stage}")),
+            },
+            Pull::Mass { accumulator, blocks } => match self.tasks.accumulators.get(accumulator) {
+                Ok(held) if blocks.clone().all(|block| held.slice().blocks().contains(&block)) => {
+                    let lengths =
+                        blocks.clone().flat_map(|block| held.sum_lengths(block)).collect();
+                    let sums = blocks.flat_map(|block| held.copy_sum(block));
+                    return self.send_pulled(connection, lengths, sums).await;
+                }
+                _ => self.reject(format!("a transfer of the mass of accumulator {accumulator}")),
+            },
+            Pull::Examples { schedule, example_block } => {
+                match self.memory.resident(ResidentKey { schedule, example_block }) {
+                    Some(resident) => {
+                        let _turn = connection.keep_waiting(self.reads.acquire()).await?;
+                        let encode = self.runtime.blocking(move || resident.examples.to_bytes());
+                        let bytes = connection.keep_waiting(encode).await?;
+                        let lengths = vec![bytes.len() as u64];
+                        return self.send_pulled(connection, lengths, std::iter::once(bytes)).await;
+                    }
+                    None => Error::not_found(format!("{example_block:?} is no longer in memory")),
+                }
+            }
+        };
+        connection.reply::<Vec<u64>>(Err(refusal)).await
+    }
+
+    /// The caller's last word shows when the bytes had arrived, which is how the link is timed.
+    async fn send_pulled(
+        &self,
+        connection: &mut Connection,
+        lengths: Vec<u64>,
+        strings: impl Iterator<Item = impl std::ops::Deref<Target = [u8]>>,
+    ) -> Result<()> {
+        let began = self.runtime.now();
+        connection.reply(Ok(&lengths)).await?;
+        for bytes in strings {
+            connection.sender.send_bytes(&bytes).await?;
+        }
+        connection.receiver.receive::<()>().await?;
+        self.count_transfer(Direction::Out, lengths.iter().sum(), began);
+        Ok(())
+    }
+}
