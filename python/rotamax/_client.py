@@ -3,14 +3,16 @@
 import getpass
 import json
 import os
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from datetime import datetime, timezone
 from pathlib import Path
 from typing import Any, Literal
 
 from numpy.typing import ArrayLike
 
-from . import _data, _inputs, _native, errors
+from . import _data, _display, _inputs, _native, errors
 from ._data import StrPath
 from ._model import Model
 from ._progress import progress_bar
@@ -35,12 +37,54 @@ class Job:
     `loss` is the running loss, which is measured while the epoch is still changing the weights.
     `Model.evaluate` measures the finished model.
     """
+    submitted_at: datetime | None = field(repr=False)
+    ended_at: datetime | None = field(repr=False)
+    options: dict[str, Any]
+    """The options that differ from their defaults."""
+    sources: list[str] = field(repr=False)
+    """The first few files or folders of its data."""
+    validation: dict[str, float] | None = field(repr=False)
+    """What `Model.evaluate` would say of the `validation` files, once they are scored."""
 
     @classmethod
     def _of(cls, view: dict[str, Any]) -> "Job":
         same = "name", "user", "state", "waiting_for", "committed_epoch", "fingerprint", "epochs"
         error = view["error"] and errors._of_kind(**view["error"])
-        return cls(id=view["job"], error=error, **{key: view[key] for key in same})
+        validation = view["validation"] if isinstance(view["validation"], dict) else {}
+        if "failed" in validation:
+            error = errors._of_kind(**validation["failed"])
+        return cls(
+            id=view["job"],
+            error=error,
+            submitted_at=_time(view["submitted_at"]),
+            ended_at=_time(view["ended_at"]),
+            options=view["options"],
+            sources=view["sources"],
+            validation=validation.get("done"),
+            **{key: view[key] for key in same},
+        )
+
+    def _repr_html_(self) -> str:
+        held_out = self.validation and (
+            f"top-1 {self.validation['top1']:.2%}, log-loss {self.validation['log_loss']:.4f}"
+        )
+        facts = {
+            "Name": self.name,
+            "User": self.user,
+            "State": self.state,
+            "Waiting for": self.waiting_for,
+            "Error": self.error,
+            "Submitted": self.submitted_at,
+            "Ended": self.ended_at,
+            "Options": _display.options(self.options) or None,
+            "Data": ", ".join(self.sources),
+            "Validation": held_out,
+            "Fingerprint": self.fingerprint,
+        }
+        last = self.epochs[-10:]
+        rows = [(str(it["epoch"]), f"{it['loss']:.4f}", f"{it['seconds']:.1f}") for it in last]
+        epochs = _display.table(["Epoch", "Running loss", "Seconds"], rows) if rows else ""
+        return _display.facts(f"Job {self.id}", facts) + epochs
 
 
 class Client:
@@ -77,13 +121,15 @@ class Client:
         rings: int | None = None,
         replicas: int = 2,
         keep_epochs: bool = False,
+        validation: StrPath | Sequence[StrPath] = (),
         progress: bool = False,
         **options: Any,
     ) -> Job:
         """Returns once the job is known to fit, and raises `NoRoomError` if it cannot.
 
         `data`, `y` and `options` are as for `rotamax.train`, and give the same model. Files are
-        streamed in, unless they are `shared`: at paths that every node can read.
+        streamed in, unless they are `shared`: at paths that every node can read. `validation` names
+        labelled files that the cluster scores the finished model on.
         """
         submission = {
             "user": _user(),
@@ -93,6 +139,7 @@ class Client:
             "rings": rings,
             "replicas": replicas,
             "keep_epochs": keep_epochs,
+            "validation": _inputs._paths(validation),
         }
         parent = None if warm_start is None else self.model(warm_start)._reading
         given = _inputs.training_data(data, y, sample_weight, feature_names, options, parent)
@@ -163,6 +210,10 @@ class Client:
 
 def _id(job: Job | int) -> int:
     return job.id if isinstance(job, Job) else job
+
+
+def _time(unix_seconds: int | None) -> datetime | None:
+    return None if unix_seconds is None else datetime.fromtimestamp(unix_seconds, timezone.utc)
 
 
 def _user() -> str:

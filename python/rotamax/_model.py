@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _data, _inputs, _native
+from . import _data, _display, _inputs, _native
 from ._data import StrPath
 from ._progress import progress_bar
 from .errors import BadInputError
@@ -39,11 +39,18 @@ class Comparison(dict[str, Any]):
     def __repr__(self) -> str:
         return self._text
 
+    def _repr_html_(self) -> str:
+        test = self["test"] or {"gained": [], "lost": []}
+        movers = sum(min(len(test[kind]), 20) + 3 for kind in ("gained", "lost") if test[kind])
+        rows = 8 + len(self["differences"]) + (10 + movers if self["test"] else 0)
+        return _display.page(self.html, height=min(36 * rows, 900))
+
 
 class Model:
-    """One epoch of one model, in a folder or on a cluster. The answers are the same either way.
+    """One epoch of one model, in a folder, in a compact file or on a cluster.
 
-    It comes from `Model.load`, `train` or `Client.model`. One in a folder can be pickled.
+    It comes from `Model.load`, `train` or `Client.model`. A folder and a cluster give the same
+    answers. A model that is not on a cluster can be pickled.
     """
 
     def __init__(
@@ -62,6 +69,10 @@ class Model:
         self.epoch: int = provenance["epoch"]
         self.data_hash: str = provenance["data_hash"]
         self.config: dict[str, Any] = provenance["config"]
+        details = json.loads(native.details())
+        self._shape: dict[str, int] = details["shape"]
+        self.compaction: dict[str, Any] | None = details["compaction"]
+        """For a compact file, its `checksum`, `bytes`, `prune` and numbers of weights."""
 
     @property
     def _native(self) -> "_native.Model":
@@ -75,7 +86,7 @@ class Model:
 
     @classmethod
     def load(cls, folder: StrPath, *, memory: int | str | None = None) -> "Model":
-        """Opens a model's folder.
+        """Opens a model's folder, or a compact file.
 
         `memory` is three quarters of the machine's free memory by default. Weights that do not fit
         in it are read from disk again for every call, and a `RuntimeWarning` says so.
@@ -92,12 +103,16 @@ class Model:
         return cls(native, os.fspath(folder), path)
 
     @classmethod
+    def _load_whole(cls, path: Path) -> "Model":
+        return cls.load(path, memory=None if path.is_file() else 2**62)
+
+    @classmethod
     def _temporary(cls, write: Callable[[Path], object]) -> "Model":
         """A model in a folder of its own, which goes when the model does."""
         scratch = Path(tempfile.mkdtemp(prefix="rotamax-"))
         try:
             write(scratch / "model")
-            model = cls.load(scratch / "model", memory=2**62)
+            model = cls._load_whole(scratch / "model")
         except BaseException:
             shutil.rmtree(scratch, ignore_errors=True)
             raise
@@ -135,6 +150,23 @@ class Model:
         with _inputs.test_files(data, y, [self._reading]) as files:
             return dict(json.loads(self._native.evaluate(files)))
 
+    def evaluate_per_class(self, data: Any, y: ArrayLike | None = None) -> list[dict[str, Any]]:
+        """What `rotamax evaluate --per-class` says of each label. `pandas.DataFrame` takes it."""
+        with _inputs.test_files(data, y, [self._reading]) as files:
+            return list(json.loads(self._native.evaluate_per_class(files)))
+
+    def explain(self, X: Any, features: int = 8) -> list[dict[str, Any]]:
+        """For each row, its best `label` and the `explanation` that `predict --explain` gives."""
+        if features < 1:
+            raise BadInputError(f"features is {features}; it must be at least 1")
+        rows = json.loads(self._native.explain(_inputs.queries(X, self._reading), features))
+        return [{"label": self.labels[best], "explanation": terms} for best, terms in rows]
+
+    def compact(self, file: StrPath, *, prune: float | None = None) -> "Model":
+        """Writes the small file for serving that `rotamax compact` writes, and opens it."""
+        self._native.compact(Path(file), prune)
+        return Model.load(file)
+
     def compare(self, new: "Model", data: Any = (), y: ArrayLike | None = None) -> Comparison:
         """Whether `new` is the same model, why not, and how the two do on labelled rows.
 
@@ -146,7 +178,7 @@ class Model:
             return Comparison(*self._native.compare(new._native, names, files))
 
     def save(self, folder: StrPath) -> None:
-        """Writes the model's folder, which appears whole or not at all."""
+        """Writes the model's folder or compact file, which appears whole or not at all."""
         self._native.save(Path(folder))
 
     def _best_classes(
@@ -163,16 +195,33 @@ class Model:
     def __repr__(self) -> str:
         return f"<Model {self.fingerprint[:12]}: {len(self.labels)} classes, epoch {self.epoch}>"
 
+    def _repr_html_(self) -> str:
+        shape = self._shape
+        facts = {
+            "Fingerprint": self.fingerprint,
+            "Epoch": f"{self.epoch} of {self.config['epochs']}",
+            "Classes": f"{shape['classes']:,}: {_display.first_few(self.labels)}",
+            "Features": f"{shape['features']:,}",
+            "Training rows": f"{shape['rows']:,}",
+            "Options": _display.options(self.config),
+        }
+        if compaction := self.compaction:
+            kept, of = compaction["kept_weights"], compaction["source_weights"]
+            facts["Compact"] = f"{compaction['bytes']:,} bytes, with {kept:,} of {of:,} weights"
+        return _display.facts(f"Model {self.name}", facts)
+
     def __deepcopy__(self, memo: object) -> "Model":
         return self
 
     def __reduce__(self) -> tuple[Any, ...]:
         if self._folder is None:
             raise TypeError("a model on a cluster cannot be pickled; export it first")
-        files = (path for path in sorted(self._folder.rglob("*")) if path.is_file())
+        paths = [self._folder, *sorted(self._folder.rglob("*"))]
+        files = (path for path in paths if path.is_file())
         contents = {str(path.relative_to(self._folder)): path.read_bytes() for path in files}
         # Checked afterwards: the folder may have been replaced at any time since it was opened.
-        if Model.load(self._folder, memory=2**62).fingerprint != self.fingerprint:
+        now = Model._load_whole(self._folder)
+        if (now.fingerprint, now.compaction) != (self.fingerprint, self.compaction):
             raise BadInputError(f"{self._folder} holds another model now")
         return _unpickle, (contents,)
 

@@ -143,3 +143,13 @@ def test_a_cluster_model_works_on_both_sides_of_a_fork(client, catalogue):
     child.kill()
     assert child.exitcode == 0
     check()
+
+
+def test_a_job_keeps_its_options_times_and_validation(client, catalogue):
+    job = client.submit(catalogue.train, name="<b>", validation=catalogue.test, epochs=2, C=3)
+    job = client.wait(job, progress=False)
+    assert job.validation == client.model(job).evaluate(catalogue.test)
+    assert job.options == {"C": 3, "epochs": 2}
+    assert job.submitted_at <= job.ended_at
+    html = job._repr_html_()
+    assert f"{job.validation['top1']:.2%}" in html and "&lt;b&gt;" in html

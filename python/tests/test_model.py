@@ -1,4 +1,5 @@
 import multiprocessing
+import pickle
 import shutil
 import warnings
 from contextlib import suppress
@@ -104,3 +105,36 @@ def test_it_warns_if_every_call_would_read_the_weights_again(tmp_path):
     with warnings.catch_warnings():
         warnings.simplefilter("error")
         Model.load(tmp_path / "model")
+
+
+def test_a_compact_file_is_a_model(catalogue, tmp_path):
+    model = Model.load(catalogue.model)
+    small = model.compact(tmp_path / "small")
+    command("compact", catalogue.model, "--out", tmp_path / "same")
+    assert (tmp_path / "small").read_bytes() == (tmp_path / "same").read_bytes()
+    assert small.fingerprint == model.fingerprint and not model.compare(small)["identical"]
+    before, after = model.evaluate(catalogue.test), small.evaluate(catalogue.test)
+    assert after["log_loss"] == pytest.approx(before["log_loss"], abs=0.01)
+    assert pickle.loads(pickle.dumps(small)).evaluate(catalogue.test) == after
+
+
+def test_explanations_and_figures_for_each_class(tmp_path):
+    (tmp_path / "train.tsv").write_text("food\thot soup\n" * 20 + "<pets>\thot dog\n" * 20)
+    (tmp_path / "test.tsv").write_text("food\tsoup\nfood\tdog\n<pets>\tdog\n")
+    model = rotamax.train(tmp_path / "train.tsv")
+    [row] = model.explain(["a hot dog"], features=1)
+    [reason] = row["explanation"]
+    assert row["label"] == "<pets>" and "dog" in reason["feature"] and reason["contribution"] > 0
+    food, pets = model.evaluate_per_class(tmp_path / "test.tsv")
+    assert (food["recall"], food["precision"], pets["recall"], pets["precision"]) == (
+        0.5,
+        1,
+        1,
+        0.5,
+    )
+    assert food["confused_with"] == [{"label": "<pets>", "rows": 1}]
+
+    html = model._repr_html_()
+    assert model.fingerprint in html and "&lt;pets&gt;" in html and "<pets>" not in html
+    html = model.compare(model, tmp_path / "test.tsv")._repr_html_()
+    assert html.startswith("<iframe") and "identical" in html and "<style>" not in html

@@ -6,9 +6,11 @@ use std::{
 };
 
 use indicatif::{ProgressBar, ProgressStyle};
-use rotamax_base::{ByteSize, Error, Result};
+use rotamax_base::{ByteSize, Digest, Error, Result};
 use rotamax_client::{Blocking, Until};
-use rotamax_protocol::{EpochView, JobId, JobState, JobView, RingView, plan::strand_length};
+use rotamax_protocol::{
+    EpochView, JobId, JobState, JobView, OptionValue, RingView, Validation, plan::strand_length,
+};
 
 use crate::Global;
 
@@ -80,6 +82,30 @@ fn headline(job: &JobView) -> String {
     text
 }
 
+/// A time in seconds since 1970, as `2027-01-04T18:30:00Z`.
+pub fn utc_time(unix_seconds: u64) -> String {
+    const END_OF_9999: u64 = 253_402_300_799;
+    let since_1970 = std::time::Duration::from_secs(unix_seconds.min(END_OF_9999));
+    humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + since_1970).to_string()
+}
+
+/// From its submission to its end, if it has ended.
+pub fn time_taken(job: &JobView) -> Option<String> {
+    let seconds = job.ended_at?.saturating_sub(job.submitted_at?);
+    Some(humantime::format_duration(std::time::Duration::from_secs(seconds)).to_string())
+}
+
+/// The options that are not defaults, as `C=30 seed=1`, if there are any.
+pub fn options_text(job: &JobView) -> Option<String> {
+    let shown = job.options.iter().map(|(key, OptionValue(value))| match value.as_str() {
+        Some(text) => {
+            format!("{key}={}", text.parse().map_or(text.into(), |it: Digest| it.short()))
+        }
+        None => format!("{key}={value}"),
+    });
+    (!job.options.is_empty()).then(|| Vec::from_iter(shown).join(" "))
+}
+
 struct Status<'a>(&'a JobView);
 
 impl fmt::Display for Status<'_> {
@@ -97,6 +123,14 @@ impl fmt::Display for Status<'_> {
         for warning in &job.warnings {
             writeln!(f, "warning      {warning}")?;
         }
+        if let Some(submitted) = job.submitted_at.map(utc_time) {
+            let took = time_taken(job).map(|took| format!(", and ended {took} later"));
+            writeln!(f, "submitted    {submitted}{}", took.unwrap_or_default())?;
+        }
+        if let Some(options) = options_text(job) {
+            writeln!(f, "options      {options}")?;
+        }
+        writeln!(f, "sources      {}", job.sources.join(", "))?;
         if let Some(shape) = job.shape {
             let (rows, features, classes) = (shape.rows, shape.features, shape.classes);
             writeln!(f, "data         {rows} rows, {features} features, {classes} classes")?;
@@ -111,6 +145,15 @@ impl fmt::Display for Status<'_> {
         writeln!(f)?;
         if let Some(fingerprint) = job.fingerprint {
             writeln!(f, "fingerprint  {fingerprint}")?;
+        }
+        match &job.validation {
+            None => {}
+            Some(Validation::Pending) => writeln!(f, "validation   follows the last epoch")?,
+            Some(Validation::Failed(error)) => writeln!(f, "validation   failed: {error}")?,
+            Some(Validation::Done(metrics)) => {
+                let (top1, loss, rows) = (100.0 * metrics.top1, metrics.log_loss, metrics.rows);
+                writeln!(f, "validation   top-1 {top1:.2}%, log-loss {loss:.4}, on {rows} rows")?;
+            }
         }
         write_rings(f, &job.rings)?;
         write_epochs(f, &job.epochs)

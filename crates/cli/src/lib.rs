@@ -1,5 +1,6 @@
 //! The `rotamax` command: it parses arguments and prints results, and other crates do the work.
 
+mod arrivals;
 mod bounds_args;
 mod commands;
 mod job_args;

@@ -8,7 +8,7 @@ use std::{
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::ModelName;
 use rotamax_data::Format;
-use rotamax_model::{LocalModel, Scorer};
+use rotamax_model::{CompactModel, LocalModel, Scorer, default_memory};
 
 use crate::Global;
 
@@ -22,7 +22,7 @@ pub struct ScoreArgs {
     /// [default: one for each core]
     #[arg(long, value_name = "T")]
     threads: Option<usize>,
-    /// The most memory to use. Weights that do not fit are streamed from disk [default: most of
+    /// The most memory to use for a folder. Weights that do not fit are streamed from disk [default: most of
     /// what is free]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
@@ -36,19 +36,40 @@ impl ScoreArgs {
         global: &Global,
         work: impl FnOnce([&dyn Scorer; N]) -> Result<T> + Send,
     ) -> Result<T> {
-        let memory = self.memory.map(|memory| ByteSize(memory.0 / N as u64));
+        let is_folder = |name: &&&str| {
+            global.job_named(Path::new(name)).is_none() && !Path::new(name).is_file()
+        };
+        let folders = names.iter().filter(is_folder).count() as u64;
+        if self.memory.is_some() && folders == 0 {
+            return Err(Error::bad_input(
+                "--memory applies only to a model's folder, not to a compact file or a job",
+            ));
+        }
+        let memory = match self.memory {
+            None if folders <= 1 => None,
+            memory => Some(ByteSize(memory.unwrap_or_else(default_memory).0 / folders)),
+        };
         let threads = rayon::ThreadPoolBuilder::new().num_threads(self.threads.unwrap_or(0));
         threads.build().map_err(Error::no_room)?.install(|| {
             let models = names.iter().map(|name| open(name, memory, global));
             let models = models.collect::<Result<Vec<_>>>()?;
-            work(std::array::from_fn(|i| &*models[i]))
+            work(std::array::from_fn(|i| &*models[i] as &dyn Scorer))
         })
     }
 }
 
-fn open(name: &str, memory: Option<ByteSize>, global: &Global) -> Result<Box<dyn Scorer>> {
-    let Some(job) = global.job_named(Path::new(name)) else {
-        return Ok(Box::new(LocalModel::open(Path::new(name), memory)?));
+/// Opens a folder, a compact file or a job's model. `memory` applies only to a folder.
+pub fn open(
+    name: &str,
+    memory: Option<ByteSize>,
+    global: &Global,
+) -> Result<Box<dyn Scorer + Send + Sync>> {
+    let path = Path::new(name);
+    let Some(job) = global.job_named(path) else {
+        return Ok(match path.is_file() {
+            true => Box::new(CompactModel::map(path)?),
+            false => Box::new(LocalModel::open(path, memory)?),
+        });
     };
     let model = global.connect()?.open_model(job)?;
     if job.epoch.is_none() && !global.json {

@@ -77,6 +77,49 @@ fn answers() {
 }
 
 #[test]
+fn explanations_and_compact_files() {
+    let folder = shop();
+    let lines = [
+        "predict old test.svm --top 2 --explain",
+        "predict old bare.svm --top 1 --explain --json",
+        "evaluate old test.svm --per-class",
+        "compact old --out small --prune 1",
+        "compact old --out test.svm",
+        "predict test.svm test.svm",
+        "compare old old --format tsv",
+    ];
+    assert_transcript("explanations", &folder, &lines);
+    assert!(rotamax(&folder, "compact old --out small").output().unwrap().status.success());
+    let lines = [
+        "predict small test.svm --top 1",
+        "compare old small",
+        "compare small small",
+        "predict small test.svm --memory 1GiB",
+    ];
+    assert_transcript("compact", &folder, &lines);
+}
+
+#[test]
+fn each_line_from_a_pipe_is_answered_before_the_next_is_sent() {
+    let folder = shop();
+    for (options, header_lines) in [("", 0), ("--json", 1)] {
+        let mut command = rotamax(&folder, &format!("predict old - --top 1 {options}"));
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let (mut stdin, stdout) = (child.stdin.take().unwrap(), child.stdout.take().unwrap());
+        let (sender, answers) = std::sync::mpsc::channel();
+        let lines = BufReader::new(stdout).lines().skip(header_lines);
+        std::thread::spawn(move || lines.map(Result::unwrap).try_for_each(|it| sender.send(it)));
+        for (row, label) in [("2:1\n", "pot"), ("0:1\n", "cup"), ("1:1\n", "mug")] {
+            std::io::Write::write_all(&mut stdin, row.as_bytes()).unwrap();
+            let answer = answers.recv_timeout(std::time::Duration::from_secs(60)).unwrap();
+            assert!(answer.contains(label), "{answer}");
+        }
+        std::io::Write::write_all(&mut stdin, b"1:nan\n").unwrap();
+        assert_eq!(child.wait().unwrap().code(), Some(2));
+    }
+}
+
+#[test]
 fn errors() {
     let folder = shop();
     fs::write(folder.path().join("broken.svm"), "cup 0:1\nmug 1:nan\n").unwrap();

@@ -4,7 +4,7 @@ use std::{ops::Deref, path::Path, sync::Arc, time::Duration};
 
 use rotamax_base::{Error, Result};
 use rotamax_data::Catalogue;
-use rotamax_model::{Partial, Provenance, Query, Scorer};
+use rotamax_model::{BlockWeights, Partial, Provenance, Query, Scorer};
 use rotamax_net::{ConnectionFile, TokioRuntime};
 use tokio::runtime::{Builder, Runtime};
 
@@ -104,6 +104,10 @@ impl Scorer for ClusterModel {
 
     fn squared_norm(&self) -> Result<f64> {
         self.cluster.run(self.model.squared_norm())
+    }
+
+    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()> {
+        self.cluster.run(self.model.each_block(visit))
     }
 }
 

@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc};
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::{ClassBlock, Layout, fingerprint};
 use rotamax_base::{Error, Result};
-use rotamax_model::{Manifest, ModelWriter};
+use rotamax_model::{BlockWeights, Manifest, ModelWriter};
 
 use crate::{Model, normalizers::read_normalizers};
 
@@ -42,6 +42,33 @@ impl Model {
         let losses: Vec<f64> = epochs.map(|epoch| epoch.loss).collect();
         let writer = Arc::into_inner(writer).expect("every block has been written");
         self.lease.client().runtime.blocking(move || writer.commit(&losses)).await
+    }
+
+    /// Shows `visit` the weights of each class block in turn, and fetches the next few meanwhile.
+    pub async fn each_block(
+        &self,
+        visit: &mut dyn FnMut(&BlockWeights) -> Result<()>,
+    ) -> Result<()> {
+        let view = self.lease.view();
+        let buffer_bytes = Layout::new(&view.config, view.shape).block_buffer_bytes;
+        let in_flight = (IN_FLIGHT_BYTES / buffer_bytes).clamp(1, MOST_IN_FLIGHT) as usize;
+        let (digests, features) = (&view.blocks, view.shape.features);
+        let fetch = |index: usize| async move {
+            let what = format!("class block {index}");
+            let packed =
+                self.lease.fetch(&what, buffer_bytes, |view| &view.blocks[index].0).await?;
+            let digest = digests[index].1;
+            let list = move || match ClassBlock::unpack(packed)? {
+                block if block.digest() == digest => Ok(BlockWeights::of(&block, features)),
+                _ => Err(Error::damaged(format!("{what} does not match its hash"))),
+            };
+            self.lease.client().runtime.blocking(list).await
+        };
+        let mut blocks = stream::iter(0..digests.len()).map(fetch).buffered(in_flight);
+        while let Some(block) = blocks.try_next().await? {
+            visit(&block)?;
+        }
+        Ok(())
     }
 
     async fn export_block(

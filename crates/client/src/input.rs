@@ -42,6 +42,12 @@ pub struct Input {
     content: Content,
 }
 
+impl std::fmt::Debug for Input {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.piece.fmt(f)
+    }
+}
+
 impl Input {
     pub fn from_bytes(name: &str, bytes: Vec<u8>) -> Self {
         let piece = Piece::whole(name, bytes.len() as u64);

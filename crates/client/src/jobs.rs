@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rotamax_base::{Error, Result};
-use rotamax_protocol::{Answer, ClusterView, JobId, JobState, JobView, Question};
+use rotamax_protocol::{Answer, ClusterView, JobId, JobState, JobView, Question, Validation};
 
 use crate::{Client, client::unexpected, hedge::is_passing};
 
@@ -16,24 +16,31 @@ const OUTAGE_NOTICE: Duration = Duration::from_secs(5);
 pub enum Until {
     /// The job is known to fit, or has ended.
     Admitted,
-    /// It is done, has failed or was cancelled.
+    /// It is done and validated, has failed or was cancelled.
     Ended,
 }
 
 impl Until {
     fn holds(self, job: &JobView) -> bool {
-        matches!(job.state, JobState::Done | JobState::Failed | JobState::Cancelled)
+        let has_ended =
+            matches!(job.state, JobState::Done | JobState::Failed | JobState::Cancelled);
+        (has_ended && job.validation != Some(Validation::Pending))
             || (self == Self::Admitted && job.admitted)
     }
 }
 
-/// An error if the job has failed or was cancelled.
+/// An error if the job has failed or was cancelled, or its held-out rows could not be scored.
 pub fn outcome(job: &JobView) -> Result<()> {
     let name = format!("job {}", job.job);
     match (&job.error, job.state) {
         (Some(error), JobState::Failed) => Err(error.clone().at(name)),
         (_, JobState::Cancelled) => Err(Error::cancelled(format!("{name} was cancelled"))),
-        _ => Ok(()),
+        _ => match &job.validation {
+            Some(Validation::Failed(error)) => {
+                Err(error.clone().at(format!("{name} is done, but could not be validated")))
+            }
+            _ => Ok(()),
+        },
     }
 }
 

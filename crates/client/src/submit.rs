@@ -39,6 +39,14 @@ pub enum Data {
 }
 
 impl Data {
+    /// What the client sends of it.
+    pub fn inputs(&self) -> &[Input] {
+        match self {
+            Self::Streamed(inputs) => inputs,
+            Self::InPlace(_) => &[],
+        }
+    }
+
     /// Turns a node's complaint about a line of a piece into one about a line of the file.
     pub fn locate(&self, error: Error) -> Error {
         locate_error(&self.pieces(), error)
@@ -74,6 +82,8 @@ pub struct NewJob {
     pub keep_epochs: bool,
     /// The model to start from. `config.parent`, if it is set, must be its fingerprint.
     pub parent: Option<ModelName>,
+    /// Held-out rows, which the cluster scores the finished model on. They are always streamed in.
+    pub validation: Vec<Input>,
 }
 
 impl NewJob {
@@ -89,6 +99,7 @@ impl NewJob {
             replicas: 2,
             keep_epochs: false,
             parent: None,
+            validation: Vec::new(),
         }
     }
 
@@ -113,6 +124,7 @@ impl NewJob {
             keep_epochs,
             parent,
             key: _,
+            validation: _,
         } = self.clone();
         Box::new(Submission {
             key,
@@ -127,6 +139,7 @@ impl NewJob {
             replicas,
             keep_epochs,
             parent: parent.map(|parent| parent.job),
+            validation: Vec::new(),
         })
     }
 }
@@ -193,26 +206,25 @@ impl Client {
         }
         let key = job.key.unwrap_or_else(|| self.runtime.random());
         match data {
-            Data::InPlace(source) => {
+            Data::InPlace(source) if job.validation.is_empty() => {
                 let question = job.question(key, self.runtime.random(), source.clone());
                 let Answer::Job(view) = self.ask(question).await? else { return unexpected() };
-                Ok(*view)
+                return Ok(*view);
             }
-            Data::Streamed(inputs) => {
-                self.check_inputs(&job, inputs).await?;
-                let upload = Upload { client: self, job: &job, key };
-                let submitted = tokio::select! {
-                    biased;
-                    submitted = upload.submit(inputs, sent) => submitted,
-                    never = upload.keep_pinned() => match never {},
-                };
-                if submitted.is_err() {
-                    // If this is not heard, the pin soon lapses by itself.
-                    let _ = self.ask_within(ABANDON_LIMIT, Question::Abandon(key)).await;
-                }
-                submitted
-            }
+            Data::InPlace(_) => {}
+            Data::Streamed(inputs) => self.check_inputs(&job, inputs).await?,
         }
+        let upload = Upload { client: self, job: &job, key };
+        let submitted = tokio::select! {
+            biased;
+            submitted = upload.submit(data, sent) => submitted,
+            never = upload.keep_pinned() => match never {},
+        };
+        if submitted.is_err() {
+            // If this is not heard, the pin soon lapses by itself.
+            let _ = self.ask_within(ABANDON_LIMIT, Question::Abandon(key)).await;
+        }
+        submitted
     }
 }
 
@@ -223,12 +235,19 @@ struct Upload<'a> {
 }
 
 impl Upload<'_> {
-    async fn submit(&self, inputs: &[Input], sent: &(dyn Fn(u64) + Sync)) -> Result<JobView> {
-        let objects = self.store_all(inputs.to_vec(), sent).await;
+    async fn submit(&self, data: &Data, sent: &(dyn Fn(u64) + Sync)) -> Result<JobView> {
+        let inputs = &[data.inputs(), &self.job.validation].concat();
+        let objects = self.store_all(inputs.clone(), sent).await;
         let objects = objects.map_err(|error| self.explain(error, inputs))?;
-        let pieces = inputs.iter().map(|input| input.piece.clone()).zip(objects.iter().copied());
-        let nonce = self.client.runtime.random();
-        let question = self.job.question(self.key, nonce, Source::Uploaded(pieces.collect()));
+        let mut pieces =
+            inputs.iter().map(|input| input.piece.clone()).zip(objects.iter().copied());
+        let source = match data {
+            Data::Streamed(own) => Source::Uploaded(pieces.by_ref().take(own.len()).collect()),
+            Data::InPlace(source) => source.clone(),
+        };
+        let mut submission = self.job.submission(self.key, self.client.runtime.random(), source);
+        submission.validation = pieces.collect();
+        let question = Question::Submit(submission);
         for round in 0..MOST_ROUNDS {
             let missing = match self.client.ask(question.clone()).await? {
                 Answer::Job(view) => return Ok(*view),

@@ -54,7 +54,9 @@ impl<'a> Parser<'a> {
         options: &ReadOptions,
     ) -> Result<Self> {
         Ok(Self::new(match upload {
-            Some(upload) => PieceReader::from_stored(piece, upload, options, allowance)?,
+            Some(upload) => {
+                PieceReader::from_stored(piece, upload, options, Purpose::Training, allowance)?
+            }
             None => PieceReader::open(piece, options, Purpose::Training, Some(allowance))?,
         }))
     }

@@ -61,6 +61,11 @@ pub fn name_of(path: &Path) -> Result<String> {
     name.ok_or_else(|| Error::bad_input("the name is not UTF-8").at(path.display()))
 }
 
+/// Whether the part's bytes arrive as someone writes them.
+pub fn is_pipe(name: &str) -> bool {
+    name == STDIN || fs::metadata(name).is_ok_and(|metadata| !metadata.is_file())
+}
+
 /// The part's bytes from `start` to its end.
 pub fn open(name: &str, start: u64) -> Result<Stream<'static>> {
     if name == STDIN {

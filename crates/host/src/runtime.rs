@@ -10,6 +10,12 @@ pub trait Runtime: Send + Sync + 'static {
     /// Monotonic, from an arbitrary origin. Nothing compares the clocks of two nodes.
     fn now(&self) -> Duration;
 
+    /// The time since 1970 by this machine's clock. It is only for showing to people, and decides
+    /// nothing. A simulated machine has no calendar, so by default it is [`Self::now`].
+    fn unix_time(&self) -> Duration {
+        self.now()
+    }
+
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
 
     fn spawn_boxed(&self, task: BoxFuture<'static, ()>);

@@ -1,16 +1,19 @@
 //! How good a model's answers are. Every row counts once, whatever its weight.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{cmp::Reverse, collections::BTreeMap, path::Path};
 
 use rotamax_algorithm::{Config, Schedule};
 use rotamax_base::{Error, Result};
-use rotamax_data::Format;
+use rotamax_data::{Catalogue, Format};
 use serde::{Deserialize, Serialize};
 
 use crate::{Answer, Answers, Batches, Scorer};
 
 /// How many classes an answer must rank to be evaluated.
 pub const EVALUATED_TOP: u32 = 5;
+
+/// How many of a label's wrong answers are reported.
+const CONFUSIONS_KEPT: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Metrics {
@@ -26,17 +29,99 @@ pub struct Metrics {
     pub objective: f64,
 }
 
+/// How a model does on the rows of one label.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct ClassMetrics {
+    /// The label, which the model may lack.
+    pub label: String,
+    /// How many rows have the label.
+    pub rows: u64,
+    /// How many rows, whatever their label, the model gave this one.
+    pub predicted: u64,
+    /// The share of the label's rows that were given it.
+    pub recall: f64,
+    /// The share of the rows that were given the label that have it. `None` if no row was.
+    pub precision: Option<f64>,
+    /// The wrong labels that its rows were given most often, the commonest first.
+    pub confused_with: Vec<Confusion>,
+}
+
+/// A wrong answer, and how often one label's rows got it.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Confusion {
+    /// The label that the model gave.
+    pub label: String,
+    /// How many rows it gave that label.
+    pub rows: u64,
+}
+
+/// Measures a model on labelled rows.
 pub fn evaluate(model: &dyn Scorer, data: &[impl AsRef<Path>], format: Format) -> Result<Metrics> {
+    measure(model, data, format, |_| ())
+}
+
+/// [`evaluate`], and the figures of each label in the data. Those with most mistakes come first.
+pub fn evaluate_per_class(
+    model: &dyn Scorer,
+    data: &[impl AsRef<Path>],
+    format: Format,
+) -> Result<(Metrics, Vec<ClassMetrics>)> {
+    let labels = model.catalogue().labels();
+    let mut predicted = vec![0; labels.len()];
+    let mut answers_by_label = BTreeMap::<String, BTreeMap<u32, u64>>::new();
+    let metrics = measure(model, data, format, |answer| {
+        let class = answer.partial.best()[0].class;
+        predicted[class as usize] += 1;
+        *answers_by_label.entry(answer.label.clone()).or_default().entry(class).or_default() += 1;
+    })?;
+    let describe = |(label, mut answers): (String, BTreeMap<u32, u64>)| {
+        let (rows, class) = (answers.values().sum::<u64>(), model.catalogue().class_of(&label));
+        let right = class.and_then(|class| answers.remove(&class)).unwrap_or(0);
+        let predicted = class.map_or(0, |class| predicted[class as usize]);
+        let mut wrong = Vec::from_iter(answers);
+        wrong.sort_by_key(|&(_, rows)| Reverse(rows));
+        let wrong = wrong.into_iter().take(CONFUSIONS_KEPT);
+        let confusion = |(class, rows)| Confusion { label: labels[class as usize].clone(), rows };
+        let metrics = ClassMetrics {
+            label,
+            rows,
+            predicted,
+            recall: right as f64 / rows as f64,
+            precision: (predicted > 0).then(|| right as f64 / predicted as f64),
+            confused_with: wrong.map(confusion).collect(),
+        };
+        (rows - right, metrics)
+    };
+    let mut classes: Vec<_> = answers_by_label.into_iter().map(describe).collect();
+    classes.sort_by_key(|&(mistakes, _)| Reverse(mistakes));
+    Ok((metrics, classes.into_iter().map(|(_, class)| class).collect()))
+}
+
+fn measure(
+    model: &dyn Scorer,
+    data: &[impl AsRef<Path>],
+    format: Format,
+    mut observe: impl FnMut(&Answer),
+) -> Result<Metrics> {
     let batches = Batches::open(data, format, model.catalogue())?.labelled();
     let mut answers = Answers::new(model, batches, EVALUATED_TOP);
     let mut evaluation = Evaluation::default();
     while let Some(answer) = answers.next_answer()? {
+        observe(&answer);
         evaluation.add(answer);
     }
+    evaluation.finish(penalty(
+        &model.provenance().config,
+        model.catalogue(),
+        model.squared_norm()?,
+    )?)
+}
+
+/// `λ·‖W‖²/2`, for a model of this configuration and catalogue whose `‖W‖²` is `squared_norm`.
+pub fn penalty(config: &Config, catalogue: &Catalogue, squared_norm: f64) -> Result<f64> {
     // The penalty is the same in every recipe, so a model from another one can be evaluated.
-    let config = Config { recipe: rotamax_algorithm::RECIPE, ..model.provenance().config.clone() };
-    let strength = Schedule::new(&config, model.catalogue().stats())?.penalty();
-    evaluation.finish(strength * model.squared_norm()? / 2.0)
+    let config = Config { recipe: rotamax_algorithm::RECIPE, ..config.clone() };
+    Ok(Schedule::new(&config, catalogue.stats())?.penalty() * squared_norm / 2.0)
 }
 
 /// Takes answers in the order of their rows, which fixes the bits of the sums.

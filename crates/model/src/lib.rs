@@ -3,22 +3,31 @@
 //! It knows nothing about how a model was trained, or about clusters: a cluster's model is just
 //! another [`Scorer`].
 
+mod block_weights;
+mod compact;
 pub mod compare;
 mod evaluate;
+mod explain;
 mod folder;
 mod inherit;
 mod local;
 mod scorer;
 mod scoring;
 
-pub use evaluate::{EVALUATED_TOP, Evaluation, Metrics, evaluate};
+pub use block_weights::{BlockWeights, Weight};
+pub use compact::{CompactModel, Compaction, DEFAULT_PRUNE, compact};
+pub use evaluate::{
+    ClassMetrics, Confusion, EVALUATED_TOP, Evaluation, Metrics, evaluate, evaluate_per_class,
+    penalty,
+};
+pub use explain::{Contribution, explain};
 pub use folder::{
     BlockEntry, Folder, Manifest, ModelWriter, NormalizerReader, NormalizerWriter, Provenance,
     Shard,
 };
 pub use inherit::Inheritance;
 pub use local::{LocalModel, default_memory};
-pub use scorer::{Answer, Answers, Batch, Batches, Scorer, row_bytes};
+pub use scorer::{Answer, Answers, Batch, Batches, Scorer, row_bytes, score_all_classes};
 pub use scoring::{
     Partial, Query, ReadAt, Scored, Selection, Weights, fill_scores, packed_squared_norm, score,
     squared_norm,

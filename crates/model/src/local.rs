@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_data::Catalogue;
 
-use crate::{Folder, Partial, Provenance, Query, Scorer, Shard, fill_scores, score};
+use crate::{BlockWeights, Folder, Partial, Provenance, Query, Scorer, Shard, fill_scores, score};
 
 /// For the program itself, its threads and its readers.
 const OVERHEAD_BYTES: u64 = 24 << 20;
@@ -107,6 +107,11 @@ impl Scorer for LocalModel {
 
     fn squared_norm(&self) -> Result<f64> {
         Ok(self.folder.manifest().class_blocks.iter().map(|block| block.squared_norm).sum())
+    }
+
+    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()> {
+        let mut blocks = 0..self.folder.manifest().class_blocks.len() as u32;
+        blocks.try_for_each(|block| visit(&BlockWeights::of_shard(&self.folder.shard(block)?)))
     }
 
     fn batch_bytes(&self) -> usize {

@@ -5,9 +5,9 @@ use std::path::Path;
 use rotamax_base::{Error, Result};
 use rotamax_data::{Catalogue, Format, RowReader};
 
-use crate::{Partial, Provenance, Query, Scored};
+use crate::{BlockWeights, Compaction, Partial, Provenance, Query, Scored};
 
-/// One epoch of one model: a folder on this machine, or a job on a cluster.
+/// One epoch of one model: a folder or a compact file on this machine, or a job on a cluster.
 pub trait Scorer {
     fn provenance(&self) -> &Provenance;
     fn catalogue(&self) -> &Catalogue;
@@ -15,10 +15,26 @@ pub trait Scorer {
     fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>>;
     /// `‖W‖²`: the sum of the class blocks' [`squared_norm`](crate::squared_norm), in their order.
     fn squared_norm(&self) -> Result<f64>;
+    /// Shows `visit` the weights of each class block in turn, with only a few blocks in memory.
+    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()>;
+    /// What was done to the model, if it is a compact file.
+    fn compaction(&self) -> Option<Compaction> {
+        None
+    }
     /// How much memory the queries and answers of one call to `score` should take.
     fn batch_bytes(&self) -> usize {
         8 << 20
     }
+}
+
+/// [`Scorer::score`], with a check that every query has an answer which covers every class.
+pub fn score_all_classes(model: &dyn Scorer, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
+    let (partials, classes) = (model.score(queries, top)?, model.catalogue().shape().classes);
+    let is_whole = |partial: &Partial| partial.classes_seen() == classes;
+    if partials.len() != queries.len() || !partials.iter().all(is_whole) {
+        return Err(Error::damaged("an answer does not cover each class exactly once"));
+    }
+    Ok(partials)
 }
 
 /// Some rows of a file.
@@ -41,10 +57,12 @@ impl<'a> Batches<'a> {
         format: Format,
         catalogue: &'a Catalogue,
     ) -> Result<Self> {
-        Ok(Self {
-            reader: RowReader::open(paths, catalogue)?.with_format(format),
-            needs_labels: false,
-        })
+        Ok(Self::new(RowReader::open(paths, catalogue)?.with_format(format)))
+    }
+
+    /// Takes its rows from a reader that is open already.
+    pub fn new(reader: RowReader<'a>) -> Self {
+        Self { reader, needs_labels: false }
     }
 
     /// Reads rows whose feature indices are those of another model.
@@ -129,12 +147,7 @@ impl<'a> Answers<'a> {
         let Some(batch) = self.batches.next_batch(self.model.batch_bytes(), self.top)? else {
             return Ok(None);
         };
-        let partials = self.model.score(&batch.queries, self.top)?;
-        let classes = self.model.catalogue().shape().classes;
-        let is_whole = |partial: &Partial| partial.classes_seen() == classes;
-        if partials.len() != batch.queries.len() || !partials.iter().all(is_whole) {
-            return Err(Error::damaged("an answer does not cover each class exactly once"));
-        }
+        let partials = score_all_classes(self.model, &batch.queries, self.top)?;
         self.ready = Box::new(batch.answered(partials));
         Ok(self.ready.next())
     }

@@ -28,6 +28,10 @@ impl Runtime for TokioRuntime {
         self.origin.elapsed()
     }
 
+    fn unix_time(&self) -> Duration {
+        std::time::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         let _entered = self.handle.enter();
         tokio::time::sleep(duration).boxed()

@@ -3,14 +3,17 @@
 //! Every answer is held back until a transaction has confirmed that its leader still led after the
 //! answer was made, so no client ever sees a counter go back.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use rotamax_algorithm::{Config, Shape};
 use rotamax_base::{Digest, Error};
 use rotamax_data::{Bounds, LeastSize, Piece, ReadOptions};
 use serde::{Deserialize, Serialize};
 
-use crate::{Destination, JobId, Located, Meters, NodeName, NodeSpec, Object, Span, Term, Ticket};
+use crate::{
+    Destination, JobId, Located, Meters, NodeName, NodeSpec, Object, OptionValue, Span, Term,
+    Ticket, Validation,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
@@ -89,6 +92,9 @@ pub struct Submission {
     pub keep_epochs: bool,
     /// For a warm start, the job that has the model whose fingerprint is `config.parent`.
     pub parent: Option<JobId>,
+    /// Held-out rows to score the finished model on, uploaded as those of [`Source::Uploaded`] are.
+    #[serde(default)]
+    pub validation: Vec<(Piece, Object)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -125,6 +131,16 @@ pub struct JobView {
     /// The data has been sized, and the job fits.
     pub admitted: bool,
     pub waiting_for: Option<String>,
+    /// Seconds since 1970, by the leader's clock.
+    pub submitted_at: Option<u64>,
+    /// When it was done, failed or was cancelled.
+    pub ended_at: Option<u64>,
+    /// See [`Submission::chosen_options`].
+    pub options: BTreeMap<String, OptionValue>,
+    /// See [`Submission::source_names`].
+    pub sources: Vec<String>,
+    /// Present if it was submitted with held-out rows, unless it failed or was cancelled.
+    pub validation: Option<Validation>,
     /// Why it failed. A refusal has the kind `NoRoom`.
     pub error: Option<Error>,
     /// What looks like a mistake in its data.

@@ -2,6 +2,7 @@
 //! here touches a socket, a disk, a clock or a thread.
 
 mod api;
+mod description;
 pub mod leader;
 pub mod limits;
 mod names;
@@ -16,6 +17,7 @@ mod task;
 pub mod versions;
 
 pub use api::*;
+pub use description::*;
 pub use names::*;
 pub use position::*;
 pub use request::*;

@@ -96,6 +96,10 @@ impl Submission {
         self.options.validate()?;
         self.bounds.validate()?;
         self.bounds.rows.map_or(Ok(()), |rows| within("--rows", rows, 0..=MAX_NONZEROS))?;
+        self.pieces().try_for_each(|(piece, object)| {
+            piece.range.map_or(Ok(()), |(start, end)| check_byte_range(start, end))?;
+            check_size(piece.bytes.max(object.bytes))
+        })?;
         self.source.check()
     }
 
@@ -108,15 +112,11 @@ impl Submission {
 impl Source {
     fn check(&self) -> Result<()> {
         match self {
-            Self::Uploaded(pieces) => pieces.iter().try_for_each(|(piece, object)| {
-                piece.range.map_or(Ok(()), |(start, end)| check_byte_range(start, end))?;
-                check_size(piece.bytes.max(object.bytes))
-            }),
             Self::Shared(paths) | Self::Local { paths, .. } if paths.is_empty() => {
                 Err(Error::bad_input("the submission names no data"))
             }
             Self::Local { parts, .. } => within("--local-parts", *parts, 1..=MAX_LOCAL_PARTS),
-            Self::Shared(_) | Self::SameAs(_) => Ok(()),
+            Self::Uploaded(_) | Self::Shared(_) | Self::SameAs(_) => Ok(()),
         }
     }
 }
@@ -213,6 +213,7 @@ mod tests {
             replicas: 2,
             keep_epochs: false,
             parent: None,
+            validation: Vec::new(),
         }
     }
 

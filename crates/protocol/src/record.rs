@@ -76,6 +76,15 @@ pub struct Progress {
     /// What looks like a mistake in the data. It is saved when the job is admitted.
     #[serde(default)]
     pub warnings: Vec<String>,
+    /// Seconds since 1970, by the leader's clock.
+    #[serde(default)]
+    pub submitted_at: Option<u64>,
+    /// When it was done, failed or was cancelled.
+    #[serde(default)]
+    pub ended_at: Option<u64>,
+    /// Set once the submission's held-out rows have been scored, or cannot be.
+    #[serde(default)]
+    pub validation: Option<crate::Validation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -76,6 +76,22 @@ pub enum IngestStep {
         to: Vec<Destination>,
     },
     Inherit(Box<Inherit>),
+    Validate(Box<Validate>),
+}
+
+/// Score a model on held-out rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Validate {
+    /// The job's, for the model's penalty.
+    pub config: Config,
+    /// How the pieces are to be read.
+    pub format: rotamax_data::Format,
+    /// The model's catalogue.
+    pub catalogue: Located,
+    /// The model's class blocks, in order.
+    pub blocks: Vec<Located>,
+    /// The uploaded rows, in order.
+    pub pieces: Vec<(Piece, Located)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -201,6 +217,7 @@ pub enum Outcome {
     /// Each example block, with its number of rows.
     Assembled(Vec<(Object, u64)>),
     Inherited(Vec<SavedBlock>),
+    Validated(rotamax_model::Metrics),
     Lapped(SavedBlock),
     Sealed {
         mass: Object,

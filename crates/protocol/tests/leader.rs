@@ -35,6 +35,7 @@ fn submission(epochs: u32) -> Submission {
         replicas: 2,
         keep_epochs: false,
         parent: None,
+        validation: Vec::new(),
     }
 }
 

@@ -46,6 +46,7 @@ struct Submission {
     rings: Option<u32>,
     replicas: u8,
     keep_epochs: bool,
+    validation: Vec<PathBuf>,
 }
 
 #[pymethods]
@@ -67,13 +68,16 @@ impl Cluster {
         let source = data.source()?;
         Task::run(py, 1, on_progress.as_ref(), |task| {
             let (config, options) = parse_options(options)?;
-            let Submission { user, name, shared, parent, rings, replicas, keep_epochs } =
+            let Submission { user, name, shared, parent, rings, replicas, keep_epochs, validation } =
                 from_json(submission)?;
             let parent = parent.map(|job| ModelName { job, epoch: None });
             let job = NewJob::new(&user, config);
             let mut job = NewJob { name, options, rings, replicas, keep_epochs, parent, ..job };
             let cluster = self.0.get()?;
             cluster.run(cluster.inherit_options(&mut job))?;
+            if !validation.is_empty() {
+                job.validation = Input::list(&validation, &job.options)?;
+            }
             let (data, _parts) = prepare(source, shared, &job.options)?;
             let job = self.send(task, &job, &data)?;
             let admitted = self.follow(task, job, Until::Admitted);

@@ -1,4 +1,4 @@
-//! A trained model, in a folder or on a cluster.
+//! A trained model, in a folder, in a compact file or on a cluster.
 
 use std::path::PathBuf;
 
@@ -9,8 +9,10 @@ use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::ClusterModel;
 use rotamax_data::{Catalogue, CsrRows, Format, RawRow};
 use rotamax_model::{
-    LocalModel, Partial, Provenance, Query, Scorer, Weights, compare::compare, evaluate, row_bytes,
+    BlockWeights, CompactModel, Compaction, DEFAULT_PRUNE, LocalModel, Partial, Provenance, Query,
+    Scorer, Weights, compact, compare::compare, evaluate, evaluate_per_class, explain, row_bytes,
 };
+use serde_json::json;
 
 use crate::{
     data::Matrix,
@@ -22,9 +24,9 @@ use crate::{
 
 /// A thread is worth starting for about this many scores.
 const SCORES_PER_THREAD: usize = 200_000;
-
 pub enum Home {
     Folder(Box<LocalModel>),
+    Compact(Box<CompactModel>),
     Cluster(Box<ProcessLocal<ClusterModel>>),
 }
 
@@ -49,9 +51,17 @@ type Array<'py, T> = Bound<'py, PyArray1<T>>;
 #[pymethods]
 impl Model {
     #[new]
-    fn new(py: Python, folder: PathBuf, memory: Option<String>) -> PyResult<Self> {
-        let model = py.detach(|| LocalModel::open(&folder, parse_size(memory)?));
-        Ok(Self(Home::Folder(Box::new(model.map_err(exception)?))))
+    fn new(py: Python, path: PathBuf, memory: Option<String>) -> PyResult<Self> {
+        if !path.is_file() {
+            let model = py.detach(|| LocalModel::open(&path, parse_size(memory)?));
+            return Ok(Self(Home::Folder(Box::new(model.map_err(exception)?))));
+        }
+        if memory.is_some() {
+            let problem = "memory applies only to a model's folder, not to a compact file";
+            return Err(exception(Error::bad_input(problem)));
+        }
+        let model = Task::run(py, 0, None, |_| CompactModel::map(&path))?;
+        Ok(Self(Home::Compact(Box::new(model))))
     }
 
     #[pyo3(name = "provenance")]
@@ -160,6 +170,25 @@ impl Model {
         Task::run(py, 0, None, |_| Ok(to_json(&evaluate(self, &data, Format::Auto)?)))
     }
 
+    fn evaluate_per_class(&self, py: Python, data: Vec<PathBuf>) -> PyResult<String> {
+        Task::run(py, 0, None, |_| Ok(to_json(&evaluate_per_class(self, &data, Format::Auto)?.1)))
+    }
+
+    /// For each row, as JSON: its best class, and the `most` features that counted most for it.
+    fn explain(&self, py: Python, rows: Rows, most: usize) -> PyResult<String> {
+        let (rows, mut all) = (rows.view()?, Vec::new());
+        Task::run(py, self.threads_for(rows, 0), None, |_| {
+            self.each_batch(rows, 1, |_, queries| {
+                let partials = self.score(queries, 1)?;
+                let best = Vec::from_iter(partials.iter().map(|partial| partial.best()[0].class));
+                let pairs = Vec::from_iter(queries.iter().zip(best.iter().copied()));
+                all.extend(best.into_iter().zip(explain(self, &pairs, most)?));
+                Ok(())
+            })
+        })?;
+        Ok(to_json(&all))
+    }
+
     /// The comparison as JSON, as text and as a web page.
     fn compare(
         &self,
@@ -177,8 +206,18 @@ impl Model {
     fn save(&self, py: Python, folder: PathBuf) -> PyResult<()> {
         Task::run(py, 0, None, |_| match &self.0 {
             Home::Folder(model) => model.folder().copy_to(&folder),
+            Home::Compact(model) => model.copy_to(&folder),
             Home::Cluster(model) => model.get()?.export(&folder),
         })
+    }
+
+    fn compact(&self, py: Python, file: PathBuf, prune: Option<f64>) -> PyResult<()> {
+        Task::run(py, 0, None, |_| compact(self, prune.unwrap_or(DEFAULT_PRUNE), &file).map(drop))
+    }
+
+    /// The model's shape, and its [`Compaction`] if it has one, as JSON.
+    fn details(&self) -> String {
+        to_json(&json!({ "shape": self.catalogue().shape(), "compaction": self.compaction() }))
     }
 }
 
@@ -187,6 +226,7 @@ impl Model {
     fn description(&self) -> &dyn Scorer {
         match &self.0 {
             Home::Folder(model) => &**model,
+            Home::Compact(model) => &**model,
             Home::Cluster(model) => model.fields(),
         }
     }
@@ -194,6 +234,7 @@ impl Model {
     fn scorer(&self) -> Result<&dyn Scorer> {
         match &self.0 {
             Home::Folder(model) => Ok(&**model),
+            Home::Compact(model) => Ok(&**model),
             Home::Cluster(model) => Ok(model.get()?),
         }
     }
@@ -201,6 +242,7 @@ impl Model {
     fn local(&self) -> Result<&LocalModel> {
         match &self.0 {
             Home::Folder(model) => Ok(model),
+            Home::Compact(_) => Err(Error::bad_input("the model is compact; use its folder")),
             Home::Cluster(_) => Err(Error::bad_input("the model is on a cluster; export it first")),
         }
     }
@@ -249,6 +291,14 @@ impl Scorer for Model {
 
     fn squared_norm(&self) -> Result<f64> {
         self.scorer()?.squared_norm()
+    }
+
+    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()> {
+        self.scorer()?.each_block(&mut |block| carry_on().and_then(|()| visit(block)))
+    }
+
+    fn compaction(&self) -> Option<Compaction> {
+        self.description().compaction()
     }
 
     fn batch_bytes(&self) -> usize {

@@ -61,6 +61,9 @@ impl Node {
             IngestStep::Inherit(step) => {
                 self.inherit(ticket, &step, work.lease).await.map(Outcome::Inherited)
             }
+            IngestStep::Validate(step) => {
+                self.validate(&step, work.lease).await.map(Outcome::Validated)
+            }
             IngestStep::Combine { summaries, to } => work.combine(&summaries, &to).await,
             IngestStep::Catalogue { summary, options, bounds, to } => {
                 work.catalogue(&summary, options, bounds, &to).await

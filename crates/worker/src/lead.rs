@@ -181,11 +181,12 @@ impl Node {
                 "its disk belongs to another cluster than etcd's records",
             ));
         }
-        let leader = records
+        let mut leader = records
             .state()
             .and_then(|state| Leader::new(name, term, state, self.timeouts, now, cluster))
             .map_err(|error| Error::bad_input(error).at("cannot read etcd's records"))
             .inspect_err(|_| self.abstain())?;
+        leader.set_unix_time(self.runtime.unix_time());
         tracing::info!("leading in term {term}");
         let (letters, inbox) = mpsc::channel(MAX_EVENTS);
         let desk = Desk {

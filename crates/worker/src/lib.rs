@@ -24,6 +24,7 @@ mod store;
 mod tasks;
 mod transfer;
 mod trial;
+mod validate;
 mod watchdog;
 
 pub use election::{HISTORY_KEY, LEADER_KEY, STATE_PREFIX};

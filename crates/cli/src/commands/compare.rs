@@ -6,6 +6,7 @@ use std::{
 };
 
 use rotamax_base::{Error, Result};
+use rotamax_data::Format;
 use rotamax_model::compare::{Comparison, compare};
 
 use crate::{Global, models::ScoreArgs};
@@ -16,7 +17,7 @@ use crate::{Global, models::ScoreArgs};
 /// metrics with confidence intervals, and the classes that gained and lost most.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A model's folder or, with a cluster, JOB or JOB@EPOCH
+    /// A model's folder, a compact file or, with a cluster, JOB or JOB@EPOCH
     old: String,
     /// Another
     new: String,
@@ -30,6 +31,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
+    if args.data.is_empty() && args.scoring.format != Format::Auto {
+        return Err(Error::bad_input("--format applies to test rows, and none were given"));
+    }
     let comparison = args.scoring.with_models([&args.old, &args.new], global, |[old, new]| {
         compare((&args.old, old), (&args.new, new), &args.data, args.scoring.format)
     })?;

@@ -3,6 +3,7 @@
 mod audit;
 mod cancel;
 mod cluster;
+mod compact;
 mod compare;
 mod completions;
 mod credentials;
@@ -14,6 +15,7 @@ mod jobs;
 mod node;
 mod plan;
 mod predict;
+mod serve;
 mod status;
 mod submit;
 mod synth;
@@ -33,6 +35,8 @@ pub enum Command {
     Predict(predict::Args),
     Evaluate(evaluate::Args),
     Compare(compare::Args),
+    Compact(compact::Args),
+    Serve(serve::Args),
     Audit(audit::Args),
     Plan(plan::Args),
     Submit(submit::Args),
@@ -57,6 +61,8 @@ impl Command {
             Self::Predict(args) => predict::run(args, global),
             Self::Evaluate(args) => evaluate::run(args, global),
             Self::Compare(args) => compare::run(args, global),
+            Self::Compact(args) => compact::run(args, global),
+            Self::Serve(args) => serve::run(args, global),
             Self::Audit(args) => audit::run(args, global),
             Self::Plan(args) => plan::run(args, global),
             Self::Submit(args) => submit::run(args, global),

@@ -37,6 +37,10 @@ pub struct Args {
     /// Start from this job's weights, matched by label and feature. It adds one epoch, which only scores
     #[arg(long, visible_alias = "parent", value_name = "JOB[@EPOCH]")]
     warm_start: Option<ModelName>,
+    /// Held-out rows, which are streamed in. The cluster scores the finished model on them, and
+    /// `jobs` shows the result
+    #[arg(long, value_name = "DATA")]
+    validation: Vec<PathBuf>,
     /// Shown by `jobs`
     #[arg(long)]
     name: Option<String>,
@@ -88,6 +92,9 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     };
     if args.data_of.is_none() {
         cluster.run(cluster.inherit_options(&mut job))?;
+    }
+    if !args.validation.is_empty() {
+        job.validation = Input::list(&args.validation, &job.options)?;
     }
     let data = match source {
         Some(source) => Data::InPlace(source),

@@ -83,3 +83,34 @@ fn users_take_turns_and_the_queue_survives_a_restart() {
     let waited: Value = serde_json::from_slice(&waiter.wait_with_output().unwrap().stdout).unwrap();
     assert_eq!(waited["fingerprint"], cluster.reference("data/train --epochs 3", "reference"));
 }
+
+#[test]
+fn a_sweep_is_validated_with_no_client_there_and_survives_a_restart() {
+    let cluster = Cluster::start(TINY, 3, "--memory 96MiB");
+    // Several pieces, and more rows than a node scores at once.
+    cluster.text("synth --rows 30000 --features 500 --classes 20 --out more");
+    let first = cluster.submit("data/train --epochs 2 -C 0.5 --validation more/train");
+    cluster.committed(first, 1);
+    let second = cluster.submit(&format!("--data-of {first} --epochs 40 --validation more/train"));
+    cluster.text("cluster down");
+    cluster.up(3);
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    for job in [first, second] {
+        let view = cluster.json(&format!("wait {job}"));
+        let expected = cluster.json(&format!("evaluate {job} more/train"));
+        let found = view["validation"]["done"].as_object().unwrap();
+        assert!(found.iter().all(|(key, value)| expected[key] == *value), "{found:?} {expected}");
+        let [submitted, ended] = ["submitted_at", "ended_at"].map(|it| view[it].as_u64().unwrap());
+        assert!((now - 600..=now).contains(&submitted) && submitted <= ended, "{view}");
+    }
+    let jobs = cluster.json("jobs");
+    assert_eq!(jobs["jobs"][0]["options"], serde_json::json!({ "C": 0.5, "epochs": 2 }));
+    assert_eq!(jobs["jobs"][1]["sources"][0], format!("the data of job {first}"));
+    let table = cluster.text("jobs");
+    assert!(table.contains("top-1") && table.contains("C=0.5 epochs=2"), "{table}");
+
+    std::fs::write(cluster.path("broken.svm"), "1 1:1\n2 2:oops\n").unwrap();
+    let error = cluster.error(2, "submit data/train --epochs 1 --validation broken.svm --wait");
+    assert!(error.contains("could not be validated: broken.svm:2"), "{error}");
+    cluster.text(&format!("evaluate {} data/test.svm", second + 1));
+}

@@ -9,15 +9,19 @@ pub(crate) mod sniff;
 pub(crate) mod table;
 pub(crate) mod text;
 
-use std::{io, path::Path, sync::Arc};
+use std::{io, ops::Deref, path::Path, sync::Arc};
 
 use rotamax_base::{Error, Result};
 
 pub(crate) use self::number::any_value;
 use crate::{
     Allowance, Catalogue, EncodedRow, Format, Piece, RawRow, ReadOptions, Renumbering, StoredBytes,
-    allowance::InOrder, cut_pieces, features::Cell, list_parts, locate_error, names::Names,
-    store::Stream,
+    allowance::InOrder,
+    cut_pieces,
+    features::Cell,
+    list_parts, locate_error,
+    names::Names,
+    store::{self, Stream},
 };
 
 const LONGEST_LINE_BYTES: usize = 256 << 20;
@@ -106,10 +110,11 @@ impl<'a> PieceReader<'a> {
         piece: &Piece,
         stored: Arc<dyn StoredBytes>,
         options: &ReadOptions,
+        purpose: Purpose,
         allowance: Arc<dyn Allowance>,
     ) -> Result<Self> {
         let stream = || -> Stream { Box::new(InOrder { stored: stored.clone(), position: 0 }) };
-        let (purpose, allowance) = (Purpose::Training, Some(allowance));
+        let allowance = Some(allowance);
         let seen = match piece.range {
             Some(_) => Some(piece.format),
             None => sniff::plain_format(&piece.name, stream())?,
@@ -149,6 +154,9 @@ fn decoder<'a>(
 ) -> Result<Box<dyn Decoder + 'a>> {
     let (stream, seen) = match piece.range {
         Some(_) => (stream, piece.format),
+        None if purpose != Purpose::Training && store::is_pipe(&piece.name) => {
+            sniff::unwrap_pipe(&piece.name, stream).map_err(read_error)?
+        }
         None => sniff::unwrap(&piece.name, stream).map_err(read_error)?,
     };
     let format = match (options.format_of(&piece.name, seen), purpose) {
@@ -293,7 +301,7 @@ pub(crate) fn excerpt(bytes: &[u8]) -> String {
 
 /// Streams rows to a model: the paths in the order given, and each folder's files by name.
 pub struct RowReader<'a> {
-    catalogue: &'a Catalogue,
+    catalogue: Box<dyn Deref<Target = Catalogue> + Send + 'a>,
     options: ReadOptions,
     waiting: std::vec::IntoIter<Piece>,
     current: Option<PieceReader<'static>>,
@@ -309,10 +317,34 @@ impl<'a> RowReader<'a> {
         }
         let options = catalogue.options().clone();
         Ok(Self {
-            catalogue,
+            catalogue: Box::new(catalogue),
             options,
             waiting: pieces.into_iter(),
             current: None,
+            row: RawRow::default(),
+            renumbering: None,
+        })
+    }
+
+    /// Reads a piece that a client has uploaded, and never touches the piece's path. It refuses a
+    /// line of more than `longest_line` bytes.
+    pub fn of_upload(
+        piece: &Piece,
+        upload: Arc<dyn StoredBytes>,
+        format: Format,
+        catalogue: Arc<Catalogue>,
+        allowance: Arc<dyn Allowance>,
+        longest_line: usize,
+    ) -> Result<Self> {
+        let options = ReadOptions { format, ..catalogue.options().clone() };
+        let purpose = Purpose::Query { text: catalogue.is_text() };
+        let mut reader = PieceReader::from_stored(piece, upload, &options, purpose, allowance)?;
+        reader.set_longest_line(longest_line);
+        Ok(Self {
+            catalogue: Box::new(catalogue),
+            options,
+            waiting: Vec::new().into_iter(),
+            current: Some(reader),
             row: RawRow::default(),
             renumbering: None,
         })

@@ -52,6 +52,26 @@ pub fn unwrap<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream<'a>,
     Ok((Box::new(Cursor::new(head).chain(stream)), format))
 }
 
+/// As [`unwrap`], for a pipe whose writer may wait for an answer before it sends a second line.
+pub fn unwrap_pipe<'a>(name: &str, mut stream: Stream<'a>) -> io::Result<(Stream<'a>, Format)> {
+    let (mut head, mut filled) = (vec![0; HEAD_BYTES as usize], 0);
+    while filled < head.len() && !head[..filled].contains(&b'\n') {
+        match stream.read(&mut head[filled..]) {
+            Ok(0) => break,
+            Ok(count) => filled += count,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    head.truncate(filled);
+    let plain = compression(name, &head).is_none().then(|| format(name, &head));
+    let stream = Box::new(Cursor::new(head).chain(stream));
+    match plain {
+        Some(format) => Ok((stream, format)),
+        None => unwrap(name, stream),
+    }
+}
+
 /// The memory that decompressing these bytes takes. A zstd frame names its window, which
 /// `zstd --long` makes larger than a small node.
 pub fn decompressor_bytes(stored: impl Read) -> u64 {

@@ -34,6 +34,8 @@ pub enum Input {
     Recipe,
     /// One job, looked at after different numbers of epochs.
     Epoch,
+    /// One of the models is a compact file, or they are different compact files.
+    Compaction,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -53,6 +55,7 @@ impl Identity {
         let (before, after) = (old.1.catalogue(), new.1.catalogue());
         Self {
             identical: old.1.provenance().fingerprint == new.1.provenance().fingerprint
+                && old.1.compaction() == new.1.compaction()
                 && before.labels() == after.labels()
                 && before.feature_keys() == after.feature_keys()
                 && before.idf() == after.idf()
@@ -103,6 +106,7 @@ fn inputs(model: &dyn Scorer) -> Vec<(Input, String, Value)> {
         (Input::Configuration, "columns", Value::from_iter(model.catalogue().input_columns())),
         (Input::Configuration, "min_count", options.min_count.into()),
         (Input::Epoch, "epoch", (*epoch).into()),
+        (Input::Compaction, "compact, with prune", model.compaction().map(|it| it.prune).into()),
     ];
     let Ok(Value::Object(keys)) = serde_json::to_value(config) else {
         unreachable!("a configuration is a JSON object")

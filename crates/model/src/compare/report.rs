@@ -39,6 +39,7 @@ impl Input {
             Self::Seed => "seed",
             Self::Recipe => "recipe",
             Self::Epoch => "epoch",
+            Self::Compaction => "compaction",
         }
     }
 }

@@ -33,6 +33,23 @@ impl Partial {
         Self { top, best: Vec::new(), sum: ExpSum::EMPTY, true_score: None, classes_seen: 0 }
     }
 
+    /// The answer of a model that scored all its `classes` at once. `best` is in order, and
+    /// `sum_exp` is `Σ exp(score − largest)`.
+    pub(crate) fn whole(
+        top: u32,
+        best: Vec<Scored>,
+        (largest, sum_exp): (f32, f32),
+        true_score: Option<f32>,
+        classes: u32,
+    ) -> Self {
+        Self { top, best, sum: ExpSum::term(largest, sum_exp), true_score, classes_seen: classes }
+    }
+
+    /// The score of the query's true class, if it has one.
+    pub fn true_score(&self) -> Option<f32> {
+        self.true_score
+    }
+
     /// Takes in what other class blocks found. Neither order nor grouping changes the result.
     pub fn merge(&mut self, other: &Self) {
         other.best.iter().for_each(|&scored| self.offer(scored));

@@ -14,6 +14,8 @@ use crate::{NodeName, Order, Pin, StoredCopy, Task, Term, Timeouts, plan::task_b
 
 pub(super) struct Cluster {
     pub now: Duration,
+    /// The time since 1970 at which `now` was zero.
+    pub unix_time_at_zero: Duration,
     pub timeouts: Timeouts,
     /// False just after an election, while nodes that are up may not have been heard from yet.
     pub settled: bool,
@@ -43,6 +45,7 @@ impl Cluster {
     pub fn new(term: Term, timeouts: Timeouts, now: Duration) -> Self {
         Self {
             now,
+            unix_time_at_zero: Duration::ZERO,
             timeouts,
             settled: false,
             members: BTreeMap::new(),
@@ -66,6 +69,11 @@ impl Cluster {
 
     pub fn is_up(&self, node: &NodeName) -> bool {
         self.members.get(node).is_some_and(|member| member.up)
+    }
+
+    /// Whole seconds since 1970. It is only for showing to people.
+    pub fn unix_seconds(&self) -> u64 {
+        (self.unix_time_at_zero + self.now).as_secs()
     }
 
     pub fn is_benched(&self, member: &Member) -> bool {

@@ -9,7 +9,7 @@ use super::{
     cluster::Cluster,
     health::Motion,
     history::History,
-    ingest::{Ingest, Inheriting},
+    ingest::{Ingest, Inheriting, Validating},
     training::Training,
     upkeep::{Want, Wanted},
 };
@@ -33,6 +33,8 @@ pub(super) struct Job {
     pub ingest: Option<Ingest>,
     /// While a warm start's first epoch is being run.
     inheriting: Option<Inheriting>,
+    /// While the finished model is being scored on the held-out rows.
+    validating: Option<Validating>,
     /// While there are laps to run: the next epoch's, or those that rebuild something lost.
     pub training: Option<Training>,
     pub waiting_for: Option<String>,
@@ -64,6 +66,7 @@ impl Job {
             },
             ingest: None,
             inheriting: None,
+            validating: None,
             training: None,
             waiting_for: None,
             giving_way_to: None,
@@ -147,7 +150,38 @@ impl Job {
             Source::Uploaded(pieces) if self.data.is_none() && self.is_active() => &pieces[..],
             _ => &[],
         };
-        pieces.iter().map(|(_, object)| object)
+        let held_out = self.submission.validation.iter().filter(|_| self.awaits_validation());
+        pieces.iter().chain(held_out).map(|(_, object)| object)
+    }
+
+    /// It has held-out rows that are still to be scored.
+    pub fn awaits_validation(&self) -> bool {
+        let Progress { validation, cancelled, failure, .. } = &self.progress;
+        !self.submission.validation.is_empty()
+            && validation.is_none()
+            && !cancelled
+            && failure.is_none()
+    }
+
+    /// Does what follows the last epoch: records the time, and scores the held-out rows.
+    pub fn finish(&mut self, cluster: &mut Cluster) {
+        if self.is_active() {
+            return;
+        }
+        if self.progress.ended_at.is_none() {
+            self.progress.ended_at = Some(cluster.unix_seconds());
+            self.save_progress(cluster);
+        }
+        let model = self.data.as_ref().zip(self.history.epochs.last());
+        let Some((data, model)) = model.filter(|_| self.awaits_validation()) else {
+            self.validating = None;
+            return;
+        };
+        let validating = self.validating.get_or_insert_with(|| Validating::new(cluster));
+        if let Some(result) = validating.advance(cluster, &self.submission, data, model) {
+            (self.progress.validation, self.validating) = (Some(result), None);
+            self.save_progress(cluster);
+        }
     }
 
     /// The shape of its data, once that is known.

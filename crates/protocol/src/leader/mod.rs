@@ -130,6 +130,11 @@ impl Leader {
         self.cluster.settled
     }
 
+    /// Tells a new leader the time since 1970, so that it can record when jobs start and end.
+    pub fn set_unix_time(&mut self, unix_time: Duration) {
+        self.cluster.unix_time_at_zero = unix_time.saturating_sub(self.cluster.now);
+    }
+
     pub fn attendance(&self) -> Attendance {
         let Cluster { circle, members, short_since, copies, .. } = &self.cluster;
         let (up, known) = (circle.len(), members.len());
@@ -197,6 +202,7 @@ impl Leader {
             self.refuse_sampled_jobs();
             self.review();
         }
+        self.for_each_job(Job::finish);
         self.share_nodes();
         self.for_each_job(|job, cluster| {
             if let Some(training) = &mut job.training {

@@ -147,22 +147,23 @@ impl Leader {
         let parent = submission.parent.zip(submission.config.parent);
         let parent =
             parent.map(|(id, fingerprint)| self.parent_model(id, fingerprint)).transpose()?;
-        if let Source::Uploaded(pieces) = &submission.source {
-            let unsaved = pieces
-                .iter()
-                .filter(|(_, object)| !self.cluster.is_saved(object, submission.replicas));
-            let missing: Vec<_> = unsaved.map(|(_, object)| object.digest).collect();
-            if !missing.is_empty() {
-                return Ok(Answer::UploadsMissing(missing));
-            }
-            let is_misstated = |object: &Object| {
-                self.cluster.copies[&object.digest].iter().any(|(_, copy)| copy.object != *object)
-            };
-            if let Some((piece, _)) = pieces.iter().find(|(_, object)| is_misstated(object)) {
-                return Err(Error::bad_input("its size is not that of the upload").at(&piece.name));
-            }
+        let unsaved =
+            submission.uploads().filter(|it| !self.cluster.is_saved(it, submission.replicas));
+        let missing: Vec<_> = unsaved.map(|object| object.digest).collect();
+        if !missing.is_empty() {
+            return Ok(Answer::UploadsMissing(missing));
         }
-        let progress = Progress { turn: self.next_turn(&submission.user), ..Progress::default() };
+        let is_misstated = |object: &Object| {
+            self.cluster.copies[&object.digest].iter().any(|(_, copy)| copy.object != *object)
+        };
+        if let Some((piece, _)) = submission.pieces().find(|(_, object)| is_misstated(object)) {
+            return Err(Error::bad_input("its size is not that of the upload").at(&piece.name));
+        }
+        let progress = Progress {
+            turn: self.next_turn(&submission.user),
+            submitted_at: Some(self.cluster.unix_seconds()),
+            ..Progress::default()
+        };
         let mut job = Job::new(self.record.next_job, submission, progress);
         (job.data, job.parent, job.submitted_at) = (data, parent, Some(self.cluster.now));
         self.record.next_job += 1;

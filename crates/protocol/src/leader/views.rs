@@ -13,6 +13,8 @@ use crate::{ClusterView, JobView, Located, ModelView, NodeView, READ_LEASE, Ring
 
 /// The most epochs in the list of all jobs, which has to fit in one message.
 const MAX_LISTED_EPOCHS: usize = 16_000;
+/// The list of jobs has the options and sources of only this many, the newest.
+const MAX_DESCRIBED_JOBS: usize = 500;
 
 impl Training {
     /// Why a job that has nodes is not getting on, if it is not.
@@ -64,6 +66,14 @@ impl Job {
             state: self.state(),
             admitted: self.progress.shape.is_some(),
             waiting_for: self.reason_for_waiting(),
+            submitted_at: self.progress.submitted_at,
+            ended_at: self.progress.ended_at,
+            options: self.submission.chosen_options(),
+            sources: self.submission.source_names(),
+            validation: match self.awaits_validation() {
+                true => Some(crate::Validation::Pending),
+                false => self.progress.validation.clone(),
+            },
             error: self.progress.failure.clone(),
             warnings: self.progress.warnings.clone(),
             shape: self.shape(),
@@ -142,6 +152,9 @@ impl Leader {
             for job in &mut jobs {
                 job.epochs.drain(..job.epochs.len().saturating_sub(share));
             }
+        }
+        for job in jobs.iter_mut().rev().skip(MAX_DESCRIBED_JOBS) {
+            (job.options, job.sources) = Default::default();
         }
         jobs
     }

@@ -9,6 +9,7 @@ mod listing;
 mod shuffle;
 mod size;
 mod summaries;
+mod validate;
 
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use rotamax_algorithm::Shape;
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_data::{LeastSize, Piece, data_hash};
 
-pub(super) use self::inherit::Inheriting;
+pub(super) use self::{inherit::Inheriting, validate::Validating};
 use self::{
     listing::Listing,
     shuffle::Assembling,

@@ -1,0 +1,53 @@
+use std::{fmt, path::PathBuf};
+
+use rotamax_base::{ByteSize, Digest, Result};
+use rotamax_model::{Compaction, DEFAULT_PRUNE, Scorer, compact};
+use serde::Serialize;
+
+use crate::{Global, models};
+
+/// Write a model as one small file, for serving
+///
+/// The smallest weights are dropped, and the rest are rounded to 8 bits. The file is a MODEL for
+/// predict, evaluate, compare and serve. To see what it cost, run `compare MODEL FILE DATA`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A model's folder or, with a cluster, JOB or JOB@EPOCH
+    model: String,
+    /// The file. A compact model that is there already is replaced, once the new one is whole
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// Drop the smallest weights until their squares add up to this share of all the squared weights
+    #[arg(long, value_name = "SHARE", default_value_t = DEFAULT_PRUNE)]
+    prune: f64,
+}
+
+#[derive(Serialize)]
+struct Report {
+    out: String,
+    fingerprint: Digest,
+    epoch: u32,
+    #[serde(flatten)]
+    compaction: Compaction,
+}
+
+pub fn run(args: Args, global: &Global) -> Result<()> {
+    let file = compact(&*models::open(&args.model, None, global)?, args.prune, &args.out)?;
+    let report = Report {
+        out: args.out.display().to_string(),
+        fingerprint: file.provenance().fingerprint,
+        epoch: file.provenance().epoch,
+        compaction: file.compaction().expect("it is a compact file"),
+    };
+    global.report(&report, Report::to_string)
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Compaction { checksum, bytes, source_weights, kept_weights, .. } = self.compaction;
+        let (out, size) = (&self.out, ByteSize(bytes));
+        writeln!(f, "wrote {out}: {size}, with {kept_weights} of {source_weights} weights")?;
+        writeln!(f, "fingerprint {}", self.fingerprint)?;
+        writeln!(f, "checksum    {checksum}")
+    }
+}

@@ -1,0 +1,87 @@
+use std::{
+    net::{SocketAddr, ToSocketAddrs},
+    num::NonZero,
+    path::PathBuf,
+    thread,
+};
+
+use rotamax_base::{ByteSize, Error, Result};
+use rotamax_serve::{Options, Source, TlsFiles, serve};
+use serde_json::json;
+
+use crate::{Global, output};
+
+/// Answer predictions over HTTP
+///
+/// It takes `POST /predict` with {"rows": [...], "top": 1}, and the Open Inference Protocol of KServe
+/// and Triton. When MODEL is replaced, it switches to the new model without failing a request.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A compact file, which is by far the fastest, a model's folder or, with a cluster, JOB or
+    /// JOB@EPOCH
+    model: PathBuf,
+    /// An address that is not loopback needs --token-file, --tls-cert and --tls-key. Port 0 picks a
+    /// free port
+    #[arg(long, default_value = "127.0.0.1:8080", value_name = "HOST:PORT", value_parser = resolve)]
+    listen: SocketAddr,
+    /// The model's name in the Open Inference Protocol
+    #[arg(long, default_value = "model")]
+    name: String,
+    /// A file with the token that clients must send as `Authorization: Bearer TOKEN`
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// Speak HTTPS, with this PEM certificate chain
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// The certificate's PEM private key
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    /// [default: one for each core]
+    #[arg(long, value_name = "T")]
+    threads: Option<NonZero<usize>>,
+    /// A larger request gets status 413
+    #[arg(long, default_value = "16MiB", value_name = "SIZE")]
+    max_request: ByteSize,
+    /// The most memory that large requests and their answers hold together. Beyond it they get 503
+    #[arg(long, default_value = "512MiB", value_name = "SIZE")]
+    request_memory: ByteSize,
+}
+
+fn resolve(address: &str) -> Result<SocketAddr> {
+    let mut found = address.to_socket_addrs().map_err(Error::bad_input)?;
+    found.next().ok_or_else(|| Error::bad_input("the host has no address"))
+}
+
+pub fn run(args: Args, global: &Global) -> Result<()> {
+    let source = match global.job_named(&args.model) {
+        None => Source::Path(args.model),
+        Some(job) => {
+            let cluster = global.connect()?;
+            Source::Other(Box::new(move || Ok(Box::new(cluster.open_model(job)?))))
+        }
+    };
+    let threads = args.threads.or_else(|| thread::available_parallelism().ok());
+    let options = Options {
+        listen: args.listen,
+        name: args.name,
+        token_file: args.token_file,
+        tls: args
+            .tls_cert
+            .zip(args.tls_key)
+            .map(|(certificate, key)| TlsFiles { certificate, key }),
+        threads: threads.map_or(1, usize::from),
+        max_request: args.max_request,
+        request_memory: args.request_memory,
+    };
+    let scheme = if options.tls.is_some() { "https" } else { "http" };
+    serve(source, &options, |address, model| {
+        let (url, fingerprint) =
+            (format!("{scheme}://{address}"), model.scorer().provenance().fingerprint);
+        // One line even as JSON, since a script reads it while the server runs on.
+        let line = match global.json {
+            true => json!({ "url": url, "fingerprint": fingerprint }).to_string(),
+            false => format!("serving {} on {url}", fingerprint.short()),
+        };
+        output::print_bytes(format!("{line}\n").as_bytes())
+    })
+}

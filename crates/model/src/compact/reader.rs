@@ -1,0 +1,168 @@
+//! Opens a compact file. The weights are used where they lie, once the checksum has been checked.
+
+use std::{
+    fs::File,
+    io::{Read, Seek, Write},
+    ops::Deref,
+    path::Path,
+};
+
+use bytemuck::{cast_slice, pod_read_unaligned};
+use memmap2::Mmap;
+use rayon::prelude::*;
+use rotamax_base::{Buffer, Digest, Error, FormatVersion, Result};
+use rotamax_data::Catalogue;
+
+use super::{
+    Compaction,
+    format::{Description, Header, MAGIC, Sections, VERSION, checksum},
+    scoring::Table,
+    writer::replace,
+};
+use crate::{BlockWeights, Partial, Provenance, Query, Scorer};
+
+/// A task scores at least this many pairs of row and class, so that it is worth handing out.
+const SCORES_PER_TASK: usize = 200_000;
+
+type Bytes = Box<dyn Deref<Target = [u8]> + Send + Sync>;
+
+/// A model in a compact file. It scores on the threads of the current rayon pool.
+pub struct CompactModel {
+    bytes: Bytes,
+    sections: Sections,
+    checksum: Digest,
+    description: Description,
+    catalogue: Catalogue,
+    /// Where each feature's list starts, and where the last one ends.
+    starts: Vec<usize>,
+    /// By class.
+    positions: Vec<u32>,
+}
+
+impl CompactModel {
+    /// Maps the file, so that all processes that open it share one copy. The file may be replaced
+    /// by a rename, as `compact` does, but must not be overwritten while it is open.
+    pub fn map(path: &Path) -> Result<Self> {
+        Self::open(path, |file| {
+            // SAFETY: no rotamax command changes a compact file in place, and the documentation
+            // tells users not to.
+            Ok(Box::new(unsafe { Mmap::map(&file) }?))
+        })
+    }
+
+    /// Copies the file into memory, so that nothing that later happens to it can affect the model.
+    pub fn load(path: &Path) -> Result<Self> {
+        Self::open(path, |mut file| {
+            let mut bytes = Buffer::zeroed(file.metadata()?.len() as usize);
+            file.rewind()?;
+            file.read_exact(&mut bytes)?;
+            Ok(Box::new(bytes))
+        })
+    }
+
+    /// Writes a copy of the file, which appears whole or not at all.
+    pub fn copy_to(&self, out: &Path) -> Result<()> {
+        replace(out, |mut file, _| Ok(file.write_all(&self.bytes)?))
+    }
+
+    fn open(path: &Path, read: impl FnOnce(File) -> Result<Bytes>) -> Result<Self> {
+        let open = || {
+            let (file, mut start) = (File::open(path)?, Vec::new());
+            (&file).take(MAGIC.len() as u64).read_to_end(&mut start)?;
+            if start != MAGIC {
+                return Err(Error::bad_input("it is neither a model's folder nor a compact model"));
+            }
+            Self::parse(read(file)?)
+        };
+        open().map_err(|error| error.at(path.display()))
+    }
+
+    fn parse(bytes: Bytes) -> Result<Self> {
+        let header = bytes.get(..size_of::<Header>()).ok_or_else(|| damaged("it is cut short"))?;
+        let header: Header = pod_read_unaligned(header);
+        FormatVersion::new("the compact format", VERSION).check(header.version)?;
+        let sections = header.sections().filter(|sections| sections.lists.end == bytes.len());
+        let sections = sections.ok_or_else(|| damaged("it is not as long as its header says"))?;
+        if checksum(&bytes).0 != header.checksum {
+            return Err(damaged("it does not match its checksum"));
+        }
+        let description = serde_json::from_slice(&bytes[sections.description.clone()])
+            .map_err(|error| damaged(&format!("its description cannot be read ({error})")))?;
+        let catalogue = Catalogue::from_bytes(&bytes[sections.catalogue.clone()])?;
+        let starts = list_starts(cast_slice(&bytes[sections.lengths.clone()]));
+        let shape = catalogue.shape();
+        let is_consistent = (shape.classes, shape.features.into())
+            == (header.classes, header.features)
+            && starts.last() == Some(&sections.lists.len());
+        let positions = invert(cast_slice(&bytes[sections.classes.clone()]))
+            .filter(|_| is_consistent)
+            .ok_or_else(|| damaged("it contradicts itself"))?;
+        let checksum = Digest(header.checksum);
+        Ok(Self { bytes, sections, checksum, description, catalogue, starts, positions })
+    }
+
+    fn table(&self) -> Table<'_> {
+        let section = |range: &std::ops::Range<usize>| &self.bytes[range.clone()];
+        Table {
+            classes: cast_slice(section(&self.sections.classes)),
+            positions: &self.positions,
+            intercepts: cast_slice(section(&self.sections.intercepts)),
+            units: cast_slice(section(&self.sections.units)),
+            starts: &self.starts,
+            lists: section(&self.sections.lists),
+        }
+    }
+}
+
+impl Scorer for CompactModel {
+    fn provenance(&self) -> &Provenance {
+        &self.description.source
+    }
+
+    fn catalogue(&self) -> &Catalogue {
+        &self.catalogue
+    }
+
+    fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
+        let (table, rows) = (self.table(), SCORES_PER_TASK.div_ceil(self.positions.len()));
+        let queries = queries.par_iter().with_min_len(rows);
+        Ok(queries.map(|query| table.answer(query, top)).collect())
+    }
+
+    fn squared_norm(&self) -> Result<f64> {
+        Ok(self.description.squared_norm)
+    }
+
+    fn each_block(&self, _: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()> {
+        Err(Error::bad_input("the model is compact already; use its folder or its job instead"))
+    }
+
+    fn compaction(&self) -> Option<Compaction> {
+        let Description { source_weights, kept_weights, prune, .. } = self.description;
+        let (checksum, bytes) = (self.checksum, self.bytes.len() as u64);
+        Some(Compaction { checksum, bytes, source_weights, kept_weights, prune })
+    }
+}
+
+/// The running totals of `lengths`, from zero.
+pub(super) fn list_starts(lengths: &[u32]) -> Vec<usize> {
+    let mut end = 0;
+    let ends = lengths.iter().map(|&length| {
+        end += length as usize;
+        end
+    });
+    std::iter::once(0).chain(ends).collect()
+}
+
+/// The position of each class, or `None` unless each class has exactly one.
+fn invert(classes: &[u32]) -> Option<Vec<u32>> {
+    let mut positions = vec![u32::MAX; classes.len()];
+    for (position, &class) in (0..).zip(classes) {
+        *positions.get_mut(class as usize)? = position;
+    }
+    (!positions.is_empty() && !positions.contains(&u32::MAX)).then_some(positions)
+}
+
+fn damaged(problem: &str) -> Error {
+    Error::damaged(format!("{problem}, so it is damaged; copy it or run `rotamax compact` again"))
+}

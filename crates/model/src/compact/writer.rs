@@ -1,0 +1,290 @@
+//! Makes a compact file from any model, one class block at a time.
+//!
+//! The source is read once, into a temporary file. Two passes over that file then size the features'
+//! lists and fill them. Memory holds one class block, and a few numbers for each feature and class.
+
+use std::{
+    fs::{File, Permissions},
+    io::{BufWriter, Read, Seek, Write},
+    os::unix::fs::PermissionsExt,
+    path::Path,
+};
+
+use bytemuck::{Zeroable, bytes_of, cast_slice, cast_slice_mut};
+use memmap2::MmapMut;
+use rotamax_base::{Error, Result};
+use rotamax_data::Catalogue;
+
+use super::{
+    CompactModel,
+    format::{
+        CHECKSUM_BYTES, Description, ENTRY_BYTES, Header, LONGEST_STEP, MAGIC, VERSION, checksum,
+    },
+};
+use crate::{Scorer, Weight};
+
+/// The default for [`compact`]'s `prune`. `journal/serving.md` has the measurements behind it.
+pub const DEFAULT_PRUNE: f64 = 0.002;
+
+/// A list is dense once it would have an entry for one class in this many. From there a dense list
+/// is much faster to add up, at up to twice the bytes.
+const DENSE_FROM_ONE_IN: u64 = 6;
+/// A size's bucket is its bits as an `f32` without this many low ones: 128 buckets for each doubling.
+const BUCKET_SHIFT: u32 = 16;
+const SPOOL_CHUNK_WEIGHTS: usize = 1 << 16;
+
+/// Writes `source` to `out` as a compact file, which appears whole or not at all, and opens it.
+///
+/// The smallest weights are dropped until their squares add up to the share `prune` of all the
+/// squared weights. The same source and `prune` always give the same bytes.
+pub fn compact(source: &dyn Scorer, prune: f64, out: &Path) -> Result<CompactModel> {
+    if !(0.0..1.0).contains(&prune) {
+        return Err(Error::bad_input(format!("prune is {prune}; it must be from 0 to under 1")));
+    }
+    replace(out, |file, folder| {
+        Spool::read(source, tempfile::tempfile_in(folder)?)?.write(source, prune, file)
+    })?;
+    CompactModel::map(out)
+}
+
+/// Has `write` fill a new file in the folder of `out`, and then durably gives it that name.
+pub(super) fn replace(out: &Path, write: impl FnOnce(&File, &Path) -> Result<()>) -> Result<()> {
+    let at_out = |error: std::io::Error| Error::from(error).at(out.display());
+    check_destination(out).map_err(|error| error.at(out.display()))?;
+    let folder = out.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let file = tempfile::Builder::new()
+        .prefix(".rotamax-compact-")
+        .permissions(Permissions::from_mode(0o666))
+        .tempfile_in(folder)
+        .map_err(at_out)?;
+    write(file.as_file(), folder)?;
+    file.as_file().sync_all().map_err(at_out)?;
+    file.persist(out).map_err(|failure| at_out(failure.error))?;
+    File::open(folder).and_then(|folder| folder.sync_all()).map_err(at_out)
+}
+
+/// Only an older compact file, or an empty file, may be replaced.
+fn check_destination(out: &Path) -> Result<()> {
+    let mut start = Vec::new();
+    if out.is_file() {
+        File::open(out)?.take(MAGIC.len() as u64).read_to_end(&mut start)?;
+    }
+    if !out.exists() || (out.is_file() && (start.is_empty() || start == MAGIC)) {
+        return Ok(());
+    }
+    Err(Error::bad_input("it exists and is not a compact model, so it will not be replaced"))
+}
+
+/// A feature's list while it is being sized and filled.
+#[derive(Clone, Copy, Default)]
+struct List {
+    /// The bytes that the list takes, or has filled so far.
+    bytes: u64,
+    last_position: u32,
+    largest_weight: f32,
+}
+
+impl List {
+    /// Gives `write` the offset and bytes of each entry that adds this weight to a sparse list.
+    fn push(&mut self, position: u32, weight: i8, mut write: impl FnMut(usize, [u8; 3])) {
+        loop {
+            let step = (position - self.last_position).min(LONGEST_STEP);
+            self.last_position += step;
+            let (arrived, [low, high, ..]) = (self.last_position == position, step.to_le_bytes());
+            write(self.bytes as usize, [low, high, if arrived { weight as u8 } else { 0 }]);
+            self.bytes += ENTRY_BYTES as u64;
+            if arrived {
+                return;
+            }
+        }
+    }
+}
+
+/// How ingest found a feature to be out of scale, if it did.
+#[derive(Clone, Copy)]
+struct Scale {
+    /// The value that the feature's values lie around.
+    centre: f32,
+    /// What brings the feature's values to the size of the others.
+    factor: f32,
+}
+
+impl Scale {
+    fn of_each_feature(catalogue: &Catalogue) -> Vec<Self> {
+        let usual = Self { centre: 0.0, factor: 1.0 };
+        let mut scales = vec![usual; catalogue.shape().features as usize];
+        for column in &catalogue.stats().columns {
+            scales[column.feature as usize] = Self { centre: column.centre, factor: column.factor };
+        }
+        scales
+    }
+
+    /// A weight's size in units that all features share. A feature with large values has small
+    /// weights, which matter no less for that.
+    fn size(self, weight: f32) -> f32 {
+        weight.abs() / self.factor
+    }
+}
+
+/// The source's weights in a temporary file, with each lane replaced by its class's position.
+struct Spool {
+    file: File,
+    weights: u64,
+    classes: Vec<u32>,
+    intercepts: Vec<f32>,
+    scales: Vec<Scale>,
+    /// The sum of the squared sizes in each bucket of sizes.
+    squares: Vec<f64>,
+}
+
+impl Spool {
+    fn read(source: &dyn Scorer, file: File) -> Result<Self> {
+        let scales = Scale::of_each_feature(source.catalogue());
+        let (mut weights, mut classes, mut intercepts) = (0, Vec::new(), Vec::new());
+        let mut squares = vec![0.0; 1 << (32 - BUCKET_SHIFT)];
+        let mut writer = BufWriter::with_capacity(1 << 20, &file);
+        let unwritten = |error: std::io::Error| Error::from(error).at("a temporary file");
+        source.each_block(&mut |block| {
+            for weight in &block.weights {
+                let size = scales[weight.feature as usize].size(weight.value);
+                squares[(size.to_bits() >> BUCKET_SHIFT) as usize] += f64::from(size).powi(2);
+                let placed = Weight { lane: classes.len() as u32 + weight.lane, ..*weight };
+                writer.write_all(bytes_of(&placed)).map_err(unwritten)?;
+            }
+            weights += block.weights.len() as u64;
+            classes.extend(&block.classes);
+            intercepts.extend(&block.intercepts);
+            Ok(())
+        })?;
+        writer.flush().map_err(unwritten)?;
+        drop(writer);
+        Ok(Self { file, weights, classes, intercepts, scales, squares })
+    }
+
+    fn each_weight(&self, mut visit: impl FnMut(usize, u32, f32)) -> Result<()> {
+        let (mut file, mut left) = (&self.file, self.weights as usize);
+        let mut chunk = vec![Weight::zeroed(); SPOOL_CHUNK_WEIGHTS];
+        file.rewind()?;
+        while left > 0 {
+            let chunk = &mut chunk[..left.min(SPOOL_CHUNK_WEIGHTS)];
+            file.read_exact(cast_slice_mut(chunk))?;
+            chunk.iter().for_each(|it| visit(it.feature as usize, it.lane, it.value));
+            left -= chunk.len();
+        }
+        Ok(())
+    }
+
+    /// The size from which weights are kept.
+    fn threshold(&self, prune: f64) -> f32 {
+        let mut allowance = prune * self.squares.iter().sum::<f64>();
+        let first_kept = self.squares.iter().position(|squares| {
+            allowance -= squares;
+            allowance < 0.0
+        });
+        f32::from_bits((first_kept.unwrap_or(0) as u32) << BUCKET_SHIFT)
+    }
+
+    /// Each feature's unit, and the bytes of its list.
+    fn size_lists(&self, threshold: f32) -> Result<(Vec<f32>, Vec<u32>)> {
+        let mut lists = vec![List::default(); self.scales.len()];
+        self.each_weight(|feature, position, weight| {
+            if self.scales[feature].size(weight) >= threshold {
+                let list = &mut lists[feature];
+                list.largest_weight = list.largest_weight.max(weight.abs());
+                list.push(position, 0, |_, _| ());
+            }
+        })?;
+        let classes = self.classes.len() as u64;
+        let length = |list: &List| {
+            let is_dense = list.bytes / ENTRY_BYTES as u64 * DENSE_FROM_ONE_IN >= classes;
+            (if is_dense { classes } else { list.bytes }) as u32
+        };
+        let unit = |list: &List| list.largest_weight / f32::from(i8::MAX);
+        Ok(lists.iter().map(|list| (unit(list), length(list))).unzip())
+    }
+
+    /// Fills the lists, corrects the intercepts, and returns how many weights were kept.
+    fn fill_lists(
+        &mut self,
+        threshold: f32,
+        (units, lengths): (&[f32], &[u32]),
+        bytes: &mut [u8],
+    ) -> Result<u64> {
+        let starts = super::reader::list_starts(lengths);
+        let (mut lists, mut kept) = (vec![List::default(); lengths.len()], 0);
+        let mut intercepts: Vec<f64> = self.intercepts.iter().map(|&it| it.into()).collect();
+        self.each_weight(|feature, position, weight| {
+            let (scale, unit) = (self.scales[feature], units[feature]);
+            let list = &mut bytes[starts[feature]..starts[feature + 1]];
+            let mut stored = (weight / unit).round_ties_even() as i8;
+            if list.len() == self.classes.len() {
+                // A dense list has room for every weight, so it loses none to pruning.
+                list[position as usize] = stored as u8;
+            } else if scale.size(weight) >= threshold {
+                lists[feature].push(position, stored, |at, entry| {
+                    list[at..at + ENTRY_BYTES].copy_from_slice(&entry);
+                });
+            } else {
+                stored = 0;
+            }
+            kept += u64::from(stored != 0);
+            // If a feature's values lie far from zero, a small error in its weight moves every
+            // score by about the same large amount. The intercept takes that amount back.
+            let error = f64::from(weight) - f64::from(stored) * f64::from(unit);
+            intercepts[position as usize] += error * f64::from(scale.centre);
+        })?;
+        self.intercepts = intercepts.into_iter().map(|it| it as f32).collect();
+        Ok(kept)
+    }
+
+    fn write(&mut self, source: &dyn Scorer, prune: f64, file: &File) -> Result<()> {
+        let threshold = self.threshold(prune);
+        let (units, lengths) = self.size_lists(threshold)?;
+        let catalogue = source.catalogue().to_bytes();
+        let mut description = Description {
+            source: source.provenance().clone(),
+            squared_norm: source.squared_norm()?,
+            source_weights: self.weights,
+            // The true number is not known yet. This one is at least as long in JSON.
+            kept_weights: self.weights,
+            prune,
+        };
+        let json = |it: &Description| serde_json::to_vec(it).expect("it has string keys");
+        let header = Header {
+            magic: MAGIC,
+            checksum: [0; 32],
+            version: VERSION,
+            classes: self.classes.len() as u32,
+            features: lengths.len() as u64,
+            description_bytes: json(&description).len() as u64,
+            catalogue_bytes: catalogue.len() as u64,
+            list_bytes: lengths.iter().map(|&length| u64::from(length)).sum(),
+        };
+        let sections = header.sections().expect("the sizes are those of real data");
+
+        // Writing zeros reserves the space. A full disk is then an error here, and not a signal
+        // when the mapping is written to.
+        let mut zeros = std::io::repeat(0).take(sections.lists.end as u64);
+        std::io::copy(&mut zeros, &mut &*file)?;
+        // SAFETY: the file is new and has a random name, so nothing else changes it.
+        let mut bytes = unsafe { MmapMut::map_mut(file) }?;
+        description.kept_weights =
+            self.fill_lists(threshold, (&units, &lengths), &mut bytes[sections.lists])?;
+        let mut description = json(&description);
+        description.resize(sections.description.len(), b' ');
+        for (section, contents) in [
+            (0..size_of::<Header>(), bytes_of(&header)),
+            (sections.description, &description),
+            (sections.catalogue, &catalogue),
+            (sections.classes, cast_slice(&self.classes)),
+            (sections.intercepts, cast_slice(&self.intercepts)),
+            (sections.units, cast_slice(&units)),
+            (sections.lengths, cast_slice(&lengths)),
+        ] {
+            bytes[section].copy_from_slice(contents);
+        }
+        let checksum = checksum(&bytes);
+        bytes[CHECKSUM_BYTES].copy_from_slice(&checksum.0);
+        Ok(bytes.flush()?)
+    }
+}

@@ -1,0 +1,193 @@
+use std::fs;
+
+use rotamax_base::{ErrorKind, Result};
+use rotamax_data::{Catalogue, Dataset, IngestOptions, ingest};
+use rotamax_model::{
+    BlockWeights, CompactModel, Partial, Provenance, Query, Scorer, Weight, compact,
+};
+use tempfile::TempDir;
+
+/// A model that is only a list of weights. Its blocks hold the classes from last to first.
+struct Listed {
+    scratch: TempDir,
+    data: Dataset,
+    provenance: Provenance,
+    weight: fn(u32, u32) -> f32,
+}
+
+impl Listed {
+    fn new(classes: u32, features: u32, weight: fn(u32, u32) -> f32) -> Self {
+        let row = |i: u32| format!("{} {}:1\n", i % classes, i % features);
+        Self::of_rows(&String::from_iter((0..2 * classes.max(features)).map(row)), weight)
+    }
+
+    /// `weight` takes a feature's number and a class.
+    fn of_rows(rows: &str, weight: fn(u32, u32) -> f32) -> Self {
+        let scratch = TempDir::new().unwrap();
+        fs::write(scratch.path().join("rows.svm"), rows).unwrap();
+        let data = ingest(&[scratch.path().join("rows.svm")], &IngestOptions::default()).unwrap();
+        let (fingerprint, config) = (data.hash(), Default::default());
+        let provenance = Provenance { fingerprint, epoch: 1, data_hash: data.hash(), config };
+        Self { scratch, data, provenance, weight }
+    }
+
+    fn compact(&self, prune: f64) -> CompactModel {
+        compact(self, prune, &self.scratch.path().join("model")).unwrap()
+    }
+
+    fn exact_score(&self, query: &Query, class: u32) -> f64 {
+        let term = |&(feature, value): &(u32, f32)| {
+            f64::from(value) * f64::from((self.weight)(feature, class))
+        };
+        f64::from(intercept(class)) + query.nonzeros.iter().map(term).sum::<f64>()
+    }
+}
+
+fn intercept(class: u32) -> f32 {
+    -((class % 7) as f32)
+}
+
+impl Scorer for Listed {
+    fn provenance(&self) -> &Provenance {
+        &self.provenance
+    }
+
+    fn catalogue(&self) -> &Catalogue {
+        self.data.catalogue()
+    }
+
+    fn score(&self, _: &[Query], _: u32) -> Result<Vec<Partial>> {
+        unreachable!("compacting scores no row")
+    }
+
+    fn squared_norm(&self) -> Result<f64> {
+        Ok(1.0)
+    }
+
+    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()> {
+        let shape = self.catalogue().shape();
+        Vec::from_iter((0..shape.classes).rev()).chunks(32).try_for_each(|classes| {
+            let row = |feature| {
+                let lanes = (0..).zip(classes);
+                lanes.map(move |(lane, &it)| Weight {
+                    feature,
+                    lane,
+                    value: (self.weight)(feature, it),
+                })
+            };
+            visit(&BlockWeights {
+                classes: classes.to_vec(),
+                intercepts: classes.iter().map(|&class| intercept(class)).collect(),
+                weights: (0..shape.features).flat_map(row).filter(|it| it.value != 0.0).collect(),
+            })
+        })
+    }
+}
+
+/// Multiples of 1/16 that reach 127/16 in class 0, so that 8 bits hold them exactly. Feature 0 is
+/// dense, and each later one is ten times as sparse, down to steps that need more than 16 bits.
+fn representable(feature: u32, class: u32) -> f32 {
+    match class {
+        0 => 127.0 / 16.0,
+        _ if class.is_multiple_of(10_u32.pow(feature)) => {
+            ((class * 31 + feature) % 251) as f32 / 16.0 - 7.75
+        }
+        _ => 0.0,
+    }
+}
+
+fn score_of(model: &CompactModel, nonzeros: &[(u32, f32)], class: u32) -> f64 {
+    let query = Query { class: Some(class), nonzeros: nonzeros.to_vec() };
+    model.score(&[query], 1).unwrap()[0].true_score().unwrap().into()
+}
+
+#[test]
+fn answers_equal_a_plain_softmax_at_any_size() {
+    for classes in [2, 63, 64, 65, 5000, 100_001] {
+        let source = Listed::new(classes, 6, representable);
+        let model = source.compact(0.0);
+        let rows =
+            [vec![], vec![(5, 4.0)], vec![(0, -0.5), (1, 0.25), (2, 1.0), (4, -2.0), (5, 1.0)]];
+        for nonzeros in rows {
+            let query = Query { class: Some(classes - 1), nonzeros };
+            let scores = Vec::from_iter((0..classes).map(|it| source.exact_score(&query, it)));
+            let log_sum = scores.iter().map(|score| score.exp()).sum::<f64>().ln();
+            let mut ranked = Vec::from_iter(0..classes);
+            ranked.sort_by(|&a, &b| scores[b as usize].partial_cmp(&scores[a as usize]).unwrap());
+            for top in [1, 5, classes] {
+                let answer = &model.score(std::slice::from_ref(&query), top).unwrap()[0];
+                let best = Vec::from_iter(answer.best().iter().map(|it| it.class));
+                assert_eq!(best, ranked[..top.min(classes) as usize], "{classes} classes");
+                let loss = log_sum - scores[classes as usize - 1];
+                assert!((answer.loss().unwrap() - loss).abs() < 1e-4, "{classes} classes");
+            }
+        }
+    }
+}
+
+#[test]
+fn no_row_gives_a_probability_that_is_not_a_number() {
+    let model = Listed::new(100, 3, representable).compact(0.0);
+    let nonzeros = vec![(0, f32::MAX), (1, f32::MIN), (2, f32::NAN), (77, 1.0)];
+    let answer = &model.score(&[Query { class: Some(3), nonzeros }], 100).unwrap()[0];
+    let total: f64 = answer.best().iter().map(|&it| answer.probability(it)).sum();
+    assert!((total - 1.0).abs() < 1e-5 && answer.loss().unwrap().is_finite(), "{total}");
+}
+
+#[test]
+fn pruning_drops_the_smallest_weights_whatever_their_scale() {
+    fn weight(feature: u32, class: u32) -> f32 {
+        [1.0, 0.1, 0.0][(class.wrapping_sub(feature) as usize).min(2)]
+    }
+    let scaled_down: fn(u32, u32) -> f32 = |feature, class| weight(feature, class) * 1e-6;
+    for weight in [weight, scaled_down] {
+        let source = Listed::new(101, 100, weight);
+        let kept = |prune| source.compact(prune).compaction().unwrap().kept_weights;
+        assert_eq!([kept(0.0), kept(0.005), kept(0.02), kept(0.9)], [200, 200, 100, 100]);
+    }
+}
+
+#[test]
+fn a_column_far_from_zero_keeps_its_precision() {
+    let row = |i: u32| format!("{} 0:{} {}:1\n", i % 20, 2000 + i % 5, 1 + i % 30);
+    let source = Listed::of_rows(&String::from_iter((0..600).map(row)), |feature, class| {
+        if feature == 0 { (class as f32).sin() } else { 0.0 }
+    });
+    let (model, query) = (source.compact(0.01), Query { class: None, nonzeros: vec![(0, 2003.0)] });
+    for class in 0..20 {
+        let error = score_of(&model, &query.nonzeros, class) - source.exact_score(&query, class);
+        assert!(error.abs() < 0.02, "class {class} is off by {error}");
+    }
+}
+
+#[test]
+fn the_bytes_repeat_and_any_damage_is_noticed() {
+    let source = Listed::new(40, 3, representable);
+    let (path, damaged) = (source.scratch.path().join("model"), source.scratch.path().join("copy"));
+    let first = source.compact(0.01).compaction();
+    assert_eq!(first, source.compact(0.01).compaction());
+    let bytes = fs::read(&path).unwrap();
+    for at in 0..bytes.len() {
+        let mut changed = bytes.clone();
+        changed[at] ^= 0x10;
+        for contents in [&changed[..], &bytes[..at]] {
+            fs::write(&damaged, contents).unwrap();
+            let kind = CompactModel::load(&damaged).err().expect("it opened").kind;
+            assert!(
+                matches!(kind, ErrorKind::Damaged | ErrorKind::BadInput),
+                "byte {at}: {kind:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn it_replaces_nothing_but_a_compact_file() {
+    let source = Listed::new(40, 3, representable);
+    for out in [source.scratch.path().join("rows.svm"), source.scratch.path().to_owned()] {
+        assert_eq!(compact(&source, 0.0, &out).err().unwrap().kind, ErrorKind::BadInput);
+    }
+    let again = compact(&source.compact(0.0), 0.0, &source.scratch.path().join("again"));
+    assert_eq!(again.err().unwrap().kind, ErrorKind::BadInput);
+    assert_eq!(fs::read_dir(source.scratch.path()).unwrap().count(), 2);
+}

@@ -1,0 +1,81 @@
+//! Has one node score a finished model on the held-out rows that were submitted with it.
+
+use rotamax_base::{Error, Result};
+use rotamax_model::Metrics;
+
+use super::{Claim, Cluster, Foreman};
+use crate::{
+    IngestStep, Object, Outcome, Submission, Validate, Validation, leader::history::Committed,
+    limits::printable, record::DataRecord,
+};
+
+/// What the step starts with. It asks for more if it needs more.
+const FIRST_MEMORY_BYTES: u64 = 8 << 20;
+
+pub(in crate::leader) struct Validating {
+    foreman: Foreman,
+    claim: Option<Claim>,
+}
+
+impl Validating {
+    pub fn new(cluster: &Cluster) -> Self {
+        // The foreman is not marked as admitted, so it gives up on a step that cannot fit or
+        // keeps failing.
+        Self { foreman: Foreman::new(cluster), claim: None }
+    }
+
+    /// Starts the step, or starts it again after a fault. Returns its result once there is one.
+    pub fn advance(
+        &mut self,
+        cluster: &mut Cluster,
+        submission: &Submission,
+        data: &DataRecord,
+        model: &Committed,
+    ) -> Option<Validation> {
+        match self.run(cluster, submission, data, model) {
+            Ok(metrics) => metrics.map(Validation::Done),
+            Err(error) => {
+                Some(Validation::Failed(Error::new(error.kind, printable(&error.message))))
+            }
+        }
+    }
+
+    fn run(
+        &mut self,
+        cluster: &mut Cluster,
+        submission: &Submission,
+        data: &DataRecord,
+        model: &Committed,
+    ) -> Result<Option<Metrics>> {
+        if let Some(Outcome::Validated(metrics)) = self.foreman.collect(cluster, &mut self.claim)? {
+            return Ok(Some(metrics));
+        }
+        if self.claim.is_some() {
+            return Ok(None);
+        }
+        let rows = || submission.validation.iter().map(|(_, object)| object);
+        let blocks = || model.blocks.iter().map(|block| &block.object);
+        let inputs = || rows().chain([&data.catalogue]);
+        // Lost class blocks are rebuilt, so only the other inputs can be gone for good.
+        if inputs().any(|it| cluster.is_lost(it)) && cluster.members.values().all(|it| it.up) {
+            return Err(Error::not_found("every copy of the rows or of the catalogue is gone"));
+        }
+        if !inputs().chain(blocks()).all(|object| cluster.has(object)) {
+            return Ok(None);
+        }
+        let Some(node) = self.foreman.pick(cluster, &cluster.circle, FIRST_MEMORY_BYTES) else {
+            return Ok(None);
+        };
+        let mut locate = |object: &Object| cluster.locate(*object);
+        let step = Validate {
+            config: submission.config.clone(),
+            format: submission.options.format,
+            catalogue: locate(&data.catalogue),
+            blocks: blocks().map(&mut locate).collect(),
+            pieces: submission.validation.iter().map(|(it, at)| (it.clone(), locate(at))).collect(),
+        };
+        let step = IngestStep::Validate(Box::new(step));
+        self.claim = Some(self.foreman.start(cluster, &node, step, FIRST_MEMORY_BYTES));
+        Ok(None)
+    }
+}

@@ -1,0 +1,284 @@
+//! The Open Inference Protocol over HTTP, which KServe and Triton clients speak, with Triton's
+//! extension for binary tensors.
+
+use rotamax_base::{Error, Result};
+use rotamax_data::EncodedRow;
+use serde::Deserialize;
+use serde_json::{Map, Value, json, value::RawValue};
+
+use crate::{
+    budget::Reservation,
+    predict::{Answer, check_row_bytes, check_rows},
+    refusal::Refusal,
+    served::{Model, Predictions},
+    tensor::{Datatype, Elements},
+};
+
+/// The header that gives the length of the JSON, when binary data follows it.
+pub(crate) const JSON_LENGTH_HEADER: &str = "inference-header-content-length";
+
+/// The input that holds whole rows. Inputs with other names are columns.
+const ROWS_INPUT: &str = "rows";
+const MOST_INPUTS: usize = 4096;
+/// The most numbers in a row of a dense matrix.
+const MOST_COLUMNS: usize = 1 << 16;
+
+#[derive(Deserialize)]
+pub(crate) struct Request<'a> {
+    id: Option<String>,
+    parameters: Option<Parameters>,
+    #[serde(borrow)]
+    inputs: Vec<Input<'a>>,
+    outputs: Option<Vec<RequestedOutput>>,
+    #[serde(skip)]
+    binary: &'a [u8],
+}
+
+/// Those of a request, an input or an output. Clients add their own, so unknown ones are allowed.
+#[derive(Clone, Copy, Default, Deserialize)]
+struct Parameters {
+    top: Option<u32>,
+    binary_data_output: Option<bool>,
+    binary_data_size: Option<usize>,
+    binary_data: Option<bool>,
+    /// Triton's way to ask for the best classes. It is refused, since `top` does that here.
+    classification: Option<u32>,
+}
+
+#[derive(Deserialize)]
+struct Input<'a> {
+    name: String,
+    shape: Vec<usize>,
+    datatype: Datatype,
+    parameters: Option<Parameters>,
+    #[serde(borrow)]
+    data: Option<&'a RawValue>,
+}
+
+#[derive(Deserialize)]
+struct RequestedOutput {
+    name: Output,
+    parameters: Option<Parameters>,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Output {
+    Labels,
+    Probabilities,
+}
+
+/// The answer to `GET /v2/models/NAME`.
+pub(crate) fn model_metadata(name: &str, model: &Model) -> Value {
+    json!({
+        "name": name,
+        "versions": [model.identity().fingerprint],
+        "platform": "rotamax",
+        "inputs": [{ "name": ROWS_INPUT, "datatype": "BYTES", "shape": [-1] }],
+        "outputs": [
+            { "name": "labels", "datatype": "BYTES", "shape": [-1, -1] },
+            { "name": "probabilities", "datatype": "FP32", "shape": [-1, -1] },
+        ],
+    })
+}
+
+impl<'a> Request<'a> {
+    /// `json_bytes` is the value of [`JSON_LENGTH_HEADER`], if it was sent.
+    pub fn parse(body: &'a [u8], json_bytes: Option<usize>) -> Result<Self, Refusal> {
+        let (json, binary) = body
+            .split_at_checked(json_bytes.unwrap_or(body.len()))
+            .ok_or_else(|| Refusal::bad_request("the body is shorter than its JSON should be"))?;
+        let request = Self { binary, ..serde_json::from_slice(json)? };
+        if !(1..=MOST_INPUTS).contains(&request.inputs.len()) {
+            return Err(Refusal::bad_request(format!("give from 1 to {MOST_INPUTS} inputs")));
+        }
+        let rows = request.inputs[0].shape.first().copied();
+        for (place, input) in request.inputs.iter().enumerate() {
+            let is_matrix = request.is_whole_rows() && input.datatype != Datatype::Bytes;
+            let fits = match input.shape[..] {
+                [_, columns] if is_matrix => (1..=MOST_COLUMNS).contains(&columns),
+                [_] | [_, 1] => !is_matrix,
+                _ => false,
+            };
+            let problem = if !fits {
+                "has the wrong shape: give [ROWS] or [ROWS, 1], or [ROWS, FEATURES] for a matrix"
+            } else if input.shape.first().copied() != rows {
+                "has a different number of rows from the first"
+            } else if request.inputs[..place].iter().any(|other| other.name == input.name) {
+                "is given twice"
+            } else {
+                continue;
+            };
+            return Err(Refusal::bad_request(format!("the input `{}` {problem}", input.name)));
+        }
+        check_rows(request.rows()).map(|()| request)
+    }
+
+    pub fn rows(&self) -> usize {
+        self.inputs[0].shape[0]
+    }
+
+    pub fn top(&self) -> u32 {
+        self.parameters.and_then(|parameters| parameters.top).unwrap_or(1)
+    }
+
+    fn is_whole_rows(&self) -> bool {
+        matches!(&self.inputs[..], [only] if only.name == ROWS_INPUT)
+    }
+
+    pub fn answer(
+        &self,
+        name: &str,
+        model: &Model,
+        memory: &mut Reservation,
+    ) -> Result<Answer, Refusal> {
+        let (outputs, tensors) = (self.outputs()?, self.tensors(memory)?);
+        let encode = |row| self.encode(model, &tensors, row);
+        let predictions = model.predict(self.rows(), encode, self.top(), memory)?;
+
+        let identity = model.identity();
+        let mut head = json!({
+            "model_name": name,
+            "model_version": identity.fingerprint,
+            "parameters": identity,
+        });
+        if let Some(id) = &self.id {
+            head["id"] = id.as_str().into();
+        }
+        // The data is written by hand, because a `Value` for each element would be many times larger.
+        let (mut bytes, mut binary) = (serde_json::to_vec(&head)?, Vec::new());
+        bytes.pop();
+        bytes.extend(br#","outputs":["#);
+        for (place, &(output, is_binary)) in outputs.iter().enumerate() {
+            let (name, datatype) = match output {
+                Output::Labels => ("labels", "BYTES"),
+                Output::Probabilities => ("probabilities", "FP32"),
+            };
+            let shape = [self.rows(), predictions.top];
+            let mut tensor = json!({ "name": name, "datatype": datatype, "shape": shape });
+            bytes.extend((place > 0).then_some(b','));
+            if is_binary {
+                let before = binary.len();
+                write_binary(output, model, &predictions, &mut binary);
+                tensor["parameters"] = json!({ "binary_data_size": binary.len() - before });
+                serde_json::to_writer(&mut bytes, &tensor)?;
+            } else {
+                serde_json::to_writer(&mut bytes, &tensor)?;
+                bytes.pop();
+                bytes.extend(br#","data":["#);
+                write_json(output, model, &predictions, &mut bytes)?;
+                bytes.extend(b"]}");
+            }
+        }
+        bytes.extend(b"]}");
+        let json_bytes = outputs.iter().any(|&(_, is_binary)| is_binary).then_some(bytes.len());
+        bytes.append(&mut binary);
+        Ok(Answer { rows: self.rows(), bytes, json_bytes })
+    }
+
+    /// Each output that is wanted, and whether it is wanted as binary data.
+    fn outputs(&self) -> Result<Vec<(Output, bool)>, Refusal> {
+        let all_binary = self.parameters.and_then(|it| it.binary_data_output).unwrap_or(false);
+        let Some(requested @ [_, ..]) = self.outputs.as_deref() else {
+            return Ok(vec![(Output::Labels, all_binary), (Output::Probabilities, all_binary)]);
+        };
+        let mut outputs = Vec::new();
+        for RequestedOutput { name, parameters } in requested {
+            let parameters = parameters.unwrap_or_default();
+            if parameters.classification.is_some_and(|classes| classes > 0) {
+                return Err(Refusal::bad_request("use the parameter `top`, not `classification`"));
+            }
+            if outputs.iter().any(|(other, _)| other == name) {
+                return Err(Refusal::bad_request("an output is asked for twice"));
+            }
+            outputs.push((*name, parameters.binary_data.unwrap_or(all_binary)));
+        }
+        Ok(outputs)
+    }
+
+    fn tensors(&self, memory: &mut Reservation) -> Result<Vec<Elements<'a>>, Refusal> {
+        let mut binary = self.binary;
+        let mut read = |input: &Input<'a>| {
+            let count = input.shape.iter().product();
+            match (input.data, input.parameters.and_then(|it| it.binary_data_size)) {
+                (Some(data), None) => Elements::from_json(data, count, memory),
+                (None, Some(size)) if size <= binary.len() => {
+                    let bytes;
+                    (bytes, binary) = binary.split_at(size);
+                    Elements::from_binary(input.datatype, bytes, count)
+                }
+                _ => Err(Refusal::bad_request(format!(
+                    "the input `{}` must have either JSON data or binary data",
+                    input.name
+                ))),
+            }
+        };
+        let tensors = self.inputs.iter().map(&mut read).collect::<Result<_, _>>()?;
+        match binary {
+            [] => Ok(tensors),
+            _ => Err(Refusal::bad_request("the body has binary data that no input claims")),
+        }
+    }
+
+    fn encode(&self, model: &Model, tensors: &[Elements], row: usize) -> Result<EncodedRow> {
+        let (catalogue, first) = (model.scorer().catalogue(), &self.inputs[0]);
+        let mut object = Map::new();
+        if !self.is_whole_rows() {
+            let mut text_bytes = 0;
+            for (input, tensor) in self.inputs.iter().zip(tensors) {
+                let value = tensor.get(row)?;
+                if value.is_array() || value.is_object() {
+                    return Err(Error::bad_input(format!(
+                        "`{}` is not a single value",
+                        input.name
+                    )));
+                }
+                text_bytes += input.name.len() + value.as_str().map_or(0, str::len);
+                check_row_bytes(text_bytes)?;
+                object.insert(input.name.clone(), value);
+            }
+        } else if first.datatype == Datatype::Bytes {
+            return catalogue.encode_json(&tensors[0].get(row)?);
+        } else {
+            let columns = first.shape[1];
+            for column in 0..columns {
+                match tensors[0].get(row * columns + column)? {
+                    value if value.as_f64() == Some(0.0) => {}
+                    value if value.is_number() => drop(object.insert(column.to_string(), value)),
+                    _ => return Err(Error::bad_input(format!("column {column} is not a number"))),
+                }
+            }
+        }
+        catalogue.encode_json(&Value::Object(object))
+    }
+}
+
+fn write_json(
+    output: Output,
+    model: &Model,
+    predictions: &Predictions,
+    bytes: &mut Vec<u8>,
+) -> Result<(), Refusal> {
+    for (place, &(class, probability)) in predictions.best.iter().enumerate() {
+        bytes.extend((place > 0).then_some(b','));
+        match output {
+            Output::Labels => bytes.extend(model.quoted_label(class).as_bytes()),
+            Output::Probabilities => serde_json::to_writer(&mut *bytes, &probability)?,
+        }
+    }
+    Ok(())
+}
+
+fn write_binary(output: Output, model: &Model, predictions: &Predictions, bytes: &mut Vec<u8>) {
+    let labels = model.scorer().catalogue().labels();
+    for &(class, probability) in &predictions.best {
+        match output {
+            Output::Labels => {
+                let label = labels[class as usize].as_bytes();
+                bytes.extend((label.len() as u32).to_le_bytes());
+                bytes.extend(label);
+            }
+            Output::Probabilities => bytes.extend(probability.to_le_bytes()),
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! `POST /predict`, and what it shares with the Open Inference Protocol.
+
+use std::{fmt, io::Write};
+
+use rotamax_base::{ByteSize, Error, Result};
+use serde::{
+    Deserialize, Deserializer,
+    de::{self, SeqAccess, Visitor},
+};
+use serde_json::{Value, value::RawValue};
+
+use crate::{budget::Reservation, refusal::Refusal, served::Model};
+
+/// A row takes many times its size while it is turned into features, so its size has a bound.
+const LONGEST_ROW_BYTES: usize = 256 << 10;
+/// Bounds the time that one request can take.
+pub(crate) const MOST_ROWS: usize = 100_000;
+
+/// The body of an answer.
+pub(crate) struct Answer {
+    pub rows: usize,
+    pub bytes: Vec<u8>,
+    /// If binary data follows the JSON, the length of the JSON.
+    pub json_bytes: Option<usize>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Request<'a> {
+    #[serde(borrow)]
+    rows: Rows<'a>,
+    top: Option<u32>,
+}
+
+/// The rows of a request, not yet parsed. Those after [`MOST_ROWS`] are only counted.
+struct Rows<'a> {
+    kept: Vec<&'a RawValue>,
+    count: usize,
+}
+
+impl<'a> Request<'a> {
+    pub fn parse(body: &'a [u8]) -> Result<Self, Refusal> {
+        let request: Self = serde_json::from_slice(body)?;
+        check_rows(request.rows.count).map(|()| request)
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows.count
+    }
+
+    pub fn top(&self) -> u32 {
+        self.top.unwrap_or(1)
+    }
+
+    pub fn answer(&self, model: &Model, memory: &mut Reservation) -> Result<Answer, Refusal> {
+        let catalogue = model.scorer().catalogue();
+        let encode = |row: usize| catalogue.encode_json(&parse_value(self.rows.kept[row])?);
+        let predictions = model.predict(self.rows(), encode, self.top(), memory)?;
+
+        let mut bytes = serde_json::to_vec(&model.identity())?;
+        bytes.pop();
+        bytes.extend(br#","predictions":["#);
+        for (row, best) in predictions.best.chunks(predictions.top).enumerate() {
+            bytes.extend(if row == 0 { &b"["[..] } else { b",[" });
+            for (rank, &(class, probability)) in best.iter().enumerate() {
+                let (comma, label) = (if rank == 0 { "" } else { "," }, model.quoted_label(class));
+                write!(bytes, r#"{comma}{{"label":{label},"probability":"#).map_err(Error::from)?;
+                serde_json::to_writer(&mut bytes, &probability)?;
+                bytes.push(b'}');
+            }
+            bytes.push(b']');
+        }
+        bytes.extend(b"]}");
+        Ok(Answer { rows: self.rows(), bytes, json_bytes: None })
+    }
+}
+
+pub(crate) fn check_rows(rows: usize) -> Result<(), Refusal> {
+    match rows {
+        ..=MOST_ROWS => Ok(()),
+        _ => Err(Refusal::too_large(format!("a request may have at most {MOST_ROWS} rows"))),
+    }
+}
+
+pub(crate) fn check_row_bytes(bytes: usize) -> Result<()> {
+    match bytes {
+        ..=LONGEST_ROW_BYTES => Ok(()),
+        _ => Err(Error::bad_input(format!("it is over {}", ByteSize(LONGEST_ROW_BYTES as u64)))),
+    }
+}
+
+pub(crate) fn parse_value(raw: &RawValue) -> Result<Value> {
+    check_row_bytes(raw.get().len())?;
+    serde_json::from_str(raw.get()).map_err(Error::bad_input)
+}
+
+impl<'de: 'a, 'a> Deserialize<'de> for Rows<'a> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(RowsVisitor)
+    }
+}
+
+struct RowsVisitor;
+
+impl<'de> Visitor<'de> for RowsVisitor {
+    type Value = Rows<'de>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a list of rows")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Self::Value, A::Error> {
+        let mut rows = Rows { kept: Vec::new(), count: 0 };
+        while let Some(row) = items.next_element::<&RawValue>()? {
+            if !row.get().starts_with(['"', '{']) {
+                return Err(de::Error::custom(format!(
+                    "row {} is not a string or an object",
+                    rows.count
+                )));
+            }
+            rows.count += 1;
+            if rows.count <= MOST_ROWS {
+                rows.kept.push(row);
+            }
+        }
+        Ok(rows)
+    }
+}

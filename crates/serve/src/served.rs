@@ -1,0 +1,211 @@
+//! The model in use, and replacing it.
+//!
+//! A request takes the current model once and keeps it to the end. A new model is read and checked
+//! in full before it becomes current, so a replacement fails no request and mixes no answers.
+
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, RwLock},
+    time::Duration,
+};
+
+use rayon::prelude::*;
+use rotamax_base::{ByteSize, Digest, Error, Result};
+use rotamax_data::EncodedRow;
+use rotamax_model::{CompactModel, LocalModel, Query, Scorer, score_all_classes};
+use serde::Serialize;
+
+use crate::{budget::Reservation, metrics::Metrics, pools::Pool, refusal::Refusal};
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+/// Rows are turned into features and scored this many at a time, which bounds the memory for that.
+const ROWS_AT_ONCE: usize = 1024;
+/// A task turns at least this many rows into features, so that it is worth handing out.
+const ROWS_PER_TASK: usize = 16;
+/// What one label of one row takes beside the label's text: while it is scored, and in the answer.
+const BYTES_PER_PREDICTION: usize = 80;
+
+type SharedScorer = Box<dyn Scorer + Send + Sync>;
+
+/// Where the served model comes from.
+pub enum Source {
+    /// A compact file or a model's folder. The server notices when it is replaced.
+    Path(PathBuf),
+    /// Anything else. The function is called at the start, and for each `POST /reload`.
+    Other(Box<dyn Fn() -> Result<SharedScorer> + Send + Sync>),
+}
+
+/// A model that is ready to answer.
+pub struct Model {
+    scorer: SharedScorer,
+    identity: Identity,
+    /// Each class's label as a JSON string.
+    quoted_labels: Vec<String>,
+}
+
+/// What every answer says about the model that gave it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub(crate) struct Identity {
+    pub fingerprint: Digest,
+    pub epoch: u32,
+    /// The compact file's, if it is one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub checksum: Option<Digest>,
+}
+
+/// The best classes of some rows.
+pub(crate) struct Predictions {
+    /// How many classes each row has.
+    pub top: usize,
+    /// The class and its probability, row after row and best first.
+    pub best: Vec<(u32, f32)>,
+}
+
+impl Model {
+    fn open(source: &Source) -> Result<Self> {
+        let scorer: SharedScorer = match source {
+            Source::Path(path) if path.is_file() => Box::new(CompactModel::load(path)?),
+            Source::Path(path) => Box::new(open_folder(path)?),
+            Source::Other(open) => open()?,
+        };
+        // This reads a folder's weights, so that a damaged one is never made current.
+        score_all_classes(&*scorer, &[Query::default()], 1)?;
+        let identity = Identity {
+            fingerprint: scorer.provenance().fingerprint,
+            epoch: scorer.provenance().epoch,
+            checksum: scorer.compaction().map(|compaction| compaction.checksum),
+        };
+        let quote = |label: &String| serde_json::to_string(label).expect("it is a string");
+        let quoted_labels = scorer.catalogue().labels().iter().map(quote).collect();
+        Ok(Self { scorer, identity, quoted_labels })
+    }
+
+    /// The model itself.
+    pub fn scorer(&self) -> &dyn Scorer {
+        &*self.scorer
+    }
+
+    pub(crate) fn identity(&self) -> Identity {
+        self.identity
+    }
+
+    pub(crate) fn quoted_label(&self, class: u32) -> &str {
+        &self.quoted_labels[class as usize]
+    }
+
+    /// Scores the rows that `encode` gives, and reserves the memory for their answer.
+    pub(crate) fn predict(
+        &self,
+        rows: usize,
+        encode: impl Fn(usize) -> Result<EncodedRow> + Sync,
+        top: u32,
+        memory: &mut Reservation,
+    ) -> Result<Predictions, Refusal> {
+        if top == 0 {
+            return Err(Refusal::bad_request("top must be at least 1"));
+        }
+        let top = top.min(self.quoted_labels.len() as u32);
+        memory.add(rows.saturating_mul(top as usize * BYTES_PER_PREDICTION))?;
+        let mut best = Vec::with_capacity(rows * top as usize);
+        for first in (0..rows).step_by(ROWS_AT_ONCE) {
+            let range = (first..rows.min(first + ROWS_AT_ONCE)).into_par_iter();
+            let query = |row| encode(row).map(Query::from).map_err(|e| e.at(format!("row {row}")));
+            // Collected in two steps, so that the error is always that of the first bad row.
+            let queries: Vec<_> = range.with_min_len(ROWS_PER_TASK).map(query).collect();
+            let queries = queries.into_iter().collect::<Result<Vec<_>>>()?;
+            for partial in score_all_classes(&*self.scorer, &queries, top)? {
+                let pair = |&it| (it, partial.probability(it) as f32);
+                best.extend(partial.best().iter().map(pair).map(|(it, share)| (it.class, share)));
+            }
+        }
+        memory.add(best.iter().map(|&(class, _)| self.quoted_label(class).len()).sum())?;
+        Ok(Predictions { top: top as usize, best })
+    }
+}
+
+fn open_folder(path: &Path) -> Result<LocalModel> {
+    let model = LocalModel::open(path, None)?;
+    match model.streamed_bytes().map(ByteSize) {
+        None => Ok(model),
+        Some(size) => Err(Error::no_room(format!(
+            "its {size} of weights do not fit in memory; serve the file that `rotamax compact` makes"
+        ))
+        .at(path.display())),
+    }
+}
+
+/// What changes when a file or folder is replaced or written to. `None` if it is missing.
+type Stamp = Option<(u64, u64, u64, i64, i64)>;
+
+/// The current model, and its source.
+pub(crate) struct Served {
+    source: Source,
+    current: RwLock<Arc<Model>>,
+    /// The source as it was before it was last read. The lock is held while it is being read.
+    last_read: Mutex<Stamp>,
+    pool: Arc<Pool>,
+    metrics: Arc<Metrics>,
+}
+
+impl Source {
+    fn stamp(&self) -> Stamp {
+        let Self::Path(path) = self else { return None };
+        let file = fs::metadata(path).ok()?;
+        Some((file.dev(), file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
+    }
+}
+
+impl Served {
+    /// Reads the first model. All models are read on the threads of `pool`.
+    pub fn new(source: Source, pool: Arc<Pool>, metrics: Arc<Metrics>) -> Result<Arc<Self>> {
+        let last_read = Mutex::new(source.stamp());
+        let model = pool.install(|| Model::open(&source))?;
+        metrics.set_model(model.identity);
+        Ok(Arc::new(Self { source, current: RwLock::new(model.into()), last_read, pool, metrics }))
+    }
+
+    pub fn model(&self) -> Arc<Model> {
+        self.current.read().unwrap().clone()
+    }
+
+    /// Reads the source again. If that fails, the old model stays.
+    pub async fn reload(self: Arc<Self>) -> Result<Identity> {
+        let reload = move || {
+            let Ok(mut last_read) = self.last_read.try_lock() else {
+                return Err(Error::unavailable("a model is being read already; try again"));
+            };
+            *last_read = self.source.stamp();
+            let model = self.pool.install(|| Model::open(&self.source));
+            self.metrics.count_reload(model.is_ok());
+            let model =
+                model.inspect_err(|error| tracing::warn!("the old model stays: {error}"))?;
+            let identity = model.identity;
+            // The old model is freed here, after the lock has been released.
+            let _old = std::mem::replace(&mut *self.current.write().unwrap(), model.into());
+            self.metrics.set_model(identity);
+            tracing::info!("now serving {}", identity.fingerprint);
+            Ok(identity)
+        };
+        tokio::task::spawn_blocking(reload).await.map_err(Error::damaged)?
+    }
+
+    /// Reloads whenever the source has changed and then stayed the same for one interval.
+    pub async fn watch(self: Arc<Self>) {
+        let mut seen = None;
+        loop {
+            tokio::time::sleep(WATCH_INTERVAL).await;
+            let this = self.clone();
+            let Ok(now) = tokio::task::spawn_blocking(move || this.source.stamp()).await else {
+                return;
+            };
+            let is_new = self.last_read.try_lock().is_ok_and(|last_read| *last_read != now);
+            if is_new && now == seen {
+                // A failure has been logged and counted, and the next change is tried afresh.
+                let _ = self.clone().reload().await;
+            }
+            seen = now;
+        }
+    }
+}

@@ -1,0 +1,101 @@
+"""Logs a model to MLflow, which can then load it as a `pyfunc` and serve it.
+
+It needs `pip install rotamax[mlflow]`.
+"""
+
+import tempfile
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import mlflow.pyfunc
+import numpy as np
+import pandas as pd
+from mlflow.models import ModelSignature
+from mlflow.models.model import ModelInfo
+from mlflow.types import ParamSchema, ParamSpec
+
+from ._data import StrPath
+from ._model import Model
+from ._native import __version__
+
+__all__ = ["log_model", "save_model"]
+
+
+def log_model(model: Model, name: str = "model", *, compact: bool = True, **more: Any) -> ModelInfo:
+    """Logs the model to the active run, or to a new one.
+
+    With `compact`, what is logged is the file that `Model.compact` writes. Otherwise it is the
+    model as it is. `more` goes to `mlflow.pyfunc.log_model`; `registered_model_name` is one use.
+    """
+    with _arguments(model, compact, more) as arguments:
+        logged: ModelInfo = mlflow.pyfunc.log_model(name=name, **arguments)
+    return logged
+
+
+def save_model(model: Model, path: StrPath, *, compact: bool = True, **more: Any) -> None:
+    """As `log_model`, but it writes MLflow's format to a folder and needs no tracking store."""
+    with _arguments(model, compact, more) as arguments:
+        mlflow.pyfunc.save_model(str(path), **arguments)
+
+
+@contextmanager
+def _arguments(model: Model, compact: bool, more: dict[str, Any]) -> Iterator[dict[str, Any]]:
+    with tempfile.TemporaryDirectory(prefix="rotamax-") as scratch:
+        data = Path(scratch, "model")
+        if compact and model.compaction is None:
+            model.compact(data)
+        else:
+            model.save(data)
+        identity = {"fingerprint": model.fingerprint, "data_hash": model.data_hash}
+        yield {
+            "loader_module": __name__,
+            "data_path": str(data),
+            "pip_requirements": [f"rotamax[mlflow]=={__version__}"],
+            # MLflow passes on only the parameters that a signature declares.
+            "signature": ModelSignature(params=ParamSchema([ParamSpec("top", "long", 1)])),
+            **more,
+            "metadata": {**identity, **(more.get("metadata") or {})},
+        }
+
+
+class _Pyfunc:
+    """What `mlflow.pyfunc.load_model` wraps."""
+
+    def __init__(self, model: Model) -> None:
+        self._model = model
+
+    def get_raw_model(self) -> Model:
+        return self._model
+
+    def predict(self, data: Any, params: Mapping[str, Any] | None = None) -> pd.DataFrame:
+        """Gives `label` and `probability`, then `label_2`, `probability_2` and so on."""
+        top = int((params or {}).get("top", 1))
+        labels, probabilities = self._model.predict(_rows(data), top)
+        columns = {}
+        for rank in range(labels.shape[1]):
+            suffix = f"_{rank + 1}" if rank else ""
+            columns[f"label{suffix}"] = labels[:, rank]
+            columns[f"probability{suffix}"] = probabilities[:, rank]
+        return pd.DataFrame(columns)
+
+
+def _rows(data: Any) -> Any:
+    """Undoes the shapes that MLflow's server gives to a request's JSON."""
+    if isinstance(data, np.ndarray) and data.ndim == 1:
+        return data.tolist()
+    if isinstance(data, pd.DataFrame) and list(data.columns) == [0]:
+        return data if pd.api.types.is_numeric_dtype(data[0]) else data[0].tolist()
+    if isinstance(data, list) and all(isinstance(row, Mapping) for row in data):
+        return [{name: _scalar(value) for name, value in row.items()} for row in data]
+    return data
+
+
+def _scalar(value: Any) -> Any:
+    return value.item() if isinstance(value, np.ndarray) and value.ndim == 0 else value
+
+
+def _load_pyfunc(path: str) -> _Pyfunc:
+    """MLflow calls this by name."""
+    return _Pyfunc(Model.load(path))

@@ -1,0 +1,75 @@
+"""Logging a model to a real MLflow, and serving it with MLflow's own server."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+import urllib.request
+
+import mlflow
+import pandas as pd
+import pytest
+from conftest import COMMAND, command, eventually
+
+import rotamax.mlflow
+from rotamax import Model
+
+
+@pytest.fixture(autouse=True)
+def tracking(tmp_path, monkeypatch):
+    monkeypatch.setenv("MLFLOW_TRACKING_URI", (tmp_path / "mlruns").as_uri())
+    monkeypatch.setenv("MLFLOW_ALLOW_FILE_STORE", "true")
+    monkeypatch.setenv("MLFLOW_DISABLE_TELEMETRY", "true")
+    monkeypatch.setenv("PATH", f"{COMMAND.parent}{os.pathsep}{os.environ['PATH']}")
+
+
+def test_a_logged_model_gives_the_same_answers(catalogue):
+    model = Model.load(catalogue.model)
+    with mlflow.start_run():
+        logged = rotamax.mlflow.log_model(model, compact=False)
+    loaded = mlflow.pyfunc.load_model(logged.model_uri)
+    assert loaded.metadata.metadata["fingerprint"] == catalogue.fingerprint
+    answers = loaded.predict(catalogue.X_test, params={"top": 2})
+    expected = model.predict(catalogue.X_test, top=2)
+    assert answers[["label", "label_2"]].values.tolist() == expected.labels.tolist()
+    assert answers["probability"].tolist() == expected.probabilities[:, 0].tolist()
+
+
+def test_mlflow_serves_a_model_of_a_table(tmp_path):
+    rows = {
+        "kind": ["cheap", "dear", "pet"],
+        "title": ["cup", "cup", "dog"],
+        "price": [2, 900, None],
+    }
+    table = pd.DataFrame(rows)
+    pd.concat([table] * 40).to_csv(tmp_path / "t.csv", index=False)
+    columns = "--label-column=kind", "--text-column=title", "--number-column=price"
+    command("train", tmp_path / "t.csv", *columns, "--out", tmp_path / "m")
+    with mlflow.start_run():
+        logged = rotamax.mlflow.log_model(Model.load(tmp_path / "m"))
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        port = free.getsockname()[1]
+
+    def invoke(request):
+        url, headers = f"http://127.0.0.1:{port}/invocations", {"Content-Type": "application/json"}
+        request = urllib.request.Request(url, json.dumps(request).encode(), headers)
+        with urllib.request.urlopen(request, timeout=60) as response:
+            return json.load(response)["predictions"]
+
+    def is_listening():
+        assert server.poll() is None
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", port)) == 0
+
+    serve = f"mlflow models serve --env-manager local --port {port} -m {logged.model_uri}"
+    with subprocess.Popen(serve.split(), start_new_session=True) as server:
+        try:
+            eventually(is_listening)
+            records = json.loads(table[["title", "price"]].to_json(orient="records"))
+            for request in {"dataframe_records": records}, {"inputs": records}:
+                answers = invoke(request | {"params": {"top": 2}})
+                assert [answer["label"] for answer in answers] == rows["kind"]
+                assert all(it["probability"] >= it["probability_2"] for it in answers)
+        finally:
+            os.killpg(server.pid, signal.SIGKILL)
