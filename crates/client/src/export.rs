@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc};
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::{ClassBlock, fingerprint};
 use rotamax_base::{Error, Result};
-use rotamax_model::{Manifest, ModelWriter};
+use rotamax_model::{BlockWeights, Manifest, ModelWriter};
 
 use crate::{Model, normalizers::read_normalizers};
 
@@ -25,8 +25,7 @@ impl Model {
         let (config, schedule) = (&view.config, &self.schedule);
         let writer = ModelWriter::create(out, config, schedule, &self.catalogue, view.data_hash)?;
         let writer = Arc::new(writer);
-        let largest = view.blocks.iter().map(|block| block.object.bytes).max().unwrap_or(0);
-        let in_flight = (IN_FLIGHT_BYTES / largest.max(1)).clamp(1, MOST_IN_FLIGHT) as usize;
+        let in_flight = self.blocks_in_flight();
         let blocks = (0..digests.len()).map(|index| self.export_block(&writer, index));
         let mut blocks = stream::iter(blocks.collect::<Vec<_>>()).buffer_unordered(in_flight);
         while blocks.try_next().await?.is_some() {
@@ -44,7 +43,25 @@ impl Model {
         self.lease.client().runtime.blocking(move || writer.commit(&losses)).await
     }
 
-    async fn export_block(&self, writer: &Arc<ModelWriter>, index: usize) -> Result<()> {
+    /// Shows `visit` the weights of each class block in turn, and fetches the next few meanwhile.
+    pub async fn each_block(
+        &self,
+        visit: &mut dyn FnMut(&BlockWeights) -> Result<()>,
+    ) -> Result<()> {
+        let indices = stream::iter(0..self.lease.view().blocks.len());
+        let mut blocks = indices.map(|index| self.block(index)).buffered(self.blocks_in_flight());
+        while let Some(block) = blocks.try_next().await? {
+            visit(&BlockWeights::of(&block)?)?;
+        }
+        Ok(())
+    }
+
+    fn blocks_in_flight(&self) -> usize {
+        let largest = self.lease.view().blocks.iter().map(|block| block.object.bytes).max();
+        (IN_FLIGHT_BYTES / largest.unwrap_or(0).max(1)).clamp(1, MOST_IN_FLIGHT) as usize
+    }
+
+    async fn block(&self, index: usize) -> Result<ClassBlock> {
         let what = format!("class block {index}");
         // A block's digest is its object's, which `fetch` checks.
         let block =
@@ -52,7 +69,11 @@ impl Model {
         if block.index() as usize != index {
             return Err(Error::damaged(format!("{what} is out of place")));
         }
-        let writer = writer.clone();
+        Ok(block)
+    }
+
+    async fn export_block(&self, writer: &Arc<ModelWriter>, index: usize) -> Result<()> {
+        let (block, writer) = (self.block(index).await?, writer.clone());
         self.lease.client().runtime.blocking(move || writer.write_block(&block)).await.map(drop)
     }
 }

@@ -9,7 +9,9 @@ use rayon::prelude::*;
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_data::Catalogue;
 
-use crate::{Folder, Partial, Provenance, Query, ScoreTable, Scorer, StoredBlock, TableSize};
+use crate::{
+    BlockWeights, Folder, Partial, Provenance, Query, ScoreTable, Scorer, StoredBlock, TableSize,
+};
 
 /// For the program itself, its threads and its readers.
 const OVERHEAD_BYTES: u64 = 24 << 20;
@@ -142,6 +144,10 @@ impl Scorer for LocalModel {
 
     fn penalty(&self) -> f64 {
         self.folder.manifest().penalty
+    }
+
+    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()> {
+        self.read_blocks(|block| visit(&BlockWeights::of(block)?))
     }
 
     fn batch_bytes(&self) -> usize {

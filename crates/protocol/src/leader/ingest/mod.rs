@@ -10,6 +10,7 @@ mod scheduling;
 mod shuffle;
 mod size;
 mod summaries;
+mod validate;
 
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use rotamax_algorithm::Shape;
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_data::{LeastSize, Piece, data_hash};
 
-pub(super) use self::{inherit::Inheriting, scheduling::Scheduling};
+pub(super) use self::{inherit::Inheriting, scheduling::Scheduling, validate::Validating};
 use self::{
     listing::Listing,
     shuffle::Assembling,
