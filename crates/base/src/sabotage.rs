@@ -13,6 +13,8 @@ pub enum Sabotage {
     FsyncOff,
     /// The first class block's mass is tallied twice.
     MassTwice,
+    /// The leader has one stage of the first class block counted twice.
+    PartTwice,
     /// Admission takes the weights to pack into a tenth of what it should.
     Underbooked,
     /// On a node's threads for arithmetic, job 1's work panics and job 2's asks for more memory than
@@ -45,6 +47,7 @@ mod switch {
             "one-copy" => Sabotage::OneCopy,
             "fsync-off" => Sabotage::FsyncOff,
             "mass-twice" => Sabotage::MassTwice,
+            "part-twice" => Sabotage::PartTwice,
             "underbooked" => Sabotage::Underbooked,
             "faulty-jobs" => Sabotage::FaultyJobs,
             "faulty-queries" => Sabotage::FaultyQueries,

@@ -4,7 +4,7 @@ use std::{ops::Deref, path::Path, sync::Arc, time::Duration};
 
 use rotamax_base::{Error, Result};
 use rotamax_data::Catalogue;
-use rotamax_model::{Partial, Provenance, Query, Scorer};
+use rotamax_model::{BlockWeights, Partial, Provenance, Query, Scorer};
 use rotamax_net::{ConnectionFile, TokioRuntime};
 use tokio::runtime::{Builder, Runtime};
 
@@ -108,6 +108,10 @@ impl Scorer for ClusterModel {
 
     fn penalty(&self) -> f64 {
         self.model.schedule.penalty()
+    }
+
+    fn each_block(&self, visit: &mut dyn FnMut(&BlockWeights) -> Result<()>) -> Result<()> {
+        self.cluster.run(self.model.each_block(visit))
     }
 }
 

@@ -2,10 +2,12 @@
 //! here touches a socket, a disk, a clock or a thread.
 
 mod api;
+mod description;
 pub mod leader;
 pub mod limits;
 mod names;
 pub mod plan;
+mod position;
 pub mod record;
 mod request;
 mod score;
@@ -15,7 +17,9 @@ mod task;
 pub mod versions;
 
 pub use api::*;
+pub use description::*;
 pub use names::*;
+pub use position::*;
 pub use request::*;
 pub use score::*;
 pub use session::*;

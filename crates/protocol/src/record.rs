@@ -2,13 +2,13 @@
 //!
 //! Where copies are is not recorded. A new leader learns that from the nodes themselves.
 
-use std::{collections::VecDeque, fmt, ops::Range, str::FromStr};
+use std::{collections::VecDeque, fmt, str::FromStr};
 
-use rotamax_algorithm::{Layout, Shape};
+use rotamax_algorithm::Shape;
 use rotamax_base::{Digest, Error};
 use serde::{Deserialize, Serialize};
 
-use crate::{JobId, NodeName, Object, SavedBlock, Span, Ticket};
+use crate::{JobId, NodeName, Object, SliceView};
 
 /// Keeps a model's list of class blocks within etcd's limit on one request.
 pub const BLOCKS_PER_PAGE: usize = 1024;
@@ -29,18 +29,18 @@ pub enum JobKey {
     Submission,
     Progress,
     Data,
+    /// The [`Object`] that holds the job's schedule: all that decides its bits, besides the data.
+    Schedule,
     /// A [`ParentRecord`], for a warm start.
     Parent,
     /// An [`EpochView`](crate::EpochView), written by the commit.
     Epoch(u32),
-    /// An epoch and a page: a list of [`SavedBlock`].
+    /// An epoch and a page: a list of [`SavedBlock`](crate::SavedBlock).
     Blocks(u32, u32),
-    /// An epoch's normalizers: a list of [`Span`].
+    /// An epoch's normalizers: a list of [`Span`](crate::Span).
     Normalizers(u32),
-    /// Deleting it fences the generation off.
-    Ring(Ticket),
-    /// Writing it accepts the batch's laps. It is deleted once they are committed, or lost.
-    Batch(Ticket),
+    /// A [`PlacementRecord`], while the job has nodes.
+    Placement,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,53 +76,54 @@ pub struct Progress {
     /// What looks like a mistake in the data. It is saved when the job is admitted.
     #[serde(default)]
     pub warnings: Vec<String>,
+    /// Seconds since 1970, by the leader's clock.
+    #[serde(default)]
+    pub submitted_at: Option<u64>,
+    /// When it was done, failed or was cancelled.
+    #[serde(default)]
+    pub ended_at: Option<u64>,
+    /// Set once the submission's held-out rows have been scored, or cannot be.
+    #[serde(default)]
+    pub validation: Option<crate::Validation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DataRecord {
     pub hash: Digest,
     pub shape: Shape,
+    /// How many columns are rescaled.
+    pub scaled_columns: u32,
     pub catalogue: Object,
     pub stats: Object,
+    /// The classes, with similar ones next to each other: a [`rotamax_algorithm::ClassOrder`].
+    pub order: Object,
     pub example_blocks: Vec<Object>,
 }
 
 impl DataRecord {
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
-        [&self.catalogue, &self.stats].into_iter().chain(&self.example_blocks)
+        [&self.catalogue, &self.stats, &self.order].into_iter().chain(&self.example_blocks)
     }
 }
 
 /// The model that a warm start begins from. It stays even if its own job is deleted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ParentRecord {
-    pub layout: Layout,
     pub catalogue: Object,
+    pub schedule: Object,
     pub blocks: Vec<Object>,
 }
 
 impl ParentRecord {
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
-        [&self.catalogue].into_iter().chain(&self.blocks)
+        [&self.catalogue, &self.schedule].into_iter().chain(&self.blocks)
     }
 }
 
+/// Who holds a job's slices. It is written for tools, and no leader reads it back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RingRecord {
-    /// Strand after strand, if it is a braid.
-    pub members: Vec<(NodeName, Range<u32>)>,
-}
-
-/// Laps that one ring has finished, with their mass.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct BatchRecord {
-    pub epoch: u32,
-    pub generation: Ticket,
-    pub laps: Vec<(u32, SavedBlock)>,
-    pub mass: Vec<Span>,
-    /// Of all the members' threads together.
-    #[serde(default)]
-    pub arithmetic_seconds: f64,
+pub struct PlacementRecord {
+    pub slices: Vec<SliceView>,
 }
 
 impl fmt::Display for Key {
@@ -141,8 +142,8 @@ impl fmt::Display for Key {
             JobKey::Epoch(epoch) => write!(f, "epochs/{epoch}"),
             JobKey::Blocks(epoch, page) => write!(f, "blocks/{epoch}/{page}"),
             JobKey::Normalizers(epoch) => write!(f, "normalizers/{epoch}"),
-            JobKey::Ring(generation) => write!(f, "rings/{generation}"),
-            JobKey::Batch(batch) => write!(f, "batches/{batch}"),
+            JobKey::Placement => write!(f, "placement"),
+            JobKey::Schedule => write!(f, "schedule"),
         }
     }
 }
@@ -159,10 +160,6 @@ fn parse_key(text: &str) -> Option<Key> {
     if let Some(name) = text.strip_prefix("nodes/") {
         return Some(Key::Node(name.into()));
     }
-    let ticket = |text: &str| {
-        let (term, serial) = text.split_once('.')?;
-        Some(Ticket { term: term.parse().ok()?, serial: serial.parse().ok()? })
-    };
     let parts: Vec<&str> = text.split('/').collect();
     let key = match parts[..] {
         ["cluster"] => return Some(Key::Cluster),
@@ -175,8 +172,8 @@ fn parse_key(text: &str) -> Option<Key> {
             JobKey::Blocks(epoch.parse().ok()?, page.parse().ok()?)
         }
         ["jobs", _, "normalizers", epoch] => JobKey::Normalizers(epoch.parse().ok()?),
-        ["jobs", _, "rings", generation] => JobKey::Ring(ticket(generation)?),
-        ["jobs", _, "batches", batch] => JobKey::Batch(ticket(batch)?),
+        ["jobs", _, "placement"] => JobKey::Placement,
+        ["jobs", _, "schedule"] => JobKey::Schedule,
         _ => return None,
     };
     Some(Key::Job(parts[1].parse().ok()?, key))

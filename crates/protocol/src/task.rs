@@ -16,17 +16,17 @@ use crate::{Destination, Durability, JobId, Located, NodeName, Object, Peer, Tic
 pub enum Task {
     /// One step of ingest. It fails with `NoRoom` if it needs more memory than this and finds none.
     Ingest { step: IngestStep, memory_bytes: u64 },
-    /// Run tiles for a moment, only to be timed.
-    Trial(Trial),
-    /// Load a slice and hold it: take a place in a ring.
-    Seat(Seat),
-    /// Load an epoch's normalizers and start an empty tally of mass.
+    /// Load a slice, and hold it in memory until this task is released.
+    Hold(Box<Hold>),
+    /// Load an epoch's normalizers for a slice, and keep an accumulator of mass until released.
     Open(Open),
-    /// Take one class block round the ring and save it.
-    Lap(Lap),
-    /// Save a batch's tally, and say which class blocks' mass it holds.
-    Seal { batch: Ticket, to: Destination },
-    /// Add up the batches' mass for part of a slice, and save the next normalizers.
+    /// Run some laps' tiles on a slice, and keep their class blocks in memory until released.
+    Stage(Stage),
+    /// Save the class blocks that this node's task `stage` has made, each as an object.
+    Save { stage: Ticket, to: Destination },
+    /// Combine the parts of a split lap, and save the class block.
+    Combine(Box<Combine>),
+    /// Add up the holders' mass for some example blocks, and save their next normalizers.
     Merge(Merge),
     /// Make a copy here.
     Copy { from: Located, durability: Durability },
@@ -75,7 +75,26 @@ pub enum IngestStep {
         /// One for each example block.
         to: Vec<Destination>,
     },
+    MakeSchedule(Box<MakeSchedule>),
+    /// Tell the leader the layout of a schedule that is saved already.
+    ReadSchedule(Located),
     Inherit(Box<Inherit>),
+    Validate(Box<Validate>),
+}
+
+/// Score a model on held-out rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Validate {
+    /// The job's, for the model's penalty.
+    pub schedule: Located,
+    /// How the pieces are to be read.
+    pub format: rotamax_data::Format,
+    /// The model's catalogue.
+    pub catalogue: Located,
+    /// The model's class blocks, in order.
+    pub blocks: Vec<Located>,
+    /// The uploaded rows, in order.
+    pub pieces: Vec<(Piece, Located)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,15 +112,34 @@ pub struct Parse {
     pub to: Destination,
 }
 
+/// Work out a job's schedule, save it, and tell the leader its layout.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MakeSchedule {
+    pub config: Config,
+    pub stats: Located,
+    /// The order of the data set's classes.
+    pub order: Located,
+    /// For a warm start.
+    pub parent: Option<ParentModel>,
+    pub to: Destination,
+}
+
+/// The model that a warm start begins from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ParentModel {
+    /// The catalogue of the job that is starting, against which the parent's is matched.
+    pub child_catalogue: Located,
+    pub catalogue: Located,
+    pub schedule: Located,
+    pub blocks: Vec<Located>,
+}
+
 /// Make and save some class blocks of a warm start's epoch 0.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inherit {
-    pub config: Config,
+    pub schedule: Located,
     pub class_blocks: Range<u32>,
-    pub catalogue: Located,
-    pub parent_catalogue: Located,
-    pub parent_layout: Layout,
-    pub parent_blocks: Vec<Located>,
+    pub parent: ParentModel,
     pub to: Destination,
 }
 
@@ -112,59 +150,95 @@ pub struct RunsAt {
     pub runs: Vec<Digest>,
 }
 
+/// See [`Task::Hold`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Trial {
-    pub config: Config,
-    pub stats: Located,
-    pub example_block: Located,
-    pub memory_bytes: u64,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Seat {
+pub struct Hold {
     pub job: JobId,
-    pub generation: Ticket,
-    pub config: Config,
-    pub stats: Located,
+    pub schedule: Located,
     pub slice: Range<u32>,
+    /// One for each example block of the slice.
     pub example_blocks: Vec<Located>,
-    /// How many class blocks may be here at once.
-    pub buffers: u32,
-    /// The members that hold the next slice: one for each strand.
-    pub next: Vec<Peer>,
+    /// Other nodes that have example blocks in memory, for use if no stored copy can be read.
+    pub in_memory_of: Vec<(Peer, Range<u32>)>,
+    /// The memory to set aside besides the example blocks.
+    pub working_bytes: u64,
 }
 
+/// See [`Task::Open`]. The task's ticket names the accumulator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Open {
-    pub generation: Ticket,
-    pub batch: Ticket,
+    /// The task that holds the slice.
+    pub hold: Ticket,
     pub epoch: u32,
     /// Last epoch's, covering the slice. Empty in the first epoch.
     pub normalizers: Vec<Span<Located>>,
 }
 
-/// Given to the member that holds the example block at which the lap starts, and ends.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Lap {
-    pub batch: Ticket,
+/// A cyclic run of the tiles of one lap, or of one part of a split lap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LapTiles {
     pub class_block: u32,
-    /// Absent in the first epoch, unless it is a warm start.
-    pub weights: Option<Located>,
+    pub part: u32,
+    /// The first example block, and how many there are.
+    pub first: u32,
+    pub count: u32,
+}
+
+impl LapTiles {
+    /// In order, for data that has `all` example blocks.
+    pub fn example_blocks(self, all: u32) -> impl Iterator<Item = u32> {
+        (self.first..self.first + self.count).map(move |block| block % all)
+    }
+}
+
+/// See [`Task::Stage`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stage {
+    pub accumulator: Ticket,
+    pub laps: Vec<LapTiles>,
+    /// Whether to add the tiles' mass to the accumulator. If not, another has it already.
+    pub counts: bool,
+    /// The memory for its class blocks. If they come out larger, they are dropped.
+    pub room_bytes: u64,
+    pub input: StageInput,
+}
+
+/// Where a stage gets its class blocks, one for each lap.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StageInput {
+    /// From the schedule, at the start of a cold job's first epoch.
+    Initial,
+    /// From the disks, at the start of any other epoch.
+    Stored(Vec<Located>),
+    /// From the memory of the node that ran the stage before.
+    Output { from: Peer, stage: Ticket },
+}
+
+/// See [`Task::Combine`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Combine {
+    /// The task that holds a slice on this node, and with it the schedule.
+    pub hold: Ticket,
+    pub class_block: u32,
+    /// The block from which the parts started. Absent in the first epoch of a cold start.
+    pub start: Option<Located>,
+    /// In order.
+    pub parts: Vec<Located>,
     pub to: Destination,
 }
 
+/// See [`Task::Merge`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Merge {
-    pub generation: Ticket,
-    pub epoch: u32,
+    /// This node's own, which has the old normalizers.
+    pub accumulator: Ticket,
     pub blocks: Range<u32>,
-    pub normalizers: Vec<Span<Located>>,
-    /// Each example block is covered by every batch, once for each strand of its ring.
-    pub mass: Vec<Span<Located>>,
+    /// All the slice's accumulators, this node's among them.
+    pub sources: Vec<(Peer, Ticket)>,
     pub to: Destination,
 }
 
-/// An object with one section for each of a run of example blocks: mass, or normalizers.
+/// An object with one section for each of a run of example blocks: their normalizers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span<T = Object> {
     pub blocks: Range<u32>,
@@ -174,10 +248,10 @@ pub struct Span<T = Object> {
 /// A class block at the end of a lap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedBlock {
-    /// Its packed bytes.
+    /// Its bytes, whose hash goes into the fingerprint.
     pub object: Object,
-    /// The hash of its canonical dense weights, which goes into the fingerprint.
-    pub digest: Digest,
+    /// Promise 3: the fencing token of the one task whose result was accepted.
+    pub writer: Ticket,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -200,13 +274,22 @@ pub enum Outcome {
     Scattered(Vec<Object>),
     /// Each example block, with its number of rows.
     Assembled(Vec<(Object, u64)>),
-    Inherited(Vec<SavedBlock>),
-    Lapped(SavedBlock),
-    Sealed {
-        mass: Object,
-        class_blocks: Vec<u32>,
-        spent: Spent,
+    Validated(rotamax_model::Metrics),
+    Scheduled {
+        schedule: Object,
+        layout: Arc<Layout>,
     },
+    /// A stage has made class blocks of `bytes` in `seconds`, and has kept them if they had room.
+    Ran {
+        bytes: u64,
+        seconds: f32,
+    },
+    /// A stage could not get its input, so it has run no tile.
+    NotStarted(Failure),
+    /// Class blocks, in the order in which they were asked for.
+    Saved(Vec<Object>),
+    /// The accumulators do not hold the mass of each class block exactly once.
+    Miscounted(String),
     Merged {
         normalizers: Object,
         loss: LossSum,
@@ -235,13 +318,8 @@ pub struct Catalogued {
     /// The small part of the catalogue that training needs.
     pub stats: Object,
     pub shape: Shape,
-}
-
-/// What one member spent on one batch.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Spent {
-    pub arithmetic_seconds: f64,
-    pub handed_on_bytes: u64,
+    /// How many columns are rescaled. Each adds a few bytes to every class block.
+    pub scaled_columns: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

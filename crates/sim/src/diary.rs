@@ -20,11 +20,11 @@ static VERBOSE: LazyLock<bool> = LazyLock::new(|| std::env::var_os("ROTAMAX_SIM_
 /// How some lines of the nodes' own logs begin, and what each is counted as.
 const PHRASES: [(&str, &str); 10] = [
     ("rejected a transaction", "rejected: a deposed leader's transaction"),
-    ("rejected a hand-off", "rejected: a hand-off"),
+    ("rejected a transfer", "rejected: a transfer"),
     ("rejected a write", "rejected: a write"),
     ("rejected the work", "rejected: a result"),
     ("rebuilding", "recovered: rebuilds begun"),
-    ("revoked batch", "recovered: batches revoked"),
+    ("running ", "recovered: stages counted again"),
     ("discarding a damaged copy", "recovered: damaged copies found"),
     ("has right of way", "recovered: full disks, by right of way"),
     ("starts its step again", "recovered: full disks, by starting over"),

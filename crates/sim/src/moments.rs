@@ -11,15 +11,15 @@ pub enum Moment {
     Elected,
     /// A job has been recorded, and its client has not been told.
     Submitted,
-    /// A node has written a copy without an fsync: a step of ingest, or mass.
+    /// A node has written a copy without an fsync: a step of ingest, or a part of a lap.
     ScratchWritten,
     /// A node has fsynced the only copy of an object.
     FirstCopy,
-    /// A node is handing a class block on.
-    HandOff,
-    /// A transaction that accepts a batch has left the leader, and has not reached etcd.
+    /// A node is being asked for the output of a stage.
+    Transfer,
+    /// A worker has reported saved class blocks, and the leader has not heard. It names the leader.
     BeforeAccept,
-    /// The same for a commit.
+    /// A transaction that commits an epoch has left the leader, and has not reached etcd.
     BeforeCommit,
     /// etcd has applied a commit, and the leader has not heard.
     AfterCommit,
@@ -41,7 +41,7 @@ impl Moment {
         Self::Submitted,
         Self::ScratchWritten,
         Self::FirstCopy,
-        Self::HandOff,
+        Self::Transfer,
         Self::BeforeAccept,
         Self::BeforeCommit,
         Self::AfterCommit,

@@ -15,11 +15,6 @@ pub fn bits() -> u64 {
     rotamax_kernel::mix(STATE.get())
 }
 
-/// A toss that leaves every later draw as it would have been.
-pub fn aside() -> bool {
-    rotamax_kernel::mix(!STATE.get()).is_multiple_of(2)
-}
-
 pub fn below(count: usize) -> usize {
     ((u128::from(bits()) * count as u128) >> 64) as usize
 }

@@ -114,7 +114,7 @@ impl Cluster {
         let jobs = promises::job_ids().into_iter().filter_map(records).filter(|it| it.is_active());
         let laps = jobs.map(|it| {
             let epochs = it.job.epochs() - it.progress.committed_epoch;
-            epochs * it.job.needs.footprint.layout.class_blocks
+            epochs * it.job.needs.footprint.layout().class_blocks()
         });
         self.slowest_visit() * laps.sum()
     }

@@ -2,13 +2,12 @@
 //! wins an election. It knows no socket, file, clock or thread, only the traits of `rotamax-host`,
 //! so the simulator runs exactly this code.
 
+mod accumulator;
 mod cores;
 mod election;
 mod follow;
-mod hop;
 mod ingest;
 mod inherit;
-mod lap;
 mod lead;
 mod memory;
 mod merge;
@@ -16,15 +15,20 @@ mod meters;
 mod node;
 mod pages;
 mod parse;
+mod pull;
+mod records;
+mod schedule;
 mod score;
-mod seat;
 mod sections;
+mod slice;
+mod stage;
 mod store;
 mod tasks;
 mod transfer;
-mod trial;
+mod validate;
 mod watchdog;
 
-pub use election::{LEADER_KEY, STATE_PREFIX};
+pub use election::{HISTORY_KEY, LEADER_KEY, STATE_PREFIX};
 pub use node::{Caller, Host, Machine, Node};
 pub use pages::CopyFile;
+pub use records::ALARM_KEY;

@@ -1,13 +1,14 @@
-//! Objects with a section for each of a run of example blocks: mass, normalizers and ingest's runs.
+//! Objects with a section for each of a run of example blocks: normalizers, and ingest's runs.
 //! They begin with the offset of each section and of the end, as little-endian `u64`, so that a
 //! reader can fetch just the sections that it needs.
 
 use std::ops::Range;
 
-use rotamax_base::{Buffer, Error};
+use rotamax_algorithm::Normalizer;
+use rotamax_base::Buffer;
 use rotamax_protocol::{Failure, Located, Span};
 
-use crate::{Node, seat::Seat};
+use crate::{Node, slice::HeldSlice};
 
 pub(crate) const OFFSET_BYTES: usize = size_of::<u64>();
 
@@ -35,32 +36,33 @@ pub(crate) fn body_mut(object: &mut Buffer) -> &mut [u8] {
     &mut object[first as usize..]
 }
 
-pub(crate) fn overlap(a: &Range<u32>, b: &Range<u32>) -> Range<u32> {
-    a.start.max(b.start)..a.end.min(b.end)
-}
-
 impl Node {
-    /// What a span has of the example blocks `within`, and where that lies among their rows.
-    pub(crate) async fn read_span(
+    /// The normalizers that a span has for the slice, by example block, and the first block's number.
+    pub(crate) async fn read_normalizers(
         &self,
         span: &Span<Located>,
-        seat: &Seat,
-        within: &Range<u32>,
-    ) -> Result<(Buffer, Range<usize>), Failure> {
-        let blocks = overlap(&span.blocks, within);
-        let place = seat.place(&blocks, within);
-        let range = index_range(blocks.start - span.blocks.start..blocks.end - span.blocks.start);
-        let index = Buffer::zeroed((range.end - range.start) as usize);
-        let index = self.read_part(&span.object, range, index).await?;
-        let index: &[u64] = bytemuck::cast_slice(&index);
-        let range = index[0]..index[index.len() - 1];
-        if range.end.checked_sub(range.start) != Some(place.len() as u64) {
-            return Err(Error::damaged(format!(
-                "{:?} has other rows than the slice",
-                span.object.object.digest
-            ))
-            .into());
-        }
-        Ok((self.read_part(&span.object, range, Buffer::zeroed(place.len())).await?, place))
+        slice: &HeldSlice,
+    ) -> Result<(u32, Vec<Vec<Normalizer>>), Failure> {
+        let Range { start, end } = slice.blocks();
+        let blocks = span.blocks.start.max(start)..span.blocks.end.min(end);
+        let bytes_of = |block| slice.examples(block).rows() * size_of::<Normalizer>();
+        let bytes: usize = blocks.clone().map(bytes_of).sum();
+        let first = if blocks.start == span.blocks.start {
+            index_range(0..span.blocks.len() as u32).end
+        } else {
+            let offset = index_range(blocks.start - span.blocks.start..0).start;
+            let range = offset..offset + OFFSET_BYTES as u64;
+            let entry = self.read_part(&span.object, range, Buffer::zeroed(OFFSET_BYTES)).await?;
+            bytemuck::pod_read_unaligned(&entry)
+        };
+        let body = self
+            .read_part(&span.object, first..first + bytes as u64, Buffer::zeroed(bytes))
+            .await?;
+        let mut rest = &body[..];
+        let section = |block| {
+            let section = rest.split_off(..bytes_of(block)).expect("the lengths add up");
+            bytemuck::cast_slice(section).to_vec()
+        };
+        Ok((blocks.start, blocks.map(section).collect()))
     }
 }

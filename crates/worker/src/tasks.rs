@@ -9,19 +9,23 @@ use rotamax_base::Error;
 use rotamax_host::Spawned;
 use rotamax_protocol::{Failure, Order, Outcome, Report, Task, Ticket};
 
-use crate::{
-    Node,
-    follow::Reports,
-    seat::{Batch, Seat},
-};
+use tokio::sync::Notify;
 
+use crate::{Node, accumulator::Accumulator, follow::Reports, slice::HeldSlice, stage::Output};
+
+/// What tasks hold in memory is found by their tickets, and only until they are released. So
+/// nothing can be added to, or read from, work that the leader has fenced off.
 #[derive(Default)]
 pub(crate) struct Tasks {
-    running: Mutex<BTreeMap<Ticket, Spawned>>,
-    /// By generation.
-    pub seats: Register<Seat>,
-    /// A hand-off is accepted only if its batch is here.
-    pub batches: Register<Batch>,
+    running: Mutex<BTreeMap<Ticket, Running>>,
+    pub slices: Register<HeldSlice>,
+    pub accumulators: Register<Accumulator>,
+    pub outputs: Register<Output>,
+}
+
+struct Running {
+    _task: Spawned,
+    abandon: Arc<Notify>,
 }
 
 pub(crate) struct Register<T>(Mutex<BTreeMap<Ticket, Arc<T>>>);
@@ -59,8 +63,8 @@ impl<T> Register<T> {
 }
 
 impl Tasks {
-    pub fn open_batches(&self) -> Vec<Ticket> {
-        self.batches.0.lock().unwrap().keys().copied().collect()
+    pub fn open_accumulators(&self) -> Vec<Ticket> {
+        self.accumulators.0.lock().unwrap().keys().copied().collect()
     }
 
     pub fn release_all(&self) {
@@ -71,16 +75,31 @@ impl Tasks {
 impl Node {
     pub(crate) fn obey(self: &Arc<Self>, order: Order, reports: &Reports) {
         match order {
-            Order::Beat => {}
+            Order::Beat => self.save_position(),
+            Order::Position(position) => {
+                self.record_files.note(position);
+                self.save_position();
+            }
             Order::Start(ticket, job, task) => {
                 let (node, reports) = (self.clone(), reports.clone());
+                let abandon = Arc::new(Notify::new());
+                let abandoned = abandon.clone();
                 let run = async move {
-                    let ended = node.runtime.isolate(job, node.run(ticket, *task, &reports)).await;
+                    let ended = node
+                        .runtime
+                        .isolate(job, node.run(ticket, *task, &reports, &abandoned))
+                        .await;
                     if let Err(failure) = ended.unwrap_or_else(|panic| Err(panic.into())) {
                         reports.send(Report::Finished(ticket, Err(failure)));
                     }
                 };
-                self.tasks.running.lock().unwrap().insert(ticket, self.runtime.spawn(run));
+                let running = Running { _task: self.runtime.spawn(run), abandon };
+                self.tasks.running.lock().unwrap().insert(ticket, running);
+            }
+            Order::Abandon(ticket) => {
+                if let Some(running) = self.tasks.running.lock().unwrap().get(&ticket) {
+                    running.abandon.notify_one();
+                }
             }
             Order::Release(ticket) => drop(self.tasks.running.lock().unwrap().remove(&ticket)),
             Order::Remove(numbers) => {
@@ -97,40 +116,34 @@ impl Node {
         ticket: Ticket,
         task: Task,
         reports: &Reports,
+        abandon: &Notify,
     ) -> Result<(), Failure> {
         let finish = |outcome| reports.send(Report::Finished(ticket, Ok(outcome)));
         match task {
             Task::Ingest { step, memory_bytes } => {
                 finish(Box::pin(self.ingest(ticket, step, memory_bytes)).await?)
             }
-            Task::Trial(trial) => {
-                Box::pin(self.run_trial(trial)).await?;
-                reports.send(Report::Beat(self.meters()));
-                finish(Outcome::Done);
-            }
-            Task::Seat(seat) => {
-                let seat = Box::pin(self.take_seat(ticket, seat)).await?;
-                self.tasks
-                    .seats
-                    .hold(seat.generation, Arc::new(seat), Seat::retire, || finish(Outcome::Done))
-                    .await;
+            Task::Hold(hold) => {
+                let slice = Arc::new(Box::pin(self.load_slice(ticket, *hold)).await?);
+                self.tasks.slices.hold(ticket, slice, |_| {}, || finish(Outcome::Done)).await;
             }
             Task::Open(open) => {
-                let batch = Box::pin(self.open_batch(open, reports.clone())).await?;
+                let accumulator = Arc::new(Box::pin(self.open_epoch(ticket, open)).await?);
+                let announce = || finish(Outcome::Done);
                 self.tasks
-                    .batches
-                    .hold(batch.ticket, Arc::new(batch), Batch::retire, || finish(Outcome::Done))
+                    .accumulators
+                    .hold(ticket, accumulator, Accumulator::release, announce)
                     .await;
             }
-            Task::Lap(lap) => finish(Outcome::Lapped(Box::pin(self.run_lap(ticket, lap)).await?)),
-            Task::Seal { batch, to } => {
-                let (mass, class_blocks, spent) = self.tasks.batches.get(batch)?.seal()?;
-                // Pinned by the batch, which lives until every member has sealed.
-                finish(Outcome::Sealed {
-                    mass: Box::pin(self.save(Arc::new(mass), &to, batch)).await?,
-                    class_blocks,
-                    spent,
-                });
+            Task::Stage(stage) => {
+                let (outcome, output) = Box::pin(self.run_stage(stage, abandon)).await?;
+                self.tasks.outputs.hold(ticket, Arc::new(output), |_| {}, || finish(outcome)).await;
+            }
+            Task::Save { stage, to } => {
+                finish(Outcome::Saved(Box::pin(self.save_output(ticket, stage, &to)).await?))
+            }
+            Task::Combine(combine) => {
+                finish(Outcome::Saved(vec![Box::pin(self.combine(ticket, *combine)).await?]))
             }
             Task::Merge(merge) => finish(Box::pin(self.merge(ticket, merge)).await?),
             Task::Copy { from, durability } => {

@@ -37,6 +37,10 @@ pub struct Args {
     /// Start from this job's weights, matched by label and feature. It adds one epoch, which only scores
     #[arg(long, visible_alias = "parent", value_name = "JOB[@EPOCH]")]
     warm_start: Option<ModelName>,
+    /// Held-out rows, which are streamed in. The cluster scores the finished model on them, and
+    /// `jobs` shows the result
+    #[arg(long, value_name = "DATA")]
+    validation: Vec<PathBuf>,
     /// Shown by `jobs`
     #[arg(long)]
     name: Option<String>,
@@ -60,7 +64,7 @@ pub struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Placement")]
 pub struct RoomArgs {
-    /// How many rings, each with a copy of the data in memory [default: the fastest that fit]
+    /// How many copies of the data to hold in memory [default: the fastest number that fits]
     #[arg(long, value_name = "R", value_parser = clap::value_parser!(u32).range(1..))]
     pub rings: Option<u32>,
     /// How many machines hold each saved thing
@@ -88,6 +92,9 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     };
     if args.data_of.is_none() {
         cluster.run(cluster.inherit_options(&mut job))?;
+    }
+    if !args.validation.is_empty() {
+        job.validation = Input::list(&args.validation, &job.options)?;
     }
     let data = match source {
         Some(source) => Data::InPlace(source),

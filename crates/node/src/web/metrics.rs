@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 
+use rotamax_base::{Error, ErrorKind};
 use rotamax_protocol::{ClusterView, EpochTime, JobState, JobView, NodeView};
 
 use super::Overview;
@@ -10,10 +11,11 @@ use super::Overview;
 type Metric<T> = (&'static str, &'static str, fn(&T) -> Option<f64>);
 
 #[rustfmt::skip]
-const CLUSTER: [Metric<ClusterView>; 6] = [
-    ("leader_term", "The etcd revision at which the leader was elected.", |c| Some(c.term as f64)),
+const CLUSTER: [Metric<ClusterView>; 7] = [
+    ("leader_term", "Rises at every election.", |c| Some(c.term as f64)),
     ("copies_to_repair", "Objects with too few copies.", |c| Some(c.copies_to_repair as f64)),
     ("objects_unavailable", "Objects with no copy.", |c| Some(c.objects_unavailable as f64)),
+    ("record_replicas", "Machines with a replica of etcd's records.", |c| Some(c.record_replicas as f64)),
     ("leader_rejections_total", "Fenced-off results refused.", |c| Some(c.rejections as f64)),
     ("leader_transactions_total", "Transactions made in etcd.", |c| Some(c.transactions as f64)),
     ("leader_reports_total", "Reports received from nodes.", |c| Some(c.reports as f64)),
@@ -40,7 +42,8 @@ const JOB: [Metric<JobView>; 11] = [
     ("job_planned_epochs", "The epochs that it will run.", |j| Some(j.planned_epochs.into())),
     ("job_waiting", "1 while it cannot go on.", |j| Some(j.waiting_for.is_some().into())),
     ("job_stalled", "1 while its state is stalled.", |j| Some((j.state == JobState::Stalled).into())),
-    ("job_rings", "The rings that it runs on.", |j| Some(j.rings.len() as f64)),
+    ("job_slices", "The slices that its data is cut into.", |j| Some(j.slices.len() as f64)),
+    ("job_holders", "The nodes that hold its slices.", |j| Some(j.slices.iter().map(|it| it.holders.len() as f64).sum())),
     ("job_running_loss", "The mean loss during the last epoch, while its weights changed.", |j| Some(j.epochs.last()?.loss)),
     ("job_epoch_seconds", "The last epoch's wall time.", |j| Some(j.epochs.last()?.seconds)),
     ("job_epoch_arithmetic_seconds", "Of that, in tiles.", |j| Some(time(j)?.arithmetic_seconds)),
@@ -63,9 +66,13 @@ fn time(job: &JobView) -> Option<EpochTime> {
     Some(job.epochs.last()?.time)
 }
 
-/// Without an overview there is still one metric, to alert on.
-pub fn render(overview: Option<&Overview>) -> String {
+/// Without an overview there are still two metrics, to alert on.
+pub fn render(overview: Result<&Overview, &Error>) -> String {
     let mut text = String::new();
+    let is_stopped = overview.is_err_and(|error| error.kind == ErrorKind::NeedsRecovery);
+    let help = "1 while etcd has lost changes, and the cluster waits for a recovery.";
+    family(&mut text, "needs_recovery", help, [(String::new(), f64::from(is_stopped))]);
+    let overview = overview.ok();
     let reachable = [(String::new(), f64::from(overview.is_some()))];
     family(&mut text, "leader_reachable", "1 if a leader answered this node.", reachable);
     let Some(Overview { cluster, jobs }) = overview else { return text };

@@ -1,7 +1,6 @@
 //! A bound on what the jobs keep in etcd. Every new leader must read all of it before it can lead,
 //! and only a leader can delete any, so too much would stop the cluster for good.
 
-use rotamax_algorithm::Layout;
 use rotamax_base::{ByteSize, Error, Result};
 
 use super::{Leader, job::Job};
@@ -16,7 +15,7 @@ const USERS_TO_FILL: usize = 4;
 
 /// As JSON, with some to spare.
 const EPOCH_BYTES: u64 = 500;
-const SAVED_BLOCK_BYTES: u64 = 190;
+const SAVED_BLOCK_BYTES: u64 = 160;
 const SPAN_BYTES: u64 = 140;
 const OBJECT_BYTES: u64 = 100;
 
@@ -66,7 +65,7 @@ impl Job {
     /// Once it has ended. Each node merges one span of an epoch's normalizers.
     fn record_bytes(&self, nodes: u64) -> u64 {
         let Some(shape) = self.shape() else { return 0 };
-        let class_blocks = u64::from(Layout::new(&self.submission.config, shape).class_blocks);
+        let class_blocks = u64::from(self.class_blocks());
         let example_blocks = u64::from(shape.example_blocks);
         let epochs =
             if self.is_active() { self.planned_epochs() } else { self.progress.committed_epoch };

@@ -27,8 +27,13 @@ impl Cluster {
 
     /// It has had no copy for longer than a node takes to restart.
     pub fn is_lost(&self, object: &Object) -> bool {
-        let since = self.short_since.get(&object.digest);
-        since.is_some_and(|&since| self.now >= since + self.timeouts.grace()) && !self.has(object)
+        self.is_lost_for(object, 1)
+    }
+
+    /// It has no copy, and has had too few for this many times the time that a restart takes.
+    pub fn is_lost_for(&self, object: &Object, delays: u32) -> bool {
+        let (since, delay) = (self.short_since.get(&object.digest), delays * self.timeouts.grace());
+        since.is_some_and(|&since| self.now >= since + delay) && !self.has(object)
     }
 
     /// The machines that have it fsynced, as their present incarnations have said.

@@ -1,6 +1,6 @@
 //! A job, from its submission on: its data, its committed epochs, and the training of the next.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rotamax_algorithm::{Layout, Shape};
 use rotamax_base::Error;
@@ -8,8 +8,8 @@ use rotamax_base::Error;
 use super::{
     cluster::Cluster,
     health::Motion,
-    history::History,
-    ingest::{Ingest, Inheriting},
+    history::{History, Rebuild},
+    ingest::{Ingest, Inheriting, Scheduling, Validating},
     training::Training,
     upkeep::{Want, Wanted},
 };
@@ -28,11 +28,23 @@ pub(super) struct Job {
     pub progress: Progress,
     pub data: Option<DataRecord>,
     pub parent: Option<ParentRecord>,
+    /// Made once its data is stored.
+    pub schedule: Option<Object>,
+    /// The schedule's, once this leader has needed it.
+    layout: Option<Arc<Layout>>,
+    /// While the schedule is being made or read.
+    scheduling: Option<Scheduling>,
+    /// Some of its committed epochs must be run again.
+    must_rebuild: bool,
+    /// When a node last said how long it had been working on the next epoch, and what it said.
+    epoch_age: Option<(Duration, Duration)>,
     pub history: History,
     /// Until the data is stored, and again if some of it is lost.
     pub ingest: Option<Ingest>,
     /// While a warm start's first epoch is being run.
     inheriting: Option<Inheriting>,
+    /// While the finished model is being scored on the held-out rows.
+    validating: Option<Validating>,
     /// While there are laps to run: the next epoch's, or those that rebuild something lost.
     pub training: Option<Training>,
     pub waiting_for: Option<String>,
@@ -54,6 +66,11 @@ impl Job {
             progress,
             data: None,
             parent: None,
+            schedule: None,
+            layout: None,
+            scheduling: None,
+            must_rebuild: false,
+            epoch_age: None,
             history: History {
                 inherited: Vec::new(),
                 epochs: Vec::new(),
@@ -64,6 +81,7 @@ impl Job {
             },
             ingest: None,
             inheriting: None,
+            validating: None,
             training: None,
             waiting_for: None,
             giving_way_to: None,
@@ -91,9 +109,9 @@ impl Job {
     pub fn state(&self) -> JobState {
         let training = self.training.as_ref();
         let has_nodes =
-            training.is_some_and(|training| !training.rings.is_empty() || training.is_on_trial());
+            self.scheduling.is_some() || training.is_some_and(|it| it.nodes().len() > 0);
         let has_begun =
-            self.progress.committed_epoch > 0 || training.is_some_and(Training::has_begun);
+            self.progress.committed_epoch > 0 || training.and_then(Training::began).is_some();
         match &self.progress {
             Progress { failure: Some(_), .. } => JobState::Failed,
             Progress { cancelled: true, .. } => JobState::Cancelled,
@@ -108,10 +126,15 @@ impl Job {
 
     pub fn needs(&self, shape: Shape) -> Needs {
         let Submission { replicas, keep_epochs, rings, ref config, .. } = self.submission;
-        let layout = Layout::new(config, shape);
+        let layout = self.layout.clone().unwrap_or_else(|| {
+            let parent = self.parent.iter().flat_map(|parent| &parent.blocks);
+            let parent = Vec::from_iter(parent.map(|block| block.bytes));
+            Arc::new(Layout::worst_case(config, shape, self.measured().scaled_columns, &parent))
+        });
         let footprint = match &self.data {
             Some(data) => {
-                Footprint::measured(layout, data.example_blocks.iter().map(|block| block.bytes))
+                let stored = Vec::from_iter(data.example_blocks.iter().map(|block| block.bytes));
+                Footprint::measured(layout, &stored)
             }
             None => Footprint::estimated(layout),
         };
@@ -129,10 +152,21 @@ impl Job {
         }
     }
 
+    /// Exact once the job has its schedule. It is 0 until the data has been sized.
+    pub fn class_blocks(&self) -> u32 {
+        let committed = self.history.epochs.last().map(|last| last.blocks.len() as u32);
+        let estimate = |shape| Layout::estimate(&self.submission.config, shape).class_blocks();
+        let known = self.layout.as_ref().map(|layout| layout.class_blocks()).or(committed);
+        known.or_else(|| self.shape().map(estimate)).unwrap_or(0)
+    }
+
     pub fn measured(&self) -> Measured {
         match (&self.data, &self.ingest) {
             _ if self.progress.shape.is_some() => self.progress.measured,
-            (Some(data), _) => Measured::new(data.catalogue.bytes + data.stats.bytes, &[], &[]),
+            (Some(data), _) => Measured {
+                scaled_columns: data.scaled_columns,
+                ..Measured::new(data.catalogue.bytes + data.stats.bytes, &[], &[])
+            },
             (None, ingest) => ingest.as_ref().map(Ingest::measured).unwrap_or_default(),
         }
     }
@@ -147,7 +181,38 @@ impl Job {
             Source::Uploaded(pieces) if self.data.is_none() && self.is_active() => &pieces[..],
             _ => &[],
         };
-        pieces.iter().map(|(_, object)| object)
+        let held_out = self.submission.validation.iter().filter(|_| self.awaits_validation());
+        pieces.iter().chain(held_out).map(|(_, object)| object)
+    }
+
+    /// It has held-out rows that are still to be scored.
+    pub fn awaits_validation(&self) -> bool {
+        let Progress { validation, cancelled, failure, .. } = &self.progress;
+        !self.submission.validation.is_empty()
+            && validation.is_none()
+            && !cancelled
+            && failure.is_none()
+    }
+
+    /// Does what follows the last epoch: records the time, and scores the held-out rows.
+    pub fn finish(&mut self, cluster: &mut Cluster) {
+        if self.is_active() {
+            return;
+        }
+        if self.progress.ended_at.is_none() {
+            self.progress.ended_at = Some(cluster.unix_seconds());
+            self.save_progress(cluster);
+        }
+        let model = self.data.as_ref().zip(self.schedule).zip(self.history.epochs.last());
+        let Some(((data, schedule), model)) = model.filter(|_| self.awaits_validation()) else {
+            self.validating = None;
+            return;
+        };
+        let validating = self.validating.get_or_insert_with(|| Validating::new(cluster));
+        if let Some(result) = validating.advance(cluster, &self.submission, data, schedule, model) {
+            (self.progress.validation, self.validating) = (Some(result), None);
+            self.save_progress(cluster);
+        }
     }
 
     /// The shape of its data, once that is known.
@@ -170,9 +235,15 @@ impl Job {
     }
 
     pub fn stop(&mut self, cluster: &mut Cluster) {
-        (self.ingest, self.inheriting, self.waiting_for) = (None, None, None);
-        if let Some(training) = self.training.take() {
-            training.end(cluster);
+        (self.ingest, self.scheduling, self.inheriting, self.waiting_for) =
+            (None, None, None, None);
+        self.must_rebuild = false;
+        self.end_training(cluster);
+    }
+
+    fn end_training(&mut self, cluster: &mut Cluster) {
+        if let Some(mut training) = self.training.take() {
+            training.release_nodes(cluster, "the job has no more laps to run");
         }
     }
 
@@ -182,6 +253,10 @@ impl Job {
             self.stop(cluster);
         }
         self.giving_way_to = other;
+    }
+
+    pub fn is_giving_way(&self) -> bool {
+        self.giving_way_to.is_some()
     }
 
     pub fn reason_for_waiting(&self) -> Option<String> {
@@ -195,7 +270,13 @@ impl Job {
     /// The submission goes first: from then on a new leader would only tidy up the rest.
     pub fn delete(mut self, cluster: &mut Cluster) {
         self.stop(cluster);
-        let mut keys = vec![JobKey::Submission, JobKey::Progress, JobKey::Data, JobKey::Parent];
+        let mut keys = vec![
+            JobKey::Submission,
+            JobKey::Progress,
+            JobKey::Data,
+            JobKey::Parent,
+            JobKey::Schedule,
+        ];
         for committed in &self.history.epochs {
             let (epoch, pages) =
                 (committed.view.epoch, committed.blocks.len().div_ceil(BLOCKS_PER_PAGE));
@@ -212,6 +293,7 @@ impl Job {
         }
         if let Err(error) = self
             .advance_ingest(cluster)
+            .and_then(|()| self.advance_schedule(cluster))
             .and_then(|()| self.collect_training(cluster))
             .and_then(|()| self.advance_inheritance(cluster))
         {
@@ -246,41 +328,77 @@ impl Job {
         Ok(())
     }
 
-    pub fn begin_training(&mut self) -> &mut Training {
-        if self.training.is_none() {
-            let data = self.data.clone().expect("training needs data");
+    /// It has its data, and an epoch to train or something to rebuild.
+    pub fn has_laps_to_run(&self) -> bool {
+        self.data.is_some() && (self.must_rebuild || (self.is_active() && self.progress.started))
+    }
+
+    fn advance_schedule(&mut self, cluster: &mut Cluster) -> Result<(), Error> {
+        let is_lost = self.schedule.is_some_and(|schedule| cluster.is_lost(&schedule));
+        let is_wanted = (self.has_laps_to_run() && self.layout.is_none())
+            || (is_lost && self.progress.failure.is_none());
+        let Some(data) = self.data.as_ref().filter(|_| is_wanted) else {
+            if self.scheduling.take().is_some() {
+                self.waiting_for = None;
+            }
+            return Ok(());
+        };
+        let scheduling = self.scheduling.get_or_insert_with(|| Scheduling::new(cluster));
+        let inputs = (data, self.parent.as_ref());
+        let made = scheduling.advance(cluster, &self.submission, inputs, self.schedule)?;
+        self.waiting_for = scheduling.waiting_for();
+        if let Some((schedule, layout)) = made {
+            if self.schedule.replace(schedule).is_none() {
+                cluster.log.put(self.key(JobKey::Schedule), &schedule);
+            }
+            (self.layout, self.scheduling, self.waiting_for) = (Some(layout), None, None);
+        }
+        Ok(())
+    }
+
+    /// Does nothing unless it has laps to run and knows its layout.
+    fn begin_training(&mut self) {
+        if self.training.is_none()
+            && self.has_laps_to_run()
+            && self.layout.is_some()
+            && let (Some(data), Some(schedule)) = (&self.data, self.schedule)
+        {
             let footprint = self.needs(data.shape).footprint;
-            let mut training = Training::new(self.id, &self.submission, data, footprint);
+            let mut training =
+                Training::new(self.id, &self.submission, data.clone(), schedule, footprint);
             training.aim_at(self.is_active().then_some(self.progress.committed_epoch + 1));
             self.training = Some(training);
         }
-        self.training.as_mut().expect("it was just set")
     }
 
     /// A node has been working on `epoch` for this long, perhaps since before this leader's term.
     pub fn backdate(&mut self, now: Duration, epoch: u32, age: Duration) {
-        if self.is_active() && self.data.is_some() && epoch == self.progress.committed_epoch + 1 {
-            self.begin_training().stopwatch.backdate(now, age);
+        let is_older = self.epoch_age.is_none_or(|(then, known)| age > known + (now - then));
+        if self.is_active() && epoch == self.progress.committed_epoch + 1 && is_older {
+            self.epoch_age = Some((now, age));
         }
     }
 
     fn collect_training(&mut self, cluster: &mut Cluster) -> Result<(), Error> {
-        if self.is_active() && self.progress.started && self.data.is_some() {
+        if self.is_active() {
             self.begin_training();
         }
         let Some(training) = &mut self.training else { return Ok(()) };
+        if let Some((then, age)) = self.epoch_age.take() {
+            training.backdate(cluster.now, age + (cluster.now - then));
+        }
         training.collect(cluster, &mut self.history)?;
-        if let (Some(submitted), Some(began)) = (self.submitted_at, training.stopwatch.began) {
+        if let (Some(submitted), Some(began)) = (self.submitted_at, training.began()) {
             (self.submitted_at, self.progress.loading_seconds) =
                 (None, Some((began - submitted).as_secs_f64()));
             cluster.log.put(Key::Job(self.id, JobKey::Progress), &self.progress);
         }
         if training.commit(cluster, &mut self.history, &mut self.progress) {
             let next = self.is_active().then_some(self.progress.committed_epoch + 1);
-            self.begin_training().aim_at(next);
+            self.training.iter_mut().for_each(|training| training.aim_at(next));
         }
-        if let Some(training) = self.training.take_if(|training| training.pass().is_none()) {
-            training.end(cluster);
+        if self.training.as_ref().is_some_and(|training| !training.has_laps_to_run()) {
+            self.end_training(cluster);
             self.waiting_for = None;
         }
         Ok(())
@@ -293,14 +411,14 @@ impl Job {
             self.inheriting = None;
             return Ok(());
         };
-        let layout = training.footprint.layout;
-        let inheriting = self.inheriting.get_or_insert_with(|| Inheriting::new(cluster, layout));
-        match inheriting.advance(cluster, &self.submission, &training.data, parent)? {
+        let (schedule, layout) =
+            (self.schedule.expect("training needs it"), training.footprint().layout());
+        let inheriting =
+            self.inheriting.get_or_insert_with(|| Inheriting::new(cluster, schedule, layout));
+        match inheriting.advance(cluster, &self.submission, training.data(), parent)? {
             Some(blocks) => self.history.inherited = blocks,
             None => {
-                while !training.rings.is_empty() {
-                    training.dissolve(cluster, 0, "its memory is needed to make the first weights");
-                }
+                training.release_nodes(cluster, "its memory is needed to make the first weights")
             }
         }
         Ok(())
@@ -318,7 +436,17 @@ impl Job {
     pub fn review(&mut self, cluster: &mut Cluster, wanted: &mut Wanted) {
         let saved = Want::saved(self.submission.replicas);
         let may_work = self.progress.failure.is_none() && self.giving_way_to.is_none();
-        let rebuild = self.history.review(cluster, wanted, may_work);
+        let urgency = match &self.training {
+            _ if !may_work => Rebuild::Never,
+            Some(training) if training.is_blocked(cluster, &self.history) => Rebuild::Urgent,
+            _ => Rebuild::Unhurried,
+        };
+        let rebuild = self.history.review(cluster, wanted, urgency);
+        self.must_rebuild = rebuild.is_some();
+        wanted.add(&self.schedule, saved);
+        if let Some(scheduling) = &self.scheduling {
+            scheduling.want(wanted, self.submission.replicas);
+        }
         // A node that restarts reports its uploads as pinned again, but the job has taken them over.
         cluster.uploads.remove(&self.submission.key);
         wanted.add(self.uploads(), saved);
@@ -332,10 +460,9 @@ impl Job {
         if !may_work {
             return;
         }
-        if rebuild.is_some() || self.training.is_some() {
-            self.begin_training().rebuild(rebuild);
-        }
-        if let Some(training) = &self.training {
+        self.begin_training();
+        if let Some(training) = &mut self.training {
+            training.rebuild(rebuild);
             training.want(wanted, &self.history);
         }
         if let Err(error) = self.recover_data(cluster) {
@@ -351,7 +478,8 @@ impl Job {
     fn recover_data(&mut self, cluster: &Cluster) -> Result<(), Error> {
         let Some(data) = &self.data else { return Ok(()) };
         let lost = data.objects().find(|object| cluster.is_lost(object));
-        let Some(lost) = lost.filter(|_| self.training.is_some()) else {
+        let Some(lost) = lost.filter(|_| self.has_laps_to_run() || self.scheduling.is_some())
+        else {
             self.ingest = None;
             return Ok(());
         };

@@ -1,6 +1,5 @@
 //! Answering clients.
 
-use rotamax_algorithm::Layout;
 use rotamax_base::{ByteSize, Digest, Error, Result};
 
 use super::{Leader, history::Committed, job::Job, log::put, upkeep::UPLOAD_LEASE};
@@ -147,22 +146,23 @@ impl Leader {
         let parent = submission.parent.zip(submission.config.parent);
         let parent =
             parent.map(|(id, fingerprint)| self.parent_model(id, fingerprint)).transpose()?;
-        if let Source::Uploaded(pieces) = &submission.source {
-            let unsaved = pieces
-                .iter()
-                .filter(|(_, object)| !self.cluster.is_saved(object, submission.replicas));
-            let missing: Vec<_> = unsaved.map(|(_, object)| object.digest).collect();
-            if !missing.is_empty() {
-                return Ok(Answer::UploadsMissing(missing));
-            }
-            let is_misstated = |object: &Object| {
-                self.cluster.copies[&object.digest].iter().any(|(_, copy)| copy.object != *object)
-            };
-            if let Some((piece, _)) = pieces.iter().find(|(_, object)| is_misstated(object)) {
-                return Err(Error::bad_input("its size is not that of the upload").at(&piece.name));
-            }
+        let unsaved =
+            submission.uploads().filter(|it| !self.cluster.is_saved(it, submission.replicas));
+        let missing: Vec<_> = unsaved.map(|object| object.digest).collect();
+        if !missing.is_empty() {
+            return Ok(Answer::UploadsMissing(missing));
         }
-        let progress = Progress { turn: self.next_turn(&submission.user), ..Progress::default() };
+        let is_misstated = |object: &Object| {
+            self.cluster.copies[&object.digest].iter().any(|(_, copy)| copy.object != *object)
+        };
+        if let Some((piece, _)) = submission.pieces().find(|(_, object)| is_misstated(object)) {
+            return Err(Error::bad_input("its size is not that of the upload").at(&piece.name));
+        }
+        let progress = Progress {
+            turn: self.next_turn(&submission.user),
+            submitted_at: Some(self.cluster.unix_seconds()),
+            ..Progress::default()
+        };
         let mut job = Job::new(self.record.next_job, submission, progress);
         (job.data, job.parent, job.submitted_at) = (data, parent, Some(self.cluster.now));
         self.record.next_job += 1;
@@ -190,7 +190,8 @@ impl Leader {
                 || model.blocks.iter().all(|block| self.cluster.has(&block.object))
         };
         let named = job.history.epochs.iter().filter(|it| it.view.fingerprint == fingerprint);
-        let Some((model, data)) = named.rev().find(is_there).zip(job.data.as_ref()) else {
+        let found = named.rev().find(is_there).zip(job.data.as_ref()).zip(job.schedule);
+        let Some(((model, data), schedule)) = found else {
             return Err(Error::not_found(format!("job {id} has no model {}", fingerprint.short())));
         };
         if model.blocks.len() > MAX_PARENT_BLOCKS {
@@ -198,7 +199,7 @@ impl Leader {
             return Err(Error::bad_input(problem));
         }
         Ok(ParentRecord {
-            layout: Layout::new(&job.submission.config, data.shape),
+            schedule,
             catalogue: data.catalogue,
             blocks: model.blocks.iter().map(|block| block.object).collect(),
         })

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use super::{Leader, history::Committed, job::Job, members::Member};
 use crate::{
     JobId, READ_LEASE, SavedBlock,
-    record::{BatchRecord, JobKey, Key},
+    record::{JobKey, Key},
 };
 
 /// Records are taken out as they are used. What is left over is stale, and is deleted.
@@ -34,7 +34,6 @@ impl Leader {
             Some(record) => self.record = record,
             None => self.cluster.log.put(Key::Cluster, &self.record),
         }
-        // In key order, a job's submission comes before its batches.
         for key in keys {
             match &key {
                 Key::Node(name) => {
@@ -45,19 +44,10 @@ impl Leader {
                     let job = self.restore_job(id, &mut records)?;
                     self.jobs.insert(id, job);
                 }
-                &Key::Job(id, JobKey::Batch(ticket)) => {
-                    let batch: BatchRecord = records.require(id, JobKey::Batch(ticket))?;
-                    let job = self.jobs.get_mut(&id).filter(|job| job.is_active());
-                    let pass = job.and_then(|job| job.begin_training().forward.as_mut());
-                    match pass.filter(|pass| pass.goal.epoch == batch.epoch) {
-                        Some(pass) => drop(pass.accepted.insert(ticket, batch)),
-                        None => self.cluster.log.delete(key),
-                    }
-                }
                 _ => {}
             }
         }
-        // Among them are the rings of the last term, which the election has already fenced off.
+        // Among them are the placements of the last term, which the election has already fenced off.
         records.0.into_keys().for_each(|key| self.cluster.log.delete(key));
         Ok(())
     }
@@ -66,6 +56,7 @@ impl Leader {
         let submission = records.require(id, JobKey::Submission)?;
         let mut job = Job::new(id, submission, records.require(id, JobKey::Progress)?);
         job.data = records.take(job.key(JobKey::Data))?;
+        job.schedule = records.take(job.key(JobKey::Schedule))?;
         job.parent = records.take(job.key(JobKey::Parent))?;
         for epoch in 1..=job.progress.committed_epoch {
             let mut blocks: Vec<SavedBlock> = Vec::new();

@@ -29,7 +29,7 @@ pub(super) struct Shortage {
 
 impl Job {
     fn is_working(&self) -> bool {
-        self.training.is_some() || self.ingest.is_some()
+        (self.has_laps_to_run() && !self.is_giving_way()) || self.ingest.is_some()
     }
 
     /// What it has done that no shortage undoes.
@@ -59,7 +59,7 @@ impl Job {
                     (self.needs(shape).stored_weights_bytes(), self.written_bytes());
                 let sizes = (written > booked).then_some([booked, written].map(ByteSize));
                 let [booked, written] = sizes?;
-                format!("its weights were taken to pack into {booked}, and have reached {written}")
+                format!("its weights were booked at {booked}, and have reached {written}")
             }
         };
         Some(Error::no_room(format!(
@@ -79,7 +79,8 @@ impl Job {
         let kept = history.epochs.iter().filter(|committed| history.keeps(committed.view.epoch));
         let objects = (kept.flat_map(|committed| &committed.blocks).map(|block| &block.object))
             .chain(history.epochs.iter().flat_map(|c| &c.normalizers).map(|span| &span.object))
-            .chain(self.data.iter().flat_map(|data| data.objects()));
+            .chain(self.data.iter().flat_map(|data| data.objects()))
+            .chain(&self.schedule);
         let may_rebuild = self.progress.failure.is_none() && history.last_epoch() > 0;
         let rebuild = needs
             .filter(|_| may_rebuild)

@@ -1,4 +1,4 @@
-//! The tickets that are live. Dropping a [`Claim`] retires its ticket, so a ring, a batch or a job
+//! The tickets that are live. Dropping a [`Claim`] retires its ticket, so a stage, a holder or a job
 //! is fenced off, and its workers told to stop, simply by being dropped.
 
 use std::{
@@ -71,6 +71,11 @@ impl Tickets {
 
     pub fn is_live(&self, ticket: Ticket) -> bool {
         self.live.contains_key(&ticket)
+    }
+
+    /// The session in which a task was given.
+    pub fn session_of(&self, claim: &Claim) -> Option<SessionId> {
+        self.live[&claim.ticket].post.as_ref().map(|post| post.session)
     }
 
     /// The job that a live ticket was issued for.

@@ -7,13 +7,12 @@ use std::{
 
 use rotamax_base::ErrorKind;
 use rotamax_protocol::{
-    EpochView, JobId, Object, Source, Submission, Term, Ticket,
-    plan::strand_length,
-    record::{BatchRecord, DataRecord, JobKey, Key, ParentRecord, Progress, RingRecord},
+    EpochView, JobId, NodeName, Object, Source, Submission, Term,
+    record::{DataRecord, JobKey, Key, ParentRecord, PlacementRecord, Progress},
 };
 use serde::de::DeserializeOwned;
 
-use super::{JobRecords, LEDGER, Ledger};
+use super::{JobRecords, LEDGER, Ledger, sessions::Writers};
 use crate::{
     Moment,
     diary::{self, require},
@@ -50,6 +49,20 @@ fn written<T: DeserializeOwned>(changes: &Changes, key: JobKey) -> Option<T> {
     changes.iter().find(|change| change.0 == key)?.1.as_deref().map(parse)
 }
 
+fn take_placement(records: &mut JobRecords, placement: PlacementRecord) {
+    let number = |name: &NodeName| name["node".len()..].parse().expect("the simulator named it");
+    let holders = placement.slices.iter().map(|slice| slice.holders.iter().map(number).collect());
+    records.slices = holders.collect();
+    diary::count(match records.slices.len() {
+        1 => "placements: of 1 slice",
+        2..=3 => "placements: of 2 or 3 slices",
+        _ => "placements: of 4 or more slices",
+    });
+    if records.slices.len() > 1 && records.slices.iter().any(|holders| holders.len() > 1) {
+        diary::count("placements: of several slices with several holders");
+    }
+}
+
 /// One transaction's effect on one job.
 struct Step {
     id: JobId,
@@ -66,17 +79,15 @@ impl Step {
         let given_up = ledger.given_up.contains(&id);
         let Some(records) = ledger.jobs.get_mut(&id) else { return };
         let progress: Option<Progress> = written(changes, JobKey::Progress);
-        let before = records.batches.clone();
-        self.take_writes(records, changes, progress.as_ref());
+        self.take_writes(records, changes);
         if let Some(progress) = progress {
             require!(given_up || !progress.cancelled, "job {id} was cancelled unasked");
-            self.check_progress(records, &progress, changes, &before);
+            self.check_progress(records, &progress, changes, &ledger.writers);
             records.progress = progress;
         }
         for (key, _) in changes.iter().filter(|(_, value)| value.is_none()) {
             match key {
-                JobKey::Ring(generation) => drop(records.rings.remove(generation)),
-                JobKey::Batch(_) => {}
+                JobKey::Placement => records.slices.clear(),
                 JobKey::Blocks(epoch, _) if *epoch > records.progress.committed_epoch => {}
                 _ => require!(given_up, "{} was deleted unasked", Key::Job(id, *key)),
             }
@@ -111,8 +122,8 @@ impl Step {
             data: None,
             pages: BTreeMap::new(),
             normalizers: BTreeMap::new(),
-            rings: BTreeMap::new(),
-            batches: BTreeMap::new(),
+            schedule: None,
+            slices: Vec::new(),
             needed: BTreeSet::new(),
         };
         self.check_saved(&records, "its submission", records.uploads.iter().copied());
@@ -121,15 +132,7 @@ impl Step {
         Moment::Submitted.announce(self.node);
     }
 
-    /// Keys come in order, so a ring is known before a batch that the same transaction accepts.
-    fn take_writes(
-        &self,
-        records: &mut JobRecords,
-        changes: &Changes,
-        progress: Option<&Progress>,
-    ) {
-        records.batches.retain(|&batch, _| !changes.contains(&(JobKey::Batch(batch), None)));
-        let counter = progress.unwrap_or(&records.progress).committed_epoch;
+    fn take_writes(&self, records: &mut JobRecords, changes: &Changes) {
         for (key, value) in changes {
             let Some(value) = value else { continue };
             match *key {
@@ -151,22 +154,8 @@ impl Step {
                         objects,
                     );
                 }
-                JobKey::Ring(generation) => {
-                    let members = parse::<RingRecord>(value).members;
-                    if strand_length(members.iter().map(|(_, slice)| slice)) < members.len() {
-                        diary::count("rings: braids");
-                    }
-                    let members = members.into_iter();
-                    let members = members.filter_map(|(name, _)| name["node".len()..].parse().ok());
-                    let members: Vec<usize> = members.collect();
-                    diary::count(match members.len() {
-                        1 => "rings: of 1",
-                        2..=3 => "rings: of 2 or 3",
-                        _ => "rings: of 4 or more",
-                    });
-                    records.rings.insert(generation, members);
-                }
-                JobKey::Batch(ticket) => self.accept(records, ticket, parse(value), counter),
+                JobKey::Schedule => self.take_schedule(records, parse(value)),
+                JobKey::Placement => take_placement(records, parse(value)),
                 _ => {}
             }
         }
@@ -182,32 +171,11 @@ impl Step {
         records.data = Some(data);
     }
 
-    /// Promise 3. A stale owner computes the right bits, so only this record can show it.
-    fn accept(&self, records: &mut JobRecords, ticket: Ticket, batch: BatchRecord, counter: u32) {
-        let (id, epoch, generation) = (self.id, batch.epoch, batch.generation);
-        require!(
-            generation.term == self.term && records.rings.contains_key(&generation),
-            "promise 3: job {id} accepted batch {ticket} after generation {generation} was fenced"
-        );
-        require!(
-            (records.progress.committed_epoch + 1..=counter + 1).contains(&epoch),
-            "promise 3: job {id} accepted laps of epoch {epoch} with its counter at {counter}"
-        );
-        let accepted = records.batches.values().filter(|other| other.epoch == epoch);
-        let written: BTreeSet<u32> = accepted.flat_map(|it| &it.laps).map(|lap| lap.0).collect();
-        for (class_block, saved) in &batch.laps {
-            require!(
-                !written.contains(class_block),
-                "promise 3: class block {class_block} of job {id} has two writers in epoch {epoch}"
-            );
-            let truth = records.job.truth(epoch).map(|truth| truth.blocks[*class_block as usize]);
-            require!(
-                truth == Some(saved.digest),
-                "promise 2: class block {class_block} of job {id} is wrong in epoch {epoch}"
-            );
-        }
-        diary::count("batches accepted");
-        records.batches.insert(ticket, batch);
+    fn take_schedule(&self, records: &mut JobRecords, schedule: Object) {
+        let same = schedule.digest == records.job.schedule;
+        require!(same, "promise 2: job {} has another schedule than the reference", self.id);
+        self.check_saved(records, "its schedule", [schedule].into_iter());
+        records.schedule = Some(schedule);
     }
 
     fn check_progress(
@@ -215,7 +183,7 @@ impl Step {
         records: &JobRecords,
         new: &Progress,
         changes: &Changes,
-        batches_before: &BTreeMap<Ticket, BatchRecord>,
+        writers: &Writers,
     ) {
         let (id, old, epoch) = (self.id, &records.progress, new.committed_epoch);
         let was = old.committed_epoch;
@@ -224,13 +192,14 @@ impl Step {
             "promise 1: the counter of job {id} went from {was} to {epoch}"
         );
         if epoch > was {
-            let batches = batches_before.values().chain(records.batches.values());
-            let laps = batches.filter(|batch| batch.epoch == epoch).flat_map(|batch| &batch.laps);
-            let accepted: BTreeMap<u32, _> = laps.map(|(block, saved)| (*block, saved)).collect();
-            require!(
-                accepted.into_values().eq(records.blocks(epoch)),
-                "promise 3: job {id} committed other blocks in epoch {epoch} than were accepted"
-            );
+            for (index, block) in records.blocks(epoch).enumerate() {
+                require!(
+                    block.writer.term == self.term && writers.has_written(block),
+                    "promise 3: job {id} committed class block {index} of epoch {epoch} from ticket \
+                     {}, which had been fenced off",
+                    block.writer
+                );
+            }
             self.check_commit(records, epoch, written(changes, JobKey::Epoch(epoch)));
         }
         if new.shape.is_some() && old.shape.is_none() {
@@ -253,7 +222,7 @@ impl Step {
             return diary::violate(format_args!("job {id} has no record of its epoch {epoch}"));
         };
         require!(
-            records.blocks(epoch).map(|block| &block.digest).eq(&truth.blocks)
+            records.blocks(epoch).map(|block| &block.object.digest).eq(&truth.blocks)
                 && (view.fingerprint, view.loss) == (truth.fingerprint, truth.loss),
             "promise 2: epoch {epoch} of job {id} is not the reference's"
         );
@@ -267,6 +236,9 @@ impl Step {
         let blocks = records.blocks(epoch).map(|block| block.object);
         self.check_saved(records, &format!("the blocks of epoch {epoch}"), blocks);
         diary::count("epochs committed");
+        if records.job.has_split_laps {
+            diary::count("epochs committed with split laps");
+        }
         if epoch == records.job.epochs() {
             diary::count("jobs: done");
         }

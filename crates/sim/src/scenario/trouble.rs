@@ -34,7 +34,7 @@ pub async fn outlast(cluster: &Cluster, users: impl Future<Output = ()>) {
 
 pub async fn storm(cluster: &Cluster) {
     let sometimes = |most: f64| if chance(0.25) { most * random::fraction() } else { 0.0 };
-    // A ring is dropped whole after any fault, so a large one can bear few per message.
+    // A large cluster sends many more messages in an epoch, so it can bear fewer faults in each.
     let per_message = 0.02 / cluster.nodes().len() as f64;
     let weather = Weather {
         stall: sometimes(per_message),

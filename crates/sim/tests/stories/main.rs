@@ -1,11 +1,12 @@
 //! Faults aimed by hand. The checker watches every step of each story, so a story says only what is
 //! particular to it.
 
-mod braids;
 mod connections;
 mod full_disks;
+mod holders;
 mod losses;
 mod ownership;
+mod recovery;
 mod reports;
 mod requests;
 mod room;
@@ -32,7 +33,22 @@ fn seconds(count: u64) -> Duration {
 
 /// Nodes of which each can hold half of the default job's data.
 fn small_nodes(count: usize) -> Vec<NodePlan> {
-    NodePlan::roomy(count).into_iter().map(|plan| NodePlan { seat_bytes: 3600, ..plan }).collect()
+    nodes_for_slices(count, &JobPlan::default(), 2)
+}
+
+/// Nodes with the least memory in which `slices` of them can hold the job's data, and a little more.
+fn nodes_for_slices(count: usize, plan: &JobPlan, slices: u32) -> Vec<NodePlan> {
+    let job = plan.clone().prepare();
+    let footprint = &job.needs.footprint;
+    let blocks = footprint.example_blocks().div_ceil(slices);
+    let slice_bytes = footprint.slice_bytes(&(0..blocks));
+    let seat_bytes = footprint.least_overhead_bytes() + slice_bytes + slice_bytes / 8;
+    NodePlan::roomy(count).into_iter().map(|plan| NodePlan { seat_bytes, ..plan }).collect()
+}
+
+/// The nodes that hold the job's slices.
+fn holders(job: JobId) -> Vec<usize> {
+    records(job).unwrap().slices.concat()
 }
 
 async fn start_job(nodes: Vec<NodePlan>, plan: JobPlan) -> (Cluster, JobId) {

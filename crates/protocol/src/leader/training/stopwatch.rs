@@ -2,7 +2,31 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::{EpochTime, NodeName, Spent};
+use crate::{EpochTime, NodeName, plan::Workload};
+
+/// What an epoch's stages have cost so far.
+#[derive(Default)]
+pub(super) struct Spent {
+    /// Of all threads together.
+    arithmetic_seconds: f64,
+    /// The class blocks that each node's stages have made. All of them leave it, but for the first
+    /// copy of a finished block.
+    output_bytes: BTreeMap<NodeName, u64>,
+}
+
+impl Spent {
+    pub fn add_stage(&mut self, node: &NodeName, bytes: u64, seconds: f32) {
+        self.arithmetic_seconds += f64::from(seconds);
+        *self.output_bytes.entry(node.clone()).or_default() += bytes;
+    }
+
+    /// What another epoch would cost, going by this one, which ran on this many slices.
+    pub fn workload(&self, slices: usize) -> Workload {
+        let stages_in_a_lap = if slices == 1 { 1 } else { slices + 1 };
+        let model_bytes = self.output_bytes.values().sum::<u64>() as f64 / stages_in_a_lap as f64;
+        Workload::measured(self.arithmetic_seconds, model_bytes, stages_in_a_lap)
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Stopwatch {
@@ -11,7 +35,6 @@ pub(super) struct Stopwatch {
     last_lap_ended: Option<Duration>,
     /// How much of the epoch had passed by `began`, under earlier leaders.
     earlier: Duration,
-    handed_on_bytes: BTreeMap<NodeName, u64>,
 }
 
 impl Stopwatch {
@@ -29,26 +52,23 @@ impl Stopwatch {
         self.earlier = self.earlier.max(age.saturating_sub(timed));
     }
 
-    pub fn add(&mut self, node: NodeName, spent: Spent) {
-        *self.handed_on_bytes.entry(node).or_default() += spent.handed_on_bytes;
-    }
-
-    /// The epoch's seconds and their parts. The next epoch begins now. The arithmetic is a thread's.
-    pub fn lap(&mut self, now: Duration, arithmetic_seconds: f64) -> (f64, EpochTime) {
+    /// The epoch's seconds and their parts. The next epoch begins now.
+    pub fn lap(&mut self, now: Duration, spent: &Spent, threads: u32) -> (f64, EpochTime) {
         let since = |then: Option<Duration>| (now - then.unwrap_or(now)).as_secs_f64();
         let seconds = self.earlier.as_secs_f64() + since(self.began);
         let commit_seconds = since(self.last_lap_ended);
         let laps_seconds = (seconds - commit_seconds).max(0.0);
-        let arithmetic_seconds = arithmetic_seconds.min(laps_seconds);
+        let arithmetic_seconds =
+            (spent.arithmetic_seconds / f64::from(threads.max(1))).min(laps_seconds);
         let idle_seconds = laps_seconds - arithmetic_seconds;
-        // Rings go from full to empty once the queue has run out, so about half of that is idle.
+        // Holders go from busy to idle once the queue has run out, so about half of that is idle.
         let tail_seconds = ((since(self.queue_emptied) - commit_seconds) / 2.0).min(idle_seconds);
         let time = EpochTime {
             arithmetic_seconds,
             waiting_seconds: idle_seconds - tail_seconds,
             tail_seconds,
             commit_seconds,
-            bytes_per_link: self.handed_on_bytes.values().copied().max().unwrap_or(0),
+            bytes_per_link: spent.output_bytes.values().copied().max().unwrap_or(0),
         };
         *self = Self { began: Some(now), ..Self::default() };
         (seconds, time)

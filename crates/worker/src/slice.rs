@@ -1,0 +1,166 @@
+//! Holding a slice: a run of a job's example blocks, indexed and in memory.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{Arc, Mutex},
+};
+
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use rotamax_algorithm::{ExampleBlock, Examples, LapRunner, Schedule};
+use rotamax_base::{Buffer, Error};
+use rotamax_protocol::{Failure, Hold, JobId, Located, Pull, Ticket};
+
+use crate::{
+    Node,
+    memory::{Lease, Resident, ResidentKey},
+    transfer::staggered,
+};
+
+/// Besides one for each thread, so that the link is busy while the threads are indexing.
+const EXTRA_FETCHES: usize = 2;
+
+/// A slice that this node holds for a job.
+pub(crate) struct HeldSlice {
+    job: JobId,
+    schedule: Arc<Schedule>,
+    blocks: Range<u32>,
+    residents: Vec<Arc<Resident>>,
+    /// Workspaces that no stage is using. There are never more than stages that ran at once.
+    idle_runners: Mutex<Vec<LapRunner>>,
+    /// For the workspaces, the normalizers, the accumulators and the class blocks.
+    _lease: Lease,
+}
+
+impl HeldSlice {
+    pub fn job(&self) -> JobId {
+        self.job
+    }
+
+    pub fn schedule(&self) -> &Arc<Schedule> {
+        &self.schedule
+    }
+
+    /// Its example blocks' numbers.
+    pub fn blocks(&self) -> Range<u32> {
+        self.blocks.clone()
+    }
+
+    /// Where an example block is among the slice's.
+    pub fn place_of(&self, example_block: u32) -> usize {
+        assert!(self.blocks.contains(&example_block), "the example block is in another slice");
+        (example_block - self.blocks.start) as usize
+    }
+
+    pub fn examples(&self, example_block: u32) -> &Examples {
+        &self.residents[self.place_of(example_block)].examples
+    }
+
+    /// Lends `work` a workspace.
+    pub fn with_runner<T>(&self, work: impl FnOnce(&mut LapRunner) -> T) -> T {
+        let idle = self.idle_runners.lock().unwrap().pop();
+        let mut runner = idle.unwrap_or_else(|| LapRunner::new(self.schedule.clone()));
+        let result = work(&mut runner);
+        self.idle_runners.lock().unwrap().push(runner);
+        result
+    }
+}
+
+impl Node {
+    /// Loads what is not in memory already.
+    pub(crate) async fn load_slice(
+        &self,
+        ticket: Ticket,
+        hold: Hold,
+    ) -> Result<HeldSlice, Failure> {
+        let key = |block: &Located| ResidentKey {
+            schedule: hold.schedule.object.digest,
+            example_block: block.object.digest,
+        };
+        // These are claimed first, so that making room for the rest does not evict them.
+        let present =
+            Vec::from_iter(hold.example_blocks.iter().map(|it| self.memory.resident(key(it))));
+        let schedule = Arc::new(self.read_schedule(&hold.schedule).await?);
+
+        let blocks = hold.slice.clone().zip(&hold.example_blocks).zip(present);
+        let loads = blocks.map(|((index, block), present)| {
+            let (hold, schedule) = (&hold, &schedule);
+            let load = async move {
+                match present {
+                    Some(resident) => Ok(resident),
+                    None => self.load_block(hold, schedule, index, key(block)).await,
+                }
+            };
+            load.map_ok(move |resident| (index, resident))
+        });
+        // The stored blocks take the place of the working memory, which is not yet in use.
+        let largest = hold.example_blocks.iter().map(|block| block.object.bytes).max().unwrap_or(1);
+        let at_once = (hold.working_bytes / (3 * largest)) as usize;
+        let at_once = at_once.clamp(1, self.spec.threads as usize + EXTRA_FETCHES);
+        let lease = self.memory.lease(hold.working_bytes).await?;
+        // The slice's other holders are loading the same blocks from the same disks.
+        let loads = stream::iter(staggered(loads, ticket)).buffer_unordered(at_once);
+        let loaded: BTreeMap<u32, Arc<Resident>> = loads.try_collect().await?;
+
+        self.allegiance.lock().unwrap().slice =
+            Some((hold.schedule.object.digest, hold.slice.clone()));
+        Ok(HeldSlice {
+            job: hold.job,
+            schedule,
+            blocks: hold.slice.clone(),
+            residents: loaded.into_values().collect(),
+            idle_runners: Mutex::default(),
+            _lease: lease,
+        })
+    }
+
+    async fn load_block(
+        &self,
+        hold: &Hold,
+        schedule: &Arc<Schedule>,
+        index: u32,
+        key: ResidentKey,
+    ) -> Result<Arc<Resident>, Failure> {
+        let examples =
+            match self.fetch(&hold.example_blocks[(index - hold.slice.start) as usize]).await {
+                Ok(stored) => {
+                    let schedule = schedule.clone();
+                    let index = move || schedule.index(index, &ExampleBlock::from_buffer(stored)?);
+                    self.cores.run(index).await?
+                }
+                Err(failure) => self.copy_from_memory(hold, index, key).await.ok_or(failure)?,
+            };
+        let lease = self.memory.lease(examples.memory_bytes() as u64).await?;
+        Ok(self.memory.keep(key, examples, lease))
+    }
+
+    /// For when both disks that have an example block are out of reach.
+    async fn copy_from_memory(
+        &self,
+        hold: &Hold,
+        index: u32,
+        key: ResidentKey,
+    ) -> Option<Examples> {
+        let ResidentKey { schedule, example_block } = key;
+        for (peer, _) in hold.in_memory_of.iter().filter(|(_, held)| held.contains(&index)) {
+            let Ok(mut found) =
+                self.pull_all(peer, Pull::Examples { schedule, example_block }).await
+            else {
+                continue;
+            };
+            let bytes: Buffer = found.pop()?;
+            let examples = self.cores.run(move || Examples::from_bytes(&bytes)).await;
+            if let Ok(examples) = examples {
+                return Some(examples);
+            }
+        }
+        None
+    }
+
+    pub(crate) async fn read_schedule(&self, schedule: &Located) -> Result<Schedule, Failure> {
+        let bytes = self.fetch(schedule).await?;
+        let schedule: Result<_, Error> =
+            self.runtime.blocking(move || Schedule::from_bytes(&bytes)).await;
+        Ok(schedule?)
+    }
+}
