@@ -46,6 +46,9 @@ pub struct Config {
     pub label_weights: BTreeMap<String, f64>,
     /// Classes in a class block: a power of two up to 32. By default it follows from the data.
     pub block_width: Option<u32>,
+    /// A heavy lap is split into one part for each this many rows of the block's own classes. Parts
+    /// run side by side. By default it is a hundredth of all rows, but from 25,000 to 500,000.
+    pub part_rows: Option<u64>,
     /// The fingerprint of the model that a warm start begins from.
     pub parent: Option<Digest>,
     /// The version of the arithmetic. See [`RECIPE`].
@@ -63,6 +66,7 @@ impl Default for Config {
             class_weight: ClassWeight::Uniform,
             label_weights: BTreeMap::new(),
             block_width: None,
+            part_rows: None,
             parent: None,
             recipe: RECIPE,
         }
@@ -104,6 +108,10 @@ impl Config {
                 width.is_power_of_two() && width as usize <= LANES,
                 format!("block_width is {width}; it must be a power of two up to {LANES}"),
             )?;
+        }
+        if let Some(rows) = self.part_rows {
+            check(rows > 0, "part_rows is 0; it must be at least 1".to_owned())?;
+            check(!self.exact, "part_rows cannot apply, because exact never splits a lap".to_owned())?;
         }
         self.label_weights.iter().try_for_each(|(label, weight)| {
             check(

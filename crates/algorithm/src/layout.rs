@@ -82,6 +82,7 @@ impl Layout {
             FEATURES_OF_ONE_BLOCK.max(FEATURES_OF_ALL_BLOCKS / blocks.len().max(1) as u64);
         let rows_in_a_part =
             (shape.rows / PARTS_OF_ALL_ROWS).clamp(*ROWS_IN_A_PART.start(), *ROWS_IN_A_PART.end());
+        let rows_in_a_part = config.part_rows.unwrap_or(rows_in_a_part).max(1);
         let block = |contents: &BlockContents| {
             let (mut parts, mut max_features) = (1, features);
             let mut weight_bytes = features * row_bytes;

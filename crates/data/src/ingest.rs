@@ -65,6 +65,7 @@ pub struct Dataset {
 
 struct Block {
     rows: usize,
+    nonzeros: u64,
     bytes: usize,
     digest: Digest,
     place: Place,
@@ -98,6 +99,11 @@ impl Dataset {
 
     pub fn block_rows(&self, example_block: u32) -> usize {
         self.blocks[example_block as usize].rows
+    }
+
+    /// The most non-zeros that one example block has.
+    pub fn most_block_nonzeros(&self) -> u64 {
+        self.blocks.iter().map(|block| block.nonzeros).max().unwrap_or(0)
     }
 
     pub fn largest_block_bytes(&self) -> usize {
@@ -265,13 +271,13 @@ impl<'a> Ingest<'a> {
                 runs.iter().map(|(offsets, run)| run_shelf.get(run, section_range(offsets, index)));
             let sections = sections.collect::<Result<Vec<_>>>()?;
             let block = assemble(&catalogue, sections.iter().map(|section| &section[..]))?;
-            let (rows, bytes) = (block.rows(), block.as_bytes().len());
+            let (rows, nonzeros, bytes) = (block.rows(), block.nonzeros(), block.as_bytes().len());
             let digest = Digest::of(block.as_bytes());
             let place = match resident {
                 true => Place::Memory(Arc::new(block)),
                 false => Place::Shelf(shelf.put_on_disk(block.as_bytes())?),
             };
-            Ok(Block { rows, bytes, digest, place })
+            Ok(Block { rows, nonzeros, bytes, digest, place })
         })?;
         if blocks.iter().map(|block| block.rows as u64).sum::<u64>() != shape.rows {
             return Err(Error::damaged("rows went missing from the scratch files"));

@@ -1,8 +1,8 @@
 //! Decides what stays in memory and how many laps run at once.
 
-use std::path::Path;
+use std::{ops::Range, path::Path};
 
-use rotamax_algorithm::{Config, Layout, Normalizer, Tally};
+use rotamax_algorithm::{Config, Layout, Normalizer, Normalizers, Sampler, Schedule, Tally};
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_data::{Bounds, Dataset, Spill};
 
@@ -21,15 +21,26 @@ pub(crate) struct Budget {
     bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug)]
+/// How training uses the memory.
+#[derive(Clone, Debug)]
 pub(crate) struct Plan {
+    /// How many threads run laps.
     pub workers: usize,
-    /// Laps that may be under way at once, each with its buffer. At least `workers`.
-    pub open_laps: usize,
-    /// Whether normalizers and tallies are in memory, and not in a scratch file.
+    /// How many split laps may be combined at the same time.
+    pub combiners: usize,
+    /// The runs of example blocks that take turns in memory. Usually there is one.
+    pub slices: Vec<Range<u32>>,
+    /// Whether normalizers and sums of mass are in memory, and not in a scratch file.
     pub rows_resident: bool,
     /// For class blocks between their laps. The rest wait on disk.
     pub resident_weight_bytes: u64,
+}
+
+/// How ordering the classes uses the memory.
+pub(crate) struct OrderPlan {
+    pub workers: usize,
+    /// How many ranges of classes are sampled in one reading of the data.
+    pub ranges_at_once: usize,
 }
 
 impl Budget {
@@ -46,7 +57,7 @@ impl Budget {
         bounds.validate()?;
         let shape = bounds.least_shape();
         let catalogue_bytes = 20 * u64::from(shape.features) + 128 * u64::from(shape.classes);
-        let block_bytes = Layout::new(config, shape).block_buffer_bytes;
+        let block_bytes = Layout::estimate(config, shape).runner_bytes();
         let spare = self.spare(PROCESS_BYTES + catalogue_bytes + block_bytes);
         spare.map(drop).map_err(|error| error.at("going by the declared bounds"))
     }
@@ -56,48 +67,76 @@ impl Budget {
         Spill { folder: folder.to_owned(), memory_bytes, resident_bytes: memory_bytes / 4 }
     }
 
+    pub fn plan_order(&self, data: &Dataset, sampler: &Sampler) -> Result<OrderPlan> {
+        let worker_bytes = Self::streamed_bytes(data) + sampler.profile_memory_bytes();
+        self.spare(Self::base_bytes(data) + worker_bytes)?;
+        self.spare(Self::base_bytes(data) + sampler.order_memory_bytes())?;
+        // A quarter each goes to the workers, the sample and the profiles, and one is left alone.
+        let quarter = self.spare(Self::base_bytes(data))? / 4;
+        let workers = (quarter / worker_bytes).clamp(1, rayon::current_num_threads() as u64);
+        // A list that has grown by doubling can take twice its length.
+        let range_bytes = 2 * sampler.sample_bytes() / u64::from(sampler.ranges());
+        let ranges_at_once = (quarter / range_bytes.max(1)).clamp(1, sampler.ranges().into());
+        Ok(OrderPlan { workers: workers as usize, ranges_at_once: ranges_at_once as usize })
+    }
+
     /// `held_bytes` is whatever else the caller keeps in memory meanwhile.
     pub fn plan(
         &self,
         data: &Dataset,
-        layout: &Layout,
+        schedule: &Schedule,
         parent: Option<&Parent>,
         held_bytes: u64,
     ) -> Result<Plan> {
-        let held_bytes = held_bytes + parent.map_or(0, Parent::held_bytes);
-        let blocks = 0..layout.shape.example_blocks;
-        let tile_rows = blocks.map(|block| data.block_rows(block)).max().unwrap_or(0) as u64;
-        let streamed_bytes =
-            if data.resident_bytes() == 0 { data.largest_block_bytes() } else { 0 };
-        // Saving a class block lists its features, at four bytes each and twice that while growing.
-        let worker_bytes = layout.block_buffer_bytes
-            + 8 * u64::from(layout.shape.features)
-            + streamed_bytes as u64
-            + 2 * tile_rows * ROW_STATE_BYTES
-            + parent.map_or(0, Parent::shard_bytes)
-            + (1 << 20);
-        let mut spare = self.spare(Self::base_bytes(data) + held_bytes + worker_bytes)?;
+        let layout = schedule.layout();
+        let (class_blocks, example_blocks) = (0..layout.class_blocks(), layout.shape.example_blocks);
+        let rows = (0..example_blocks).map(|block| data.block_rows(block)).max().unwrap_or(0) as u64;
+        let examples_bytes = layout.examples_bytes(rows, data.most_block_nonzeros())
+            + rows * Normalizers::ROW_BYTES as u64;
+        let block_bytes = class_blocks.clone().map(|block| layout.max_transfer_bytes(block)).max();
+        let worker_bytes = layout.runner_bytes()
+            + block_bytes.unwrap_or(0)
+            + (Self::streamed_bytes(data) + examples_bytes / 4).max(parent.map_or(0, Parent::block_bytes))
+            + 2 * rows * ROW_STATE_BYTES;
+        let split = class_blocks.filter(|&block| layout.block(block).parts > 1);
+        let combiner_bytes = split.map(|block| layout.combine_bytes(block)).max().unwrap_or(0);
+        let held_bytes =
+            held_bytes + schedule.memory_bytes() as u64 + parent.map_or(0, Parent::held_bytes);
+
+        let least_bytes = held_bytes + worker_bytes + combiner_bytes + examples_bytes;
+        let mut spare = self.spare(Self::base_bytes(data) + least_bytes)?;
         // A large share is left alone, since the allocator does not return all that ingest freed.
         spare -= spare / 4;
-        let mut take = |bytes: u64, wanted: usize| {
-            let count = (spare / bytes.max(1)).min(wanted as u64);
+        // Takes up to `wanted` things of this size from at most one in `divisor` of the spare bytes.
+        let mut take = |bytes: u64, wanted: usize, divisor: u64| {
+            let count = (spare / divisor / bytes.max(1)).min(wanted as u64);
             spare -= count * bytes;
             count as usize
         };
-        let threads = rayon::current_num_threads().min(layout.class_blocks as usize);
-        let workers = 1 + take(worker_bytes, threads - 1);
-        let rows_resident = take(layout.shape.rows * ROW_STATE_BYTES, 1) == 1;
-        let open_laps = workers + take(layout.block_buffer_bytes, workers - 1);
-        Ok(Plan { workers, open_laps, rows_resident, resident_weight_bytes: spare })
+        let parts: usize = layout.blocks().iter().map(|block| block.parts as usize).sum();
+        let workers = 1 + take(worker_bytes, rayon::current_num_threads().min(parts) - 1, 2);
+        let rows_resident = take(layout.shape.rows * ROW_STATE_BYTES, 1, 2) == 1;
+        let slice_blocks = 1 + take(examples_bytes, example_blocks as usize - 1, 1) as u32;
+        let combiners = 1 + take(combiner_bytes, workers - 1, 2);
+        let slices = u64::from(example_blocks.div_ceil(slice_blocks));
+        let cut = |slice: u64| (slice * u64::from(example_blocks) / slices) as u32;
+        let slices = (0..slices).map(|slice| cut(slice)..cut(slice + 1)).collect();
+        Ok(Plan { workers, combiners, slices, rows_resident, resident_weight_bytes: spare })
     }
 
     /// The reference holds all the data and all the weights.
     pub fn check_reference(&self, data: &Dataset, layout: &Layout) -> Result<()> {
-        let weight_bytes = layout.block_buffer_bytes * u64::from(layout.class_blocks);
-        let row_bytes = layout.shape.data_bytes() + layout.shape.rows * ROW_STATE_BYTES;
-        let held_bytes = PROCESS_BYTES + data.catalogue().memory_bytes() as u64;
-        let spare = self.spare(held_bytes + row_bytes + weight_bytes);
+        let (shape, blocks) = (layout.shape, u64::from(layout.shape.example_blocks));
+        let examples_bytes = layout.examples_bytes(shape.rows / blocks, shape.nonzeros / blocks);
+        let row_bytes = blocks * examples_bytes + shape.rows * 2 * ROW_STATE_BYTES;
+        let weight_bytes = layout.max_model_bytes() + layout.runner_bytes();
+        let spare = self.spare(Self::base_bytes(data) + row_bytes + weight_bytes);
         spare.map(drop).map_err(|error| error.at("the reference keeps everything in memory"))
+    }
+
+    /// What it takes to read one example block.
+    fn streamed_bytes(data: &Dataset) -> u64 {
+        if data.resident_bytes() == 0 { data.largest_block_bytes() as u64 } else { 0 }
     }
 
     /// What is in use once ingest has ended.
@@ -108,8 +147,7 @@ impl Budget {
     fn spare(&self, needed_bytes: u64) -> Result<u64> {
         self.bytes.checked_sub(needed_bytes).ok_or_else(|| {
             Error::no_room(format!(
-                "the job needs at least {} of memory, and has {}; give it more with --memory, or \
-                 narrow its class blocks with --block-width",
+                "the job needs at least {} of memory, and has {}; give it more with --memory",
                 ByteSize(needed_bytes),
                 ByteSize(self.bytes),
             ))

@@ -3,7 +3,7 @@
 //! ```text
 //! state.json          the job, its finished epochs, and a checksum for each file that it needs
 //! normalizers-E       for every finished epoch, since the model keeps them all
-//! blocks-E/N          the packed class blocks of the last finished epoch
+//! blocks-E            the class blocks of the last finished epoch, each after its length
 //! ```
 //!
 //! Files are synced only after a long epoch, since that would slow short ones. They are all checked
@@ -11,14 +11,14 @@
 
 use std::{
     fs::{self, File, TryLockError},
-    io::{self, BufReader, BufWriter, Read, Write},
+    io::{self, BufRead, BufReader, BufWriter, Read, Write},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
-use parking_lot::Mutex;
 use rayon::prelude::*;
-use rotamax_algorithm::{Config, Normalizer};
+use rotamax_algorithm::{ClassBlock, Config, Normalizer};
 use rotamax_base::{Buffer, Digest, Error, Result};
 use rotamax_data::Dataset;
 use serde::{Deserialize, Serialize};
@@ -45,7 +45,7 @@ struct Saved {
     identity: Identity,
     epochs: Vec<EpochReport>,
     normalizer_checksums: Vec<u32>,
-    block_checksums: Vec<u32>,
+    blocks_checksum: u32,
 }
 
 pub(crate) struct Checkpoint<'a> {
@@ -55,8 +55,7 @@ pub(crate) struct Checkpoint<'a> {
     /// The epoch that `state.json` names, or 0 if there is none.
     saved_epoch: u32,
     is_synced: bool,
-    normalizer_checksums: Mutex<Vec<u32>>,
-    block_checksums: Mutex<Vec<u32>>,
+    normalizer_checksums: Vec<u32>,
     _lock: File,
 }
 
@@ -66,7 +65,6 @@ impl<'a> Checkpoint<'a> {
         model: &Path,
         data: &'a Dataset,
         identity: Identity,
-        class_blocks: u32,
     ) -> Result<(Self, Vec<EpochReport>)> {
         let name = model.file_name().unwrap_or_default().to_string_lossy();
         let folder = model.with_file_name(format!(".{name}.resume"));
@@ -77,13 +75,12 @@ impl<'a> Checkpoint<'a> {
             identity,
             saved_epoch: 0,
             is_synced: false,
-            normalizer_checksums: Mutex::default(),
-            block_checksums: Mutex::new(vec![0; class_blocks as usize]),
+            normalizer_checksums: Vec::new(),
         };
         let mut epochs = Vec::new();
         if let Some(saved) = checkpoint.load() {
             checkpoint.saved_epoch = saved.epochs.len() as u32;
-            checkpoint.normalizer_checksums = saved.normalizer_checksums.into();
+            checkpoint.normalizer_checksums = saved.normalizer_checksums;
             epochs = saved.epochs;
             checkpoint.is_synced = epochs.iter().any(|e| e.seconds >= SECONDS_WORTH_SYNCING);
         }
@@ -99,34 +96,50 @@ impl<'a> Checkpoint<'a> {
         }
         let paths = self.files_of(saved.epochs.len() as u32);
         let found: io::Result<Vec<_>> = paths.par_iter().map(|path| checksum(path)).collect();
-        if found.ok() != Some([&saved.normalizer_checksums[..], &saved.block_checksums].concat()) {
+        if found.ok() != Some([&saved.normalizer_checksums[..], &[saved.blocks_checksum]].concat()) {
             tracing::warn!("the interrupted job's files are damaged, so it starts again");
             return None;
         }
         Some(saved)
     }
 
-    pub fn write_block(&self, epoch: u32, class_block: u32, packed: &[u8]) -> Result<()> {
-        let path = self.block_path(epoch, class_block);
-        let written =
-            fs::create_dir_all(self.blocks_path(epoch)).and_then(|()| fs::write(&path, packed));
-        written.map_err(at(&path))?;
-        let checksum = crc32fast::hash(packed);
-        self.block_checksums.lock()[class_block as usize] = checksum;
-        Ok(())
+    /// Returns the file's checksum.
+    fn write_blocks(
+        &self,
+        epoch: u32,
+        blocks: impl Iterator<Item = Result<Arc<ClassBlock>>>,
+    ) -> Result<u32> {
+        let path = self.blocks_path(epoch);
+        let mut file = BufWriter::new(File::create(&path).map_err(at(&path))?);
+        let mut hasher = crc32fast::Hasher::new();
+        for block in blocks {
+            let block = block?;
+            for bytes in [&(block.as_bytes().len() as u64).to_le_bytes(), block.as_bytes()] {
+                hasher.update(bytes);
+                file.write_all(bytes).map_err(at(&path))?;
+            }
+        }
+        file.flush().map_err(at(&path))?;
+        Ok(hasher.finalize())
     }
 
-    /// Reads a block of the saved epoch into a buffer with room for any block.
-    pub fn read_block(&self, class_block: u32, buffer: &mut Buffer) -> Result<()> {
-        let path = self.block_path(self.saved_epoch, class_block);
-        let mut file = File::open(&path).map_err(at(&path))?;
-        buffer.set_len(file.metadata().map_err(at(&path))?.len() as usize);
-        file.read_exact(buffer).map_err(at(&path))
+    /// Passes each class block of the saved epoch to `each`.
+    pub fn read_blocks(&self, mut each: impl FnMut(ClassBlock) -> Result<()>) -> Result<()> {
+        let path = self.blocks_path(self.saved_epoch);
+        let mut file = BufReader::new(File::open(&path).map_err(at(&path))?);
+        while !file.fill_buf().map_err(at(&path))?.is_empty() {
+            let mut length = [0; 8];
+            file.read_exact(&mut length).map_err(at(&path))?;
+            let mut bytes = Buffer::zeroed(u64::from_le_bytes(length) as usize);
+            file.read_exact(&mut bytes).map_err(at(&path))?;
+            each(ClassBlock::from_buffer(bytes)?)?;
+        }
+        Ok(())
     }
 
     /// Must be called for each epoch in turn.
     pub fn write_normalizers(
-        &self,
+        &mut self,
         epoch: u32,
         of_block: &dyn Fn(u32) -> Result<Vec<Normalizer>>,
     ) -> Result<()> {
@@ -138,7 +151,7 @@ impl<'a> Checkpoint<'a> {
             hasher.update(cast_slice(&normalizers));
             file.write_all(cast_slice(&normalizers)).map_err(at(&path))?;
         }
-        self.normalizer_checksums.lock().push(hasher.finalize());
+        self.normalizer_checksums.push(hasher.finalize());
         file.flush().map_err(at(&path))
     }
 
@@ -157,13 +170,17 @@ impl<'a> Checkpoint<'a> {
         })
     }
 
-    /// Makes the last of `epochs`, whose files have all been written, the one to resume from.
-    pub fn save(&mut self, epochs: &[EpochReport]) -> Result<()> {
+    /// Makes the last of `epochs`, whose normalizers have been written, the one to resume from.
+    pub fn save(
+        &mut self,
+        epochs: &[EpochReport],
+        blocks: impl Iterator<Item = Result<Arc<ClassBlock>>>,
+    ) -> Result<()> {
         let saved = Saved {
             identity: self.identity.clone(),
             epochs: epochs.to_vec(),
-            normalizer_checksums: self.normalizer_checksums.lock().clone(),
-            block_checksums: self.block_checksums.lock().clone(),
+            normalizer_checksums: self.normalizer_checksums.clone(),
+            blocks_checksum: self.write_blocks(epochs.len() as u32, blocks)?,
         };
         let (draft, path) = (self.folder.join("state.new"), self.folder.join(STATE));
         let json = serde_json::to_vec(&saved).expect("its keys are strings");
@@ -175,7 +192,6 @@ impl<'a> Checkpoint<'a> {
             let mut paths = self.files_of(epochs.len() as u32);
             paths.extend([
                 draft.clone(),
-                self.blocks_path(epochs.len() as u32),
                 self.folder.clone(),
             ]);
             paths.push(self.folder.join(".."));
@@ -187,10 +203,7 @@ impl<'a> Checkpoint<'a> {
         }
         let replaced = std::mem::replace(&mut self.saved_epoch, epochs.len() as u32);
         if replaced > 0 {
-            // Freeing gigabytes of cached pages takes long enough to be worth all the threads.
-            let blocks = 0..saved.block_checksums.len() as u32;
-            let remove = |block| fs::remove_file(self.block_path(replaced, block));
-            blocks.into_par_iter().try_for_each(remove).map_err(at(&self.folder))?;
+            fs::remove_file(self.blocks_path(replaced)).map_err(at(&self.folder))?;
         }
         Ok(())
     }
@@ -219,8 +232,7 @@ impl<'a> Checkpoint<'a> {
     /// All that resuming after this epoch reads.
     fn files_of(&self, epoch: u32) -> Vec<PathBuf> {
         let normalizers = (1..=epoch).map(|epoch| self.normalizers_path(epoch));
-        let blocks = 0..self.block_checksums.lock().len() as u32;
-        normalizers.chain(blocks.map(|block| self.block_path(epoch, block))).collect()
+        normalizers.chain([self.blocks_path(epoch)]).collect()
     }
 
     fn normalizers_path(&self, epoch: u32) -> PathBuf {
@@ -229,10 +241,6 @@ impl<'a> Checkpoint<'a> {
 
     fn blocks_path(&self, epoch: u32) -> PathBuf {
         self.folder.join(format!("blocks-{epoch}"))
-    }
-
-    fn block_path(&self, epoch: u32, class_block: u32) -> PathBuf {
-        self.blocks_path(epoch).join(class_block.to_string())
     }
 }
 

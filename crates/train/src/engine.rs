@@ -1,210 +1,295 @@
 //! Runs an epoch's laps side by side, on the threads of the current rayon pool.
+//!
+//! The example blocks are cut into slices that fit in memory, and usually one slice holds them all.
+//! Otherwise the engine does what a cluster does, one slice after another: it loads a slice, takes
+//! every lap that has reached that slice through it, and goes on to the next.
 
 use std::{
     path::Path,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use rotamax_algorithm::{ClassBlock, LossSum, Normalizer, Schedule, Tally};
-use rotamax_base::{Buffer, Result};
+use rotamax_algorithm::{
+    ClassBlock, Combiner, Examples, Kernel, LapPart, LapRunner, LossSum, MassList, Normalizer,
+    Normalizers, Schedule, Tally, Work,
+};
+use rotamax_base::Result;
 use rotamax_data::Dataset;
 
 use crate::{
     Event, Progress,
     budget::Plan,
-    lap_queue::{LapQueue, Turn},
-    parent::{Parent, initial_block},
-    store::Store,
+    store::{Slot, Store},
     table::Table,
 };
 
-/// A thread asks the queue again after this share of a lap.
-const TURNS_IN_A_LAP: u32 = 12;
+/// Progress is reported at the end of a lap, and after this many tiles within one.
+const TILES_BETWEEN_REPORTS: u64 = 32;
 
-/// Told of each class block as its lap ends.
-pub(crate) trait LapEnd: Sync {
-    fn unpacked(&self, block: &ClassBlock) -> Result<()>;
-    /// Not called in the last epoch, whose blocks are not packed.
-    fn packed(&self, _class_block: u32, _bytes: &[u8]) -> Result<()> {
-        Ok(())
-    }
-}
+/// Makes a class block of epoch 0.
+pub(crate) type InitialBlock<'a> = &'a (dyn Fn(u32) -> Result<ClassBlock> + Sync);
 
 pub(crate) struct Engine<'a> {
-    schedule: &'a Schedule,
+    schedule: &'a Arc<Schedule>,
     data: &'a Dataset,
-    parent: Option<&'a Parent>,
     plan: Plan,
-    pub store: Store,
+    store: Store,
     /// Those that the last epoch ended with.
-    pub normalizers: Table<Normalizer>,
+    normalizers: Table<Normalizer>,
     tallies: Table<Tally>,
-    spare_buffers: Mutex<Vec<Buffer>>,
+    /// The number of the slice that is in memory, and its example blocks.
+    loaded: Option<(usize, Vec<Examples>)>,
+    /// One for each worker.
+    runners: Vec<Mutex<(LapRunner, MassList)>>,
+    /// One for each split lap that the plan lets be combined at the same time.
+    combiner_permits: Vec<Mutex<()>>,
 }
 
-struct Lap {
-    block: ClassBlock,
-    tiles_done: u32,
+/// One part of a lap, and how far it has come.
+struct Task {
+    lap: LapPart,
+    /// The example block of its next tile, or `None` once it has run them all.
+    next: Option<u32>,
+    has_started: bool,
+}
+
+/// What the workers share while they take laps through one slice.
+struct Pass<'a> {
+    examples: &'a [Examples],
+    normalizers: Vec<Normalizers>,
+    /// By class block, how many parts of its lap are not finished.
+    parts_left: &'a [AtomicUsize],
+    /// Called with a number of tiles that have been run.
+    report: &'a (dyn Fn(u64) -> Result<()> + Sync),
 }
 
 impl<'a> Engine<'a> {
-    /// Starts at epoch 0. What does not fit in memory goes to nameless files in `scratch`.
+    /// An engine without class blocks or normalizers. What does not fit in memory goes to nameless
+    /// files in `scratch`.
     pub fn new(
-        schedule: &'a Schedule,
+        schedule: &'a Arc<Schedule>,
         data: &'a Dataset,
-        parent: Option<&'a Parent>,
-        plan: Plan,
+        (plan, kernel): (Plan, Kernel),
         scratch: &Path,
     ) -> Result<Self> {
         let spill = (!plan.rows_resident).then_some(scratch);
-        let engine = Self {
+        let runner = |_| (LapRunner::new(schedule.clone()).with_kernel(kernel), MassList::default());
+        Ok(Self {
             schedule,
             data,
-            parent,
-            plan,
-            store: Store::new(&schedule.layout(), plan.resident_weight_bytes, scratch),
+            store: Store::new(schedule.layout(), plan.resident_weight_bytes, scratch),
             normalizers: Table::new(data, spill)?,
             tallies: Table::new(data, spill)?,
-            spare_buffers: Mutex::default(),
-        };
-        engine.each_example_block(|index| {
-            engine.normalizers.write(index, &schedule.initial_normalizers(&*data.block(index)?))
-        })?;
-        Ok(engine)
-    }
-
-    /// Runs one lap of each of these class blocks.
-    pub fn run_laps(
-        &self,
-        epoch: u32,
-        class_blocks: &[u32],
-        lap_end: &dyn LapEnd,
-        progress: Progress,
-    ) -> Result<()> {
-        let spare_laps = self.plan.open_laps - self.plan.workers;
-        let queue = Mutex::new(LapQueue::new(class_blocks, spare_laps));
-        let tiles = class_blocks.len() as f64 * f64::from(self.example_blocks());
-        let (tiles_done, failure) = (AtomicU64::new(0), Mutex::new(Ok(())));
-        let after_tile = || {
-            failure.lock().clone()?;
-            progress(Event::Tiles {
-                epoch,
-                share: (tiles_done.fetch_add(1, Relaxed) + 1) as f64 / tiles,
-            })
-        };
-        self.each_worker(|_| {
-            self.work(epoch, &queue, lap_end, &after_tile).inspect_err(|error| {
-                *failure.lock() = Err(error.clone());
-            })
+            loaded: None,
+            runners: (0..plan.workers).map(runner).map(Mutex::new).collect(),
+            combiner_permits: (0..plan.combiners).map(|_| Mutex::default()).collect(),
+            plan,
         })
     }
 
+    /// Sets these class blocks, and all normalizers, to their state at epoch 0.
+    pub fn start(&mut self, class_blocks: &[u32], initial: InitialBlock) -> Result<()> {
+        self.each(class_blocks.len(), |i| self.set_block(initial(class_blocks[i])?))?;
+        self.each_example_block(|engine, examples| {
+            engine.set_normalizers(examples.index(), &engine.schedule.initial_normalizers(examples))
+        })
+    }
+
+    /// A class block as the last epoch left it.
+    pub fn block(&self, class_block: u32) -> Result<Arc<ClassBlock>> {
+        self.store.get(Slot::Finished { class_block })
+    }
+
+    pub fn set_block(&self, block: ClassBlock) -> Result<()> {
+        self.store.put(Slot::Finished { class_block: block.index() }, block)
+    }
+
+    /// An example block's normalizers as the last epoch left them.
+    pub fn normalizers(&self, example_block: u32) -> Result<Vec<Normalizer>> {
+        self.normalizers.read(example_block)
+    }
+
+    pub fn set_normalizers(&self, example_block: u32, values: &[Normalizer]) -> Result<()> {
+        self.normalizers.write(example_block, values)
+    }
+
+    /// Runs one lap of each of these class blocks.
+    pub fn run_laps(&mut self, epoch: u32, class_blocks: &[u32], progress: Progress) -> Result<()> {
+        let layout = self.schedule.layout();
+        let task = |class_block, part| {
+            let next = layout.tiles(class_block, part).next();
+            Task { lap: LapPart { epoch, class_block, part }, next, has_started: false }
+        };
+        let parts_of = |&block: &u32| (0..layout.block(block).parts).map(move |part| task(block, part));
+        let mut tasks = Vec::from_iter(class_blocks.iter().flat_map(parts_of));
+        // The longest go first, so that no thread is left with a long one at the end.
+        tasks.sort_by_key(|task| {
+            let block = layout.block(task.lap.class_block);
+            std::cmp::Reverse(block.own_rows / u64::from(block.parts))
+        });
+        let tasks = Vec::from_iter(tasks.into_iter().map(Mutex::new));
+        let parts_left = Vec::from_iter(layout.blocks().iter().map(|b| (b.parts as usize).into()));
+
+        let tiles = class_blocks.len() as f64 * f64::from(layout.shape.example_blocks);
+        let tiles_done = AtomicU64::new(0);
+        let report = |count: u64| {
+            let share = (tiles_done.fetch_add(count, Relaxed) + count) as f64 / tiles;
+            progress(Event::Tiles { epoch, share })
+        };
+
+        // A lap that starts in the middle of the data ends there, so it can take two rounds.
+        let (mut slice, mut work) = (self.loaded.as_ref().map_or(0, |loaded| loaded.0), Work::default());
+        while tasks.iter().any(|task| task.lock().next.is_some()) {
+            let range = self.plan.slices[slice].clone();
+            let is_here = |task: &&Mutex<Task>| task.lock().next.is_some_and(|i| range.contains(&i));
+            let here = Vec::from_iter(tasks.iter().filter(is_here));
+            if !here.is_empty() {
+                self.load(slice)?;
+                work += self.run_pass(&here, &parts_left, &report)?;
+            }
+            slice = (slice + 1) % self.plan.slices.len();
+        }
+        tracing::debug!(epoch, ?work);
+        Ok(())
+    }
+
     /// Once every class block has made its lap, moves the normalizers on and returns the mean loss.
-    pub fn finish_epoch(&self) -> Result<f64> {
+    pub fn finish_epoch(&mut self) -> Result<f64> {
         let loss = Mutex::new(LossSum::default());
-        self.each_example_block(|index| {
-            let (examples, old) = (self.data.block(index)?, self.normalizers.read(index)?);
-            let (next, part) = self.tallies.update(index, |total| {
-                let next = self.schedule.next_normalizers(&examples, &old, total);
+        self.each_example_block(|engine, examples| {
+            let old = engine.normalizers(examples.index())?;
+            let (next, sum) = engine.tallies.update(examples.index(), |total| {
+                let next = engine.schedule.next_normalizers(examples, &old, total);
                 total.fill(Tally::default());
                 next
             })?;
-            loss.lock().add(part);
-            self.normalizers.write(index, &next)
+            loss.lock().add(sum);
+            engine.set_normalizers(examples.index(), &next)
         })?;
         Ok(self.schedule.mean_loss(loss.into_inner()))
     }
 
-    /// Lends a buffer with room for any class block.
-    pub fn with_buffer(&self, borrower: impl FnOnce(Buffer) -> Result<Buffer>) -> Result<()> {
-        let buffer = borrower(self.take_buffer())?;
-        self.spare_buffers.lock().push(buffer);
+    /// Calls `work` with each number below `count`, on no more threads than the plan has room for.
+    pub fn each(&self, count: usize, work: impl Fn(usize) -> Result<()> + Sync) -> Result<()> {
+        each(self.plan.workers, count, |_, number| work(number))
+    }
+
+    fn each_example_block(&mut self, work: impl Fn(&Self, &Examples) -> Result<()> + Sync) -> Result<()> {
+        let (first, count) = (self.loaded.as_ref().map_or(0, |loaded| loaded.0), self.plan.slices.len());
+        for slice in (first..count).chain(0..first) {
+            self.load(slice)?;
+            self.each(self.examples().len(), |i| work(self, &self.examples()[i]))?;
+        }
         Ok(())
     }
 
-    /// Calls `work` with each number below `count`, on no more threads than the plan has room for.
-    pub fn each(&self, count: u32, work: impl Fn(u32) -> Result<()> + Sync) -> Result<()> {
-        self.each_worker(|first| {
-            (first as u32..count).step_by(self.plan.workers).try_for_each(&work)
-        })
+    fn load(&mut self, slice: usize) -> Result<()> {
+        if self.loaded.take_if(|loaded| loaded.0 != slice).is_some() || self.loaded.is_none() {
+            let indexes = Vec::from_iter(self.plan.slices[slice].clone());
+            let index = |&index: &u32| self.schedule.index(index, &*self.data.block(index)?);
+            self.loaded = Some((slice, map(self.plan.workers, &indexes, index)?));
+        }
+        Ok(())
     }
 
-    fn each_example_block(&self, work: impl Fn(u32) -> Result<()> + Sync) -> Result<()> {
-        self.each(self.example_blocks(), work)
+    fn examples(&self) -> &[Examples] {
+        &self.loaded.as_ref().expect("a slice is loaded").1
     }
 
-    fn each_worker(&self, work: impl Fn(usize) -> Result<()> + Sync) -> Result<()> {
-        (0..self.plan.workers).into_par_iter().with_max_len(1).try_for_each(&work)
-    }
-
-    fn example_blocks(&self) -> u32 {
-        self.schedule.layout().shape.example_blocks
-    }
-
-    fn work(
+    /// Takes each of `tasks` through the slice that is loaded.
+    fn run_pass(
         &self,
-        epoch: u32,
-        queue: &Mutex<LapQueue<Lap>>,
-        lap_end: &dyn LapEnd,
-        after_tile: &dyn Fn() -> Result<()>,
-    ) -> Result<()> {
-        let mut unfinished = None;
-        loop {
-            let turn = queue.lock().next(unfinished.take());
-            let mut lap = match turn {
-                Some(Turn::Open(class_block)) => self.open_lap(epoch, class_block)?,
-                Some(Turn::Continue(lap)) => lap,
-                None => return Ok(()),
-            };
-            let rest = self.schedule.layout().lap(lap.block.index()).skip(lap.tiles_done as usize);
-            for example_block in rest.take(self.example_blocks().div_ceil(TURNS_IN_A_LAP) as usize)
-            {
-                self.run_tile(epoch, &mut lap.block, example_block)?;
-                lap.tiles_done += 1;
-                after_tile()?;
+        tasks: &[&Mutex<Task>],
+        parts_left: &[AtomicUsize],
+        report: &(dyn Fn(u64) -> Result<()> + Sync),
+    ) -> Result<Work> {
+        let examples = self.examples();
+        let prepare = |rows: &Examples| Ok(Normalizers::new(rows, self.normalizers(rows.index())?));
+        let normalizers = map(self.plan.workers, examples, prepare)?;
+        let (pass, total) = (Pass { examples, normalizers, parts_left, report }, Mutex::default());
+        each(self.plan.workers, tasks.len(), |worker, task| {
+            let work = self.run_task(worker, &mut tasks[task].lock(), &pass)?;
+            *total.lock() += work;
+            Ok(())
+        })?;
+        Ok(total.into_inner())
+    }
+
+    fn run_task(&self, worker: usize, task: &mut Task, pass: &Pass) -> Result<Work> {
+        let (runner, mass) = &mut *self.runners[worker].lock();
+        let LapPart { class_block, part, .. } = task.lap;
+        let own_slot = Slot::InProgress { class_block, part };
+        match std::mem::replace(&mut task.has_started, true) {
+            true => runner.open(task.lap, &*self.store.take(own_slot)?)?,
+            false => runner.open(task.lap, &*self.block(class_block)?)?,
+        }
+
+        let (first, mut work, mut unreported) = (pass.examples[0].index(), Work::default(), 0);
+        let place = |index: u32| index.wrapping_sub(first) as usize;
+        while let Some(examples) = runner.next_example_block().and_then(|i| pass.examples.get(place(i))) {
+            mass.clear();
+            work += runner.run_tile(examples, &pass.normalizers[place(examples.index())], mass);
+            for (index, found) in mass.tiles() {
+                self.tallies.update(index, |total| Tally::add_mass(total, found))?;
             }
-            if lap.tiles_done < self.example_blocks() {
-                unfinished = Some(lap);
-            } else {
-                self.close_lap(epoch, lap.block, lap_end)?;
+            unreported += 1;
+            if unreported == TILES_BETWEEN_REPORTS {
+                (pass.report)(std::mem::take(&mut unreported))?;
             }
         }
+        (pass.report)(unreported)?;
+
+        task.next = runner.next_example_block();
+        let block = runner.close();
+        if block.is_finished() {
+            self.set_block(block)?;
+            return Ok(work);
+        }
+        self.store.put(own_slot, block)?;
+        let parts_left = &pass.parts_left[class_block as usize];
+        if task.next.is_none() && parts_left.fetch_sub(1, Relaxed) == 1 {
+            let _permit = self.combiner_permits[worker % self.combiner_permits.len()].lock();
+            self.combine(class_block)?;
+        }
+        Ok(work)
     }
 
-    fn open_lap(&self, epoch: u32, class_block: u32) -> Result<Lap> {
-        let block = match epoch {
-            1 => initial_block(self.schedule, self.parent, class_block, self.take_buffer())?,
-            _ => self.store.get(class_block, self.take_buffer())?,
-        };
-        Ok(Lap { block, tiles_done: 0 })
+    fn combine(&self, class_block: u32) -> Result<()> {
+        let mut combiner = Combiner::new(&**self.schedule, &*self.block(class_block)?)?;
+        for part in 0..self.schedule.layout().block(class_block).parts {
+            combiner.add(&*self.store.take(Slot::InProgress { class_block, part })?)?;
+        }
+        self.set_block(combiner.finish()?)
     }
+}
 
-    fn run_tile(&self, epoch: u32, block: &mut ClassBlock, index: u32) -> Result<()> {
-        let (examples, normalizers) = (self.data.block(index)?, self.normalizers.read(index)?);
-        let mut found = vec![Tally::default(); examples.rows()];
-        self.schedule.run_tile(epoch, block, index, &examples, &normalizers, &mut found);
-        self.tallies.update(index, |total| Tally::add_all(total, &found))
-    }
+/// Calls `work` with a worker's number and each number below `count`, in about that order, on
+/// `workers` threads. It stops at the first error.
+pub(crate) fn each(
+    workers: usize,
+    count: usize,
+    work: impl Fn(usize, usize) -> Result<()> + Sync,
+) -> Result<()> {
+    let (next, has_failed) = (AtomicUsize::new(0), AtomicBool::new(false));
+    (0..workers.min(count)).into_par_iter().with_max_len(1).try_for_each(|worker| {
+        let numbers = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
+        let mut numbers = numbers.take_while(|&number| number < count && !has_failed.load(Relaxed));
+        numbers.try_for_each(|n| work(worker, n)).inspect_err(|_| has_failed.store(true, Relaxed))
+    })
+}
 
-    fn close_lap(&self, epoch: u32, mut block: ClassBlock, lap_end: &dyn LapEnd) -> Result<()> {
-        self.schedule.finish_lap(epoch, &mut block);
-        lap_end.unpacked(&block)?;
-        let buffer = if epoch < self.schedule.epochs() {
-            let (class_block, packed) = (block.index(), block.pack());
-            self.store.put(class_block, &packed)?;
-            lap_end.packed(class_block, &packed)?;
-            packed
-        } else {
-            block.into_buffer()
-        };
-        self.spare_buffers.lock().push(buffer);
-        Ok(())
-    }
-
-    fn take_buffer(&self) -> Buffer {
-        let spare = self.spare_buffers.lock().pop();
-        spare.unwrap_or_else(|| Buffer::zeroed(self.schedule.layout().block_buffer_bytes as usize))
-    }
+/// The result of `work` for each of `items`, in order, from `workers` threads.
+pub(crate) fn map<T: Sync, R: Send>(
+    workers: usize,
+    items: &[T],
+    work: impl Fn(&T) -> Result<R> + Sync,
+) -> Result<Vec<R>> {
+    let results = Vec::from_iter(items.iter().map(|_| Mutex::new(None)));
+    each(workers, items.len(), |_, i| work(&items[i]).map(|result| *results[i].lock() = Some(result)))?;
+    Ok(results.into_iter().map(|result| result.into_inner().expect("none failed")).collect())
 }

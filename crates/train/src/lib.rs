@@ -1,6 +1,6 @@
 //! Training on one machine. It knows nothing about clusters.
 //!
-//! [`reference`] defines what a job's bits are. [`train`] gets the same bits on all cores, in
+//! [`rotamax_algorithm::reference`] defines what a job's bits are. [`train`] gets the same bits on all cores, in
 //! bounded memory, and across interruptions. [`audit`] recomputes part of a model to check it.
 
 mod audit;
@@ -8,11 +8,10 @@ mod budget;
 mod checkpoint;
 mod engine;
 mod job;
-mod lap_queue;
 mod options;
+mod order;
 mod outputs;
 mod parent;
-mod reference;
 mod store;
 mod table;
 mod validation;
@@ -20,7 +19,6 @@ mod validation;
 pub use audit::{AuditOptions, AuditReport, Sample, audit};
 pub use job::{Source, train};
 pub use options::{EpochReport, Event, Machine, Options, Progress, Report};
-pub use reference::{State, reference};
 
 /// Names the file in an error from reading or writing it.
 fn at(path: &std::path::Path) -> impl Fn(std::io::Error) -> rotamax_base::Error + '_ {

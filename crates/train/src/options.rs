@@ -45,7 +45,7 @@ pub struct Options {
     pub validation: Vec<PathBuf>,
     /// The model to start from. Its fingerprint becomes the configuration's `parent`.
     pub warm_start: Option<PathBuf>,
-    /// Run [`reference`](crate::reference) instead of the trainer.
+    /// Run [`rotamax_algorithm::reference`] instead of the trainer.
     pub reference: bool,
 }
 
@@ -80,11 +80,11 @@ pub enum Event<'a> {
     Ingest(Step, f64),
     /// The epochs after `resumed_epoch` are about to be run.
     Started {
-        layout: Layout,
+        layout: &'a Layout,
         epochs: u32,
         resumed_epoch: u32,
     },
-    /// This share of an epoch's tiles is done. It comes after every tile.
+    /// This share of an epoch's tiles is done. It comes after every few tiles.
     Tiles {
         epoch: u32,
         share: f64,
