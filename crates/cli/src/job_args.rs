@@ -1,17 +1,17 @@
 //! The JOB OPTIONS: a configuration file, and a flag for each of its keys.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::path::PathBuf;
 
 use rotamax_algorithm::{ClassWeight, Config};
-use rotamax_base::{Error, Result};
+use rotamax_base::Result;
+use rotamax_data::ReadOptions;
+
+use crate::job_file;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Job options (these decide the bits)")]
 pub struct JobArgs {
-    /// A TOML file of these options, with _ for -. Flags override it
+    /// A TOML file of these options and the reading options, with _ for -. Flags override it
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// Passes over the data [default: 10]
@@ -20,6 +20,10 @@ pub struct JobArgs {
     /// [default: 0]
     #[arg(long, value_name = "S")]
     seed: Option<u64>,
+    /// Score every class for every row and keep every weight, to minimise scikit-learn's objective.
+    /// Much slower with many classes. --exact=false overrides the file
+    #[arg(long, value_name = "true|false", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    exact: Option<bool>,
     /// Inverse strength of the L2 penalty, as in scikit-learn [default: 30 / a typical row's
     /// squared length]
     #[arg(short = 'C', long = "C", alias = "c", allow_negative_numbers = true)]
@@ -33,35 +37,29 @@ pub struct JobArgs {
     /// Multiply one class's weight. In the file, these are the table `label_weights`
     #[arg(long, value_name = "LABEL=WEIGHT", value_parser = label_weight)]
     label_weight: Vec<(String, f64)>,
-    /// Classes in a class block: a power of two up to 64 [default: from the data]
+    /// Classes in a class block: a power of two up to 32 [default: from the data]
     #[arg(long, value_name = "N")]
     block_width: Option<u32>,
 }
 
 impl JobArgs {
-    pub fn config(&self) -> Result<Config> {
-        let mut file = self.config.as_deref().map(read).transpose()?.unwrap_or_default();
+    /// The job's configuration, and the reading options that its file holds.
+    pub fn config(&self) -> Result<(Config, ReadOptions)> {
+        let file = self.config.as_deref().map(job_file::read).transpose()?;
+        let (mut file, read) = file.unwrap_or_default();
         file.label_weights.extend(self.label_weight.iter().cloned());
         let config = Config {
             epochs: self.epochs.unwrap_or(file.epochs),
             seed: self.seed.unwrap_or(file.seed),
+            exact: self.exact.unwrap_or(file.exact),
             c: self.c.or(file.c),
             step: self.step.or(file.step),
             class_weight: self.class_weight.unwrap_or(file.class_weight),
             block_width: self.block_width.or(file.block_width),
             ..file
         };
-        config.validate().map(|()| config)
+        config.validate().map(|()| (config, read))
     }
-}
-
-fn read(path: &Path) -> Result<Config> {
-    let text = fs::read_to_string(path).map_err(|e| Error::bad_input(e).at(path.display()))?;
-    toml::from_str(&text).map_err(|error| {
-        let start = error.span().map_or(0, |span| span.start);
-        let line = 1 + text.bytes().take(start).filter(|&byte| byte == b'\n').count();
-        Error::bad_input(error.message()).at(format_args!("{}:{line}", path.display()))
-    })
 }
 
 fn class_weight(name: &str) -> Result<ClassWeight, &'static str> {

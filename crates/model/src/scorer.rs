@@ -15,6 +15,8 @@ pub trait Scorer {
     fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>>;
     /// `‖W‖²`: the sum of the class blocks' [`squared_norm`](crate::squared_norm), in their order.
     fn squared_norm(&self) -> Result<f64>;
+    /// `λ`: the objective is the mean loss plus `λ·‖W‖²/2`.
+    fn penalty(&self) -> f64;
     /// How much memory the queries and answers of one call to `score` should take.
     fn batch_bytes(&self) -> usize {
         8 << 20
@@ -45,6 +47,11 @@ impl<'a> Batches<'a> {
             reader: RowReader::open(paths, catalogue)?.with_format(format),
             needs_labels: false,
         })
+    }
+
+    /// Reads rows whose feature indices are those of another model.
+    pub fn numbered_for(self, other: &Catalogue) -> Result<Self> {
+        Ok(Self { reader: self.reader.numbered_for(other)?, ..self })
     }
 
     /// Makes a row without a label an error.
