@@ -111,7 +111,10 @@ impl Config {
         }
         if let Some(rows) = self.part_rows {
             check(rows > 0, "part_rows is 0; it must be at least 1".to_owned())?;
-            check(!self.exact, "part_rows cannot apply, because exact never splits a lap".to_owned())?;
+            check(
+                !self.exact,
+                "part_rows cannot apply, because exact never splits a lap".to_owned(),
+            )?;
         }
         self.label_weights.iter().try_for_each(|(label, weight)| {
             check(

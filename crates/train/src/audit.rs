@@ -3,11 +3,13 @@
 //! Given every epoch's normalizers, a class block does not depend on any other. So one block can
 //! be recomputed alone, for its share of the job's arithmetic.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use bytemuck::cast_slice;
-use parking_lot::Mutex;
-use rotamax_algorithm::{ClassBlock, Kernel, Schedule};
+use rotamax_algorithm::{Kernel, Schedule};
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_data::{Dataset, Format, ReadOptions};
 use rotamax_kernel::hash_words;
@@ -17,8 +19,8 @@ use serde::Serialize;
 use crate::{
     Event, Machine, Progress, Source,
     budget::Budget,
-    engine::{Engine, LapEnd},
-    parent::{Parent, open_parent},
+    engine::Engine,
+    parent::{Parent, initial_block, make_schedule, open_parent},
 };
 
 /// Which class blocks to recompute.
@@ -80,7 +82,9 @@ fn check(
 ) -> Result<AuditReport> {
     let folder = Folder::open(model)?;
     let (manifest, provenance) = (folder.manifest(), &folder.manifest().provenance);
-    let checked_blocks = options.sample.choose(manifest.layout().class_blocks)?;
+    // This also refuses a model of an older recipe, and names the version that can audit it.
+    let stored_schedule = folder.schedule()?;
+    let checked_blocks = options.sample.choose(stored_schedule.layout().class_blocks())?;
     let parent = open_parent(options.warm_start.as_deref(), provenance.config.parent)?;
     let parent = parent.filter(|_| provenance.config.parent.is_some());
     folder.verify()?;
@@ -88,25 +92,27 @@ fn check(
     let (budget, scratch) = (Budget::new(options.machine.memory_bytes)?, std::env::temp_dir());
     let read = ReadOptions { format: options.format, ..folder.catalogue().options().clone() };
     let data = source.ingest(&read, Default::default(), &budget, &scratch, progress)?;
-    let schedule = Schedule::new(&provenance.config, data.catalogue().stats())?
-        .with_kernel(options.machine.kernel.unwrap_or_else(Kernel::fastest));
-    check_inputs(&folder, &data, &schedule)?;
+    check_data(&folder, &data)?;
+    let parent = parent.map(|folder| Parent::new(folder, data.catalogue())).transpose()?;
+    let schedule = Arc::new(make_schedule(&provenance.config, &data, parent.as_ref(), &budget)?);
+    check_schedule(manifest, &stored_schedule, &schedule)?;
+    // A checksum list can be rewritten to suit a changed file, but reading a block hashes it afresh.
+    checked_blocks.iter().try_for_each(|&index| folder.block(index).map(drop))?;
 
     let layout = schedule.layout();
-    let parent = parent.map(|folder| Parent::new(folder, data.catalogue())).transpose()?;
-    // A stored block is read beside its buffer.
-    let held_bytes = folder.catalogue().memory_bytes() as u64 + 2 * layout.block_buffer_bytes;
-    let plan = budget.plan(&data, &layout, parent.as_ref(), held_bytes)?;
-    let engine = Engine::new(&schedule, &data, parent.as_ref(), plan, &scratch)?;
-    check_stored_blocks(&folder, &engine, &checked_blocks)?;
+    let held_bytes = (folder.catalogue().memory_bytes() + stored_schedule.memory_bytes()) as u64;
+    let plan = budget.plan(&data, &schedule, parent.as_ref(), held_bytes)?;
+    let kernel = options.machine.kernel.unwrap_or_else(Kernel::fastest);
+    let mut engine = Engine::new(&schedule, &data, (plan, kernel), &scratch)?;
+    engine.start(&checked_blocks, &|index| initial_block(&schedule, parent.as_ref(), index))?;
 
     progress(Event::Started { layout, epochs: provenance.epoch, resumed_epoch: 0 })?;
-    let normalizers_checked = train_again(&folder, &data, &engine, &checked_blocks, progress)?;
+    let normalizers_checked = train_again(&folder, &data, &mut engine, &checked_blocks, progress)?;
     Ok(AuditReport {
         fingerprint: provenance.fingerprint,
         data_hash: data.hash(),
         epoch: provenance.epoch,
-        class_blocks: layout.class_blocks,
+        class_blocks: layout.class_blocks(),
         checked_blocks,
         normalizers_checked,
     })
@@ -117,16 +123,17 @@ fn check(
 fn train_again(
     folder: &Folder,
     data: &Dataset,
-    engine: &Engine,
+    engine: &mut Engine,
     class_blocks: &[u32],
     progress: Progress,
 ) -> Result<bool> {
     let manifest = folder.manifest();
     let is_whole = class_blocks.len() == manifest.class_blocks.len();
     for epoch in 1..=manifest.provenance.epoch {
-        let comparison = Comparison { manifest, epoch, wrong: Mutex::default() };
-        engine.run_laps(epoch, class_blocks, &comparison, progress)?;
-        comparison.finish()?;
+        engine.run_laps(epoch, class_blocks, progress)?;
+        if epoch == manifest.provenance.epoch {
+            compare_blocks(manifest, engine, class_blocks)?;
+        }
         match is_whole {
             true => check_normalizers(folder, engine, epoch)?,
             false => adopt_normalizers(folder, data, engine, epoch)?,
@@ -158,7 +165,7 @@ impl Sample {
     }
 }
 
-fn check_inputs(folder: &Folder, data: &Dataset, schedule: &Schedule) -> Result<()> {
+fn check_data(folder: &Folder, data: &Dataset) -> Result<()> {
     let (manifest, provenance) = (folder.manifest(), &folder.manifest().provenance);
     if data.hash() != provenance.data_hash {
         return Err(failed(format!(
@@ -172,7 +179,14 @@ fn check_inputs(folder: &Folder, data: &Dataset, schedule: &Schedule) -> Result<
     if folder.catalogue().digest() != data.catalogue().digest() {
         return Err(failed("the model's labels and features are not the data's"));
     }
-    let follows = manifest.layout() == schedule.layout()
+    Ok(())
+}
+
+/// The stored schedule is not trusted: it must be the one that the data and the options give.
+fn check_schedule(manifest: &Manifest, stored: &Schedule, schedule: &Schedule) -> Result<()> {
+    let provenance = &manifest.provenance;
+    let follows = stored == schedule
+        && manifest.class_blocks.len() == schedule.layout().class_blocks() as usize
         && (1..=schedule.epochs()).contains(&provenance.epoch)
         && manifest.losses.len() == provenance.epoch as usize;
     if follows {
@@ -182,25 +196,11 @@ fn check_inputs(folder: &Folder, data: &Dataset, schedule: &Schedule) -> Result<
     }
 }
 
-/// A checksum list can be rewritten to suit a changed file, so the weights are hashed afresh.
-fn check_stored_blocks(folder: &Folder, engine: &Engine, class_blocks: &[u32]) -> Result<()> {
-    class_blocks.iter().try_for_each(|&index| {
-        engine.with_buffer(|buffer| {
-            let block = folder.class_block(index, buffer)?;
-            if block.digest() != folder.manifest().class_blocks[index as usize].digest {
-                return Err(failed(format!(
-                    "class block {index} is not the one that the manifest names"
-                )));
-            }
-            Ok(block.into_buffer())
-        })
-    })
-}
-
-fn check_normalizers(folder: &Folder, engine: &Engine, epoch: u32) -> Result<()> {
+fn check_normalizers(folder: &Folder, engine: &mut Engine, epoch: u32) -> Result<()> {
     let (loss, saved) = (engine.finish_epoch()?, folder.normalizers(epoch)?);
-    engine.each(folder.manifest().shape.example_blocks, |index| {
-        let (saved, recomputed) = (saved.read(index)?, engine.normalizers.read(index)?);
+    engine.each(folder.manifest().shape.example_blocks as usize, |index| {
+        let index = index as u32;
+        let (saved, recomputed) = (saved.read(index)?, engine.normalizers(index)?);
         if cast_slice::<_, u8>(&saved) != cast_slice::<_, u8>(&recomputed) {
             return Err(failed(format!(
                 "epoch {epoch}'s normalizers are not what the data and the configuration give"
@@ -216,41 +216,29 @@ fn check_normalizers(folder: &Folder, engine: &Engine, epoch: u32) -> Result<()>
 
 fn adopt_normalizers(folder: &Folder, data: &Dataset, engine: &Engine, epoch: u32) -> Result<()> {
     let saved = folder.normalizers(epoch)?;
-    engine.each(folder.manifest().shape.example_blocks, |index| {
+    engine.each(folder.manifest().shape.example_blocks as usize, |index| {
+        let index = index as u32;
         let normalizers = saved.read(index)?;
         if normalizers.len() != data.block_rows(index) {
             return Err(failed(format!("epoch {epoch}'s normalizers are for other rows")));
         }
-        engine.normalizers.write(index, &normalizers)
+        engine.set_normalizers(index, &normalizers)
     })
 }
 
-/// Holds recomputed blocks against the manifest, if this is the model's epoch.
-struct Comparison<'a> {
-    manifest: &'a Manifest,
-    epoch: u32,
-    wrong: Mutex<Vec<u32>>,
-}
-
-impl LapEnd for Comparison<'_> {
-    fn unpacked(&self, block: &ClassBlock) -> Result<()> {
-        let named = self.manifest.class_blocks[block.index() as usize].digest;
-        if self.epoch == self.manifest.provenance.epoch && block.digest() != named {
-            self.wrong.lock().push(block.index());
+/// Holds the recomputed blocks against the manifest.
+fn compare_blocks(manifest: &Manifest, engine: &Engine, class_blocks: &[u32]) -> Result<()> {
+    let mut wrong = Vec::new();
+    for &index in class_blocks {
+        if engine.block(index)?.digest() != manifest.class_blocks[index as usize].digest {
+            wrong.push(index);
         }
-        Ok(())
     }
-}
-
-impl Comparison<'_> {
-    fn finish(self) -> Result<()> {
-        let wrong = self.wrong.into_inner();
-        wrong.iter().min().map_or(Ok(()), |first| {
-            Err(failed(format!(
-                "class block {first} is not what the data, the configuration and the saved \
-                 normalizers give ({} of the checked blocks differ)",
-                wrong.len()
-            )))
-        })
-    }
+    wrong.first().map_or(Ok(()), |first| {
+        Err(failed(format!(
+            "class block {first} is not what the data, the configuration and the saved \
+             normalizers give ({} of the checked blocks differ)",
+            wrong.len()
+        )))
+    })
 }

@@ -89,14 +89,17 @@ impl Budget {
         held_bytes: u64,
     ) -> Result<Plan> {
         let layout = schedule.layout();
-        let (class_blocks, example_blocks) = (0..layout.class_blocks(), layout.shape.example_blocks);
-        let rows = (0..example_blocks).map(|block| data.block_rows(block)).max().unwrap_or(0) as u64;
+        let (class_blocks, example_blocks) =
+            (0..layout.class_blocks(), layout.shape.example_blocks);
+        let rows =
+            (0..example_blocks).map(|block| data.block_rows(block)).max().unwrap_or(0) as u64;
         let examples_bytes = layout.examples_bytes(rows, data.most_block_nonzeros())
             + rows * Normalizers::ROW_BYTES as u64;
         let block_bytes = class_blocks.clone().map(|block| layout.max_transfer_bytes(block)).max();
         let worker_bytes = layout.runner_bytes()
             + block_bytes.unwrap_or(0)
-            + (Self::streamed_bytes(data) + examples_bytes / 4).max(parent.map_or(0, Parent::block_bytes))
+            + (Self::streamed_bytes(data) + examples_bytes / 4)
+                .max(parent.map_or(0, Parent::block_bytes))
             + 2 * rows * ROW_STATE_BYTES;
         let split = class_blocks.filter(|&block| layout.block(block).parts > 1);
         let combiner_bytes = split.map(|block| layout.combine_bytes(block)).max().unwrap_or(0);

@@ -96,7 +96,8 @@ impl<'a> Checkpoint<'a> {
         }
         let paths = self.files_of(saved.epochs.len() as u32);
         let found: io::Result<Vec<_>> = paths.par_iter().map(|path| checksum(path)).collect();
-        if found.ok() != Some([&saved.normalizer_checksums[..], &[saved.blocks_checksum]].concat()) {
+        if found.ok() != Some([&saved.normalizer_checksums[..], &[saved.blocks_checksum]].concat())
+        {
             tracing::warn!("the interrupted job's files are damaged, so it starts again");
             return None;
         }
@@ -190,10 +191,7 @@ impl<'a> Checkpoint<'a> {
         self.is_synced |= seconds >= SECONDS_WORTH_SYNCING;
         if self.is_synced {
             let mut paths = self.files_of(epochs.len() as u32);
-            paths.extend([
-                draft.clone(),
-                self.folder.clone(),
-            ]);
+            paths.extend([draft.clone(), self.folder.clone()]);
             paths.push(self.folder.join(".."));
             paths.par_iter().try_for_each(|path| sync(path))?;
         }

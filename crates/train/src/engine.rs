@@ -78,7 +78,8 @@ impl<'a> Engine<'a> {
         scratch: &Path,
     ) -> Result<Self> {
         let spill = (!plan.rows_resident).then_some(scratch);
-        let runner = |_| (LapRunner::new(schedule.clone()).with_kernel(kernel), MassList::default());
+        let runner =
+            |_| (LapRunner::new(schedule.clone()).with_kernel(kernel), MassList::default());
         Ok(Self {
             schedule,
             data,
@@ -105,6 +106,11 @@ impl<'a> Engine<'a> {
         self.store.get(Slot::Finished { class_block })
     }
 
+    /// The size of all class blocks together, between epochs.
+    pub fn model_bytes(&self) -> u64 {
+        self.store.bytes()
+    }
+
     pub fn set_block(&self, block: ClassBlock) -> Result<()> {
         self.store.put(Slot::Finished { class_block: block.index() }, block)
     }
@@ -125,7 +131,8 @@ impl<'a> Engine<'a> {
             let next = layout.tiles(class_block, part).next();
             Task { lap: LapPart { epoch, class_block, part }, next, has_started: false }
         };
-        let parts_of = |&block: &u32| (0..layout.block(block).parts).map(move |part| task(block, part));
+        let parts_of =
+            |&block: &u32| (0..layout.block(block).parts).map(move |part| task(block, part));
         let mut tasks = Vec::from_iter(class_blocks.iter().flat_map(parts_of));
         // The longest go first, so that no thread is left with a long one at the end.
         tasks.sort_by_key(|task| {
@@ -143,10 +150,12 @@ impl<'a> Engine<'a> {
         };
 
         // A lap that starts in the middle of the data ends there, so it can take two rounds.
-        let (mut slice, mut work) = (self.loaded.as_ref().map_or(0, |loaded| loaded.0), Work::default());
+        let (mut slice, mut work) =
+            (self.loaded.as_ref().map_or(0, |loaded| loaded.0), Work::default());
         while tasks.iter().any(|task| task.lock().next.is_some()) {
             let range = self.plan.slices[slice].clone();
-            let is_here = |task: &&Mutex<Task>| task.lock().next.is_some_and(|i| range.contains(&i));
+            let is_here =
+                |task: &&Mutex<Task>| task.lock().next.is_some_and(|i| range.contains(&i));
             let here = Vec::from_iter(tasks.iter().filter(is_here));
             if !here.is_empty() {
                 self.load(slice)?;
@@ -179,8 +188,12 @@ impl<'a> Engine<'a> {
         each(self.plan.workers, count, |_, number| work(number))
     }
 
-    fn each_example_block(&mut self, work: impl Fn(&Self, &Examples) -> Result<()> + Sync) -> Result<()> {
-        let (first, count) = (self.loaded.as_ref().map_or(0, |loaded| loaded.0), self.plan.slices.len());
+    fn each_example_block(
+        &mut self,
+        work: impl Fn(&Self, &Examples) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let (first, count) =
+            (self.loaded.as_ref().map_or(0, |loaded| loaded.0), self.plan.slices.len());
         for slice in (first..count).chain(0..first) {
             self.load(slice)?;
             self.each(self.examples().len(), |i| work(self, &self.examples()[i]))?;
@@ -231,7 +244,9 @@ impl<'a> Engine<'a> {
 
         let (first, mut work, mut unreported) = (pass.examples[0].index(), Work::default(), 0);
         let place = |index: u32| index.wrapping_sub(first) as usize;
-        while let Some(examples) = runner.next_example_block().and_then(|i| pass.examples.get(place(i))) {
+        while let Some(examples) =
+            runner.next_example_block().and_then(|i| pass.examples.get(place(i)))
+        {
             mass.clear();
             work += runner.run_tile(examples, &pass.normalizers[place(examples.index())], mass);
             for (index, found) in mass.tiles() {
@@ -290,6 +305,8 @@ pub(crate) fn map<T: Sync, R: Send>(
     work: impl Fn(&T) -> Result<R> + Sync,
 ) -> Result<Vec<R>> {
     let results = Vec::from_iter(items.iter().map(|_| Mutex::new(None)));
-    each(workers, items.len(), |_, i| work(&items[i]).map(|result| *results[i].lock() = Some(result)))?;
+    each(workers, items.len(), |_, i| {
+        work(&items[i]).map(|result| *results[i].lock() = Some(result))
+    })?;
     Ok(results.into_iter().map(|result| result.into_inner().expect("none failed")).collect())
 }

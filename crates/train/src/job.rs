@@ -3,21 +3,20 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Instant,
 };
 
-use rotamax_algorithm::{Config, Kernel, Schedule};
-use rotamax_base::{Buffer, Result};
+use rotamax_algorithm::{Config, Kernel, Schedule, reference};
+use rotamax_base::Result;
 use rotamax_data::{Bounds, CsrRows, Dataset, IngestOptions, ReadOptions, ingest, ingest_rows};
 
 use crate::{
     EpochReport, Event, Options, Progress, Report, at,
     budget::Budget,
-    checkpoint::Checkpoint,
-    engine::{Engine, LapEnd},
-    outputs::Outputs,
-    parent::{Parent, initial_block, open_parent},
-    reference,
+    engine::Engine,
+    outputs::{EpochState, Outputs},
+    parent::{Parent, initial_block, make_schedule, open_parent},
     validation::Validation,
 };
 
@@ -76,15 +75,21 @@ pub fn train(
         data.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
         let ingest_seconds = started.elapsed().as_secs_f64();
         let parent = parent.map(|folder| Parent::new(folder, data.catalogue())).transpose()?;
-        let schedule = Schedule::new(&config, data.catalogue().stats())?
-            .with_kernel(options.machine.kernel.unwrap_or_else(Kernel::fastest));
+        let schedule = Arc::new(make_schedule(&config, &data, parent.as_ref(), &budget)?);
+        let kernel = options.machine.kernel.unwrap_or_else(Kernel::fastest);
         let layout = schedule.layout();
 
         let mut outputs = Outputs::open(&schedule, &config, &data, options)?;
         let resumed_epoch = outputs.epoch() - 1;
         progress(Event::Started { layout, epochs: schedule.epochs(), resumed_epoch })?;
-        let job =
-            Job { schedule: &schedule, data: &data, parent: parent.as_ref(), budget, progress };
+        let job = Job {
+            schedule: &schedule,
+            data: &data,
+            parent: parent.as_ref(),
+            kernel,
+            budget,
+            progress,
+        };
         match options.reference {
             true => job.run_reference(&mut outputs)?,
             false => job.run(&mut outputs, &scratch)?,
@@ -102,60 +107,66 @@ fn scratch_folder(options: &Options) -> Result<PathBuf> {
 }
 
 struct Job<'a> {
-    schedule: &'a Schedule,
+    schedule: &'a Arc<Schedule>,
     data: &'a Dataset,
     parent: Option<&'a Parent>,
+    kernel: Kernel,
     budget: Budget,
     progress: Progress<'a>,
 }
 
 impl Job<'_> {
     fn run(&self, outputs: &mut Outputs, scratch: &Path) -> Result<()> {
-        let layout = self.schedule.layout();
         let held_bytes = outputs.validation.as_ref().map_or(0, Validation::memory_bytes);
-        let plan = self.budget.plan(self.data, &layout, self.parent, held_bytes)?;
+        let plan = self.budget.plan(self.data, self.schedule, self.parent, held_bytes)?;
         tracing::debug!(?plan);
-        let engine = Engine::new(self.schedule, self.data, self.parent, plan, scratch)?;
-        if let Some(checkpoint) = outputs.checkpoint.as_ref().filter(|_| outputs.epoch() > 1) {
-            self.resume(&engine, checkpoint, outputs.epoch() - 1)?;
+        let workers = plan.workers;
+        let mut engine = Engine::new(self.schedule, self.data, (plan, self.kernel), scratch)?;
+        let class_blocks = Vec::from_iter(0..self.schedule.layout().class_blocks());
+        outputs.start_clock();
+        match outputs.checkpoint.as_ref().zip(outputs.epochs.last()) {
+            Some((checkpoint, last)) => {
+                checkpoint.read_blocks(|block| engine.set_block(block))?;
+                checkpoint
+                    .read_normalizers(last.epoch, |i, saved| engine.set_normalizers(i, saved))?;
+            }
+            None => {
+                engine.start(&class_blocks, &|i| initial_block(self.schedule, self.parent, i))?
+            }
         }
 
-        let class_blocks = Vec::from_iter(0..layout.class_blocks);
         for epoch in outputs.epoch()..=self.schedule.epochs() {
-            outputs.begin_epoch()?;
-            engine.run_laps(epoch, &class_blocks, outputs, self.progress)?;
-            let loss = engine.finish_epoch()?;
-            let report = outputs.end_epoch(loss, &|index| engine.normalizers.read(index))?;
+            engine.run_laps(epoch, &class_blocks, self.progress)?;
+            let report = outputs.end_epoch(&EpochState {
+                loss: engine.finish_epoch()?,
+                block: &|index| engine.block(index),
+                normalizers: &|index| engine.normalizers(index),
+                model_bytes: engine.model_bytes(),
+                workers,
+            })?;
             (self.progress)(Event::Epoch(report))?;
         }
         Ok(())
     }
 
-    fn resume(&self, engine: &Engine, checkpoint: &Checkpoint, epoch: u32) -> Result<()> {
-        checkpoint
-            .read_normalizers(epoch, |index, saved| engine.normalizers.write(index, saved))?;
-        engine.each(self.schedule.layout().class_blocks, |class_block| {
-            engine.with_buffer(|mut packed| {
-                checkpoint.read_block(class_block, &mut packed)?;
-                engine.store.put(class_block, &packed).map(|()| packed)
-            })
-        })
-    }
-
     fn run_reference(&self, outputs: &mut Outputs) -> Result<()> {
         let layout = self.schedule.layout();
-        self.budget.check_reference(self.data, &layout)?;
-        let examples = (0..layout.shape.example_blocks).map(|index| self.data.block(index));
-        let examples = examples.collect::<Result<Vec<_>>>()?;
-        let initial = |index| initial_block(self.schedule, self.parent, index, Buffer::zeroed(0));
-        let blocks = (0..layout.class_blocks).map(initial).collect::<Result<_>>()?;
+        self.budget.check_reference(self.data, layout)?;
+        let index = |index| self.schedule.index(index, &*self.data.block(index)?);
+        let examples = (0..layout.shape.example_blocks).map(index).collect::<Result<Vec<_>>>()?;
+        let initial = |index| initial_block(self.schedule, self.parent, index);
+        let blocks = (0..layout.class_blocks()).map(initial).collect::<Result<_>>()?;
 
-        outputs.begin_epoch()?;
-        reference(self.schedule, &examples, blocks, |state| {
-            state.blocks.iter().try_for_each(|block| outputs.unpacked(block))?;
-            let normalizers = |index: u32| Ok(state.normalizers[index as usize].clone());
-            (self.progress)(Event::Epoch(outputs.end_epoch(state.loss, &normalizers)?))?;
-            if state.epoch < self.schedule.epochs() { outputs.begin_epoch() } else { Ok(()) }
+        outputs.start_clock();
+        reference(self.schedule, self.kernel, &examples, blocks, |end| {
+            let report = outputs.end_epoch(&EpochState {
+                loss: end.loss,
+                block: &|index| Ok(Arc::new(end.blocks[index as usize].clone())),
+                normalizers: &|index| Ok(end.normalizers[index as usize].clone()),
+                model_bytes: end.blocks.iter().map(|block| block.as_bytes().len() as u64).sum(),
+                workers: 1,
+            })?;
+            (self.progress)(Event::Epoch(report))
         })?;
         Ok(())
     }
@@ -170,7 +181,7 @@ impl Job<'_> {
             rows: layout.shape.rows,
             features: layout.shape.features,
             classes: layout.shape.classes,
-            class_blocks: layout.class_blocks,
+            class_blocks: layout.class_blocks(),
             c: self.schedule.c(),
             resumed_epoch,
             ingest_seconds,

@@ -1,27 +1,41 @@
 //! What becomes of each epoch: models, a checkpoint, validation, and a line in the report.
 
-use std::{path::PathBuf, time::Instant};
+use std::{
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use parking_lot::Mutex;
-use rayon::prelude::*;
 use rotamax_algorithm::{ClassBlock, Config, Normalizer, Schedule, fingerprint};
 use rotamax_base::{Digest, Result};
 use rotamax_data::Dataset;
-use rotamax_model::{ModelWriter, squared_norm};
+use rotamax_model::ModelWriter;
 
 use crate::{
     EpochReport, Options,
     checkpoint::{Checkpoint, Identity},
-    engine::LapEnd,
+    engine::{each, map},
     validation::Validation,
 };
 
-/// Weights up to this size are checkpointed after every epoch, however short.
-const CHEAP_CHECKPOINT_BYTES: u64 = 64 << 20;
+/// A checkpoint that takes no longer than this is made after every epoch. A slower one is made only
+/// after [`WORK_FOR_EACH_CHECKPOINT`] times as much training.
+const CHEAP_CHECKPOINT: Duration = Duration::from_millis(2);
+const WORK_FOR_EACH_CHECKPOINT: u32 = 50;
 
-/// About a second of one thread's work, in rows times class blocks. For larger weights, a
-/// checkpoint that saved less than this would cost more than it could save.
-const WORK_WORTH_SAVING: u64 = 10_000_000;
+/// A guess at how fast a checkpoint is written, in bytes a second.
+const CHECKPOINT_SPEED: f64 = 1e9;
+
+/// The state at the end of an epoch, wherever the trainer keeps it.
+pub(crate) struct EpochState<'a> {
+    pub loss: f64,
+    pub block: &'a (dyn Fn(u32) -> Result<Arc<ClassBlock>> + Sync),
+    pub normalizers: &'a dyn Fn(u32) -> Result<Vec<Normalizer>>,
+    /// The size of all class blocks together.
+    pub model_bytes: u64,
+    /// How many threads may each hold a class block at the same time.
+    pub workers: usize,
+}
 
 pub(crate) struct Outputs<'a> {
     schedule: &'a Schedule,
@@ -32,15 +46,8 @@ pub(crate) struct Outputs<'a> {
     /// Present if any model is to be saved.
     pub checkpoint: Option<Checkpoint<'a>>,
     pub epochs: Vec<EpochReport>,
-    current: Current,
-}
-
-/// The epoch that is being run.
-struct Current {
-    started: Instant,
-    writers: Vec<ModelWriter>,
-    digests: Mutex<Vec<Digest>>,
-    squared_norms: Mutex<Vec<f64>>,
+    epoch_started: Instant,
+    last_checkpoint: Instant,
 }
 
 impl<'a> Outputs<'a> {
@@ -60,21 +67,25 @@ impl<'a> Outputs<'a> {
             keep_epochs,
             reference: options.reference,
         };
-        let class_blocks = schedule.layout().class_blocks;
         let (checkpoint, epochs) = match options.home() {
             Some(model) => {
-                let (checkpoint, epochs) = Checkpoint::open(model, data, identity, class_blocks)?;
+                let (checkpoint, epochs) = Checkpoint::open(model, data, identity)?;
                 (Some(checkpoint), epochs)
             }
             None => (None, Vec::new()),
         };
-        let current = Current {
-            started: Instant::now(),
-            writers: Vec::new(),
-            digests: Mutex::new(vec![Digest::default(); class_blocks as usize]),
-            squared_norms: Mutex::new(vec![0.0; class_blocks as usize]),
-        };
-        Ok(Self { schedule, config, data, options, validation, checkpoint, epochs, current })
+        let (epoch_started, last_checkpoint) = (Instant::now(), Instant::now());
+        Ok(Self {
+            schedule,
+            config,
+            data,
+            options,
+            validation,
+            checkpoint,
+            epochs,
+            epoch_started,
+            last_checkpoint,
+        })
     }
 
     /// The number of the epoch that is being run, or is next.
@@ -82,38 +93,51 @@ impl<'a> Outputs<'a> {
         self.epochs.len() as u32 + 1
     }
 
-    pub fn begin_epoch(&mut self) -> Result<()> {
-        let name = format!("epoch-{}", self.epoch());
-        let kept = self.options.keep_epochs.as_ref().map(|folder| folder.join(name));
-        let out = self.options.out.clone().filter(|_| self.is_last());
-        let (catalogue, data_hash) = (self.data.catalogue(), self.data.hash());
-        let create = |path: &PathBuf| ModelWriter::create(path, self.config, catalogue, data_hash);
-        self.current.writers = kept.iter().chain(&out).map(create).collect::<Result<_>>()?;
-        self.current.started = Instant::now();
-        Ok(())
+    /// Starts the clock of the first epoch. Each later one starts when the one before has ended.
+    pub fn start_clock(&mut self) {
+        self.epoch_started = Instant::now();
     }
 
-    /// Ends the epoch, once every class block has been shown to [`LapEnd`].
-    pub fn end_epoch(
-        &mut self,
-        loss: f64,
-        normalizers: &dyn Fn(u32) -> Result<Vec<Normalizer>>,
-    ) -> Result<&EpochReport> {
-        let (epoch, is_checkpointed) = (self.epoch(), self.is_checkpointed());
-        if let Some(checkpoint) = &self.checkpoint {
-            checkpoint.write_normalizers(epoch, normalizers)?;
+    /// Saves and reports whatever is wanted of the epoch that has just ended.
+    pub fn end_epoch(&mut self, state: &EpochState) -> Result<&EpochReport> {
+        let (epoch, class_blocks) = (self.epoch(), self.schedule.layout().class_blocks());
+        let is_last = epoch == self.schedule.epochs();
+        if let Some(checkpoint) = &mut self.checkpoint {
+            checkpoint.write_normalizers(epoch, state.normalizers)?;
         }
-        let penalty =
-            self.current.squared_norms.lock().iter().sum::<f64>() * self.schedule.penalty() / 2.0;
-        let validation = self.validation.as_ref().map(|rows| rows.finish(penalty)).transpose()?;
-        let fingerprint = self.is_hashed().then(|| fingerprint(&self.current.digests.lock()));
-        for writer in std::mem::take(&mut self.current.writers) {
-            self.commit(writer, loss)?;
+        let evaluate = |rows: &Validation| rows.evaluate(self.schedule, state);
+        let validation = self.validation.as_ref().map(evaluate).transpose()?;
+
+        let kept = self.options.keep_epochs.as_ref().map(|all| all.join(format!("epoch-{epoch}")));
+        let mut model_name = None;
+        for path in kept.iter().chain(self.options.out.as_ref().filter(|_| is_last)) {
+            model_name = Some(self.save_model(path, state)?);
         }
-        let seconds = self.current.started.elapsed().as_secs_f64();
-        self.epochs.push(EpochReport { epoch, seconds, loss, fingerprint, validation });
-        if let Some(checkpoint) = self.checkpoint.as_mut().filter(|_| is_checkpointed) {
-            checkpoint.save(&self.epochs)?;
+        if is_last && model_name.is_none() {
+            let digest = |&index: &u32| Ok((state.block)(index)?.digest());
+            let digests = map(state.workers, &Vec::from_iter(0..class_blocks), digest)?;
+            model_name = Some(fingerprint(&digests));
+        }
+
+        let seconds = self.epoch_started.elapsed().as_secs_f64();
+        self.epochs.push(EpochReport {
+            epoch,
+            seconds,
+            loss: state.loss,
+            fingerprint: model_name,
+            validation,
+        });
+        self.epoch_started = Instant::now();
+        let cost = Duration::from_secs_f64(state.model_bytes as f64 / CHECKPOINT_SPEED);
+        let is_due = cost <= CHEAP_CHECKPOINT
+            || self.last_checkpoint.elapsed() >= cost * WORK_FOR_EACH_CHECKPOINT;
+        if let Some(checkpoint) = &mut self.checkpoint
+            && is_due
+            && !is_last
+            && !self.options.reference
+        {
+            checkpoint.save(&self.epochs, (0..class_blocks).map(state.block))?;
+            self.last_checkpoint = Instant::now();
         }
         Ok(self.epochs.last().expect("it was just pushed"))
     }
@@ -125,56 +149,23 @@ impl<'a> Outputs<'a> {
         self.epochs
     }
 
-    fn commit(&self, writer: ModelWriter, loss: f64) -> Result<()> {
+    /// Returns the model's fingerprint.
+    fn save_model(&self, path: &Path, state: &EpochState) -> Result<Digest> {
+        let (catalogue, data_hash) = (self.data.catalogue(), self.data.hash());
+        let writer = ModelWriter::create(path, self.config, self.schedule, catalogue, data_hash)?;
         let history = self.checkpoint.as_ref().expect("a job that saves models has a checkpoint");
-        (1..=self.epoch()).into_par_iter().try_for_each(|epoch| {
-            let mut file = writer.normalizers(epoch)?;
-            history.read_normalizers(epoch, |_, normalizers| file.push(normalizers))?;
-            file.finish()
+        let (epochs, block) = (self.epoch() as usize, state.block);
+        let class_blocks = self.schedule.layout().class_blocks() as usize;
+        each(state.workers, epochs + class_blocks, |_, task| match task.checked_sub(epochs) {
+            Some(class_block) => writer.write_block(&*block(class_block as u32)?).map(drop),
+            None => {
+                let mut file = writer.normalizers(task as u32 + 1)?;
+                history
+                    .read_normalizers(task as u32 + 1, |_, normalizers| file.push(normalizers))?;
+                file.finish()
+            }
         })?;
-        let losses: Vec<_> = self.epochs.iter().map(|epoch| epoch.loss).chain([loss]).collect();
-        writer.commit(&losses).map(drop)
-    }
-
-    fn is_last(&self) -> bool {
-        self.epoch() == self.schedule.epochs()
-    }
-
-    fn is_hashed(&self) -> bool {
-        self.is_last() || self.options.keep_epochs.is_some()
-    }
-
-    fn is_checkpointed(&self) -> bool {
-        let layout = self.schedule.layout();
-        let class_blocks = u64::from(layout.class_blocks);
-        let work = layout.shape.rows * class_blocks.div_ceil(rayon::current_num_threads() as u64);
-        let is_due = layout.block_buffer_bytes * class_blocks <= CHEAP_CHECKPOINT_BYTES
-            || u64::from(self.epoch()) % WORK_WORTH_SAVING.div_ceil(work) == 0;
-        is_due && !self.is_last() && !self.options.reference
-    }
-}
-
-impl LapEnd for Outputs<'_> {
-    fn unpacked(&self, block: &ClassBlock) -> Result<()> {
-        let index = block.index() as usize;
-        let mut digest = None;
-        for writer in &self.current.writers {
-            digest = Some(writer.write_block(block)?);
-        }
-        if self.is_hashed() {
-            let digest = digest.unwrap_or_else(|| block.digest());
-            self.current.digests.lock()[index] = digest;
-        }
-        if let Some(validation) = &self.validation {
-            validation.score(block);
-            let squared_norm = squared_norm(block);
-            self.current.squared_norms.lock()[index] = squared_norm;
-        }
-        Ok(())
-    }
-
-    fn packed(&self, class_block: u32, bytes: &[u8]) -> Result<()> {
-        let checkpoint = self.checkpoint.as_ref().filter(|_| self.is_checkpointed());
-        checkpoint.map_or(Ok(()), |saved| saved.write_block(self.epoch(), class_block, bytes))
+        let losses = Vec::from_iter(self.epochs.iter().map(|epoch| epoch.loss).chain([state.loss]));
+        Ok(writer.commit(&losses)?.provenance.fingerprint)
     }
 }

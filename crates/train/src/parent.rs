@@ -2,10 +2,12 @@
 
 use std::path::Path;
 
-use rotamax_algorithm::{ClassBlock, Schedule};
-use rotamax_base::{Buffer, Digest, Error, Result};
-use rotamax_data::Catalogue;
-use rotamax_model::{Folder, Inheritance, Shard};
+use rotamax_algorithm::{ClassBlock, Config, Schedule};
+use rotamax_base::{Digest, Error, Result};
+use rotamax_data::{Catalogue, Dataset};
+use rotamax_model::{BlockEntry, Folder, Inheritance};
+
+use crate::{budget::Budget, order::order_classes};
 
 pub(crate) struct Parent {
     folder: Folder,
@@ -32,7 +34,7 @@ pub(crate) fn open_parent(path: Option<&Path>, named: Option<Digest>) -> Result<
 
 impl Parent {
     pub fn new(folder: Folder, child: &Catalogue) -> Result<Self> {
-        let inheritance = Inheritance::new(child, folder.catalogue(), &folder.manifest().layout())
+        let inheritance = Inheritance::new(child, folder.catalogue())
             .map_err(|error| error.at(folder.path().display()))?;
         Ok(Self { folder, inheritance })
     }
@@ -41,12 +43,30 @@ impl Parent {
         (self.folder.catalogue().memory_bytes() + self.inheritance.memory_bytes()) as u64
     }
 
-    /// What it takes to read one of its class blocks.
-    pub fn shard_bytes(&self) -> u64 {
-        let manifest = self.folder.manifest();
-        let rows = manifest.class_blocks.iter().map(|block| block.stored_rows).max();
-        Shard::memory_bytes(&manifest.layout(), rows.unwrap_or(0))
+    /// What it takes to turn one of its class blocks into one of the new job's.
+    pub fn block_bytes(&self) -> u64 {
+        let bytes =
+            |block: &BlockEntry| block.bytes + Inheritance::working_bytes(block.stored_rows);
+        self.folder.manifest().class_blocks.iter().map(bytes).max().unwrap_or(0)
     }
+}
+
+/// The schedule of a job on this data, with a warm start from `parent` if there is one.
+pub(crate) fn make_schedule(
+    config: &Config,
+    data: &Dataset,
+    parent: Option<&Parent>,
+    budget: &Budget,
+) -> Result<Schedule> {
+    let stats = data.catalogue().stats();
+    Schedule::check(config, stats)?;
+    let blocks = parent.map(|parent| parent.folder.parent_blocks(&parent.inheritance));
+    Schedule::new(
+        config,
+        stats,
+        &order_classes(data, budget)?,
+        &blocks.transpose()?.unwrap_or_default(),
+    )
 }
 
 /// A class block at epoch 0.
@@ -54,13 +74,11 @@ pub(crate) fn initial_block(
     schedule: &Schedule,
     parent: Option<&Parent>,
     class_block: u32,
-    buffer: Buffer,
 ) -> Result<ClassBlock> {
-    let mut block = schedule.initial_block(class_block, buffer);
-    if let Some(Parent { folder, inheritance }) = parent {
-        for source in inheritance.sources(block.classes()) {
-            inheritance.copy(&folder.shard(source)?, &mut block);
+    match parent.zip(schedule.parent_block(class_block)) {
+        Some((Parent { folder, inheritance }, source)) => {
+            inheritance.inherit(schedule, class_block, &folder.block(source)?)
         }
+        None => Ok(schedule.initial_block(class_block)),
     }
-    Ok(block)
 }

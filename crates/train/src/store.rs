@@ -104,6 +104,16 @@ impl Store {
         self.get(slot).inspect(|_| self.empty(self.place(slot)))
     }
 
+    /// The size of all the blocks that it holds.
+    pub fn bytes(&self) -> u64 {
+        let bytes = |place: &Place| match &*place.contents.lock() {
+            Contents::Empty => 0,
+            Contents::InMemory(block) => block.as_bytes().len() as u64,
+            Contents::InFile { bytes } => *bytes as u64,
+        };
+        self.places.iter().flatten().map(bytes).sum()
+    }
+
     fn empty(&self, place: &Place) {
         if let Contents::InMemory(block) = std::mem::take(&mut *place.contents.lock()) {
             self.memory_left_bytes.fetch_add(block.as_bytes().len() as u64, Relaxed);

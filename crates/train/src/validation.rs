@@ -1,20 +1,32 @@
-//! Held-out rows, scored by each class block as its lap ends.
+//! Held-out rows, scored at the end of each epoch.
 
 use std::path::PathBuf;
 
 use parking_lot::Mutex;
-use rotamax_algorithm::ClassBlock;
+use rotamax_algorithm::Schedule;
 use rotamax_base::{Error, Result};
 use rotamax_data::{Catalogue, Format};
 use rotamax_model::{
-    Answer, Batch, Batches, EVALUATED_TOP, Evaluation, Metrics, Partial, row_bytes, score,
+    Answer, Batch, Batches, EVALUATED_TOP, Evaluation, Metrics, Partial, ScoreTable, row_bytes,
+    squared_norm,
 };
 
-/// Threads take turns at a batch, so there should be many.
+use crate::{
+    engine::{each, map},
+    outputs::EpochState,
+};
+
+/// Class blocks are scored together, which is faster, until they have this many bytes.
+const TABLE_BYTES: usize = 2 << 20;
+
+/// A table takes at most this many times the bytes of its blocks.
+const TABLE_GROWTH: u64 = 12;
+
+/// Each thread takes a batch at a time, so there should be many.
 const BATCH_BYTES: usize = 128 << 10;
 
 pub(crate) struct Validation {
-    batches: Vec<(Batch, Mutex<Vec<Partial>>)>,
+    batches: Vec<Batch>,
 }
 
 impl Validation {
@@ -22,10 +34,9 @@ impl Validation {
         let mut reader = Batches::open(paths, format, catalogue)?.labelled();
         let mut batches = Vec::new();
         while let Some(batch) = reader.next_batch(BATCH_BYTES, EVALUATED_TOP)? {
-            let partials = Mutex::new(empty_partials(&batch));
-            batches.push((batch, partials));
+            batches.push(batch);
         }
-        if batches.iter().flat_map(|(batch, _)| &batch.queries).all(|query| query.class.is_none()) {
+        if batches.iter().flat_map(|batch| &batch.queries).all(|query| query.class.is_none()) {
             return Err(
                 Error::bad_input("no row has a label of the training data").at("--validation")
             );
@@ -34,31 +45,39 @@ impl Validation {
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        let queries = self.batches.iter().flat_map(|(batch, _)| &batch.queries);
-        queries.map(|query| row_bytes(query.nonzeros.len(), EVALUATED_TOP) as u64).sum()
+        let queries = self.batches.iter().flat_map(|batch| &batch.queries);
+        let rows = queries.map(|query| row_bytes(query.nonzeros.len(), EVALUATED_TOP) as u64);
+        rows.sum::<u64>() + TABLE_BYTES as u64 * TABLE_GROWTH
     }
 
-    pub fn score(&self, block: &ClassBlock) {
-        // Laps end together, so each starts at another batch, or they would queue for the first.
-        let first = rotamax_kernel::mix(block.index().into()) as usize % self.batches.len();
-        for (batch, partials) in self.batches[first..].iter().chain(&self.batches[..first]) {
-            score(block, &batch.queries, &mut partials.lock());
+    pub fn evaluate(&self, schedule: &Schedule, state: &EpochState) -> Result<Metrics> {
+        let empty =
+            |batch: &Batch| Mutex::new(vec![Partial::new(EVALUATED_TOP); batch.queries.len()]);
+        let partials = Vec::from_iter(self.batches.iter().map(empty));
+        let (mut blocks, mut bytes, mut squared_norms) = (Vec::new(), 0, Vec::new());
+        let class_blocks = schedule.layout().class_blocks();
+        for class_block in 0..class_blocks {
+            let block = (state.block)(class_block)?;
+            bytes += block.as_bytes().len();
+            blocks.push(block);
+            if bytes >= TABLE_BYTES || class_block + 1 == class_blocks {
+                let table = ScoreTable::new(blocks.iter().map(|block| &**block))?;
+                each(state.workers, partials.len(), |_, batch| {
+                    table.score(&self.batches[batch].queries, &mut partials[batch].lock());
+                    Ok(())
+                })?;
+                squared_norms.extend(map(state.workers, &blocks, |block| squared_norm(&**block))?);
+                (blocks, bytes) = (Vec::new(), 0);
+            }
         }
-    }
 
-    /// Once every class block has scored, gives the metrics and starts afresh.
-    pub fn finish(&self, penalty: f64) -> Result<Metrics> {
         let mut evaluation = Evaluation::default();
-        for (batch, partials) in &self.batches {
-            let partials = std::mem::replace(&mut *partials.lock(), empty_partials(batch));
-            for ((label, query), partial) in batch.labels.iter().zip(&batch.queries).zip(partials) {
+        for (batch, partials) in self.batches.iter().zip(partials) {
+            let rows = batch.labels.iter().zip(&batch.queries).zip(partials.into_inner());
+            for ((label, query), partial) in rows {
                 evaluation.add(Answer { label: label.clone(), class: query.class, partial });
             }
         }
-        evaluation.finish(penalty)
+        evaluation.finish(squared_norms.iter().sum::<f64>() * schedule.penalty() / 2.0)
     }
-}
-
-fn empty_partials(batch: &Batch) -> Vec<Partial> {
-    vec![Partial::new(EVALUATED_TOP); batch.queries.len()]
 }
