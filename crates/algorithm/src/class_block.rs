@@ -7,7 +7,7 @@
 
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice};
 use rotamax_base::{Buffer, Digest, Error, FormatVersion, Hasher, Result};
-use rotamax_kernel::{LANES, ScreenState, WeightRow, nonzero_lanes, set_bits};
+use rotamax_kernel::{Calibration, LANES, ScreenState, WeightRow, nonzero_lanes, set_bits};
 
 use crate::encoding::RowReader;
 
@@ -48,6 +48,8 @@ pub(crate) struct Header {
     /// The intercepts as the model has them. They are set when a lap is finished.
     pub model_intercepts: [f32; LANES],
     pub screen: ScreenState,
+    /// The sums over the example blocks that the lap has met so far. Zero once it is finished.
+    pub calibration: Calibration,
 }
 
 impl Header {

@@ -80,9 +80,7 @@ impl Layout {
             (u64::from(shape.features), max_row_bytes(block_width as usize));
         let most_features =
             FEATURES_OF_ONE_BLOCK.max(FEATURES_OF_ALL_BLOCKS / blocks.len().max(1) as u64);
-        let rows_in_a_part =
-            (shape.rows / PARTS_OF_ALL_ROWS).clamp(*ROWS_IN_A_PART.start(), *ROWS_IN_A_PART.end());
-        let rows_in_a_part = config.part_rows.unwrap_or(rows_in_a_part).max(1);
+        let rows_in_a_part = rows_in_a_part(config, shape);
         let block = |contents: &BlockContents| {
             let (mut parts, mut max_features) = (1, features);
             let mut weight_bytes = features * row_bytes;
@@ -144,6 +142,37 @@ impl Layout {
             first.nonzeros = first.nonzeros.max(shape.nonzeros);
         }
         Self::new(config, shape, stats.columns.len(), &blocks)
+    }
+
+    /// A layout for admitting a job of which only the shape is known. Whatever the sizes and order
+    /// of its classes, the real layout has no more blocks, no larger block, no larger model and no
+    /// more bytes in the parts of its split laps.
+    ///
+    /// `columns` is the number of rescaled columns, and `parent` has the stored size of each class
+    /// block of a warm start's parent.
+    pub fn worst_case(config: &Config, shape: Shape, columns: u32, parent: &[u64]) -> Self {
+        let width = block_width(config, shape);
+        // A parent's block that is wider than this job's blocks is cut into several.
+        let pieces = (LANES as u32).div_ceil(width) as usize;
+        let mut inherited = Vec::from_iter(parent.iter().flat_map(|&bytes| vec![bytes; pieces]));
+        inherited.sort_unstable_by(|a, b| b.cmp(a));
+        inherited.extend((0..shape.classes.div_ceil(width)).map(|_| 0));
+        inherited.truncate(shape.classes.max(1) as usize);
+
+        // A block's size is a concave function of its non-zeros, so an even split takes the most.
+        let nonzeros = shape.nonzeros.div_ceil(inherited.len() as u64) + LEAST_ALLOWED_NONZEROS;
+        let light = |&inherited_bytes: &u64| BlockContents {
+            rows: 0,
+            nonzeros: nonzeros + inherited_bytes.div_ceil(STORED_BYTES_PER_NONZERO),
+            inherited_bytes,
+        };
+        let mut blocks = Vec::from_iter(inherited.iter().map(light));
+        let most_parts = MAX_PARTS.min(shape.example_blocks.into()).max(1);
+        let heavy = (shape.rows / rows_in_a_part(config, shape)).div_ceil(most_parts).max(1);
+        for block in blocks.iter_mut().take(heavy as usize) {
+            (block.rows, block.nonzeros) = (shape.rows, block.nonzeros.max(shape.nonzeros));
+        }
+        Self::new(config, shape, columns as usize, &blocks)
     }
 
     /// How many class blocks there are.
@@ -217,6 +246,13 @@ impl Layout {
     pub(crate) fn nonzero_format(&self) -> NonzeroFormat {
         self.nonzero_format
     }
+}
+
+/// How many rows of a block's own classes make one part of its lap.
+fn rows_in_a_part(config: &Config, shape: Shape) -> u64 {
+    let usual =
+        (shape.rows / PARTS_OF_ALL_ROWS).clamp(*ROWS_IN_A_PART.start(), *ROWS_IN_A_PART.end());
+    config.part_rows.unwrap_or(usual).max(1)
 }
 
 /// A tile costs the same at any width, so the widest blocks are fastest. But the exact recipe does

@@ -2,7 +2,7 @@
 
 use rotamax_base::{Error, Result};
 use rotamax_kernel::{
-    IndexedRows, IndexedRowsBuilder, LANES, MAX_ROWS, ScreenState, WeightRow, ln, nonzero_lanes,
+    BlockClasses, Target, UNUSED_LANE, hash_words, mix, IndexedRows, IndexedRowsBuilder, LANES, MAX_ROWS, ScreenState, WeightRow, ln, nonzero_lanes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -13,20 +13,17 @@ use crate::{
     config::STORED_RECIPE,
     encoding::RowWriter,
     layout::{BlockContents, block_width},
-    recipe::Recipe,
+    recipe::{ClassRule, Recipe},
     shape::label_key,
     warm_start::{Group, group_classes},
 };
 
-/// A warm start measures its first masses against this. A sum of masses then spans `ln R` from −7
-/// to 15, where nearly all of a trained model's rows lie.
-const UNMEASURED: Normalizer = Normalizer { log_total: 5.0, log_rest: 5.0 };
+/// The `ln Z` that a warm start measures its first masses against. A sum of masses then spans `ln R`
+/// from −7 to 15, where nearly all of a trained model's rows lie.
+const UNMEASURED_LOG_TOTAL: f32 = 5.0;
 
 /// The prior probability of a class whose rows all have a weight of zero.
 const MIN_PRIOR: f64 = 1e-12;
-
-/// The intercept of a lane that has no class. Its `exp` is zero, so the lane has no mass.
-const UNUSED_LANE: f32 = -1e30;
 
 /// A loss of 1 in a [`LossSum`].
 const LOSS_ONE: f64 = (1 << 24) as f64;
@@ -107,6 +104,8 @@ pub struct Schedule {
     class_weights: Vec<f32>,
     /// By class.
     priors: Vec<f32>,
+    /// By class.
+    class_rules: Vec<ClassRule>,
     pub(crate) columns: Vec<Column>,
 }
 
@@ -139,7 +138,7 @@ impl Schedule {
         let (factors, totals) = class_weights(config, stats)?;
         let total: f64 = totals.iter().sum();
         let mean_weight = total / shape.rows as f64;
-        let recipe = Recipe::new(config, stats, &layout, mean_weight);
+        let recipe = Recipe::new(config, stats, &layout, mean_weight, parent.first());
         Ok(Self {
             layout,
             seed: config.seed,
@@ -154,6 +153,7 @@ impl Schedule {
                 .map(|f| ((f / mean_weight) as f32).min(f32::MAX))
                 .collect(),
             priors: totals.iter().map(|class| (class / total).max(MIN_PRIOR) as f32).collect(),
+            class_rules: stats.classes.iter().map(|class| ClassRule::new(config, class.rows)).collect(),
             columns: stats.columns.clone(),
         })
     }
@@ -188,7 +188,7 @@ impl Schedule {
 
     /// About how much memory it takes.
     pub fn memory_bytes(&self) -> usize {
-        16 * self.positions.len() + 64 * self.groups.len() + size_of_val(&*self.columns)
+        28 * self.positions.len() + 64 * self.groups.len() + size_of_val(&*self.columns)
     }
 
     /// How the job is cut into class blocks and laps.
@@ -234,11 +234,14 @@ impl Schedule {
             block.nonzeros() as usize,
         );
         let (mut features, mut values) = (Vec::new(), Vec::new());
-        for row in block.iter() {
+        let key = hash_words(&[self.seed, index.into()]);
+        for (number, row) in block.iter().enumerate() {
             let class = row.class as usize;
             let weight = (row.weight * self.class_weights[class]).min(f32::MAX);
             row.copy_to(&mut features, &mut values);
-            builder.push((self.positions[class], weight), row.squared_norm, &features, &values);
+            let draw = mix(key.wrapping_add(number as u64)) as f64 / u64::MAX as f64;
+            let is_held_out = draw < self.recipe.held_out_share && self.class_rules[class].may_hold_out;
+            builder.push(Target::new(self.positions[class], weight, is_held_out), row.squared_norm, &features, &values);
         }
         Ok(Examples { index, rows: builder.finish(self.layout.class_blocks(), !self.layout.exact) })
     }
@@ -266,14 +269,37 @@ impl Schedule {
 
     /// The normalizers that epoch 1 uses.
     pub fn initial_normalizers(&self, examples: &Examples) -> Vec<Normalizer> {
-        if self.measuring_epochs > 0 {
-            return vec![UNMEASURED; examples.rows()];
-        }
-        let normalizer = |(position, _): (u32, f32)| {
-            let class = self.classes_of(position / LANES as u32)[position as usize % LANES];
-            Normalizer::from_probability(self.priors[class as usize].into())
+        let log_total = if self.measuring_epochs > 0 { UNMEASURED_LOG_TOTAL } else { 0.0 };
+        let normalizer = |target: Target| {
+            Normalizer::new(log_total, self.priors[self.class_of(target)].into(), target)
         };
         examples.rows.targets().map(normalizer).collect()
+    }
+
+    #[inline]
+    fn class_of(&self, target: Target) -> usize {
+        self.classes_of(target.class_block())[target.lane()] as usize
+    }
+
+    pub(crate) fn block_classes(&self, index: u32) -> BlockClasses {
+        let classes = self.classes_of(index);
+        let mut block = BlockClasses { index, count: classes.len(), margins: [0.0; LANES], admission: [1.0; LANES] };
+        for (lane, &class) in classes.iter().enumerate() {
+            let rule = &self.class_rules[class as usize];
+            (block.margins[lane], block.admission[lane]) = (rule.margin, rule.admission);
+        }
+        block
+    }
+
+    /// Marks the header of a block that has met every example block as finished.
+    pub(crate) fn finish_header(&self, header: &mut Header) {
+        // Epoch 1 scores a model that is changing fast, against normalizers that are only a guess.
+        // So the first held-out sums worth using are those that epoch 2 leaves for epoch 3.
+        let calibration = std::mem::take(&mut header.calibration);
+        if header.epoch >= 3 && self.recipe.held_out_share > 0.0 {
+            header.temperature = calibration.temperature(self.recipe.temperature);
+        }
+        (header.part, header.tiles_done) = (FINISHED, 0);
     }
 
     /// Ends an epoch for one example block. `total` must hold each tile's mass exactly once.
@@ -286,9 +312,9 @@ impl Schedule {
         assert!(examples.rows() == old.len() && examples.rows() == total.len());
         let mut sum = LossSum::default();
         let rows = examples.rows.targets().zip(old).zip(total);
-        let next = rows.map(|(((_, weight), old), &total)| {
-            let (next, loss) = old.next(total, self.recipe.update.margin);
-            sum.add(LossSum((loss * f64::from(weight) * LOSS_ONE + 0.5) as u64));
+        let next = rows.map(|((target, old), &total)| {
+            let (next, loss) = old.next(total, target, self.class_rules[self.class_of(target)].margin);
+            sum.add(LossSum((f64::from(loss) * f64::from(target.weight) * LOSS_ONE + 0.5) as u64));
             next
         });
         (next.collect(), sum)

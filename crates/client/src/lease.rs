@@ -41,7 +41,7 @@ impl Held {
         match self.client.ask_within(limit, question).await? {
             Answer::Model(mut new) if new.fingerprint == old.fingerprint => {
                 // A new leader may not have heard from the holders yet, though they still serve.
-                for ((new, _), (old, _)) in new.blocks.iter_mut().zip(&old.blocks) {
+                for (new, old) in new.blocks.iter_mut().zip(&old.blocks) {
                     if new.holders.is_empty() {
                         new.holders.clone_from(&old.holders);
                     }

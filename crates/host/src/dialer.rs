@@ -102,7 +102,11 @@ impl Dialer {
                 }
                 // The peer closed it while it lay idle. Silence, though, is not worth a second wait.
                 Err(_) if was_idle && self.runtime.now() - started < self.patience => {}
-                Err(error) => return Err(error.at(address)),
+                Err(error) => {
+                    // The other idle connections to it are probably as dead, and each would cost a wait.
+                    self.idle.lock().unwrap().retain(|idle| idle.address != address);
+                    return Err(error.at(address));
+                }
             }
         }
     }

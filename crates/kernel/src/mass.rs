@@ -6,7 +6,7 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::{exp, ln};
+use crate::{Target, elementary::fast_ln, exp, fast_exp, ln};
 
 /// A mass of 1 in fixed point. So the next `R` can be from 2^-17 to 2^15 times this epoch's `Z`.
 const MASS_ONE: f32 = (1 << 17) as f32;
@@ -14,48 +14,97 @@ const MASS_ONE: f32 = (1 << 17) as f32;
 /// Scores are held to this, so that no input can make a normalizer infinite.
 const MAX_SCORE: f32 = 1e6;
 
-/// Marks a [`Mass`] that holds the true class's score.
-const TRUE_SCORE: u32 = 1 << 31;
+/// Marks a [`Mass`] that is added to [`Tally::scores`].
+const SCORE: u32 = 1 << 31;
+
+/// A held-out row's scores, loss and entropy are 16-bit numbers with this many steps to 1.
+const SHORT_ONE: f32 = 256.0;
 
 /// One example's softmax denominator, which is held still for an epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Normalizer {
-    /// `ln Z`.
-    pub log_total: f32,
-    /// `ln R`.
-    pub log_rest: f32,
+    /// `ln Z`, as the bits of an `f32`.
+    log_total: u32,
+    /// For most rows, `ln R` as the bits of an `f32`. For a held-out row, its loss in the lower half
+    /// and the entropy of its predicted probabilities in the upper half.
+    rest: u32,
 }
 
 impl Normalizer {
-    /// The normalizer for `Z = 1` and a true class of this probability.
-    pub fn from_probability(true_class: f64) -> Self {
-        Self { log_total: 0.0, log_rest: ln((1.0 - true_class).max(1e-12)) as f32 }
+    /// The normalizer of a row whose `ln Z` is this and whose true class has this probability.
+    pub fn new(log_total: f32, true_class: f64, target: Target) -> Self {
+        match target.is_held_out() {
+            true => Self::held_out(log_total, -ln(true_class) as f32, 0.0),
+            false => Self::ordinary(log_total, log_total + ln((1.0 - true_class).max(1e-12)) as f32),
+        }
+    }
+
+    #[inline(always)]
+    fn ordinary(log_total: f32, log_rest: f32) -> Self {
+        Self { log_total: log_total.to_bits(), rest: log_rest.to_bits() }
+    }
+
+    fn held_out(log_total: f32, loss: f32, entropy: f32) -> Self {
+        let short = |x: f32| u32::from((x * SHORT_ONE + 0.5) as u16);
+        Self { log_total: log_total.to_bits(), rest: short(entropy) << 16 | short(loss) }
+    }
+
+    /// `ln Z`.
+    #[inline(always)]
+    pub fn log_total(self) -> f32 {
+        f32::from_bits(self.log_total)
+    }
+
+    /// `ln R`.
+    #[inline(always)]
+    pub(crate) fn log_rest(self, target: Target) -> f32 {
+        if !target.is_held_out() {
+            return f32::from_bits(self.rest);
+        }
+        let loss = self.loss_and_entropy()[0].max(0.5 / SHORT_ONE);
+        self.log_total() + ln(1.0 - exp(-f64::from(loss))) as f32
+    }
+
+    /// Only for a held-out row.
+    pub(crate) fn loss_and_entropy(self) -> [f32; 2] {
+        [self.rest & 0xffff, self.rest >> 16].map(|short| short as f32 / SHORT_ONE)
     }
 
     /// The next normalizer and the example's log-loss, once every class block is in `total`.
     ///
-    /// `margin` is taken off the true class's score in the normalizer, but not in the loss.
+    /// `margin` is taken off the true class's score in the normalizer, but not in the loss. A
+    /// held-out row has no margin.
     #[inline]
-    pub fn next(self, total: Tally, margin: f32) -> (Self, f64) {
-        let mass = f64::from(total.mass.max(1)) / f64::from(MASS_ONE);
-        let log_rest = f64::from(self.log_total) + ln(mass);
-        let lead = f64::from(f32::from_bits(total.true_score_bits)) - log_rest;
-        let log_total = log_rest + softplus(lead - f64::from(margin));
-        (Self { log_total: log_total as f32, log_rest: log_rest as f32 }, softplus(-lead))
+    pub fn next(self, total: Tally, target: Target, margin: f32) -> (Self, f32) {
+        let old_log_total = self.log_total();
+        let log_rest = old_log_total + fast_ln(total.mass.max(1) as f32 / MASS_ONE);
+        if !target.is_held_out() {
+            let lead = f32::from_bits(total.scores) - log_rest;
+            return (Self::ordinary(log_rest + softplus(lead - margin), log_rest), softplus(-lead));
+        }
+        let short = |bits: u32| f32::from(bits as i16) / SHORT_ONE;
+        let true_score = old_log_total + short(total.scores);
+        let loss = softplus(log_rest - true_score);
+        let log_total = true_score + loss;
+        // The entropy is `ln Z − Σ p·s`. The tiles measured scores and `p` against the old `Z`.
+        let growth = log_total - old_log_total;
+        let mean_score = short(total.scores >> 16) * fast_exp(-growth)
+            + short(total.scores) * fast_exp(-loss);
+        (Self::held_out(log_total, loss, growth - mean_score), loss)
     }
 }
 
 /// `ln(1 + e^x)`.
-#[inline]
-fn softplus(x: f64) -> f64 {
-    x.max(0.0) + ln(1.0 + exp(-x.abs()))
+#[inline(always)]
+fn softplus(x: f32) -> f32 {
+    x.max(0.0) + fast_ln(1.0 + fast_exp(-x.abs()))
 }
 
-/// One thing that a tile found out about one of its rows: a mass, or the true class's score.
+/// One thing that a tile found out about one of its rows: a mass, or something about its scores.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Mass {
-    /// The row's number in its example block, and the flag [`TRUE_SCORE`].
+    /// The row's number in its example block, and the flag [`SCORE`].
     row: u32,
     bits: u32,
 }
@@ -70,7 +119,16 @@ impl Mass {
     #[inline(always)]
     pub(crate) fn of_true_class(row: usize, score: f32) -> Self {
         let score = if score.is_nan() { 0.0 } else { score.clamp(-MAX_SCORE, MAX_SCORE) };
-        Self { row: row as u32 | TRUE_SCORE, bits: score.to_bits() }
+        Self { row: row as u32 | SCORE, bits: score.to_bits() }
+    }
+
+    /// For a held-out row. Scores are relative to last epoch's `ln Z`, and `weighted_scores` is the
+    /// sum of `s · exp(s)` over the block's wrong classes. `true_score` is zero in other blocks.
+    #[inline(always)]
+    pub(crate) fn of_held_out(row: usize, true_score: f32, weighted_scores: f32, dither: f32) -> Self {
+        let short = |x: f32| u32::from(x.mul_add(SHORT_ONE, dither).floor() as i16 as u16);
+        let true_score = if true_score == 0.0 { 0 } else { short(true_score) };
+        Self { row: row as u32 | SCORE, bits: short(weighted_scores) << 16 | true_score }
     }
 }
 
@@ -81,17 +139,18 @@ impl Mass {
 #[repr(C)]
 pub struct Tally {
     mass: u32,
-    /// Zero from every class block but the true class's.
-    true_score_bits: u32,
+    /// For most rows, the bits of the true class's score, to which other blocks add zero. For a
+    /// held-out row, two 16-bit sums: see [`Mass::of_held_out`].
+    scores: u32,
 }
 
 impl Tally {
     /// Adds what one tile found to the sums of that tile's example block.
     pub fn add_mass(total: &mut [Self], found: &[Mass]) {
         for &Mass { row, bits } in found {
-            let is_score = row & TRUE_SCORE != 0;
-            let (mass, true_score_bits) = if is_score { (0, bits) } else { (bits, 0) };
-            total[(row & !TRUE_SCORE) as usize].add(Self { mass, true_score_bits });
+            let is_score = row & SCORE != 0;
+            let (mass, scores) = if is_score { (0, bits) } else { (bits, 0) };
+            total[(row & !SCORE) as usize].add(Self { mass, scores });
         }
     }
 
@@ -104,6 +163,6 @@ impl Tally {
     #[inline(always)]
     fn add(&mut self, other: Self) {
         self.mass = self.mass.saturating_add(other.mass);
-        self.true_score_bits = self.true_score_bits.wrapping_add(other.true_score_bits);
+        self.scores = self.scores.wrapping_add(other.scores);
     }
 }

@@ -20,7 +20,7 @@ use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    IndexedRows, LANES, MAX_ROWS, Normalizer, Normalizers, WeightTable, Work, fast_exp, ln, mix,
+    IndexedRows, LANES, MAX_ROWS, Normalizer, Normalizers, WeightTable, Work, elementary::fast_ln, mix,
     set_bits,
     simd::{Simd, Vector},
 };
@@ -146,8 +146,8 @@ impl ScreenState {
 /// All that screening reads of a row, in two bytes: its relative size above, and its level for a
 /// hint of zero below. A row with a large weight is treated as if its mass were that much larger.
 pub(crate) fn screening_key(relative_size: u8, normalizer: Normalizer, weight: f32) -> u16 {
-    let log_weight = if weight > 1.0 { ln(weight.into()) as f32 } else { 0.0 };
-    let level = (LEVEL_ORIGIN - normalizer.log_total + log_weight) * LEVEL_STEPS;
+    let log_weight = if weight > 1.0 { fast_ln(weight) } else { 0.0 };
+    let level = (LEVEL_ORIGIN - normalizer.log_total() + log_weight) * LEVEL_STEPS;
     u16::from_be_bytes([relative_size, level as u8])
 }
 
@@ -243,7 +243,7 @@ impl Screen {
             self.own_rows[usize::from(row) / LANES] |= 1 << (usize::from(row) % LANES);
         }
         let probabilities = state.probabilities::<S>(rule);
-        let offset = (LEVEL_ORIGIN - BUCKET_OF_FULL_MASS - log_sum_exp(intercepts)) * LEVEL_STEPS;
+        let offset = (LEVEL_ORIGIN - BUCKET_OF_FULL_MASS - log_sum_exp::<S>(intercepts)) * LEVEL_STEPS;
         let level_of_bucket_zero = offset.clamp(-10_000.0, 10_000.0) as i16;
         // By the number of buckets that a draw selects: the level that a row must exceed.
         let limits: [i16; BUCKETS + 1] = from_fn(|selected| match BUCKETS - selected {
@@ -281,11 +281,8 @@ impl Screen {
 }
 
 #[inline(always)]
-fn log_sum_exp(values: &[f32; LANES]) -> f32 {
-    let largest = values.iter().copied().fold(f32::MIN, f32::max);
-    let mut sum = 0.0;
-    for value in values {
-        sum += fast_exp(value - largest);
-    }
-    largest + ln(sum.into()) as f32
+fn log_sum_exp<S: Simd>(values: &[f32; LANES]) -> f32 {
+    let largest = S::from_array(values).largest();
+    let sum = S::from_array(values).add(S::splat(-largest)).exp().sum();
+    largest + fast_ln(sum)
 }

@@ -18,11 +18,7 @@ impl WeightRow {
     /// The largest weight and the negated smallest, neither less than zero.
     #[inline(always)]
     pub fn peaks(&self) -> [i16; 2] {
-        let (mut largest, mut smallest) = (0, 0);
-        for weight in self.0 {
-            (largest, smallest) = (weight.max(largest), weight.min(smallest));
-        }
-        [largest, smallest.saturating_neg()]
+        crate::simd::peaks(&self.0)
     }
 
     /// The row with zeros in place of the weights whose magnitude is under `least`.

@@ -8,8 +8,10 @@ use std::arch::x86_64::*;
 use bytemuck::must_cast;
 
 use crate::{
-    LANES, Tile, WeightRow, Work,
+    LANES, NonzeroFormat, Tile, WeightRow, Work,
+    rows::Nonzeros,
     simd::{Simd, Vector},
+    terms::Terms,
 };
 
 #[target_feature(enable = "avx2,fma,bmi1,bmi2,popcnt")]
@@ -34,6 +36,24 @@ pub(crate) fn nonzero_lanes(values: &[i16; LANES]) -> u32 {
     }
 }
 
+/// Uses only SSE2. Compilers do not find these instructions by themselves.
+#[inline(always)]
+pub(crate) fn peaks(values: &[i16; LANES]) -> [i16; 2] {
+    let [a, b, c, d]: &[[i16; 8]; 4] = bytemuck::must_cast_ref(values);
+    let [a, b, c, d]: [__m128i; 4] = [must_cast(*a), must_cast(*b), must_cast(*c), must_cast(*d)];
+    // SAFETY: SSE2 is part of x86-64.
+    unsafe {
+        let zero = _mm_setzero_si128();
+        let up = _mm_max_epi16(_mm_max_epi16(a, b), _mm_max_epi16(c, d));
+        let down = _mm_subs_epi16(zero, _mm_min_epi16(_mm_min_epi16(a, b), _mm_min_epi16(c, d)));
+        // From here on, even lanes are candidates for the first result and odd lanes for the second.
+        let both = _mm_max_epi16(_mm_unpacklo_epi16(up, down), _mm_unpackhi_epi16(up, down));
+        let both = _mm_max_epi16(both, _mm_srli_si128::<8>(both));
+        let both = _mm_max_epi16(both, _mm_srli_si128::<4>(both));
+        must_cast(_mm_cvtsi128_si32(_mm_max_epi16(both, zero)))
+    }
+}
+
 /// Makes each method inline, with the unsafe block that its intrinsics need.
 macro_rules! intrinsics {
     ($(fn $name:ident($($parameters:tt)*) $(-> $result:ty)? $body:block)*) => {$(
@@ -55,10 +75,13 @@ impl Avx2 {
         fn from_weights(weights: __m128i) -> Self {
             Self(_mm256_cvtepi32_ps(_mm256_cvtepi16_epi32(weights)))
         }
-        fn add_rounded(first: Self, second: Self, weights: __m256i) -> __m256i {
+        fn add_rounded(first: Self, second: Self, weights: __m256i, gate: i16) -> __m256i {
             let packed =
                 _mm256_packs_epi32(_mm256_cvtps_epi32(first.0), _mm256_cvtps_epi32(second.0));
-            _mm256_adds_epi16(weights, _mm256_permute4x64_epi64::<0b11_01_10_00>(packed))
+            let change = _mm256_permute4x64_epi64::<0b11_01_10_00>(packed);
+            let passes = _mm256_cmpgt_epi16(_mm256_abs_epi16(change), _mm256_set1_epi16(gate));
+            let stays = _mm256_andnot_si256(passes, _mm256_cmpeq_epi16(weights, _mm256_setzero_si256()));
+            _mm256_adds_epi16(weights, _mm256_andnot_si256(stays, change))
         }
         fn sum(self) -> f32 {
             let v = _mm_add_ps(_mm256_castps256_ps128(self.0), _mm256_extractf128_ps::<1>(self.0));
@@ -118,9 +141,9 @@ impl Simd for [Avx2; 4] {
     }
 
     #[inline(always)]
-    fn add_rounded_to(self, row: &mut WeightRow) {
+    fn add_rounded_to(self, row: &mut WeightRow, gate: i16) {
         let ([a, b, c, d], [low, high]): (_, [__m256i; 2]) = (self, must_cast(row.0));
-        row.0 = must_cast([Avx2::add_rounded(a, b, low), Avx2::add_rounded(c, d, high)]);
+        row.0 = must_cast([Avx2::add_rounded(a, b, low, gate), Avx2::add_rounded(c, d, high, gate)]);
     }
 
     #[inline(always)]
@@ -168,12 +191,15 @@ impl Simd for [Avx512; 2] {
             std::mem::transmute::<[f32; LANES], Self>(*values)
         }
         fn to_array(self) -> [f32; LANES] { std::mem::transmute::<Self, [f32; LANES]>(self) }
-        fn add_rounded_to(self, row: &mut WeightRow) {
+        fn add_rounded_to(self, row: &mut WeightRow, gate: i16) {
             // Packing interleaves its two inputs in groups of four lanes, so put them back.
             let packed =
                 _mm512_packs_epi32(_mm512_cvtps_epi32(self[0].0), _mm512_cvtps_epi32(self[1].0));
             let in_order = _mm512_permutexvar_epi64(_mm512_setr_epi64(0, 2, 4, 6, 1, 3, 5, 7), packed);
-            row.0 = must_cast(_mm512_adds_epi16(must_cast(row.0), in_order));
+            let weights: __m512i = must_cast(row.0);
+            let moves = _mm512_test_epi16_mask(weights, weights)
+                | _mm512_cmpgt_epi16_mask(_mm512_abs_epi16(in_order), _mm512_set1_epi16(gate));
+            row.0 = must_cast(_mm512_mask_adds_epi16(weights, moves, weights, in_order));
         }
         fn largest(self) -> f32 {
             let [low, high] = Avx512(_mm512_max_ps(self[0].0, self[1].0)).halves();
@@ -188,6 +214,33 @@ impl Simd for [Avx512; 2] {
     fn from_weights(row: &WeightRow) -> Self {
         let [low, high]: &[__m256i; 2] = bytemuck::must_cast_ref(row);
         [Avx512::from_weights(*low), Avx512::from_weights(*high)]
+    }
+
+    #[inline(always)]
+    fn look_up(row: Nonzeros, slots: &[u32], terms: &mut Terms) {
+        let NonzeroFormat::Packed { feature_bits } = row.format else {
+            return terms.look_up_one_by_one(row, slots);
+        };
+        let ((slots_out, values_out), mut count) = (terms.reserve(row.words.len()), 0);
+        for chunk in row.words.chunks(16) {
+            let (slots_out, values_out) = (&mut slots_out[count..][..16], &mut values_out[count..][..16]);
+            // SAFETY: the processor has the instructions (see the top of this file). The load reads
+            // only the chunk's own words, the gather reads only features that `slots` has, and the
+            // stores go to slices that have just been cut to 16 elements.
+            unsafe {
+                let in_chunk = ((1_u32 << chunk.len()) - 1) as u16;
+                let words = _mm512_maskz_loadu_epi32(in_chunk, chunk.as_ptr().cast());
+                let features = _mm512_and_si512(words, _mm512_set1_epi32((1 << feature_bits) - 1));
+                let known = _mm512_mask_cmplt_epu32_mask(in_chunk, features, _mm512_set1_epi32(slots.len() as i32));
+                let found = _mm512_mask_i32gather_epi32::<4>(_mm512_setzero_si512(), known, features, slots.as_ptr().cast());
+                let values = _mm512_cvtepi32_ps(_mm512_srav_epi32(words, _mm512_set1_epi32(feature_bits as i32)));
+                let present = _mm512_test_epi32_mask(found, found);
+                _mm512_storeu_si512(slots_out.as_mut_ptr().cast(), _mm512_maskz_compress_epi32(present, found));
+                _mm512_storeu_ps(values_out.as_mut_ptr(), _mm512_maskz_compress_ps(present, values));
+                count += present.count_ones() as usize;
+            }
+        }
+        terms.set_count(count);
     }
 
     #[inline(always)]

@@ -5,7 +5,9 @@ use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 use rotamax_base::{FormatVersion, Result};
 use rotamax_client::Client;
 use rotamax_host::{Connection, Dialer};
-use rotamax_protocol::{NodeSpec, Peer, Timeouts, plan::seat_budget_bytes};
+use rotamax_protocol::{
+    NodeSpec, Peer, RecoverOptions, Recovery, Timeouts, plan::seat_budget_bytes,
+};
 use rotamax_worker::{Host, Machine, Node};
 
 use crate::{
@@ -23,7 +25,7 @@ pub struct NodePlan {
     pub host: usize,
     pub zone: Option<usize>,
     pub threads: u32,
-    /// What a seat may take of its memory.
+    /// What holding a slice may take of its memory.
     pub seat_bytes: u64,
     pub disk_bytes: u64,
     pub clock_rate: f64,
@@ -38,7 +40,7 @@ impl NodePlan {
             host,
             zone: None,
             threads: 1,
-            seat_bytes: 1 << 20,
+            seat_bytes: 16 << 20,
             disk_bytes: 1 << 30,
             clock_rate: 1.0,
             longest_work: Duration::from_millis(20),
@@ -103,10 +105,7 @@ impl Cluster {
         plans.iter().for_each(|plan| disk::install(plan.host));
         executor::set_tick(Duration::from_micros(25) * plans.len() as u32);
         let processes = Rc::new(RefCell::new(vec![None; plans.len()]));
-        // The clock stands still during work, so a trial of any length would never end. One of no
-        // length is held for every job, and one of an hour for none.
-        let trial = if random::aside() { Duration::ZERO } else { Duration::from_secs(3600) };
-        let timeouts = Timeouts { trial, ..Timeouts::default() };
+        let timeouts = Timeouts::default();
         let cluster = Self { plans: plans.into(), timeouts, processes, client };
         cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
         let all_up = async || {
@@ -122,6 +121,13 @@ impl Cluster {
         let (network, runtime) = (Arc::new(Interface(CLIENTS)), Arc::new(Process::WORLD));
         let dialer = Dialer::new(network, runtime, protocol, self.timeouts.silence);
         dialer.connect(&network::address(node)).await
+    }
+
+    /// `rotamax cluster recover`, run with a node's credentials.
+    pub async fn recover(&self, options: RecoverOptions) -> Result<Recovery> {
+        let addresses: Vec<String> = self.nodes().into_iter().map(network::address).collect();
+        let operator = Arc::new(Interface(network::OPERATOR));
+        Client::new(&addresses, operator, Arc::new(Process::WORLD)).recover(options).await
     }
 
     pub fn nodes(&self) -> Vec<usize> {
@@ -162,6 +168,8 @@ impl Cluster {
             runtime: Arc::new(process),
             network: Arc::new(Interface(node)),
             disk: Arc::new(Folder(node)),
+            // The two kinds of file have different names, so one simulated folder holds both.
+            records_disk: Arc::new(Folder(node)),
             etcd: Arc::new(Session { node, process }),
             machine: Arc::new(Unmetered),
         };

@@ -251,11 +251,12 @@ fn any_job() -> Option<JobRecords> {
     promises::records(*jobs.get(below(jobs.len()))?)
 }
 
-/// The link from `node` to the next member of its ring, or to any node if it is in none.
+/// The link from `node` to a holder of the next slice, or to any node if it holds none.
 fn ring_link(cluster: &Cluster, node: usize) -> (Vec<usize>, Vec<usize>) {
-    let rings = any_job().map(|records| records.rings).unwrap_or_default();
-    let next = rings.values().filter(|ring| ring.len() > 1).find_map(|ring| {
-        Some(ring[(ring.iter().position(|&member| member == node)? + 1) % ring.len()])
-    });
-    (vec![node], vec![next.unwrap_or_else(|| pick(&cluster.others(&[node])))])
+    let slices = any_job().map(|records| records.slices).unwrap_or_default();
+    let place = slices.iter().position(|holders| holders.contains(&node));
+    let mut next =
+        place.map(|place| slices[(place + 1) % slices.len()].clone()).unwrap_or_default();
+    next.retain(|&other| other != node);
+    (vec![node], vec![pick(&if next.is_empty() { cluster.others(&[node]) } else { next })])
 }

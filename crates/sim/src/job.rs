@@ -1,9 +1,11 @@
 //! Tiny real jobs, and what the reference makes of each.
 
-use std::{fmt::Write, rc::Rc};
+use std::{fmt::Write, rc::Rc, sync::Arc};
 
-use rotamax_algorithm::{ClassBlock, Config, ExampleBlock, Schedule};
-use rotamax_base::{Buffer, Digest, Result};
+use rotamax_algorithm::{
+    ClassBlock, ClassOrder, Config, EpochEnd, ExampleBlock, Kernel, Layout, Schedule, reference,
+};
+use rotamax_base::{Digest, Result};
 use rotamax_client::{Input, NewJob};
 use rotamax_data::{Catalogue, Parser, Piece, ReadOptions, assemble, scatter};
 use rotamax_kernel::mix;
@@ -12,7 +14,6 @@ use rotamax_protocol::{
     Object,
     plan::{Footprint, Measured, Needs},
 };
-use rotamax_train::{State, reference};
 
 use crate::promises;
 
@@ -66,6 +67,8 @@ pub struct JobPlan {
     pub seed: u64,
     pub epochs: u32,
     pub block_width: u32,
+    /// Splits the laps of class blocks that have at least twice this many rows.
+    pub part_rows: Option<u64>,
     pub rings: Option<u32>,
     pub replicas: u8,
     pub keep_epochs: bool,
@@ -84,6 +87,7 @@ impl Default for JobPlan {
             seed: 0,
             epochs: 3,
             block_width: 2,
+            part_rows: None,
             rings: None,
             replicas: 2,
             keep_epochs: false,
@@ -107,6 +111,10 @@ pub struct TinyJob {
     pub(crate) parts: Vec<(String, Vec<u8>)>,
     pub(crate) queries: Vec<Query>,
     pub(crate) example_blocks: Vec<Digest>,
+    pub(crate) schedule: Digest,
+    pub(crate) has_split_laps: bool,
+    /// The size of the final model.
+    pub model_bytes: u64,
     /// From epoch 1.
     pub(crate) truths: Vec<Truth>,
     /// As admission estimates it.
@@ -133,40 +141,60 @@ impl JobPlan {
             Config { seed, epochs, block_width: Some(block_width), ..Config::default() };
         config.parent = parent.and_then(|parent| Some(parent.truths.last()?.fingerprint));
         let parts = self.write_parts();
-        let (catalogue, examples) =
-            ingest(parts.iter().flat_map(|part| &part.1).copied().collect())?;
-        let schedule = Schedule::new(&config, catalogue.stats())?;
+        let (catalogue, stored) = ingest(parts.iter().flat_map(|part| &part.1).copied().collect())?;
+        let order = class_order(&catalogue, &stored)?;
+        let inheritance =
+            parent.map(|it| Inheritance::new(&catalogue, &it.catalogue)).transpose()?;
+        let parent = parent.zip(inheritance);
+        let parent_blocks = parent.iter().flat_map(|(parent, inheritance)| {
+            let describe = |it: &ClassBlock| {
+                inheritance.parent_block(it.classes(), it.as_bytes().len() as u64, it.temperature())
+            };
+            parent.blocks.iter().map(describe)
+        });
+        let parent_blocks = Vec::from_iter(parent_blocks);
+        let schedule = Arc::new(Schedule::new(&config, catalogue.stats(), &order, &parent_blocks)?);
         let (layout, epochs) = (schedule.layout(), schedule.epochs());
         let query = |index: u32| Query {
             class: Some(index % layout.shape.classes),
             nonzeros: (index..layout.shape.features).step_by(3).map(|f| (f, 0.5)).collect(),
         };
         let queries: Vec<Query> = (0..2).map(query).collect();
-        let buffer = || Buffer::zeroed(layout.block_buffer_bytes as usize);
-        let initial = (0..layout.class_blocks).map(|block| schedule.initial_block(block, buffer()));
-        let (mut initial, mut truths) = (Vec::from_iter(initial), Vec::new());
-        if let Some(parent) = parent {
-            parent.bequeath(&catalogue, &mut initial)?;
-        }
-        let last = reference(&schedule, &examples, initial, |state| {
-            truths.push(Truth::of(state, &queries, TOP.min(layout.shape.classes)));
+        let initial = |block| match parent.as_ref().zip(schedule.parent_block(block)) {
+            Some(((parent, inheritance), source)) => {
+                inheritance.inherit(&schedule, block, &parent.blocks[source as usize])
+            }
+            None => Ok(schedule.initial_block(block)),
+        };
+        let initial = (0..layout.class_blocks()).map(initial).collect::<Result<_>>()?;
+        let examples = (0..).zip(&stored).map(|(index, block)| schedule.index(index, block));
+        let (examples, mut truths) = (examples.collect::<Result<Vec<_>>>()?, Vec::new());
+        let last = reference(&schedule, Kernel::fastest(), &examples, initial, |state| {
+            truths.push(Truth::of(state, &queries, TOP.min(layout.shape.classes))?);
             Ok(())
         })?;
 
+        let measured = measure(&parts, &catalogue)?;
+        let parent_bytes = Vec::from_iter(parent_blocks.iter().map(|block| block.bytes));
+        let admitted =
+            Layout::worst_case(&config, layout.shape, measured.scaled_columns, &parent_bytes);
         let (name, defaults) = (Some(name), NewJob::new(self.user, config));
         Ok(TinyJob {
             submission: NewJob { name, rings, replicas, keep_epochs, ..defaults },
-            example_blocks: examples.iter().map(|block| Digest::of(block.as_bytes())).collect(),
+            schedule: Digest::of(&schedule.to_bytes()),
+            has_split_laps: layout.blocks().iter().any(|block| block.parts > 1),
+            model_bytes: last.blocks.iter().map(|block| block.as_bytes().len() as u64).sum(),
+            example_blocks: stored.iter().map(|block| Digest::of(block.as_bytes())).collect(),
             needs: Needs {
                 warm_start: parent.is_some(),
-                footprint: Footprint::estimated(layout),
+                footprint: Footprint::estimated(Arc::new(admitted)),
                 epochs,
                 replicas,
                 keep_epochs,
                 rings,
                 upload_bytes: parts.iter().map(|(_, text)| text.len() as u64).sum(),
                 reads_files: true,
-                measured: measure(&parts, &catalogue)?,
+                measured,
             },
             plan: self,
             parts,
@@ -212,6 +240,11 @@ fn ingest(text: Vec<u8>) -> Result<(Catalogue, Vec<ExampleBlock>)> {
     Ok((catalogue, examples))
 }
 
+// TEMP
+fn class_order(catalogue: &Catalogue, _: &[ExampleBlock]) -> Result<ClassOrder> {
+    ClassOrder::of_blocks(catalogue.stats(), [])
+}
+
 /// What admission will learn from parsing each part as one chunk.
 fn measure(parts: &[(String, Vec<u8>)], catalogue: &Catalogue) -> Result<Measured> {
     let (mut chunks, mut summaries) = (Vec::new(), Vec::new());
@@ -223,15 +256,16 @@ fn measure(parts: &[(String, Vec<u8>)], catalogue: &Catalogue) -> Result<Measure
         summaries.push(Object::of(&parser.finish().to_bytes()).file_bytes());
     }
     // A tiny job's catalogue is smaller than its shape suggests.
-    Ok(Measured::new(catalogue.to_bytes().len() as u64, &chunks, &summaries))
+    let measured = Measured::new(catalogue.to_bytes().len() as u64, &chunks, &summaries);
+    Ok(Measured { scaled_columns: catalogue.stats().columns.len() as u32, ..measured })
 }
 
 impl Truth {
-    fn of(state: &State, queries: &[Query], top: u32) -> Self {
+    fn of(state: &EpochEnd, queries: &[Query], top: u32) -> Result<Self> {
         let mut answers = vec![Partial::new(top); queries.len()];
-        state.blocks.iter().for_each(|block| score(block, queries, &mut answers));
+        state.blocks.iter().try_for_each(|block| score(block, queries, &mut answers))?;
         let blocks = state.blocks.iter().map(ClassBlock::digest).collect();
-        Self { fingerprint: state.fingerprint(), loss: state.loss, blocks, answers }
+        Ok(Self { fingerprint: state.fingerprint(), loss: state.loss, blocks, answers })
     }
 }
 
@@ -239,16 +273,6 @@ impl TinyJob {
     /// A warm start has one more than its plan says.
     pub fn epochs(&self) -> u32 {
         self.truths.len() as u32
-    }
-
-    fn bequeath(&self, heir: &Catalogue, blocks: &mut [ClassBlock]) -> Result<()> {
-        let inheritance = Inheritance::new(heir, &self.catalogue, &self.needs.footprint.layout)?;
-        for block in blocks {
-            for source in inheritance.sources(block.classes()) {
-                inheritance.copy(&self.blocks[source as usize], block);
-            }
-        }
-        Ok(())
     }
 
     pub(crate) fn truth(&self, epoch: u32) -> Option<&Truth> {

@@ -40,3 +40,15 @@ fn fsync_off_is_caught() {
 fn mass_added_twice_is_caught() {
     assert_caught(Sabotage::MassTwice, "promise 2");
 }
+
+/// The merge itself refuses such mass, so the job fails before it can commit a wrong epoch.
+#[test]
+fn a_stage_counted_twice_is_caught_by_the_merge() {
+    let violations =
+        (0..20).filter_map(|seed| Sabotage::PartTwice.during(|| run_seed(seed)).violation);
+    let violations = Vec::from_iter(violations);
+    assert!(violations.len() >= 10, "only {} seeds noticed", violations.len());
+    for violation in violations {
+        assert!(violation.contains("failed") && violation.contains("counted twice"), "{violation}");
+    }
+}

@@ -10,17 +10,18 @@ fn the_first_seeds_keep_every_promise() {
     // Seeds that never reached the code that recovers would pass too.
     for what in [
         "rejected: a deposed leader's transaction",
-        "rejected: a hand-off",
+        "rejected: a transfer",
         "rejected: a result",
         "rejected: a write",
-        "recovered: batches revoked",
+        "recovered: stages counted again",
         "recovered: damaged copies found",
         "recovered: rebuilds begun",
         "jobs: failed, data destroyed",
         "jobs: refused",
         "jobs: warm starts",
-        "rings: of 4 or more",
-        "rings: braids",
+        "placements: of 4 or more slices",
+        "placements: of several slices with several holders",
+        "epochs committed with split laps",
         "answers: queries checked",
     ] {
         assert!(total.counts.get(what) >= Some(&20), "too little of `{what}` in\n{total}");

@@ -1,6 +1,6 @@
 //! The threads that run tiles.
 //!
-//! A thread that ends one visit starts the next itself. Waking another for each would put it on
+//! A thread that ends one stage starts the next itself. Waking another for each would put it on
 //! whatever processor the system picks, often a busy one. See journal/retrain.md.
 
 use std::{

@@ -2,10 +2,12 @@
 
 use std::{sync::Mutex, time::Duration};
 
-use rotamax_algorithm::{ClassBlock, ExampleBlock};
 use rotamax_protocol::{Meters, Rate};
 
 use crate::Node;
+
+/// A smaller transfer says more about the two nodes' load than about their links.
+const LEAST_TIMED_BYTES: u64 = 128 << 10;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Direction {
@@ -14,22 +16,21 @@ pub(crate) enum Direction {
 }
 
 #[derive(Default)]
-pub(crate) struct Counters(Mutex<Meters>);
+pub(crate) struct Counters {
+    totals: Mutex<Meters>,
+    /// When the last transfer in each direction ended.
+    counted_until: Mutex<[Duration; 2]>,
+}
 
 impl Counters {
     pub fn update(&self, change: impl FnOnce(&mut Meters)) {
-        change(&mut self.0.lock().unwrap());
+        change(&mut self.totals.lock().unwrap());
     }
 }
 
 pub(crate) fn add(rate: &mut Rate, amount: u64, time: Duration) {
     rate.amount += amount as f64;
     rate.seconds += time.as_secs_f64();
-}
-
-/// By one tile. Each row has an intercept too.
-pub(crate) fn weights_read(examples: &ExampleBlock, block: &ClassBlock) -> u64 {
-    (examples.nonzeros() + examples.rows() as u64) * block.width() as u64
 }
 
 impl Node {
@@ -40,16 +41,21 @@ impl Node {
             memory_bytes,
             peak_memory_bytes,
             damaged_copies: self.store.damaged_copies(),
-            ..*self.counters.0.lock().unwrap()
+            ..*self.counters.totals.lock().unwrap()
         }
     }
 
-    /// A ring moves one class block at a time over each link, so its time is the link's.
-    pub(crate) fn count_transfer(&self, direction: Direction, bytes: usize, began: Duration) {
-        let time = self.runtime.now().saturating_sub(began);
+    /// Transfers that overlap share the link, so time in which an earlier one ran is not counted again.
+    pub(crate) fn count_transfer(&self, direction: Direction, bytes: u64, began: Duration) {
+        if bytes < LEAST_TIMED_BYTES {
+            return;
+        }
+        let now = self.runtime.now();
+        let counted_until = &mut self.counters.counted_until.lock().unwrap()[direction as usize];
+        let time = now.saturating_sub(began.max(std::mem::replace(counted_until, now)));
         self.counters.update(|meters| match direction {
-            Direction::Out => add(&mut meters.sending, bytes as u64, time),
-            Direction::In => add(&mut meters.receiving, bytes as u64, time),
+            Direction::Out => add(&mut meters.sending, bytes, time),
+            Direction::In => add(&mut meters.receiving, bytes, time),
         });
     }
 }

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Error, Result, Sabotage};
+use rotamax_base::{Error, ErrorKind, Result, Sabotage};
 use rotamax_host::{Connection, Dialer, Disk, Etcd, Network, Runtime, Stream};
 use rotamax_protocol::{
     Answer, JobId, NodeSpec, Pin, Question, Request, Timeouts, versions::PROTOCOL,
@@ -13,8 +13,8 @@ use rotamax_protocol::{
 use tokio::sync::Semaphore;
 
 use crate::{
-    cores::Cores, follow::Allegiance, lead::Office, memory::Memory, meters::Counters, store::Store,
-    tasks::Tasks, watchdog::Watchdog,
+    cores::Cores, follow::Allegiance, lead::Office, memory::Memory, meters::Counters,
+    records::RecordFiles, store::Store, tasks::Tasks, watchdog::Watchdog,
 };
 
 /// Longer than a dialer keeps an idle connection, so that it is the dialer that hangs up.
@@ -30,6 +30,8 @@ pub struct Host {
     pub runtime: Arc<dyn Runtime>,
     pub network: Arc<dyn Network>,
     pub disk: Arc<dyn Disk>,
+    /// For the replica of etcd's records, which is not counted in the node's disk budget.
+    pub records_disk: Arc<dyn Disk>,
     pub etcd: Arc<dyn Etcd>,
     pub machine: Arc<dyn Machine>,
 }
@@ -64,6 +66,7 @@ pub struct Node {
     pub(crate) machine: Arc<dyn Machine>,
     pub(crate) dialer: Dialer,
     pub(crate) store: Arc<Store>,
+    pub(crate) record_files: Arc<RecordFiles>,
     pub(crate) watchdog: Arc<Watchdog>,
     pub(crate) memory: Arc<Memory>,
     pub(crate) cores: Cores,
@@ -83,14 +86,18 @@ pub struct Node {
 impl Node {
     /// Reads the disk, and from then on works by itself for as long as the runtime does.
     pub async fn start(spec: NodeSpec, timeouts: Timeouts, host: Host) -> Result<Arc<Self>> {
-        let Host { runtime, network, disk, etcd, machine } = host;
+        let Host { runtime, network, disk, records_disk, etcd, machine } = host;
         let (capacity_bytes, random) = (spec.disk_bytes, runtime.random());
         let watchdog = Watchdog::new(runtime.clone(), timeouts);
-        let disk = watchdog.watch(disk);
-        let store = runtime.blocking(move || Store::open(disk, capacity_bytes, random)).await?;
+        let (disk, records_disk) = (watchdog.watch(disk), watchdog.watch(records_disk));
+        let open = move || -> Result<_> {
+            Ok((Store::open(disk, capacity_bytes, random)?, RecordFiles::open(records_disk)?))
+        };
+        let (store, record_files) = runtime.blocking(open).await?;
         let node = Arc::new(Self {
             dialer: Dialer::new(network, runtime.clone(), PROTOCOL, timeouts.silence),
             store: Arc::new(store),
+            record_files: Arc::new(record_files),
             watchdog,
             memory: Arc::new(Memory::new(spec.memory_bytes)),
             cores: Cores::new(runtime.clone(), spec.threads),
@@ -144,7 +151,11 @@ impl Node {
         caller: Caller,
     ) -> Result<()> {
         let for_nodes_only = match &request {
-            Request::Join(_) | Request::HandOff { .. } | Request::Backlog { .. } => true,
+            Request::Join(_) | Request::Pull(_) => true,
+            Request::SaveRecords { .. }
+            | Request::SurveyRecords
+            | Request::ReadRecords
+            | Request::Recover(_) => true,
             Request::Write { pin, .. } => !matches!(pin, Pin::Upload(_)),
             _ => false,
         };
@@ -170,11 +181,20 @@ impl Node {
                 Box::pin(self.watchdog.guard(self.serve_write(connection, object, durability, pin)))
                     .await
             }
-            Request::HandOff { stamp, bytes, home, has_choice } => {
-                Box::pin(self.serve_hand_off(connection, stamp, bytes, home, has_choice)).await
+            Request::Pull(what) => Box::pin(self.serve_pull(connection, what)).await,
+            Request::SaveRecords { incarnation, after, position } => {
+                let save = self.serve_save_records(connection, incarnation, after, position);
+                Box::pin(self.watchdog.guard(save)).await
             }
-            Request::Backlog { generation } => {
-                connection.reply(self.tasks.seats.get(generation).map(|seat| seat.backlog())).await
+            Request::SurveyRecords => {
+                Box::pin(self.watchdog.guard(self.serve_survey(connection))).await
+            }
+            Request::ReadRecords => {
+                Box::pin(self.watchdog.guard(self.serve_read_records(connection))).await
+            }
+            Request::Recover(options) => {
+                let recovery = Box::pin(connection.keep_waiting(self.recover(options))).await?;
+                connection.reply(recovery).await
             }
             Request::Score(request) => {
                 assert!(!Sabotage::FaultyQueries.is_on(), "the failpoint of queries");
@@ -195,11 +215,19 @@ impl Node {
             (None, Some(leader)) if !passed_on => {
                 self.dialer.call(&leader, &Request::Ask { question, passed_on: true }).await
             }
-            _ => Err(Error::unavailable(format!(
-                "{} has no leader at the moment",
-                self.spec.peer.name
-            ))),
+            _ => Err(self.why_no_leader().await),
         }
+    }
+
+    async fn why_no_leader(&self) -> Error {
+        let mut obstacle = self.allegiance.lock().unwrap().obstacle.clone();
+        // A recovery may have ended since this node last looked, and the client would not try again.
+        if obstacle.as_ref().is_some_and(|it| it.kind == ErrorKind::NeedsRecovery) {
+            obstacle = self.check_alarm().await.err();
+        }
+        let name = &self.spec.peer.name;
+        obstacle
+            .unwrap_or_else(|| Error::unavailable(format!("{name} has no leader at the moment")))
     }
 
     /// Counts and logs something refused because its sender had been fenced off.

@@ -1,4 +1,4 @@
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 use rotamax_algorithm::{Layout, Shape};
 use rotamax_base::{ByteSize, Error, Result};
@@ -6,8 +6,8 @@ use rotamax_net::BitRate;
 use rotamax_protocol::{
     NodeSpec, Peer,
     plan::{
-        Candidate, Footprint, Measured, Needs, Pace, Placement, Problem, RingPlan, SeatPlan, Taken,
-        USUAL_PACKED_SHARE, Verdict, admit, process_bytes, strand_length,
+        Candidate, Footprint, Measured, Needs, Pace, Placement, Problem, Taken, Verdict, Workload,
+        admit, process_bytes,
     },
 };
 use serde::Serialize;
@@ -36,9 +36,9 @@ pub struct Args {
     /// The size of the files to be streamed in, as sent: plain text shrinks to about 40%
     #[arg(long, value_name = "SIZE")]
     upload: Option<ByteSize>,
-    /// The share of a dense class block that is left once it is packed. It affects only the times
-    #[arg(long, default_value_t = USUAL_PACKED_SHARE, value_name = "SHARE")]
-    packed: f64,
+    /// The size of the model, if an earlier job has shown it. It affects only the times
+    #[arg(long, value_name = "SIZE")]
+    model_size: Option<ByteSize>,
     #[command(flatten)]
     cluster: ClusterArgs,
     #[command(flatten)]
@@ -65,9 +65,9 @@ struct ClusterArgs {
     /// Each node's link, such as 10Gbit [default: 625Mbit for each thread]
     #[arg(long, value_name = "RATE")]
     link_rate: Option<BitRate>,
-    /// How many weights one thread reads in a second. With millions of features, expect 3e9
-    #[arg(long, default_value_t = Pace::assumed(1).weights_per_second, value_name = "N")]
-    weights_per_second: f64,
+    /// How fast a thread is, where a core of a recent server has 1
+    #[arg(long, default_value_t = 1.0, value_name = "RATIO")]
+    speed: f64,
 }
 
 #[derive(Serialize)]
@@ -76,17 +76,19 @@ struct Report {
     class_blocks: u32,
     block_width: u32,
     data_bytes: u64,
+    /// The bound that disk is reserved for, and the size that the times assume.
     weights_bytes: u64,
+    expected_weights_bytes: u64,
     peak_disk_bytes: u64,
     final_disk_bytes: u64,
-    /// Each strand of a braid counts as one.
+    slices: usize,
+    /// How many nodes hold each slice.
     rings: usize,
     nodes_used: usize,
-    longest_ring: usize,
     /// On the node that needs most.
     node_memory_bytes: u64,
     slice_bytes: u64,
-    buffers: u32,
+    buffer_bytes: u64,
     /// In each epoch.
     bytes_per_link: u64,
     load_seconds: f64,
@@ -100,13 +102,10 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     if !(args.nnz >= 0.0 && args.nnz <= args.features.into()) {
         return Err(Error::bad_input("--nnz must be from 0 to the number of features"));
     }
-    if !(args.packed > 0.0 && args.packed <= 1.0) {
-        return Err(Error::bad_input("--packed must be above 0 and at most 1"));
-    }
     let nonzeros = (args.rows as f64 * args.nnz).round() as u64;
-    let layout = Layout::new(&config, Shape::new(args.rows, nonzeros, args.features, args.classes));
+    let shape = Shape::new(args.rows, nonzeros, args.features, args.classes);
     let RoomArgs { rings, replicas, keep_epochs } = args.room;
-    let footprint = Footprint::estimated(layout);
+    let footprint = Footprint::estimated(Arc::new(Layout::worst_case(&config, shape, 0, &[])));
     let needs = Needs {
         warm_start: config.parent.is_some(),
         footprint,
@@ -124,17 +123,17 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     if let Verdict::Never(refusal) = admit(&needs, &nodes, Taken::default()) {
         return Err(refusal);
     }
-    let problem = Problem {
-        footprint: &needs.footprint,
-        block_bytes: (layout.block_buffer_bytes as f64 * args.packed) as u64,
-        replicas,
-        epochs_left: needs.epochs,
-        rings,
-        largest_braid: nodes.len(),
-    };
+    // Admission must allow for any classes. The times are for classes of equal size.
+    let footprint = Footprint::estimated(Arc::new(Layout::estimate(&config, shape)));
+    let mut problem = Problem::new(&footprint, replicas, needs.epochs, rings);
+    if let Some(size) = args.model_size {
+        let workload = Workload { model_bytes: size.0 as f64, ..problem.workload() };
+        problem = problem.with_workload(workload);
+    }
     let placement = problem.place(&vec![args.cluster.candidate()?; nodes.len()]);
-    let placement = placement.ok_or_else(|| Error::no_room("the job fits, but in no ring"))?;
-    global.report(&Report::new(&needs, &nodes, &problem, &placement), Report::to_string)
+    let placement =
+        placement.ok_or_else(|| Error::no_room("the job fits, but on no set of nodes"))?;
+    global.report(&Report::new(&needs, &nodes, &footprint, &problem, &placement), Report::to_string)
 }
 
 impl ClusterArgs {
@@ -155,11 +154,11 @@ impl ClusterArgs {
     }
 
     fn candidate(&self) -> Result<Candidate> {
-        let Self { memory, threads, weights_per_second, .. } = *self;
-        if !(weights_per_second > 0.0 && weights_per_second.is_finite()) {
-            return Err(Error::bad_input("--weights-per-second must be positive"));
+        let Self { memory, threads, speed, .. } = *self;
+        if !(speed > 0.0 && speed.is_finite()) {
+            return Err(Error::bad_input("--speed must be positive"));
         }
-        let mut pace = Pace { weights_per_second, ..Pace::assumed(threads) };
+        let mut pace = Pace { speed, ..Pace::assumed(threads) };
         if let Some(rate) = self.link_rate {
             pace.link_bytes_per_second = rate.bytes_per_second();
         }
@@ -168,34 +167,36 @@ impl ClusterArgs {
 }
 
 impl Report {
-    fn new(needs: &Needs, nodes: &[&NodeSpec], problem: &Problem, placement: &Placement) -> Self {
-        let (footprint, rings) = (&needs.footprint, &placement.rings);
-        let layout = footprint.layout;
-        let memory = |seat: &&SeatPlan| {
-            process_bytes(nodes[seat.candidate].memory_bytes)
-                + footprint.slice_bytes(&seat.slice)
-                + footprint.overhead_bytes(seat.buffers)
-        };
-        let fullest = rings.iter().flatten().max_by_key(memory).expect("a ring has a member");
-        let length = |ring: &RingPlan| strand_length(ring.iter().map(|seat| &seat.slice));
-        let longest_ring = rings.iter().map(length).max().unwrap_or(0);
-        let strands: usize = rings.iter().map(|ring| ring.len() / length(ring)).sum();
-        let handed_on = if longest_ring > 1 { layout.class_blocks.into() } else { 0 };
+    fn new(
+        needs: &Needs,
+        nodes: &[&NodeSpec],
+        footprint: &Footprint,
+        problem: &Problem,
+        placement: &Placement,
+    ) -> Self {
+        let (layout, slices, node) = (footprint.layout(), &placement.slices, nodes[0]);
+        let ranges = slices.iter().map(|slice| &slice.example_blocks);
+        let largest = ranges.max_by_key(|it| footprint.slice_bytes(it)).expect("there is a slice");
+        let allowance = footprint.allowance(largest, node.memory_bytes, node.threads);
+        let allowance = allowance.expect("the slice was cut to fit");
+        let rings = slices.iter().map(|slice| slice.holders.len()).min().unwrap_or(1);
+        let model_bytes = problem.workload().model_bytes as u64;
         Self {
             shape: layout.shape,
-            class_blocks: layout.class_blocks,
+            class_blocks: layout.class_blocks(),
             block_width: layout.block_width,
             data_bytes: layout.shape.data_bytes(),
-            weights_bytes: needs.weights_bytes(),
+            weights_bytes: needs.stored_weights_bytes(),
+            expected_weights_bytes: model_bytes,
             peak_disk_bytes: needs.booking(nodes).bytes(),
             final_disk_bytes: needs.final_disk_bytes(),
-            rings: strands,
-            nodes_used: rings.iter().map(Vec::len).sum(),
-            longest_ring,
-            node_memory_bytes: memory(&fullest),
-            slice_bytes: footprint.slice_bytes(&fullest.slice),
-            buffers: fullest.buffers,
-            bytes_per_link: problem.block_bytes * handed_on / strands as u64,
+            slices: slices.len(),
+            rings,
+            nodes_used: placement.nodes(),
+            node_memory_bytes: process_bytes(node.memory_bytes) + allowance.memory_bytes,
+            slice_bytes: footprint.slice_bytes(largest),
+            buffer_bytes: allowance.buffer_bytes,
+            bytes_per_link: if slices.len() > 1 { model_bytes / rings as u64 } else { 0 },
             load_seconds: placement.load_seconds,
             epoch_seconds: placement.epoch_seconds,
             planned_epochs: needs.epochs,
@@ -206,26 +207,31 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { class_blocks, block_width, rings, nodes_used, longest_ring, buffers, .. } = self;
+        let Self { class_blocks, block_width, slices, rings, nodes_used, .. } = self;
         let Self { load_seconds, epoch_seconds, planned_epochs, job_seconds, .. } = self;
-        let [data, weights, peak_disk, final_disk, memory, slice, link] = [
+        let [data, weights, expected, peak_disk, final_disk, memory, slice, buffer, link] = [
             self.data_bytes,
             self.weights_bytes,
+            self.expected_weights_bytes,
             self.peak_disk_bytes,
             self.final_disk_bytes,
             self.node_memory_bytes,
             self.slice_bytes,
+            self.buffer_bytes,
             self.bytes_per_link,
         ]
         .map(ByteSize);
         writeln!(f, "verdict   it fits")?;
         writeln!(f, "data      {data} in {} example blocks", self.shape.example_blocks)?;
-        writeln!(f, "weights   {weights} in {class_blocks} class blocks of {block_width}")?;
-        writeln!(f, "disk      {peak_disk} in all at the peak, {final_disk} when done")?;
-        writeln!(f, "rings     {rings} of up to {longest_ring} nodes, using {nodes_used} nodes")?;
         writeln!(
             f,
-            "memory    {memory} a node, with a slice of {slice} and {buffers} class blocks"
+            "weights   about {expected}, and at most {weights}, in {class_blocks} class blocks of {block_width}"
+        )?;
+        writeln!(f, "disk      {peak_disk} in all at the peak, {final_disk} when done")?;
+        writeln!(f, "slices    {slices}, each held by {rings}, using {nodes_used} nodes")?;
+        writeln!(
+            f,
+            "memory    {memory} a node, with a slice of {slice} and {buffer} for class blocks"
         )?;
         writeln!(f, "network   {link} on each link in each epoch")?;
         writeln!(f, "epoch     {epoch_seconds:.1} s, predicted")?;

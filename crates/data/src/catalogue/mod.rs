@@ -67,6 +67,8 @@ struct StatsWithoutColumns {
     classes: Vec<ClassStats>,
     #[serde(skip)]
     columns: Vec<Column>,
+    #[serde(skip)]
+    frequency_steps: Vec<u32>,
 }
 
 impl Catalogue {
@@ -109,6 +111,7 @@ impl Catalogue {
             shape: Shape::new(rows, nonzeros, features.len() as u32, labels.len() as u32),
             typical_norm: typical_norm.into(),
             columns,
+            frequency_steps: Vec::new(),
             classes: labels
                 .iter()
                 .map(|(l, sum)| ClassStats::new(l, sum.rows, sum.weight()))
@@ -145,10 +148,11 @@ impl Catalogue {
 
     fn indexed(
         options: ReadOptions,
-        contents: Contents,
+        mut contents: Contents,
         feature_rows: Vec<u32>,
         index_names: Names,
     ) -> Self {
+        contents.stats.frequency_steps = DataStats::frequency_steps_of(&feature_rows);
         let labels = contents.labels.iter().map(|label| label_key(label.as_bytes()));
         let keys = contents.keys.iter().enumerate().map(|(number, &key)| (key, number as u32 + 1));
         Self {

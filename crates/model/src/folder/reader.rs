@@ -90,7 +90,8 @@ impl Folder {
     /// rayon pool reads one block at a time.
     pub fn parent_blocks(&self, inheritance: &Inheritance) -> Result<Vec<ParentBlock>> {
         let describe = |(index, entry): (usize, &super::BlockEntry)| {
-            Ok(inheritance.parent_block(self.block(index as u32)?.classes(), entry.bytes))
+            let block = self.block(index as u32)?;
+ Ok(inheritance.parent_block(block.classes(), entry.bytes, block.temperature()))
         };
         self.manifest.class_blocks.par_iter().enumerate().map(describe).collect()
     }

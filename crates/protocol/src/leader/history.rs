@@ -11,10 +11,43 @@ use std::{
 
 use super::{
     cluster::Cluster,
-    pass::{Goal, Inputs},
     upkeep::{Want, Wanted},
 };
-use crate::{EpochView, SavedBlock, Span};
+use crate::{EpochView, Object, SavedBlock, Span};
+
+/// While nodes are down, whole epochs are run again only after this many repair delays, and only
+/// if the next epoch cannot go on without them.
+const DELAYS_BEFORE_A_WHOLE_EPOCH: u32 = 3;
+/// What no epoch is waiting for is rebuilt only after this many, since its nodes may well return.
+const DELAYS_BEFORE_AN_UNHURRIED_REBUILD: u32 = 20;
+
+/// Laps to run, and whether their mass is to be merged, which takes all of an epoch's laps.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Goal {
+    pub epoch: u32,
+    pub class_blocks: BTreeSet<u32>,
+    pub merge: bool,
+}
+
+/// What an epoch starts from. Both lists are empty before the first epoch of a cold start.
+#[derive(Clone, Copy)]
+pub(super) struct Inputs<'a> {
+    pub blocks: &'a [SavedBlock],
+    pub normalizers: &'a [Span],
+    /// How many copies to make of the epoch's class blocks, and of its normalizers.
+    pub replicas: u8,
+    pub normalizer_replicas: u8,
+}
+
+/// How soon lost objects are to be rebuilt.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Rebuild {
+    Never,
+    /// Nothing is waiting for them.
+    Unhurried,
+    /// The next epoch cannot go on without some of the last one's objects.
+    Urgent,
+}
 
 pub(super) struct Committed {
     pub view: EpochView,
@@ -65,6 +98,7 @@ impl History {
             blocks: before.map_or(&self.inherited, |before| &before.blocks),
             normalizers: before.map_or(&[], |before| &before.normalizers),
             replicas: self.copies_for(epoch),
+            normalizer_replicas: self.replicas,
         }
     }
 
@@ -73,10 +107,14 @@ impl History {
         &mut self,
         cluster: &Cluster,
         wanted: &mut Wanted,
-        may_rebuild: bool,
+        rebuild: Rebuild,
     ) -> Option<Goal> {
         self.read_leases.retain(|_, &mut until| cluster.now < until);
         let (mut goal, mut needed, mut old_blocks) = (None, BTreeSet::new(), Vec::new());
+        let are_all_up = cluster.members.values().all(|member| member.up);
+        let is_lost = |object: &Object, delays: u32| {
+            cluster.is_lost_for(object, if are_all_up { 1 } else { delays })
+        };
         for committed in self.epochs.iter().rev() {
             let epoch = committed.view.epoch;
             let block = |class_block: &u32| &committed.blocks[*class_block as usize].object;
@@ -91,15 +129,21 @@ impl History {
                 wanted.add(blocks, Want::KEPT);
             }
 
-            if !may_rebuild {
+            if rebuild == Rebuild::Never {
                 continue;
             }
+            let blocks_next_epoch = rebuild == Rebuild::Urgent && epoch == self.last_epoch();
+            let delays = match blocks_next_epoch || !needed.is_empty() {
+                true => DELAYS_BEFORE_A_WHOLE_EPOCH,
+                false => DELAYS_BEFORE_AN_UNHURRIED_REBUILD,
+            };
+            let merge = normalizers.clone().any(|object| is_lost(object, delays));
             needed.retain(|class_block| !cluster.has(block(class_block)));
-            let merge = normalizers.clone().any(|object| cluster.is_lost(object));
             if merge {
                 needed.extend(all);
             } else if self.keeps(epoch) {
-                needed.extend(all.filter(|class_block| cluster.is_lost(block(class_block))));
+                let delays = if blocks_next_epoch { 1 } else { DELAYS_BEFORE_AN_UNHURRIED_REBUILD };
+                needed.extend(all.filter(|class_block| is_lost(block(class_block), delays)));
             }
             if !needed.is_empty() {
                 goal = Some(Goal { epoch, class_blocks: needed.clone(), merge });

@@ -13,17 +13,12 @@ mod job;
 mod log;
 mod members;
 mod pace;
-mod pass;
 mod questions;
 mod queue;
 mod restore;
-mod ring;
 mod room;
-mod seating;
-mod stopwatch;
 mod tickets;
 mod training;
-mod trial;
 mod upkeep;
 mod views;
 
@@ -125,14 +120,21 @@ impl Leader {
         Ok(leader)
     }
 
+    /// False just after an election, while nodes that are up may not have been heard from yet.
+    pub fn is_settled(&self) -> bool {
+        self.cluster.settled
+    }
+
     pub fn attendance(&self) -> Attendance {
         let Cluster { circle, members, short_since, copies, .. } = &self.cluster;
         let (up, known) = (circle.len(), members.len());
         let is_missing = |digest| !copies.contains_key(digest);
         let needs_the_rest = 2 * up <= known && short_since.keys().any(is_missing);
         let is_stalled = up < known
-            && self.trainings().all(|training| training.rings.is_empty())
-            && self.trainings().any(|it| it.data.objects().any(|o| self.cluster.is_lost(o)));
+            && self.trainings().all(|training| !training.is_placed())
+            && self.jobs.values().filter(|job| job.has_laps_to_run()).any(|job| {
+                job.data.iter().flat_map(|data| data.objects()).any(|it| self.cluster.is_lost(it))
+            });
         Attendance { up, known, needs_the_rest, is_stalled }
     }
 
@@ -168,7 +170,7 @@ impl Leader {
         let review_is_due = now >= self.next_review;
         let rested = self
             .trainings()
-            .any(|training| training.resting_until + self.cluster.timeouts.beat() > now);
+            .any(|training| training.resting_until() + self.cluster.timeouts.beat() > now);
         if self.cluster.settled && (std::mem::take(&mut self.stirred) || review_is_due || rested) {
             self.advance_jobs(review_is_due);
         }
@@ -245,7 +247,7 @@ impl Leader {
     }
 
     fn join(&mut self, session: SessionId, hello: Hello) -> Result<Welcome> {
-        let Hello { spec, cluster, term, held, slice, epoch, crashed_by } = hello;
+        let Hello { spec, cluster, term, held, slice, epoch, crashed_by, .. } = hello;
         let name = spec.peer.name.clone();
         if cluster.is_some_and(|cluster| cluster != self.record.id) {
             return Err(Error::bad_input(format!(
@@ -307,7 +309,6 @@ impl Leader {
             Report::InventoryDone => return cluster.mark_up(&node),
             Report::Lost(copy) => return cluster.drop_copy(&node, &copy),
             Report::Finished(ticket, result) => (ticket, result),
-            Report::Broke(batch, failure) => (batch, Err(failure)),
         };
         if let Err(failure) = &result {
             self.fail_job_if_panicked(ticket, &node, failure);

@@ -1,6 +1,5 @@
 //! Answering clients.
 
-use rotamax_algorithm::Layout;
 use rotamax_base::{ByteSize, Digest, Error, Result};
 
 use super::{Leader, history::Committed, job::Job, log::put, upkeep::UPLOAD_LEASE};
@@ -190,7 +189,8 @@ impl Leader {
                 || model.blocks.iter().all(|block| self.cluster.has(&block.object))
         };
         let named = job.history.epochs.iter().filter(|it| it.view.fingerprint == fingerprint);
-        let Some((model, data)) = named.rev().find(is_there).zip(job.data.as_ref()) else {
+        let found = named.rev().find(is_there).zip(job.data.as_ref()).zip(job.schedule);
+        let Some(((model, data), schedule)) = found else {
             return Err(Error::not_found(format!("job {id} has no model {}", fingerprint.short())));
         };
         if model.blocks.len() > MAX_PARENT_BLOCKS {
@@ -198,7 +198,7 @@ impl Leader {
             return Err(Error::bad_input(problem));
         }
         Ok(ParentRecord {
-            layout: Layout::new(&job.submission.config, data.shape),
+            schedule,
             catalogue: data.catalogue,
             blocks: model.blocks.iter().map(|block| block.object).collect(),
         })

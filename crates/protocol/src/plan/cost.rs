@@ -1,118 +1,164 @@
-//! How long a ring takes over its laps.
+//! How long an epoch takes on a given placement. The constants are measured in journal/stages.md.
+//!
+//! Every class block passes through every slice, so each slice's holders share one whole model's
+//! worth of transfers, and the slice's share of the arithmetic. An epoch lasts as long as the slowest
+//! slice needs for that, or as long as the longest lap does alone, and then the mass is merged.
 
-use super::{Candidate, Problem, SeatPlan, strand_length};
+use rotamax_algorithm::{Layout, Normalizer, Tally};
 
-/// What it costs a core to encrypt, check and copy a byte, in or out, on a virtual machine.
-const CORE_SECONDS_PER_BYTE: f64 = 2.5e-9;
-/// What it costs to unpack a class block and pack it again, for each byte of its dense size.
-const REPACK_SECONDS_PER_BYTE: f64 = 0.4e-9;
-/// Between epochs a member calls its counterpart in each ring twice, and the leader has to tell
-/// every member where they all are.
-const CALLS_SECONDS_PER_RING: f64 = 4e-3;
-const LEADER_SECONDS_PER_RING_AND_NODE: f64 = 6e-6;
+use super::{Candidate, Problem, SlicePlan};
 
-/// What a ring loses because its members' speeds wander. Several holders of a slice even that out.
-const WANDERING_SHARE: f64 = 0.2;
+/// Light laps are put in groups, until there are about this many groups for each thread.
+pub(crate) const GROUPS_PER_THREAD: u64 = 12;
 
-/// The share of a class block that is left once it is packed, until some have been.
-pub const USUAL_PACKED_SHARE: f64 = 0.26;
-
-/// The part of an epoch's end that grows with the number of rings, whatever the size of the data.
-pub(super) fn meeting_seconds(rings: usize, nodes: usize) -> f64 {
-    rings as f64 * (CALLS_SECONDS_PER_RING + nodes as f64 * LEADER_SECONDS_PER_RING_AND_NODE)
-}
+/// What it costs a core to encrypt, check and copy a byte, in and then out, on a virtual machine.
+const CORE_SECONDS_PER_TRANSFERRED_BYTE: f64 = 4e-9;
+/// What it costs to open a class block and close it again, for each of its bytes.
+const CORE_SECONDS_PER_OPENED_BYTE: f64 = 4e-9;
+/// Deciding whether to score one row against one class block.
+const CORE_SECONDS_PER_SCREENING: f64 = 0.6e-9;
+/// Scoring one non-zero against one class block, and learning from it if need be.
+const CORE_SECONDS_PER_SCORED_NONZERO: f64 = 8e-9;
+/// The same where every row is scored, so that few are learnt from.
+const CORE_SECONDS_PER_EXACT_NONZERO: f64 = 3.2e-9;
+/// The messages and wake-ups of one stage, on its holder and on the leader.
+const HOLDER_SECONDS_PER_STAGE: f64 = 200e-6;
+const LEADER_SECONDS_PER_STAGE: f64 = 20e-6;
+/// From the end of one stage to the start of the next, besides the transfer itself.
+const HOP_SECONDS: f64 = 1e-3;
+/// Saving the last objects of an epoch, and opening the next epoch.
+const BARRIER_SECONDS: f64 = 0.05;
+/// In a merge, each holder of a slice calls each other holder twice.
+const BARRIER_SECONDS_PER_HOLDER: f64 = 2e-3;
+/// Reading, checking and indexing one byte of a slice.
+const CORE_SECONDS_PER_LOADED_BYTE: f64 = 5e-9;
+/// What is usually left of a weight for each non-zero of the data, once small weights are dropped.
+const MODEL_BYTES_PER_NONZERO: f64 = 0.6;
 
 /// How fast a node is.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Pace {
-    /// On one thread.
-    pub weights_per_second: f64,
+    /// The speed of one thread, where a usual one has 1.
+    pub speed: f64,
+    /// In each direction.
     pub link_bytes_per_second: f64,
 }
 
 impl Pace {
-    /// Assumed until a node has been measured: 625 Mbit/s for each core, and the pace of a ring
-    /// of unequal machines whose class blocks fit in their caches (journal/scale.md).
+    /// Assumed until a node has been measured: usual threads, and 625 Mbit/s for each.
     pub fn assumed(threads: u32) -> Self {
-        Self { weights_per_second: 1e10, link_bytes_per_second: 78e6 * f64::from(threads) }
+        Self { speed: 1.0, link_bytes_per_second: 78e6 * f64::from(threads) }
     }
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-pub struct RingCost {
-    /// Between one lap's end and the next's, in a ring that is kept full: its slowest member's.
-    pub period_seconds: f64,
-    /// Of one lap that never has to queue.
-    pub latency_seconds: f64,
-    /// The most laps worth having in flight.
-    pub window: u32,
-    /// The fewest that keep every thread at work.
-    pub least_window: u32,
-    pub strands: usize,
+/// What one epoch of a job has to do, wherever it runs.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Workload {
+    /// The time in tiles, on usual threads.
+    pub core_seconds: f64,
+    /// All the class blocks together, as they are between two stages.
+    pub model_bytes: f64,
 }
 
-impl RingCost {
-    pub fn of(problem: &Problem, ring: &[SeatPlan], candidates: &[Candidate]) -> Self {
-        let length = strand_length(ring.iter().map(|seat| &seat.slice));
-        let strands = ring.len() / length;
-        let (mut cost, mut window) = (Self { strands, ..Self::default() }, 0.0);
-        for place in 0..length {
-            let (mut visits_per_second, mut blocks_here) = (0.0, 0.0);
-            for seat in ring[place..].iter().step_by(length) {
-                let candidate = &candidates[seat.candidate];
-                // Fewer laps than buffers: a ring in which every buffer is full cannot move.
-                let (buffers, laps) = match strands {
-                    1 => (seat.buffers, f64::from(seat.buffers) - 0.5),
-                    _ => (seat.laps_from_home(), seat.laps_from_home().into()),
-                };
-                let (period, latency) = visit_seconds(problem, seat, candidate, buffers);
-                visits_per_second += 1.0 / period;
-                blocks_here += latency / period;
-                window += laps.min(1.5 * f64::from(candidate.threads) + 2.0);
-            }
-            cost.period_seconds = cost.period_seconds.max(1.0 / visits_per_second);
-            cost.latency_seconds += blocks_here / visits_per_second;
+impl Workload {
+    /// A guess from the shape of the data, for use until an epoch has been measured.
+    pub fn estimated(layout: &Layout) -> Self {
+        let (rows, nonzeros) = (layout.shape.rows as f64, layout.shape.nonzeros as f64);
+        let blocks = f64::from(layout.class_blocks());
+        let bound = layout.max_model_bytes() as f64;
+        if layout.exact {
+            let core_seconds = blocks * (nonzeros + rows) * CORE_SECONDS_PER_EXACT_NONZERO;
+            return Self { core_seconds, model_bytes: bound / 2.0 };
         }
-        cost.period_seconds *= 1.0 - WANDERING_SHARE * (1.0 - 1.0 / (strands as f64).sqrt());
-        let threads: u32 = ring.iter().map(|seat| candidates[seat.candidate].threads).sum();
-        let window = window as u32;
-        Self { window, least_window: (threads + threads.div_ceil(4)).min(window), ..cost }
+        let core_seconds = rows * blocks * CORE_SECONDS_PER_SCREENING
+            + scored_blocks(blocks) * (nonzeros + rows) * CORE_SECONDS_PER_SCORED_NONZERO;
+        Self { core_seconds, model_bytes: bound.min(nonzeros * MODEL_BYTES_PER_NONZERO) }
     }
 
-    pub fn laps_per_second(&self) -> f64 {
-        1.0 / self.period_seconds
+    /// From the time of an epoch's stages, which includes opening and closing their class blocks.
+    pub(crate) fn measured(stage_seconds: f64, model_bytes: f64, stages_in_a_lap: usize) -> Self {
+        let opening = model_bytes * stages_in_a_lap as f64 * CORE_SECONDS_PER_OPENED_BYTE;
+        Self { core_seconds: (stage_seconds - opening).max(stage_seconds / 2.0), model_bytes }
     }
 
-    /// The window for `laps` laps, cut so that they go in even waves and none runs last alone.
-    ///
-    /// A ring that took its whole share at once could not give any back on turning out slow. So a
-    /// single wave starts thin, and is filled half a lap later, when the ring's pace is known.
-    pub fn window_for(&self, laps: f64, elapsed_seconds: f64) -> u32 {
-        let waves = (laps / f64::from(self.window)).ceil().max(1.0);
-        let starts_thin = waves == 1.0 && elapsed_seconds < self.latency_seconds / 2.0;
-        let most = if starts_thin { self.least_window } else { self.window };
-        ((laps / waves).ceil() as u32).clamp(1, most)
-    }
-
-    pub fn seconds_for(&self, laps: f64) -> f64 {
-        (laps * self.period_seconds).max(self.latency_seconds)
+    /// A class block's share of the arithmetic, in units of which an epoch has some for each row.
+    pub(crate) fn lap_cost(layout: &Layout, class_block: u32) -> u64 {
+        // Screening costs the same for every block, and a block scores about as many other rows as
+        // the mean block does. Only its own rows differ.
+        let mean_rows = layout.shape.rows.div_ceil(layout.class_blocks().into());
+        if layout.exact { mean_rows } else { mean_rows + layout.block(class_block).own_rows }
     }
 }
 
-/// How often a member can take a class block, and how long one stays if it need not queue.
-fn visit_seconds(problem: &Problem, seat: &SeatPlan, node: &Candidate, buffers: u32) -> (f64, f64) {
-    let layout = problem.footprint.layout;
-    let lap_weights =
-        (layout.shape.nonzeros + layout.shape.rows) as f64 * f64::from(layout.block_width);
-    let share = seat.slice.len() as f64 / f64::from(layout.shape.example_blocks);
-    let hops = if share < 1.0 { 1.0 } else { 0.0 };
-    let saved_copies = f64::from(problem.replicas - 1);
-    let link_bytes = problem.block_bytes as f64 * (hops + share * saved_copies);
-    let link = link_bytes / node.pace.link_bytes_per_second;
-    let arithmetic = share * lap_weights / node.pace.weights_per_second
-        + (hops + share) * layout.block_buffer_bytes as f64 * REPACK_SECONDS_PER_BYTE;
-    let cores = (arithmetic + 2.0 * link_bytes * CORE_SECONDS_PER_BYTE) / f64::from(node.threads);
-    // A block takes up a buffer while it arrives, is worked on and leaves.
-    let buffers = (arithmetic + 2.0 * link) / f64::from(buffers);
-    (cores.max(link).max(1.2 * buffers), arithmetic + link)
+/// How many class blocks a row is usually scored against.
+fn scored_blocks(class_blocks: f64) -> f64 {
+    (2.5 + class_blocks / 400.0).min(class_blocks)
+}
+
+impl Problem<'_> {
+    /// The predicted seconds of one epoch. Every holder must have room for its slice.
+    pub(super) fn epoch_seconds(&self, slices: &[SlicePlan], nodes: &[Candidate]) -> f64 {
+        let (footprint, Workload { core_seconds, model_bytes }) = (self.footprint, self.workload);
+        let shape = footprint.layout().shape;
+        let holders = || slices.iter().flat_map(|slice| &slice.holders).map(|&it| &nodes[it]);
+        let threads: u64 = holders().map(|node| u64::from(node.threads)).sum();
+        let groups = (GROUPS_PER_THREAD * threads).min(self.laps) as f64;
+        let hops = if slices.len() > 1 { 1.0 } else { 0.0 };
+
+        let (mut slowest, mut usual_lap, mut longest_lap, mut barrier) = (0.0, 0.0, 0.0, 0.0);
+        for slice in slices {
+            let share = slice.example_blocks.len() as f64 / f64::from(shape.example_blocks);
+            // Laps that start in this slice also read their blocks, and end by saving them.
+            let link_bytes = model_bytes * (hops + share * f64::from(self.replicas - 1));
+            let work = core_seconds * share
+                + model_bytes * (1.0 + hops * share) * CORE_SECONDS_PER_OPENED_BYTE
+                + link_bytes * CORE_SECONDS_PER_TRANSFERRED_BYTE
+                + groups * HOLDER_SECONDS_PER_STAGE;
+            let (mut per_second, mut alone, mut least_link) = (0.0, 0.0, f64::INFINITY);
+            for node in slice.holders.iter().map(|&index| &nodes[index]) {
+                let link = link_bytes / node.pace.link_bytes_per_second;
+                per_second += 1.0 / self.holder_seconds(slice, node, work / node.pace.speed, link);
+                alone += (work / node.pace.speed + link) / slice.holders.len() as f64;
+                least_link = least_link.min(node.pace.link_bytes_per_second);
+            }
+            slowest = f64::max(slowest, 1.0 / per_second);
+            usual_lap += alone / groups + HOP_SECONDS;
+            longest_lap += alone * self.longest_lap_share + HOP_SECONDS;
+
+            let others = slice.holders.len() as f64 - 1.0;
+            let row_bytes = (size_of::<Tally>() as f64 * others
+                + size_of::<Normalizer>() as f64 * (others + f64::from(self.replicas - 1)))
+                / (others + 1.0);
+            let exchange = shape.rows as f64 * share * row_bytes / least_link;
+            barrier = f64::max(barrier, exchange + others * BARRIER_SECONDS_PER_HOLDER);
+        }
+        let leader = groups * (slices.len() + 2) as f64 * LEADER_SECONDS_PER_STAGE;
+        // Holders are partly idle while the first laps set out and the last ones come in.
+        let laps = (slowest.max(leader) + usual_lap).max(longest_lap);
+        laps + barrier + BARRIER_SECONDS
+    }
+
+    /// How long one holder would take over all of its slice's `work` and `link` seconds.
+    fn holder_seconds(&self, slice: &SlicePlan, node: &Candidate, work: f64, link: f64) -> f64 {
+        let allowance = (self.footprint)
+            .allowance(&slice.example_blocks, node.memory_bytes, node.threads)
+            .expect("the holder has room");
+        // A stage has a place in the window and the buffer while its input arrives and while it runs.
+        let buffered = allowance.buffer_bytes as f64 / self.footprint.usual_block_bytes() as f64;
+        let at_once = f64::from(allowance.window).min(buffered / 2.0);
+        (work / f64::from(allowance.threads)).max(link).max((work + link) / at_once)
+    }
+
+    /// The predicted seconds until every holder has the example blocks that it lacks.
+    pub(super) fn load_seconds(&self, slices: &[SlicePlan], nodes: &[Candidate]) -> f64 {
+        let shape = self.footprint.layout().shape;
+        let block_bytes = shape.data_bytes() as f64 / f64::from(shape.example_blocks);
+        let seconds = |slice: &SlicePlan, node: &Candidate| {
+            let missing = slice.example_blocks.len() - node.blocks_held(&slice.example_blocks);
+            let indexing = CORE_SECONDS_PER_LOADED_BYTE / f64::from(node.threads);
+            missing as f64 * block_bytes * indexing.max(1.0 / node.pace.link_bytes_per_second)
+        };
+        let all = slices.iter().flat_map(|it| it.holders.iter().map(|&at| seconds(it, &nodes[at])));
+        all.fold(0.0, f64::max)
+    }
 }

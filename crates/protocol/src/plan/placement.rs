@@ -1,254 +1,317 @@
-//! Cutting nodes into rings, and the data into slices.
+//! Cutting the data into slices, and choosing the nodes that hold each.
 
-use std::{cmp::Reverse, ops::Range};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
-use rotamax_algorithm::{Normalizer, Tally};
+use super::{Footprint, Pace, Workload, footprint::seat_budget_bytes};
 
-use super::{
-    Footprint, Pace, RingCost,
-    cost::meeting_seconds,
-    footprint::{MIN_BUFFERS, seat_budget_bytes},
-};
+/// A placement on fewer nodes is preferred unless more nodes save over this share of the time.
+const WORTH_MORE_NODES: f64 = 0.04;
+/// Slices that are loaded already stay as they are unless a change saves over this share.
+const WORTH_A_CHANGE: f64 = 0.1;
 
+/// A job that is to be placed.
 pub struct Problem<'a> {
-    pub footprint: &'a Footprint,
-    /// The mean size of a class block on the wire.
-    pub block_bytes: u64,
-    pub replicas: u8,
-    pub epochs_left: u32,
-    /// As near this many rings as memory allows, instead of the number that is fastest.
-    pub rings: Option<u32>,
-    /// The most nodes that a braid may have. Rings that were asked for by number are not joined.
-    pub largest_braid: usize,
+    pub(super) footprint: &'a Footprint,
+    pub(super) workload: Workload,
+    pub(super) replicas: u8,
+    /// Each part of a split lap counts as one.
+    pub(super) laps: u64,
+    pub(super) longest_lap_share: f64,
+    epochs_left: u32,
+    holders_each: Option<u32>,
 }
 
+/// A node that a job may use.
 #[derive(Clone, Debug)]
 pub struct Candidate {
+    /// The node's `--memory`.
     pub memory_bytes: u64,
+    /// The node's `--threads`.
     pub threads: u32,
+    /// How fast it has been, or is assumed to be.
     pub pace: Pace,
+    /// It is much slower than the rest, so placements without it are tried too.
     pub straggler: bool,
-    /// The example blocks that it already has in memory.
+    /// The job's example blocks that it already has in memory.
     pub held: Option<Range<u32>>,
 }
 
 impl Candidate {
-    pub(super) fn speed(&self) -> f64 {
-        self.pace.weights_per_second * f64::from(self.threads)
+    fn speed(&self) -> f64 {
+        self.pace.speed * f64::from(self.threads)
+    }
+
+    pub(super) fn blocks_held(&self, slice: &Range<u32>) -> usize {
+        let overlap =
+            |held: &Range<u32>| (held.start.max(slice.start)..held.end.min(slice.end)).len();
+        self.held.as_ref().map_or(0, overlap)
     }
 }
 
+/// One slice, and the nodes that are to hold it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SeatPlan {
-    /// An index into the candidates.
-    pub candidate: usize,
-    pub slice: Range<u32>,
-    pub buffers: u32,
+pub struct SlicePlan {
+    /// The slices of a placement cover the data in order.
+    pub example_blocks: Range<u32>,
+    /// Indexes into the candidates.
+    pub holders: Vec<usize>,
 }
 
-/// A braid's seats come strand after strand.
-pub type RingPlan = Vec<SeatPlan>;
-
+/// Where a job runs, and how long that should take.
 #[derive(Clone, Debug)]
 pub struct Placement {
-    pub rings: Vec<RingPlan>,
+    /// In the order in which a class block visits them.
+    pub slices: Vec<SlicePlan>,
+    /// For each epoch.
     pub epoch_seconds: f64,
-    /// To fetch what the members do not yet hold of their slices.
+    /// To fetch what the holders do not yet have of their slices.
     pub load_seconds: f64,
 }
 
-impl Problem<'_> {
-    /// The placement that should finish the job soonest, if there is any.
-    pub fn place(&self, candidates: &[Candidate]) -> Option<Placement> {
-        let least_bytes = self.footprint.least_seat_bytes();
-        let usable =
-            |&index: &usize| seat_budget_bytes(candidates[index].memory_bytes) >= least_bytes;
-        let all: Vec<usize> = (0..candidates.len()).filter(usable).collect();
-        let mut crews = vec![all.clone()];
-        if all.iter().any(|&index| candidates[index].straggler) {
-            crews.push(all.into_iter().filter(|&index| !candidates[index].straggler).collect());
+impl Placement {
+    /// How many nodes it uses.
+    pub fn nodes(&self) -> usize {
+        self.slices.iter().map(|slice| slice.holders.len()).sum()
+    }
+}
+
+/// How much memory a slice leaves its holders.
+#[derive(Clone, Copy)]
+enum Margin {
+    Roomy,
+    Least,
+}
+
+impl<'a> Problem<'a> {
+    /// With `holders_each`, every slice gets as near that many holders as the nodes allow.
+    pub fn new(
+        footprint: &'a Footprint,
+        replicas: u8,
+        epochs_left: u32,
+        holders_each: Option<u32>,
+    ) -> Self {
+        let layout = footprint.layout();
+        let (mut laps, mut all, mut longest) = (0, 0, 0);
+        for block in 0..layout.class_blocks() {
+            let parts = u64::from(layout.block(block).parts);
+            let cost = Workload::lap_cost(layout, block);
+            (laps, all, longest) = (laps + parts, all + cost, longest.max(cost / parts));
         }
-        let placements = crews.iter().flat_map(|crew| {
-            let place = |rings| self.place_in(rings, crew, candidates);
-            match self.rings {
-                Some(rings) => {
-                    Vec::from_iter((1..=crew.len().min(rings as usize)).rev().find_map(place))
-                }
-                None => self.ring_counts(crew, candidates).into_iter().filter_map(place).collect(),
-            }
-        });
-        placements.min_by(|a, b| self.job_seconds(a).total_cmp(&self.job_seconds(b)))
+        let (workload, longest_lap_share) =
+            (Workload::estimated(layout), longest as f64 / all as f64);
+        Self { footprint, workload, replicas, laps, longest_lap_share, epochs_left, holders_each }
     }
 
+    /// What an epoch is taken to have to do.
+    pub fn workload(&self) -> Workload {
+        self.workload
+    }
+
+    /// Replaces the estimate of the work by what is known of it.
+    #[must_use]
+    pub fn with_workload(self, workload: Workload) -> Self {
+        Self { workload, ..self }
+    }
+
+    /// The placement that should finish the job soonest, if there is any. It leaves out nodes that
+    /// would gain little, and keeps the slices that the nodes have loaded unless a change pays.
+    pub fn place(&self, nodes: &[Candidate]) -> Option<Placement> {
+        let fresh = self.best_new_placement(nodes).map(|it| self.keep_what_is_held(it, nodes));
+        let Some(held) = self.placement_as_held(nodes) else { return fresh };
+        let bar = (1.0 - WORTH_A_CHANGE) * self.job_seconds(&held);
+        let has_more_holders = |fresh: &Placement| {
+            self.holders_each.is_some() && fewest_holders(fresh) > fewest_holders(&held)
+        };
+        Some(fresh.filter(|it| self.job_seconds(it) < bar || has_more_holders(it)).unwrap_or(held))
+    }
+
+    /// From now to the last commit.
     pub fn job_seconds(&self, placement: &Placement) -> f64 {
         placement.load_seconds + f64::from(self.epochs_left) * placement.epoch_seconds
     }
 
-    /// Predicts the times of these rings.
-    pub fn assess(&self, rings: Vec<RingPlan>, candidates: &[Candidate]) -> Placement {
-        let layout = self.footprint.layout;
-        let blocks = f64::from(layout.shape.example_blocks);
-        let costs: Vec<RingCost> = rings.iter().map(|ring| self.cost(ring, candidates)).collect();
-        let laps_per_second: f64 = costs.iter().map(RingCost::laps_per_second).sum();
-        let weighted_latency = costs.iter().map(|cost| cost.latency_seconds / cost.period_seconds);
-        let latency = weighted_latency.sum::<f64>() / laps_per_second;
-        let laps = (f64::from(layout.class_blocks) / laps_per_second).max(latency);
-
-        let state_bytes =
-            layout.shape.rows as f64 * (size_of::<Tally>() + size_of::<Normalizer>()) as f64;
-        let (mut load_seconds, mut exchange) = (0.0_f64, 0.0_f64);
-        for seat in rings.iter().flatten() {
-            let candidate = &candidates[seat.candidate];
-            let held = candidate.held.as_ref().map_or(0, |held| {
-                held.end.min(seat.slice.end).saturating_sub(held.start.max(seat.slice.start))
-            });
-            let seconds = |bytes: f64| bytes / candidate.pace.link_bytes_per_second;
-            let missing = (seat.slice.len() as f64 - f64::from(held)) / blocks;
-            load_seconds = load_seconds.max(seconds(missing * layout.shape.data_bytes() as f64));
-            exchange = exchange.max(seconds(seat.slice.len() as f64 / blocks * state_bytes));
-        }
-        let strands = costs.iter().map(|cost| cost.strands).sum();
-        exchange += meeting_seconds(strands, rings.iter().map(Vec::len).sum());
-        // A ring is partly idle while it fills and drains, which together cost about half a lap.
-        Placement { rings, epoch_seconds: laps + latency / 2.0 + exchange, load_seconds }
+    fn assess(&self, slices: Vec<SlicePlan>, nodes: &[Candidate]) -> Placement {
+        let (epoch_seconds, load_seconds) =
+            (self.epoch_seconds(&slices, nodes), self.load_seconds(&slices, nodes));
+        Placement { slices, epoch_seconds, load_seconds }
     }
 
-    pub fn cost(&self, ring: &[SeatPlan], candidates: &[Candidate]) -> RingCost {
-        RingCost::of(self, ring, candidates)
-    }
+    /// Ignores what the nodes hold, so that every option is charged for loading all of its slices.
+    fn best_new_placement(&self, nodes: &[Candidate]) -> Option<Placement> {
+        let least_bytes = self.footprint.least_seat_bytes();
+        let mut usable = Vec::from_iter(0..nodes.len());
+        usable.retain(|&it| seat_budget_bytes(nodes[it].memory_bytes) >= least_bytes);
+        usable.sort_by_key(|&it| Reverse(nodes[it].memory_bytes));
+        let mut preferred = usable.clone();
+        preferred.sort_by(|&a, &b| nodes[b].speed().total_cmp(&nodes[a].speed()));
+        preferred.sort_by_key(|&it| (nodes[it].straggler, nodes[it].held.is_none()));
+        let sound = preferred.iter().filter(|&&it| !nodes[it].straggler).count();
+        let mut crews = vec![&preferred[..sound], &preferred[..], &usable[..]];
+        crews.dedup();
 
-    /// The most rings of each length, leaving out counts for which memory is plainly too small.
-    /// Past the first few, counts within a quarter of the one before are not worth the leader's time.
-    fn ring_counts(&self, crew: &[usize], candidates: &[Candidate]) -> Vec<usize> {
-        let room = crew.iter().map(|&index| seat_budget_bytes(candidates[index].memory_bytes));
-        let copies = room.sum::<u64>() / self.footprint.all_slices_bytes();
-        let most = copies.clamp(1, self.footprint.layout.class_blocks.into()) as usize;
-        let mut counts: Vec<usize> =
-            (1..=crew.len()).map(|length| (crew.len() / length).min(most)).collect();
-        counts.dedup();
-        let mut long = counts.split_off(counts.len().min(4));
-        long.dedup_by(|fewer, kept| 4 * *fewer > 3 * *kept);
-        counts.extend(long);
-        counts
-    }
-
-    fn place_in(
-        &self,
-        rings: usize,
-        crew: &[usize],
-        candidates: &[Candidate],
-    ) -> Option<Placement> {
-        let cut_all = |dealt: Vec<Vec<usize>>| -> Option<Vec<RingPlan>> {
-            dealt.iter().map(|members| self.cut(members, candidates)).collect()
+        let empty = Vec::from_iter(nodes.iter().map(|it| Candidate { held: None, ..it.clone() }));
+        let options_with = |holders: usize| -> Vec<Placement> {
+            let cuts = crews.iter().flat_map(|crew| self.cuts(crew, holders, nodes));
+            cuts.map(|slices| self.assess(slices, &empty)).collect()
         };
-        let mut crew = crew.to_vec();
-        crew.sort_by_key(|&index| Reverse(candidates[index].memory_bytes));
-        crew.truncate(rings * self.footprint.example_blocks() as usize);
-        let rings = cut_all(self.deal_by_slice_held(rings, &crew, candidates))
-            .or_else(|| cut_all(deal_by_memory(rings, &crew, candidates)))?;
-        let rings = if self.rings.is_some() { rings } else { self.braid(rings, candidates) };
-        Some(self.assess(rings, candidates))
-    }
-
-    /// Seats each node as near as it can be to the slice that it holds already. The fastest choose
-    /// first, so that a ring, which goes at its slowest member's pace, has members that are alike.
-    fn deal_by_slice_held(
-        &self,
-        rings: usize,
-        crew: &[usize],
-        candidates: &[Candidate],
-    ) -> Vec<Vec<usize>> {
-        let blocks = f64::from(self.footprint.example_blocks());
-        let length = |ring: usize| (crew.len() + rings - 1 - ring) / rings;
-        let mut free: Vec<(usize, usize, f64)> = (0..crew.len())
-            .map(|seat| (seat % rings, seat / rings))
-            .map(|(ring, place)| (ring, place, (place as f64 + 0.5) / length(ring) as f64 * blocks))
-            .collect();
-        let mut dealt: Vec<Vec<usize>> = (0..rings).map(|ring| vec![0; length(ring)]).collect();
-        let mut crew = crew.to_vec();
-        crew.sort_by(|&a, &b| candidates[b].speed().total_cmp(&candidates[a].speed()));
-        crew.sort_by_key(|&index| candidates[index].held.is_none());
-        for index in crew {
-            let nearest = candidates[index].held.as_ref().and_then(|held| {
-                let distance =
-                    |seat: usize| (free[seat].2 * 2.0 - f64::from(held.start + held.end)).abs();
-                (0..free.len()).min_by(|&a, &b| distance(a).total_cmp(&distance(b)))
-            });
-            let (ring, place, _) = free.remove(nearest.unwrap_or(0));
-            dealt[ring][place] = index;
-        }
-        dealt
-    }
-
-    /// Cuts the data among one ring's members, with as many buffers as leave room for it.
-    pub(super) fn cut(&self, members: &[usize], candidates: &[Candidate]) -> Option<RingPlan> {
-        let buffer_counts: [fn(u32) -> u32; 4] = [
-            |threads| 2 * threads + 2,
-            |threads| threads + 2,
-            |threads| threads / 2 + 2,
-            |_| MIN_BUFFERS,
-        ];
-        let plans = buffer_counts.into_iter().filter_map(|buffers| {
-            // The least work for each unit of speed at which the slices still cover the data.
-            let (mut too_little, mut enough) = (0.0, self.footprint.all_slices_bytes() as f64);
-            let mut best = self.fill(members, candidates, buffers, f64::INFINITY)?;
-            for _ in 0..20 {
-                let level = (too_little + enough) / 2.0;
-                match self.fill(members, candidates, buffers, level) {
-                    Some(plan) => (best, enough) = (plan, level),
-                    None => too_little = level,
-                }
+        let options = match self.holders_each {
+            Some(most) => {
+                let counts = (1..=usable.len().min(most as usize)).rev();
+                counts.map(options_with).find(|options| !options.is_empty())?
             }
-            Some(best)
-        });
-        let period = |plan: &RingPlan| self.cost(plan, candidates).period_seconds;
-        plans.min_by(|a, b| period(a).total_cmp(&period(b)))
+            None => holder_counts(usable.len(), sound).flat_map(options_with).collect(),
+        };
+        let best = options.iter().map(|it| self.job_seconds(it)).min_by(f64::total_cmp)?;
+        let good = options
+            .into_iter()
+            .filter(|it| self.job_seconds(it) <= best / (1.0 - WORTH_MORE_NODES));
+        good.min_by(|a, b| {
+            a.nodes().cmp(&b.nodes()).then(self.job_seconds(a).total_cmp(&self.job_seconds(b)))
+        })
     }
 
-    /// Gives each member in turn what its memory allows, up to `level` bytes for the fastest.
+    /// Some ways to give the first nodes of `crew` slices with `holders` holders each: as few
+    /// slices as memory allows, as many as there are nodes for, and a few counts between.
+    fn cuts(&self, crew: &[usize], holders: usize, nodes: &[Candidate]) -> Vec<Vec<SlicePlan>> {
+        let most = (crew.len() / holders).min(self.footprint.example_blocks() as usize);
+        let deal = |count: usize| {
+            let mut chosen = crew[..count * holders].to_vec();
+            chosen.sort_by_key(|&it| Reverse(nodes[it].memory_bytes));
+            Vec::from_iter(chosen.chunks(holders).map(<[usize]>::to_vec))
+        };
+        let all_counts = Vec::from_iter(1..=most);
+        let fewest = |margin| {
+            let too_few =
+                |&count: &usize| self.fill(&deal(count), nodes, margin, f64::MAX).is_none();
+            1 + all_counts.partition_point(too_few)
+        };
+        let more =
+            std::iter::successors(Some(fewest(Margin::Roomy)), |it| Some(it + it.div_ceil(2)));
+        let mut counts = Vec::from_iter(more.take_while(|&count| count < most));
+        counts.extend([fewest(Margin::Least), most]);
+        counts.retain(|count| (1..=most).contains(count));
+        counts.sort_unstable();
+        counts.dedup();
+        counts.into_iter().filter_map(|count| self.cut(&deal(count), nodes)).collect()
+    }
+
+    /// Cuts the data among these sets of holders, in proportion to their speeds where memory allows.
+    fn cut(&self, sets: &[Vec<usize>], nodes: &[Candidate]) -> Option<Vec<SlicePlan>> {
+        let fits = |&margin: &Margin| self.fill(sets, nodes, margin, f64::MAX).is_some();
+        let margin = [Margin::Roomy, Margin::Least].into_iter().find(fits)?;
+        // Bisects for the fewest bytes for each unit of speed at which the slices cover the data.
+        let (mut too_few, mut enough) = (0.0, self.footprint.all_slices_bytes() as f64);
+        let mut best = self.fill(sets, nodes, margin, f64::MAX)?;
+        for _ in 0..24 {
+            let level = (too_few + enough) / 2.0;
+            match self.fill(sets, nodes, margin, level) {
+                Some(ranges) => (best, enough) = (ranges, level),
+                None => too_few = level,
+            }
+        }
+        let slice = |(example_blocks, set): (_, &Vec<_>)| SlicePlan {
+            example_blocks,
+            holders: set.clone(),
+        };
+        Some(best.into_iter().zip(sets).map(slice).collect())
+    }
+
+    /// Gives each set in turn `level` bytes for each unit of its speed, or what its memory allows.
     fn fill(
         &self,
-        members: &[usize],
-        candidates: &[Candidate],
-        buffers: fn(u32) -> u32,
+        sets: &[Vec<usize>],
+        nodes: &[Candidate],
+        margin: Margin,
         level: f64,
-    ) -> Option<RingPlan> {
+    ) -> Option<Vec<Range<u32>>> {
         let footprint = self.footprint;
-        let speed = |index: usize| candidates[index].speed();
-        let fastest = members.iter().map(|&index| speed(index)).fold(0.0, f64::max);
-        let mut plan = Vec::with_capacity(members.len());
-        let mut start = 0;
-        for (place, &candidate) in members.iter().enumerate() {
-            let Candidate { memory_bytes, threads, .. } = candidates[candidate];
-            let budget = seat_budget_bytes(memory_bytes);
-            let room = budget.checked_sub(footprint.overhead_bytes(buffers(threads)))?;
-            let fair_end = footprint.slice_end(start, (level * speed(candidate) / fastest) as u64);
-            let later_members = (members.len() - 1 - place) as u32;
-            let end = fair_end
-                .max(start + 1)
-                .min(footprint.slice_end(start, room))
-                .min(footprint.example_blocks().checked_sub(later_members)?);
+        let room = |node: &Candidate| {
+            seat_budget_bytes(node.memory_bytes).saturating_sub(match margin {
+                Margin::Roomy => footprint.roomy_overhead_bytes(node.threads),
+                Margin::Least => footprint.least_overhead_bytes(),
+            })
+        };
+        let (mut ranges, mut start) = (Vec::with_capacity(sets.len()), 0);
+        for (place, set) in sets.iter().enumerate() {
+            let holders = || set.iter().map(|&index| &nodes[index]);
+            let speed: f64 = holders().map(Candidate::speed).sum();
+            let later_sets = (sets.len() - 1 - place) as u32;
+            let end = (footprint.slice_end(start, (level * speed) as u64).max(start + 1))
+                .min(footprint.slice_end(start, holders().map(room).min()?))
+                .min(footprint.example_blocks().checked_sub(later_sets)?);
             if end <= start {
                 return None;
             }
-            let spare = budget - footprint.overhead_bytes(0) - footprint.slice_bytes(&(start..end));
-            let buffers =
-                (spare / footprint.layout.block_buffer_bytes).min(u64::from(2 * threads + 5));
-            plan.push(SeatPlan { candidate, slice: start..end, buffers: buffers as u32 });
+            ranges.push(start..end);
             start = end;
         }
-        (start == footprint.example_blocks()).then_some(plan)
+        (start == footprint.example_blocks()).then_some(ranges)
+    }
+
+    /// Moves each node to the slice of which it holds most, if that finishes the job sooner.
+    fn keep_what_is_held(&self, plain: Placement, nodes: &[Candidate]) -> Placement {
+        let slices = &plain.slices;
+        let mut chosen = Vec::from_iter(slices.iter().flat_map(|it| it.holders.iter().copied()));
+        let most_held =
+            |node: usize| slices.iter().map(|it| nodes[node].blocks_held(&it.example_blocks)).max();
+        chosen.sort_by_cached_key(|&node| Reverse(most_held(node)));
+        let mut sets: Vec<Vec<usize>> = vec![Vec::new(); slices.len()];
+        for node in chosen {
+            let open = (0..slices.len()).filter(|&it| sets[it].len() < slices[it].holders.len());
+            let best =
+                open.min_by_key(|&it| Reverse(nodes[node].blocks_held(&slices[it].example_blocks)));
+            sets[best.expect("there is a place for each node")].push(node);
+        }
+        let options = self.cut(&sets, nodes).into_iter().chain([plain.slices]);
+        let options = options.map(|slices| self.assess(slices, nodes));
+        options
+            .min_by(|a, b| self.job_seconds(a).total_cmp(&self.job_seconds(b)))
+            .expect("there is one")
+    }
+
+    /// The placement in which nothing need be loaded, if what the nodes hold covers the data.
+    fn placement_as_held(&self, nodes: &[Candidate]) -> Option<Placement> {
+        let mut holders: BTreeMap<(u32, u32), Vec<usize>> = BTreeMap::new();
+        for (index, node) in nodes.iter().enumerate() {
+            let fits = |it: &&Range<u32>| {
+                self.footprint.allowance(it, node.memory_bytes, node.threads).is_some()
+            };
+            if let Some(held) = node.held.as_ref().filter(fits) {
+                holders.entry((held.start, held.end)).or_default().push(index);
+            }
+        }
+        // Nodes that have been left out may still hold slices of an earlier cut, which lead nowhere.
+        let mut leads_to_the_end =
+            std::collections::BTreeSet::from([self.footprint.example_blocks()]);
+        for &(start, end) in holders.keys().rev() {
+            if leads_to_the_end.contains(&end) {
+                leads_to_the_end.insert(start);
+            }
+        }
+        let (mut slices, mut start) = (Vec::new(), 0);
+        while start < self.footprint.example_blocks() {
+            let from_here = holders.range((start, 0)..(start + 1, 0));
+            let from_here = from_here.filter(|((_, end), _)| leads_to_the_end.contains(end));
+            let (&(_, end), set) = from_here.max_by_key(|(_, set)| set.len())?;
+            let count = self.holders_each.map_or(set.len(), |most| set.len().min(most as usize));
+            slices.push(SlicePlan { example_blocks: start..end, holders: set[..count].to_vec() });
+            start = end;
+        }
+        Some(self.assess(slices, nodes))
     }
 }
 
-/// Deals nodes, which come largest first, each to the ring that has the least memory so far.
-fn deal_by_memory(rings: usize, crew: &[usize], candidates: &[Candidate]) -> Vec<Vec<usize>> {
-    let mut dealt = vec![(0, Vec::new()); rings];
-    for &index in crew {
-        let (memory, members) =
-            dealt.iter_mut().min_by_key(|ring| ring.0).expect("one ring at least");
-        *memory += candidates[index].memory_bytes;
-        members.push(index);
-    }
-    dealt.into_iter().map(|(_, members)| members).collect()
+fn fewest_holders(placement: &Placement) -> usize {
+    placement.slices.iter().map(|slice| slice.holders.len()).min().unwrap_or(0)
+}
+
+/// Numbers of holders that are worth trying: steps of a quarter, and those that use nearly all of
+/// the nodes, with or without the stragglers, in a few slices.
+fn holder_counts(nodes: usize, sound_nodes: usize) -> impl Iterator<Item = usize> {
+    let steps = std::iter::successors(Some(1_usize), |count| Some(count + (count / 4).max(1)));
+    let mut counts = Vec::from_iter(steps.take_while(|&count| count <= nodes));
+    counts.extend((1..=16).flat_map(|slices| [nodes / slices, sound_nodes / slices]));
+    counts.sort_unstable();
+    counts.dedup();
+    counts.into_iter().filter(|&count| count > 0)
 }

@@ -44,7 +44,8 @@ fn draw_and_adjust(
         seed: random::bits(),
         epochs: if nodes > 100 { 2 } else { within(1..=4) },
         block_width: pick(&[1, 2, 4]),
-        rings: chance(0.3).then(|| within(1..=nodes.min(3))),
+        part_rows: chance(0.3).then(|| within(1..=8).into()),
+        rings: chance(0.5).then(|| within(1..=nodes.min(3))),
         replicas: if hosts > 2 && chance(0.15) { 3 } else { 2 },
         keep_epochs: chance(0.25),
         user: pick(&["ada", "bo"]),
@@ -90,17 +91,21 @@ pub fn draw_nodes(count: usize, hosts: usize) -> Vec<NodePlan> {
 pub fn squeeze_memory(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], spare: usize) {
     let usable = plans.len() - spare;
     let ring_length = 1 + below(usable).max(below(usable));
-    let mut least = NodePlan { seat_bytes: 256, ..plans[0].clone() };
+    let mut least = NodePlan { seat_bytes: 0, ..plans[0].clone() };
     for job in jobs {
         let members = ring_length.min(plans.len() / job.plan.rings.unwrap_or(1) as usize);
+        least.seat_bytes = least.seat_bytes.max(job.needs.footprint.least_seat_bytes());
         let ring = |plan: &NodePlan| std::iter::repeat_n(plan.memory_bytes(), members);
         while job.needs.footprint.ring_length(ring(&least)).is_none() {
             least.seat_bytes += 16;
         }
     }
     let halves: &[u64] = if chance(0.3) { &[2, 2, 3, 6] } else { &[2] };
+    // A workspace is far larger than a tiny job's data, so only the room for data is multiplied.
+    let overhead =
+        jobs.iter().map(|job| job.needs.footprint.least_overhead_bytes()).max().unwrap_or(0);
     for plan in plans {
-        plan.seat_bytes = least.seat_bytes * pick(halves) / 2;
+        plan.seat_bytes = overhead + (least.seat_bytes - overhead) * pick(halves) / 2;
     }
 }
 
@@ -135,13 +140,13 @@ pub fn squeeze_disks(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], sizes: &[u64]
 
 /// Leaves too little memory for the data, or too little disk for two copies of it and the weights.
 pub fn starve(plans: &mut [NodePlan], job: &TinyJob) {
-    let layout = job.needs.footprint.layout;
+    let layout = job.needs.footprint.layout();
     let (shape, count) = (layout.shape, plans.len() as u64);
-    let weights_bytes = 4 * u64::from(shape.features) * u64::from(shape.classes);
+    let weights_bytes = job.model_bytes;
     let of_memory = chance(0.5);
     for plan in plans {
         if of_memory {
-            plan.seat_bytes = shape.data_bytes() / count;
+            plan.seat_bytes = layout.runner_bytes() + shape.data_bytes() / count;
         } else {
             plan.disk_bytes = 2 * (shape.data_bytes() + weights_bytes - 1) / count;
         }

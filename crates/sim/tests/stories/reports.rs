@@ -9,7 +9,7 @@ fn a_job_s_times_outlive_the_leader() {
     tell(|| async {
         let (cluster, job) = start_job(small_nodes(5), JobPlan::default()).await;
         let leader = Moment::AfterCommit.comes().await;
-        Moment::HandOff.comes().await;
+        Moment::Transfer.comes().await;
         let began = now();
         cluster.lose_power(leader);
         while counter(job) < 2 {
@@ -23,13 +23,13 @@ fn a_job_s_times_outlive_the_leader() {
 }
 
 #[test]
-fn a_straggler_is_still_one_without_its_seat() {
+fn a_straggler_is_still_one_without_its_slice() {
     tell(|| async {
         let mut nodes = small_nodes(5);
         nodes[3].longest_work *= 10;
         let plan = JobPlan { epochs: 60, ..JobPlan::default() };
         let (cluster, job) = start_job(nodes, plan).await;
-        let is_seated = || records(job).unwrap().rings.values().flatten().any(|&node| node == 3);
+        let is_seated = || holders(job).contains(&3);
         while counter(job) == 0 || is_seated() {
             sleep(Duration::from_millis(10)).await;
         }

@@ -10,23 +10,29 @@ use rotamax_base::{Error, Result};
 
 use super::{Cluster, Foreman, Slot, Want, Wanted};
 use crate::{
-    Durability, IngestStep, Inherit, Outcome, SavedBlock, Submission,
+    Durability, IngestStep, Inherit, Object, Outcome, ParentModel, SavedBlock, Submission,
     record::{DataRecord, ParentRecord},
 };
 
 pub(in crate::leader) struct Inheriting {
     foreman: Foreman,
+    schedule: Object,
+    /// The most that any class block takes.
+    block_bytes: u64,
     shares: Vec<(Range<u32>, Slot<Vec<SavedBlock>>)>,
 }
 
 impl Inheriting {
-    pub fn new(cluster: &Cluster, layout: Layout) -> Self {
+    pub fn new(cluster: &Cluster, schedule: Object, layout: &Layout) -> Self {
+        let class_blocks = layout.class_blocks();
         // Each step reads both catalogues, so there are only enough to keep every node busy.
-        let each = layout.class_blocks.div_ceil(2 * cluster.circle.len().max(1) as u32);
-        let share = |start: u32| (start..layout.class_blocks.min(start + each), Slot::default());
+        let each = class_blocks.div_ceil(2 * cluster.circle.len().max(1) as u32);
+        let share = |start: u32| (start..class_blocks.min(start + each), Slot::default());
         Self {
             foreman: Foreman { admitted: true, ..Foreman::new(cluster) },
-            shares: (0..layout.class_blocks).step_by(each as usize).map(share).collect(),
+            schedule,
+            block_bytes: layout.blocks().iter().map(|it| it.max_stored_bytes).max().unwrap_or(0),
+            shares: (0..class_blocks).step_by(each as usize).map(share).collect(),
         }
     }
 
@@ -39,25 +45,20 @@ impl Inheriting {
         parent: &ParentRecord,
     ) -> Result<Option<Vec<SavedBlock>>> {
         for (_, slot) in &mut self.shares {
-            if let Some(Outcome::Inherited(made)) =
-                self.foreman.collect(cluster, &mut slot.claim)?
+            let writer = slot.claim.as_ref().map(|claim| claim.ticket);
+            if let Some(Outcome::Saved(made)) = self.foreman.collect(cluster, &mut slot.claim)?
+                && let Some(writer) = writer
             {
-                slot.output = Some(made);
+                slot.output =
+                    Some(made.into_iter().map(|object| SavedBlock { object, writer }).collect());
             }
             slot.output.take_if(|made| !made.iter().all(|block| cluster.has(&block.object)));
         }
         if self.shares.iter().all(|(_, slot)| slot.output.is_some()) {
             return Ok(Some(self.made().copied().collect()));
         }
-        if let Some(lost) = parent.objects().find(|object| cluster.is_lost(object))
-            && cluster.members.values().all(|member| member.up)
-        {
-            let digest = lost.digest;
-            return Err(Error::not_found(format!(
-                "every copy of {digest}, of its parent, is gone"
-            )));
-        }
-        if parent.objects().chain([&data.catalogue]).all(|object| cluster.has(object)) {
+        check_parent(cluster, parent)?;
+        if parent.objects().chain([&data.catalogue, &self.schedule]).all(|it| cluster.has(it)) {
             self.start_steps(cluster, submission, data, parent);
         }
         Ok(None)
@@ -70,9 +71,10 @@ impl Inheriting {
         data: &DataRecord,
         parent: &ParentRecord,
     ) {
-        let block_bytes = Layout::new(&submission.config, data.shape).block_buffer_bytes;
-        let memory_bytes = (block_bytes + parent.layout.block_buffer_bytes)
-            .max(4 * (data.catalogue.bytes + parent.catalogue.bytes));
+        let block_bytes = self.block_bytes;
+        let catalogues = data.catalogue.bytes + parent.catalogue.bytes;
+        let largest = parent.blocks.iter().map(|block| block.bytes).max().unwrap_or(0);
+        let memory_bytes = (block_bytes + largest).max(4 * catalogues);
         for (class_blocks, slot) in &mut self.shares {
             if slot.output.is_some() || slot.claim.is_some() {
                 continue;
@@ -81,12 +83,9 @@ impl Inheriting {
                 return;
             };
             let step = IngestStep::Inherit(Box::new(Inherit {
-                config: submission.config.clone(),
+                schedule: cluster.locate(self.schedule),
                 class_blocks: class_blocks.clone(),
-                catalogue: cluster.locate(data.catalogue),
-                parent_catalogue: cluster.locate(parent.catalogue),
-                parent_layout: parent.layout,
-                parent_blocks: parent.blocks.iter().map(|&block| cluster.locate(block)).collect(),
+                parent: locate_parent(cluster, data, parent),
                 to: cluster.destination(
                     &node,
                     block_bytes,
@@ -109,5 +108,28 @@ impl Inheriting {
     pub fn waiting_for(&self) -> String {
         let usual = || "its first weights to be made from its parent's".to_owned();
         self.foreman.last_fault.clone().unwrap_or_else(usual)
+    }
+}
+
+/// Fails if part of the parent model is gone, and no node that is down could have it.
+pub(super) fn check_parent(cluster: &Cluster, parent: &ParentRecord) -> Result<()> {
+    match parent.objects().find(|object| cluster.is_lost(object)) {
+        Some(lost) if cluster.members.values().all(|member| member.up) => {
+            Err(Error::not_found(format!("every copy of {}, of its parent, is gone", lost.digest)))
+        }
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn locate_parent(
+    cluster: &mut Cluster,
+    data: &DataRecord,
+    parent: &ParentRecord,
+) -> ParentModel {
+    ParentModel {
+        child_catalogue: cluster.locate(data.catalogue),
+        catalogue: cluster.locate(parent.catalogue),
+        schedule: cluster.locate(parent.schedule),
+        blocks: parent.blocks.iter().map(|&block| cluster.locate(block)).collect(),
     }
 }

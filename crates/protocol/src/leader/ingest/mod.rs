@@ -6,6 +6,7 @@
 
 mod inherit;
 mod listing;
+mod scheduling;
 mod shuffle;
 mod size;
 mod summaries;
@@ -16,7 +17,7 @@ use rotamax_algorithm::Shape;
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_data::{LeastSize, Piece, data_hash};
 
-pub(super) use self::inherit::Inheriting;
+pub(super) use self::{inherit::Inheriting, scheduling::Scheduling};
 use self::{
     listing::Listing,
     shuffle::Assembling,
@@ -141,7 +142,8 @@ impl Ingest {
         let chunks: Vec<u64> = parsed().flat_map(|it| &it.chunks).map(Object::file_bytes).collect();
         let summaries: Vec<u64> = parsed().map(|it| it.summary.object.file_bytes()).collect();
         let catalogue = self.catalogue.output.map(|it| it.catalogue.object.bytes + it.stats.bytes);
-        Measured::new(catalogue.unwrap_or(0), &chunks, &summaries)
+        let scaled_columns = self.catalogue.output.map_or(0, |it| it.scaled_columns);
+        Measured { scaled_columns, ..Measured::new(catalogue.unwrap_or(0), &chunks, &summaries) }
     }
 
     /// Returns the data set once all of it is saved.
@@ -172,10 +174,18 @@ impl Ingest {
         let Some(example_blocks) = self.shuffle(cluster, submission, catalogued)? else {
             return Ok(None);
         };
-        let Catalogued { catalogue, digest, stats, shape } = catalogued;
+        let Catalogued { catalogue, digest, stats, shape, scaled_columns } = catalogued;
         let digests: Vec<_> = example_blocks.iter().map(|block| block.digest).collect();
         let hash = data_hash(digest, &digests);
-        let data = DataRecord { hash, shape, catalogue: catalogue.object, stats, example_blocks };
+        let data = DataRecord {
+            hash,
+            shape,
+            scaled_columns,
+            order: stats, /* TEMP */
+            catalogue: catalogue.object,
+            stats,
+            example_blocks,
+        };
         if data.objects().all(|object| cluster.is_saved(object, submission.replicas)) {
             return Ok(Some(data));
         }

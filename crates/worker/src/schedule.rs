@@ -1,0 +1,49 @@
+//! The step that makes a job's schedule.
+
+use std::sync::Arc;
+
+use rotamax_algorithm::{ClassOrder, DataStats, Schedule};
+use rotamax_base::{Error, Result};
+use rotamax_protocol::{Failure, Located, MakeSchedule, Outcome, Ticket};
+
+use crate::{Node, memory::Lease};
+
+impl Node {
+    pub(crate) async fn make_schedule(
+        &self,
+        ticket: Ticket,
+        step: &MakeSchedule,
+        mut lease: Lease,
+    ) -> Result<Outcome, Failure> {
+        let parent = match &step.parent {
+            Some(parent) => self.parent_blocks(parent, &mut lease).await?,
+            None => Vec::new(),
+        };
+        let (stats, order) = futures::try_join!(self.fetch(&step.stats), self.fetch(&step.order))?;
+        let config = step.config.clone();
+        let make = move || -> Result<_> {
+            let stats: DataStats = postcard::from_bytes(&stats).map_err(Error::damaged)?;
+            let schedule = Schedule::new(
+                &config,
+                &stats,
+                &{
+                    let _ = order;
+                    ClassOrder::of_blocks(&stats, [])? /* TEMP */
+                },
+                &parent,
+            )?;
+            Ok((schedule.to_bytes(), Arc::new(schedule.layout().clone())))
+        };
+        let (bytes, layout) = self.runtime.blocking(make).await?;
+        Ok(Outcome::Scheduled {
+            schedule: self.save(Arc::new(bytes), &step.to, ticket).await?,
+            layout,
+        })
+    }
+
+    /// The same outcome, for a schedule that is saved already.
+    pub(crate) async fn describe_schedule(&self, schedule: &Located) -> Result<Outcome, Failure> {
+        let layout = Arc::new(self.read_schedule(schedule).await?.layout().clone());
+        Ok(Outcome::Scheduled { schedule: schedule.object, layout })
+    }
+}
