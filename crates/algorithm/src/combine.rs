@@ -14,10 +14,7 @@ use std::borrow::Borrow;
 use rotamax_base::{Error, Result};
 use rotamax_kernel::{LANES, ScreenState, WeightRow, exp};
 
-use crate::{
-    ClassBlock, Schedule,
-    class_block::Header,
-};
+use crate::{ClassBlock, Schedule, class_block::Header};
 
 /// What the parts so far did to one feature's weights, in multiples of the starting block's unit.
 #[derive(Clone, Copy, Default)]

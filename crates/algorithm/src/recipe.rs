@@ -65,13 +65,23 @@ impl ClassRule {
             return Self { margin: 0.0, admission: 1.0, may_hold_out: false };
         }
         let margin = knob("K_MARGIN", 7.0) * exp(-0.25 * ln((rows as f64 + 8.0) / 40.0));
-        Self { margin: margin as f32, admission: knob("K_ADMIT", 32.0) as f32 / rows as f32, may_hold_out: rows >= 3 }
+        Self {
+            margin: margin as f32,
+            admission: knob("K_ADMIT", 32.0) as f32 / rows as f32,
+            may_hold_out: rows >= 3,
+        }
     }
 }
 
 impl Recipe {
     /// `mean_weight` is the mean of the rows' weights.
-    pub fn new(config: &Config, stats: &DataStats, layout: &Layout, mean_weight: f64, parent: Option<&ParentBlock>) -> Self {
+    pub fn new(
+        config: &Config,
+        stats: &DataStats,
+        layout: &Layout,
+        mean_weight: f64,
+        parent: Option<&ParentBlock>,
+    ) -> Self {
         let shape = stats.shape;
         let norm =
             if stats.typical_norm > 0.0 { stats.typical_norm.clamp(1e-20, 1e20) } else { 1.0 };
@@ -111,10 +121,13 @@ impl Recipe {
             return exact;
         }
 
-        let unit = (largest_change / 8.0).min(knob("K_GRID", 0.03125) / norm.sqrt()).clamp(1e-25, 1e25);
+        let unit =
+            (largest_change / 8.0).min(knob("K_GRID", 0.03125) / norm.sqrt()).clamp(1e-25, 1e25);
         let (tiles, rows) = (shape.example_blocks as f32, shape.rows as f64);
         let is_fitted = parent.is_none() && config.epochs >= 3 && shape.rows >= 4096;
-        let steps = |k: usize| stats.frequency_steps.get(k + knob("K_DF", 6.0) as usize).copied().unwrap_or(0);
+        let steps = |k: usize| {
+            stats.frequency_steps.get(k + knob("K_DF", 6.0) as usize).copied().unwrap_or(0)
+        };
         Self {
             update: UpdateRule {
                 intercept_share: (0.1 * norm) as f32,
@@ -122,14 +135,16 @@ impl Recipe {
                 sample_other_rows_below: knob("K_TAU", 0.03) as f32,
                 neighbour_shares: [knob("K_SHARE", 0.1) as f32; 3],
                 any_row_adds_features: false,
-                least_first_change: (knob("K_GATE", 0.06) / norm.sqrt()).min(largest_change / 4.0) as f32,
+                least_first_change: (knob("K_GATE", 0.06) / norm.sqrt()).min(largest_change / 4.0)
+                    as f32,
                 admission_steps: std::array::from_fn(steps),
                 least_unit: unit * 0.7,
                 ..exact.update
             },
             screen: Some(ScreenRule {
                 certain_mass: knob("K_STAU", 0.2) as f32,
-                least_probability: (knob("K_FLOOR", 0.25) as f32 / layout.class_blocks() as f32).min(0.01),
+                least_probability: (knob("K_FLOOR", 0.25) as f32 / layout.class_blocks() as f32)
+                    .min(0.01),
                 memory: 1.0 - 1.0 / tiles,
                 least_threshold: knob("K_LEAST", 0.4) as f32,
                 hint_cost_share: knob("K_HINT", 1.0) as f32,
@@ -138,8 +153,13 @@ impl Recipe {
             first_threshold: 0.7,
             unit,
             drop_below: (knob("K_DROP", 0.3) / norm.sqrt()).min(2.0 * largest_change),
-            temperature: parent.map_or(if config.epochs == 1 { 1.0 } else { 1.18 }, |block| block.temperature),
-            held_out_share: if is_fitted { (8192.0 / rows).min(knob("K_HELD", 1.0 / 128.0)) } else { 0.0 },
+            temperature: parent
+                .map_or(if config.epochs == 1 { 1.0 } else { 1.18 }, |block| block.temperature),
+            held_out_share: if is_fitted {
+                (8192.0 / rows).min(knob("K_HELD", 1.0 / 128.0))
+            } else {
+                0.0
+            },
             ..exact
         }
     }
@@ -149,6 +169,10 @@ impl Recipe {
 fn default_step(config: &Config, stats: &DataStats) -> f64 {
     let rows_per_class = stats.shape.rows as f64 / f64::from(stats.shape.classes);
     let hurry = (5.0 / f64::from(config.epochs)).min((500.0 / rows_per_class).sqrt());
-    let usual = if config.exact { DEFAULT_STEP } else { knob("K_STEP", 1.0) * (2.7 * (32.0 / rows_per_class).sqrt()).clamp(2.0, 8.0) };
+    let usual = if config.exact {
+        DEFAULT_STEP
+    } else {
+        knob("K_STEP", 1.0) * (2.7 * (32.0 / rows_per_class).sqrt()).clamp(2.0, 8.0)
+    };
     (usual * if config.parent.is_some() { 1.0 } else { hurry.clamp(1.0, 4.0) }).min(16.0)
 }

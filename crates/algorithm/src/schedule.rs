@@ -2,7 +2,8 @@
 
 use rotamax_base::{Error, Result};
 use rotamax_kernel::{
-    BlockClasses, Target, UNUSED_LANE, hash_words, mix, IndexedRows, IndexedRowsBuilder, LANES, MAX_ROWS, ScreenState, WeightRow, ln, nonzero_lanes,
+    BlockClasses, IndexedRows, IndexedRowsBuilder, LANES, MAX_ROWS, ScreenState, Target,
+    UNUSED_LANE, WeightRow, hash_words, ln, mix, nonzero_lanes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -153,7 +154,11 @@ impl Schedule {
                 .map(|f| ((f / mean_weight) as f32).min(f32::MAX))
                 .collect(),
             priors: totals.iter().map(|class| (class / total).max(MIN_PRIOR) as f32).collect(),
-            class_rules: stats.classes.iter().map(|class| ClassRule::new(config, class.rows)).collect(),
+            class_rules: stats
+                .classes
+                .iter()
+                .map(|class| ClassRule::new(config, class.rows))
+                .collect(),
             columns: stats.columns.clone(),
         })
     }
@@ -240,8 +245,14 @@ impl Schedule {
             let weight = (row.weight * self.class_weights[class]).min(f32::MAX);
             row.copy_to(&mut features, &mut values);
             let draw = mix(key.wrapping_add(number as u64)) as f64 / u64::MAX as f64;
-            let is_held_out = draw < self.recipe.held_out_share && self.class_rules[class].may_hold_out;
-            builder.push(Target::new(self.positions[class], weight, is_held_out), row.squared_norm, &features, &values);
+            let is_held_out =
+                draw < self.recipe.held_out_share && self.class_rules[class].may_hold_out;
+            builder.push(
+                Target::new(self.positions[class], weight, is_held_out),
+                row.squared_norm,
+                &features,
+                &values,
+            );
         }
         Ok(Examples { index, rows: builder.finish(self.layout.class_blocks(), !self.layout.exact) })
     }
@@ -283,7 +294,12 @@ impl Schedule {
 
     pub(crate) fn block_classes(&self, index: u32) -> BlockClasses {
         let classes = self.classes_of(index);
-        let mut block = BlockClasses { index, count: classes.len(), margins: [0.0; LANES], admission: [1.0; LANES] };
+        let mut block = BlockClasses {
+            index,
+            count: classes.len(),
+            margins: [0.0; LANES],
+            admission: [1.0; LANES],
+        };
         for (lane, &class) in classes.iter().enumerate() {
             let rule = &self.class_rules[class as usize];
             (block.margins[lane], block.admission[lane]) = (rule.margin, rule.admission);
@@ -313,7 +329,8 @@ impl Schedule {
         let mut sum = LossSum::default();
         let rows = examples.rows.targets().zip(old).zip(total);
         let next = rows.map(|((target, old), &total)| {
-            let (next, loss) = old.next(total, target, self.class_rules[self.class_of(target)].margin);
+            let (next, loss) =
+                old.next(total, target, self.class_rules[self.class_of(target)].margin);
             sum.add(LossSum((f64::from(loss) * f64::from(target.weight) * LOSS_ONE + 0.5) as u64));
             next
         });

@@ -36,7 +36,9 @@ impl Normalizer {
     pub fn new(log_total: f32, true_class: f64, target: Target) -> Self {
         match target.is_held_out() {
             true => Self::held_out(log_total, -ln(true_class) as f32, 0.0),
-            false => Self::ordinary(log_total, log_total + ln((1.0 - true_class).max(1e-12)) as f32),
+            false => {
+                Self::ordinary(log_total, log_total + ln((1.0 - true_class).max(1e-12)) as f32)
+            }
         }
     }
 
@@ -89,8 +91,8 @@ impl Normalizer {
         let log_total = true_score + loss;
         // The entropy is `ln Z − Σ p·s`. The tiles measured scores and `p` against the old `Z`.
         let growth = log_total - old_log_total;
-        let mean_score = short(total.scores >> 16) * fast_exp(-growth)
-            + short(total.scores) * fast_exp(-loss);
+        let mean_score =
+            short(total.scores >> 16) * fast_exp(-growth) + short(total.scores) * fast_exp(-loss);
         (Self::held_out(log_total, loss, growth - mean_score), loss)
     }
 }
@@ -125,7 +127,12 @@ impl Mass {
     /// For a held-out row. Scores are relative to last epoch's `ln Z`, and `weighted_scores` is the
     /// sum of `s · exp(s)` over the block's wrong classes. `true_score` is zero in other blocks.
     #[inline(always)]
-    pub(crate) fn of_held_out(row: usize, true_score: f32, weighted_scores: f32, dither: f32) -> Self {
+    pub(crate) fn of_held_out(
+        row: usize,
+        true_score: f32,
+        weighted_scores: f32,
+        dither: f32,
+    ) -> Self {
         let short = |x: f32| u32::from(x.mul_add(SHORT_ONE, dither).floor() as i16 as u16);
         let true_score = if true_score == 0.0 { 0 } else { short(true_score) };
         Self { row: row as u32 | SCORE, bits: short(weighted_scores) << 16 | true_score }

@@ -235,13 +235,7 @@ impl IndexedRowsBuilder {
 
     /// Adds a row. Its values must be finite.
     #[inline]
-    pub fn push(
-        &mut self,
-        target: Target,
-        squared_norm: f32,
-        features: &[u32],
-        values: &[f32],
-    ) {
+    pub fn push(&mut self, target: Target, squared_norm: f32, features: &[u32], values: &[f32]) {
         assert_eq!(features.len(), values.len());
         let start = self.words.len() as u32;
         let nonzeros = features.iter().zip(values);

@@ -20,8 +20,9 @@ use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    IndexedRows, LANES, MAX_ROWS, Normalizer, Normalizers, WeightTable, Work, elementary::fast_ln, mix,
-    set_bits,
+    IndexedRows, LANES, MAX_ROWS, Normalizer, Normalizers, WeightTable, Work,
+    elementary::fast_ln,
+    mix, set_bits,
     simd::{Simd, Vector},
 };
 
@@ -243,7 +244,8 @@ impl Screen {
             self.own_rows[usize::from(row) / LANES] |= 1 << (usize::from(row) % LANES);
         }
         let probabilities = state.probabilities::<S>(rule);
-        let offset = (LEVEL_ORIGIN - BUCKET_OF_FULL_MASS - log_sum_exp::<S>(intercepts)) * LEVEL_STEPS;
+        let offset =
+            (LEVEL_ORIGIN - BUCKET_OF_FULL_MASS - log_sum_exp::<S>(intercepts)) * LEVEL_STEPS;
         let level_of_bucket_zero = offset.clamp(-10_000.0, 10_000.0) as i16;
         // By the number of buckets that a draw selects: the level that a row must exceed.
         let limits: [i16; BUCKETS + 1] = from_fn(|selected| match BUCKETS - selected {

@@ -18,8 +18,10 @@ use serde::{Deserialize, Serialize};
 use crate::{
     IndexedRows, LANES, Mass, Normalizers, ScreenRule, ScreenState, WeightTable,
     hash::uniform_pair,
-    mix, prefetch, rows::Nonzeros, set_bits,
+    mix, prefetch,
+    rows::Nonzeros,
     screen::{Choice, Screen},
+    set_bits,
     simd::{Simd, Vector},
     terms::Terms,
 };
@@ -240,9 +242,11 @@ impl Tile<'_> {
         }
 
         let mut gradient = masses.mul(S::splat(boost)).min(S::splat(1.0));
-        let (mut largest, mut sample_below) = (gradient.largest(), self.rule.sample_other_rows_below);
+        let (mut largest, mut sample_below) =
+            (gradient.largest(), self.rule.sample_other_rows_below);
         if is_own {
-            let margin = if target.is_held_out() { 0.0 } else { self.classes.margins[target.lane()] };
+            let margin =
+                if target.is_held_out() { 0.0 } else { self.classes.margins[target.lane()] };
             let pull = 1.0 / (1.0 + Vector::exp(true_score - margin - normalizer.log_rest(target)));
             let mut lanes = gradient.to_array();
             lanes[target.lane()] = -pull;
@@ -282,7 +286,8 @@ impl Tile<'_> {
                     // it will soon come again.
                     let draw = uniform_pair(key ^ u64::from(feature)).0;
                     let halvings = (126 - (draw.to_bits() >> 23)) as usize;
-                    let is_drawn = draw < least_probability || feature >= rule.admission_steps[halvings % 32];
+                    let is_drawn =
+                        draw < least_probability || feature >= rule.admission_steps[halvings % 32];
                     value.abs() >= least_value && is_drawn
                 });
                 S::look_up(nonzeros, self.weights.slots(), terms);
@@ -290,7 +295,12 @@ impl Tile<'_> {
         }
         let unit = self.weights.unit as f32;
         let gate = (rule.least_first_change / unit - 0.5) as i16;
-        terms.add_to(self.weights, S::from_array(&shared).mul(S::splat(factor / unit)), gate, key as u32);
+        terms.add_to(
+            self.weights,
+            S::from_array(&shared).mul(S::splat(factor / unit)),
+            gate,
+            key as u32,
+        );
     }
 }
 

@@ -143,7 +143,8 @@ impl Simd for [Avx2; 4] {
     #[inline(always)]
     fn add_rounded_to(self, row: &mut WeightRow, gate: i16) {
         let ([a, b, c, d], [low, high]): (_, [__m256i; 2]) = (self, must_cast(row.0));
-        row.0 = must_cast([Avx2::add_rounded(a, b, low, gate), Avx2::add_rounded(c, d, high, gate)]);
+        row.0 =
+            must_cast([Avx2::add_rounded(a, b, low, gate), Avx2::add_rounded(c, d, high, gate)]);
     }
 
     #[inline(always)]
@@ -223,7 +224,8 @@ impl Simd for [Avx512; 2] {
         };
         let ((slots_out, values_out), mut count) = (terms.reserve(row.words.len()), 0);
         for chunk in row.words.chunks(16) {
-            let (slots_out, values_out) = (&mut slots_out[count..][..16], &mut values_out[count..][..16]);
+            let (slots_out, values_out) =
+                (&mut slots_out[count..][..16], &mut values_out[count..][..16]);
             // SAFETY: the processor has the instructions (see the top of this file). The load reads
             // only the chunk's own words, the gather reads only features that `slots` has, and the
             // stores go to slices that have just been cut to 16 elements.
@@ -231,12 +233,30 @@ impl Simd for [Avx512; 2] {
                 let in_chunk = ((1_u32 << chunk.len()) - 1) as u16;
                 let words = _mm512_maskz_loadu_epi32(in_chunk, chunk.as_ptr().cast());
                 let features = _mm512_and_si512(words, _mm512_set1_epi32((1 << feature_bits) - 1));
-                let known = _mm512_mask_cmplt_epu32_mask(in_chunk, features, _mm512_set1_epi32(slots.len() as i32));
-                let found = _mm512_mask_i32gather_epi32::<4>(_mm512_setzero_si512(), known, features, slots.as_ptr().cast());
-                let values = _mm512_cvtepi32_ps(_mm512_srav_epi32(words, _mm512_set1_epi32(feature_bits as i32)));
+                let known = _mm512_mask_cmplt_epu32_mask(
+                    in_chunk,
+                    features,
+                    _mm512_set1_epi32(slots.len() as i32),
+                );
+                let found = _mm512_mask_i32gather_epi32::<4>(
+                    _mm512_setzero_si512(),
+                    known,
+                    features,
+                    slots.as_ptr().cast(),
+                );
+                let values = _mm512_cvtepi32_ps(_mm512_srav_epi32(
+                    words,
+                    _mm512_set1_epi32(feature_bits as i32),
+                ));
                 let present = _mm512_test_epi32_mask(found, found);
-                _mm512_storeu_si512(slots_out.as_mut_ptr().cast(), _mm512_maskz_compress_epi32(present, found));
-                _mm512_storeu_ps(values_out.as_mut_ptr(), _mm512_maskz_compress_ps(present, values));
+                _mm512_storeu_si512(
+                    slots_out.as_mut_ptr().cast(),
+                    _mm512_maskz_compress_epi32(present, found),
+                );
+                _mm512_storeu_ps(
+                    values_out.as_mut_ptr(),
+                    _mm512_maskz_compress_ps(present, values),
+                );
                 count += present.count_ones() as usize;
             }
         }

@@ -139,6 +139,7 @@ impl JobPlan {
         let Self { seed, epochs, block_width, rings, replicas, keep_epochs, .. } = self;
         let mut config =
             Config { seed, epochs, block_width: Some(block_width), ..Config::default() };
+        config.part_rows = self.part_rows;
         config.parent = parent.and_then(|parent| Some(parent.truths.last()?.fingerprint));
         let parts = self.write_parts();
         let (catalogue, stored) = ingest(parts.iter().flat_map(|part| &part.1).copied().collect())?;

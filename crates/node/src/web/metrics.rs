@@ -37,7 +37,7 @@ const NODE: [Metric<NodeView>; 11] = [
 ];
 
 #[rustfmt::skip]
-const JOB: [Metric<JobView>; 11] = [
+const JOB: [Metric<JobView>; 12] = [
     ("job_committed_epoch", "The last epoch that is saved.", |j| Some(j.committed_epoch.into())),
     ("job_planned_epochs", "The epochs that it will run.", |j| Some(j.planned_epochs.into())),
     ("job_waiting", "1 while it cannot go on.", |j| Some(j.waiting_for.is_some().into())),
