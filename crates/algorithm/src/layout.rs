@@ -252,10 +252,7 @@ impl Layout {
 fn rows_in_a_part(config: &Config, shape: Shape) -> u64 {
     let usual =
         (shape.rows / PARTS_OF_ALL_ROWS).clamp(*ROWS_IN_A_PART.start(), *ROWS_IN_A_PART.end());
-    {
-        let _ = config;
-        usual
-    } // TEMP
+    config.part_rows.unwrap_or(usual).max(1)
 }
 
 /// A tile costs the same at any width, so the widest blocks are fastest. But the exact recipe does
