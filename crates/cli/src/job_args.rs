@@ -40,6 +40,10 @@ pub struct JobArgs {
     /// Classes in a class block: a power of two up to 32 [default: from the data]
     #[arg(long, value_name = "N")]
     block_width: Option<u32>,
+    /// Split a class block's lap into one part for each N rows of its own classes, so that more cores
+    /// can work on it [default: a hundredth of all rows, from 25,000 to 500,000]
+    #[arg(long, value_name = "N")]
+    part_rows: Option<u64>,
 }
 
 impl JobArgs {
@@ -56,6 +60,7 @@ impl JobArgs {
             step: self.step.or(file.step),
             class_weight: self.class_weight.unwrap_or(file.class_weight),
             block_width: self.block_width.or(file.block_width),
+            part_rows: self.part_rows.or(file.part_rows),
             ..file
         };
         config.validate().map(|()| (config, read))

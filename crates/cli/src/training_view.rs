@@ -47,7 +47,7 @@ impl TrainingView {
                     HumanCount(rows),
                     HumanCount(features.into()),
                     HumanCount(classes.into()),
-                    HumanCount(layout.class_blocks.into()),
+                    HumanCount(layout.class_blocks().into()),
                 ));
                 self.start(Job { rows, epochs, resumed_epoch });
             }

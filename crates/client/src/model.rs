@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr, sync::Arc};
 
-use rotamax_algorithm::Schedule;
+use rotamax_algorithm::{Layout, Schedule};
 use rotamax_base::{Error, Result};
 use rotamax_data::Catalogue;
 use rotamax_model::Provenance;
@@ -65,6 +65,11 @@ impl Model {
     /// It says which epoch this is.
     pub fn provenance(&self) -> &Provenance {
         &self.provenance
+    }
+
+    /// How the model is cut into class blocks.
+    pub fn layout(&self) -> &Layout {
+        self.schedule.layout()
     }
 
     pub fn catalogue(&self) -> &Catalogue {

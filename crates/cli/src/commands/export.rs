@@ -1,6 +1,5 @@
 use std::path::{Path, PathBuf};
 
-use rotamax_algorithm::Layout;
 use rotamax_base::Result;
 use rotamax_client::ModelName;
 use rotamax_model::{ModelWriter, Provenance};
@@ -29,8 +28,7 @@ pub fn export(global: &Global, job: ModelName, out: &Path) -> Result<Provenance>
     ModelWriter::check_destination(out)?;
     let cluster = global.connect()?;
     let model = cluster.run(cluster.model(job))?;
-    let layout = Layout::new(&model.provenance().config, model.catalogue().shape());
     let template = "exporting [{bar:30}] {pos} of {len} class blocks (left: {eta})";
-    let bar = progress_bar(layout.class_blocks.into(), template);
+    let bar = progress_bar(model.layout().class_blocks().into(), template);
     Ok(cluster.run(model.export(out, &|| bar.inc(1)))?.provenance)
 }
