@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeSet, fs, path::PathBuf, thread, time::Duration};
 
-use rotamax_algorithm::PackedHeader;
+use rotamax_algorithm::ClassBlock;
+use rotamax_base::Buffer;
 use serde_json::Value;
 
 use crate::harness::{Cluster, MEDIUM, TINY, assert_same_files, eventually, files_under};
@@ -62,9 +63,9 @@ fn unequal_nodes() {
 }
 
 fn members(status: &Value) -> BTreeSet<&str> {
-    let rings = status["rings"].as_array().unwrap().iter();
-    let seats = rings.flat_map(|ring| ring["members"].as_array().unwrap());
-    seats.map(|seat| seat[0].as_str().unwrap()).collect()
+    let slices = status["slices"].as_array().unwrap().iter();
+    let holders = slices.flat_map(|slice| slice["holders"].as_array().unwrap());
+    holders.map(|holder| holder.as_str().unwrap()).collect()
 }
 
 #[test]
@@ -123,7 +124,8 @@ fn a_warm_start_outlives_its_parents_job_a_restart_and_the_loss_of_its_own_weigh
     // With no weights of its own left, a rebuild has to begin from the parent's again.
     cluster.text("cluster down");
     let is_own_block = |file: &PathBuf| {
-        PackedHeader::parse(&fs::read(file).unwrap()).is_ok_and(|header| header.width() == 4)
+        let block = ClassBlock::from_buffer(Buffer::copy_of(&fs::read(file).unwrap()));
+        block.is_ok_and(|block| block.classes().len() <= 4)
     };
     let own: Vec<_> =
         files_under(&cluster.path("cluster/nodes")).into_iter().filter(is_own_block).collect();
