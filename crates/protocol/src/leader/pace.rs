@@ -6,7 +6,9 @@ use crate::{Meters, Rate, plan::Pace};
 const STRAGGLER_BELOW: f64 = 0.6;
 /// Smaller differences from the median are taken for noise, which is not worth moving data for.
 const NOISE_RATIO: f64 = 1.15;
+/// A node is judged after this long. The median needs less, or only slow nodes would be in it.
 const LEAST_EVIDENCE_SECONDS: f64 = 0.2;
+const LEAST_SECONDS_FOR_THE_MEDIAN: f64 = 0.02;
 /// Evidence fades over about this long, so that a passing slowness changes no slice.
 const MEMORY_SECONDS: f64 = 10.0;
 
@@ -26,9 +28,9 @@ impl Gauge {
     }
 
     /// The arithmetic's and the link's. A slow neighbour slows one direction; a slow link, both.
-    fn speeds(&self) -> [Option<f64>; 2] {
+    fn speeds(&self, least_seconds: f64) -> [Option<f64>; 2] {
         let [arithmetic, sending, receiving] = self.0.map(|rate| {
-            (rate.seconds > LEAST_EVIDENCE_SECONDS && rate.amount > 0.0)
+            (rate.seconds > least_seconds && rate.amount > 0.0)
                 .then(|| rate.amount / rate.seconds)
         });
         [arithmetic, sending.zip(receiving).map(|(a, b)| a.max(b))]
@@ -37,9 +39,9 @@ impl Gauge {
 
 /// The pace of each of a group of nodes, given with its threads, and whether it is a straggler.
 pub(super) fn paces(nodes: &[(&Gauge, u32)]) -> Vec<(Pace, bool)> {
-    let speeds: Vec<_> = nodes.iter().map(|(gauge, _)| gauge.speeds()).collect();
+    let speeds: Vec<_> = nodes.iter().map(|(gauge, _)| gauge.speeds(LEAST_EVIDENCE_SECONDS)).collect();
     let medians = [0, 1].map(|kind| {
-        let mut known: Vec<f64> = speeds.iter().filter_map(|speeds| speeds[kind]).collect();
+        let mut known: Vec<f64> = nodes.iter().filter_map(|(it, _)| it.speeds(LEAST_SECONDS_FOR_THE_MEDIAN)[kind]).collect();
         known.sort_by(f64::total_cmp);
         known.get(known.len() / 2).copied()
     });

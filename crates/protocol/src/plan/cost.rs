@@ -30,6 +30,8 @@ const HOP_SECONDS: f64 = 1e-3;
 const BARRIER_SECONDS: f64 = 0.05;
 /// In a merge, each holder of a slice calls each other holder twice.
 const BARRIER_SECONDS_PER_HOLDER: f64 = 2e-3;
+/// Getting the schedule to a new holder, and its first example block.
+const LOAD_SETUP_SECONDS: f64 = 0.1;
 /// Reading, checking and indexing one byte of a slice.
 const CORE_SECONDS_PER_LOADED_BYTE: f64 = 5e-9;
 /// What is usually left of a weight for each non-zero of the data, once small weights are dropped.
@@ -156,7 +158,9 @@ impl Problem<'_> {
         let seconds = |slice: &SlicePlan, node: &Candidate| {
             let missing = slice.example_blocks.len() - node.blocks_held(&slice.example_blocks);
             let indexing = CORE_SECONDS_PER_LOADED_BYTE / f64::from(node.threads);
-            missing as f64 * block_bytes * indexing.max(1.0 / node.pace.link_bytes_per_second)
+            let bytes = missing as f64 * block_bytes;
+            let setup = if missing > 0 { LOAD_SETUP_SECONDS } else { 0.0 };
+            setup + bytes * indexing.max(1.0 / node.pace.link_bytes_per_second)
         };
         let all = slices.iter().flat_map(|it| it.holders.iter().map(|&at| seconds(it, &nodes[at])));
         all.fold(0.0, f64::max)

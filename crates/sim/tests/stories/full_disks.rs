@@ -48,7 +48,7 @@ async fn until_committed(cluster: &Cluster, job: JobId, epoch: u32) {
 /// Of each size in turn, until one is refused.
 async fn fill_with_small_jobs(cluster: &Cluster) {
     let mut data_seeds = 1..100;
-    for rows in [2000, 200, 16] {
+    for rows in [20_000, 2000, 200, 16] {
         let mut was_refused = false;
         while !was_refused {
             let data_seed = data_seeds.next().expect("the disks fill");

@@ -36,13 +36,14 @@ fn small_nodes(count: usize) -> Vec<NodePlan> {
     nodes_for_slices(count, &JobPlan::default(), 2)
 }
 
-/// Nodes with the least memory in which `slices` of them can hold the job's data, and a little more.
+/// Nodes with the least memory in which `slices` of them can hold the job's data, and nearly one
+/// example block more, since those are uneven.
 fn nodes_for_slices(count: usize, plan: &JobPlan, slices: u32) -> Vec<NodePlan> {
     let job = plan.clone().prepare();
     let footprint = &job.needs.footprint;
     let blocks = footprint.example_blocks().div_ceil(slices);
     let slice_bytes = footprint.slice_bytes(&(0..blocks));
-    let seat_bytes = footprint.least_overhead_bytes() + slice_bytes + slice_bytes / 8;
+    let seat_bytes = footprint.least_overhead_bytes() + slice_bytes + footprint.slice_bytes(&(0..1)) * 7 / 8;
     NodePlan::roomy(count).into_iter().map(|plan| NodePlan { seat_bytes, ..plan }).collect()
 }
 

@@ -27,9 +27,10 @@ fn a_straggler_is_still_one_without_its_slice() {
     tell(|| async {
         let mut nodes = small_nodes(5);
         nodes[3].longest_work *= 10;
-        let plan = JobPlan { epochs: 60, ..JobPlan::default() };
+        let plan = JobPlan { epochs: 60, rings: Some(2), ..JobPlan::default() };
         let (cluster, job) = start_job(nodes, plan).await;
         let is_seated = || holders(job).contains(&3);
+        cluster.eventually("it is given a slice", async || is_seated()).await;
         while counter(job) == 0 || is_seated() {
             sleep(Duration::from_millis(10)).await;
         }

@@ -97,7 +97,8 @@ fn a_job_with_no_room_for_its_files_beside_its_rows_is_refused() {
     tell(|| async {
         let job = JobPlan { rows: 6000, classes: 2, parts: 60, epochs: 1, ..JobPlan::default() }
             .prepare();
-        let without_files = Needs { upload_bytes: 0, ..job.needs.clone() };
+        // One byte is uploaded, so that the same room is booked for the steps of ingest.
+        let without_files = Needs { upload_bytes: 1, ..job.needs.clone() };
         let nodes = least_nodes(&without_files, with_disks(3, 0), |node| node.disk_bytes += 1000);
         let cluster = Cluster::start(nodes).await;
         assert_refused(&cluster, cluster.submit(&job).await.unwrap()).await;
@@ -180,7 +181,7 @@ fn nodes_too_small_for_the_largest_example_block_are_not_counted_on() {
 fn a_job_that_waits_for_disk_keeps_no_parsed_rows_on_it() {
     tell(|| async {
         let plan = JobPlan { classes: 48, block_width: 1, parts: 3, ..JobPlan::default() };
-        let first = JobPlan { epochs: 12, ..plan.clone() }.prepare();
+        let first = JobPlan { epochs: 40, ..plan.clone() }.prepare();
         let second = JobPlan { data_seed: 1, ..plan }.prepare();
         let mut nodes = least_nodes(&first.needs, with_disks(3, 0), |node| node.disk_bytes += 100);
         nodes.iter_mut().for_each(|node| node.disk_bytes += second.needs.final_disk_bytes() / 3);
