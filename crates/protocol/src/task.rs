@@ -79,6 +79,22 @@ pub enum IngestStep {
     /// Tell the leader the layout of a schedule that is saved already.
     ReadSchedule(Located),
     Inherit(Box<Inherit>),
+    Validate(Box<Validate>),
+}
+
+/// Score a model on held-out rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Validate {
+    /// The job's, for the model's penalty.
+    pub schedule: Located,
+    /// How the pieces are to be read.
+    pub format: rotamax_data::Format,
+    /// The model's catalogue.
+    pub catalogue: Located,
+    /// The model's class blocks, in order.
+    pub blocks: Vec<Located>,
+    /// The uploaded rows, in order.
+    pub pieces: Vec<(Piece, Located)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -258,6 +274,7 @@ pub enum Outcome {
     Scattered(Vec<Object>),
     /// Each example block, with its number of rows.
     Assembled(Vec<(Object, u64)>),
+    Validated(rotamax_model::Metrics),
     Scheduled {
         schedule: Object,
         layout: Arc<Layout>,

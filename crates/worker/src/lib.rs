@@ -25,6 +25,7 @@ mod stage;
 mod store;
 mod tasks;
 mod transfer;
+mod validate;
 mod watchdog;
 
 pub use election::{HISTORY_KEY, LEADER_KEY, STATE_PREFIX};
