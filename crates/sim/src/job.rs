@@ -256,7 +256,8 @@ fn measure(parts: &[(String, Vec<u8>)], catalogue: &Catalogue) -> Result<Measure
         summaries.push(Object::of(&parser.finish().to_bytes()).file_bytes());
     }
     let stats = postcard::to_stdvec(catalogue.stats()).expect("stats are plain data");
-    let measured = Measured::new((catalogue.to_bytes().len() + stats.len()) as u64, &chunks, &summaries);
+    let measured =
+        Measured::new((catalogue.to_bytes().len() + stats.len()) as u64, &chunks, &summaries);
     Ok(Measured { scaled_columns: catalogue.stats().columns.len() as u32, ..measured })
 }
 

@@ -463,7 +463,7 @@ impl Job {
         self.begin_training();
         if let Some(training) = &mut self.training {
             training.rebuild(rebuild);
-            training.want(wanted, &self.history);
+            training.review(cluster, wanted, &self.history);
         }
         if let Err(error) = self.recover_data(cluster) {
             self.fail(cluster, error);

@@ -30,8 +30,7 @@ impl Gauge {
     /// The arithmetic's and the link's. A slow neighbour slows one direction; a slow link, both.
     fn speeds(&self, least_seconds: f64) -> [Option<f64>; 2] {
         let [arithmetic, sending, receiving] = self.0.map(|rate| {
-            (rate.seconds > least_seconds && rate.amount > 0.0)
-                .then(|| rate.amount / rate.seconds)
+            (rate.seconds > least_seconds && rate.amount > 0.0).then(|| rate.amount / rate.seconds)
         });
         [arithmetic, sending.zip(receiving).map(|(a, b)| a.max(b))]
     }
@@ -39,9 +38,13 @@ impl Gauge {
 
 /// The pace of each of a group of nodes, given with its threads, and whether it is a straggler.
 pub(super) fn paces(nodes: &[(&Gauge, u32)]) -> Vec<(Pace, bool)> {
-    let speeds: Vec<_> = nodes.iter().map(|(gauge, _)| gauge.speeds(LEAST_EVIDENCE_SECONDS)).collect();
+    let speeds: Vec<_> =
+        nodes.iter().map(|(gauge, _)| gauge.speeds(LEAST_EVIDENCE_SECONDS)).collect();
     let medians = [0, 1].map(|kind| {
-        let mut known: Vec<f64> = nodes.iter().filter_map(|(it, _)| it.speeds(LEAST_SECONDS_FOR_THE_MEDIAN)[kind]).collect();
+        let mut known: Vec<f64> = nodes
+            .iter()
+            .filter_map(|(it, _)| it.speeds(LEAST_SECONDS_FOR_THE_MEDIAN)[kind])
+            .collect();
         known.sort_by(f64::total_cmp);
         known.get(known.len() / 2).copied()
     });

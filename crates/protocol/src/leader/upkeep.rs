@@ -192,12 +192,14 @@ impl Cluster {
             let crowded = |node: &NodeName| self.is_crowded(&self.members[node]);
             // But of two on one disk the newer stays: the older may have been replaced for being damaged.
             let is_replaced = |(node, copy): &(NodeName, StoredCopy)| {
-                let later = copies.iter().skip_while(|it| (&it.0, it.1.number) != (node, copy.number));
+                let later =
+                    copies.iter().skip_while(|it| (&it.0, it.1.number) != (node, copy.number));
                 later.skip(1).any(|(other, newer)| other == node && durable(newer))
             };
             surplus.sort_by_key(|it| (!durable(&it.1), is_replaced(it), crowded(&it.0)));
             let first_zone = zone(&surplus[0].0);
-            surplus[1..].sort_by_key(|it| (is_replaced(it), crowded(&it.0), zone(&it.0) == first_zone));
+            surplus[1..]
+                .sort_by_key(|it| (is_replaced(it), crowded(&it.0), zone(&it.0) == first_zone));
             let mut hosts = BTreeSet::new();
             surplus.retain(|(node, copy)| match durable(copy) {
                 true => hosts.len() == replicas || !hosts.insert(&self.members[node].spec.host),

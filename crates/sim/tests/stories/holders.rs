@@ -95,6 +95,7 @@ fn losing_a_holder_in_mid_epoch_disturbs_no_other() {
 fn training_goes_on_from_memory_when_both_copies_of_some_data_are_cut_off() {
     tell(|| async {
         let (cluster, job, _) = replicated_job(2).await;
+        cluster.eventually("every slice has been loaded", async || counter(job) > 0).await;
         let leader = cluster.leader().await;
         let blocks = records(job).unwrap().data.unwrap().example_blocks;
         let disks = |it: &rotamax_protocol::Object| {

@@ -43,7 +43,8 @@ fn nodes_for_slices(count: usize, plan: &JobPlan, slices: u32) -> Vec<NodePlan> 
     let footprint = &job.needs.footprint;
     let blocks = footprint.example_blocks().div_ceil(slices);
     let slice_bytes = footprint.slice_bytes(&(0..blocks));
-    let seat_bytes = footprint.least_overhead_bytes() + slice_bytes + footprint.slice_bytes(&(0..1)) * 7 / 8;
+    let seat_bytes =
+        footprint.least_overhead_bytes() + slice_bytes + footprint.slice_bytes(&(0..1)) * 7 / 8;
     NodePlan::roomy(count).into_iter().map(|plan| NodePlan { seat_bytes, ..plan }).collect()
 }
 

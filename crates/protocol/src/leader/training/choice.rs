@@ -59,7 +59,10 @@ impl Training {
 
     /// The nodes that have held its slices and are much slower than the rest.
     pub fn stragglers(&self, cluster: &Cluster) -> Vec<NodeName> {
-        let worked = cluster.up().filter(|member| member.slice_of(self.schedule).is_some());
+        let holders = BTreeSet::from_iter(self.nodes());
+        let has_worked =
+            |it: &&Member| holders.contains(it.name()) || it.slice_of(self.schedule).is_some();
+        let worked = cluster.up().filter(has_worked);
         let nodes = Vec::from_iter(worked.map(Member::name).cloned());
         let candidates = self.candidates(cluster, &nodes);
         nodes.into_iter().zip(candidates).filter(|(_, it)| it.straggler).map(|it| it.0).collect()

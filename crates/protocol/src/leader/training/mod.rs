@@ -199,7 +199,9 @@ impl Training {
         self.replay = Some(Pass { goal, driver });
     }
 
-    pub fn want(&self, wanted: &mut Wanted, history: &History) {
+    /// Says which objects it wants, and has its holders sent the schedule.
+    pub fn review(&self, cluster: &mut Cluster, wanted: &mut Wanted, history: &History) {
+        self.placement.spread_schedule(cluster, self.schedule);
         wanted.add([&self.schedule], Want::KEPT);
         for driver in self.drivers() {
             driver.want(wanted, history.copies_for(driver.epoch()), history.replicas);

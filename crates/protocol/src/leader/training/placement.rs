@@ -20,6 +20,9 @@ use crate::{
 /// How many nodes a new holder is told of, from whose memory it may copy example blocks.
 const MAX_MEMORY_SOURCES: usize = 8;
 
+/// More holders than this do not all read the schedule from its two copies, but wait for their own.
+const MAX_READERS_OF_THE_SCHEDULE: usize = 64;
+
 /// What a holder loads.
 #[derive(Clone, Copy)]
 pub(super) struct Contents<'a> {
@@ -271,10 +274,13 @@ impl SlicePlacement {
         faults
     }
 
-    /// Tells each new holder to load its slice, once it has the schedule.
+    /// Tells each new holder to load its slice.
     pub fn start_loads(&mut self, cluster: &mut Cluster, contents: Contents) {
+        let are_many = self.holders.len() > MAX_READERS_OF_THE_SCHEDULE;
         for (node, holder) in &mut self.holders {
-            if !matches!(holder.load, Load::NotBegun) || !cluster.spread(contents.schedule, node) {
+            if !matches!(holder.load, Load::NotBegun)
+                || (are_many && !cluster.spread(contents.schedule, node))
+            {
                 continue;
             }
             let slice = self.cut[holder.slice].clone();
@@ -291,6 +297,14 @@ impl SlicePlacement {
             cluster.member_mut(node).slice.take_if(|held| *held != kept);
             let task = Task::Hold(Box::new(hold));
             holder.load = Load::Loading(cluster.start(node, task, holder.allowance.memory_bytes));
+        }
+    }
+
+    /// Has each holder sent a copy of the schedule, so that under a new leader the job can start
+    /// again on any side of a partition.
+    pub fn spread_schedule(&self, cluster: &mut Cluster, schedule: Object) {
+        for holder in self.loaded() {
+            cluster.spread(schedule, &holder.peer.name);
         }
     }
 
