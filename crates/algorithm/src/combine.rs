@@ -14,10 +14,7 @@ use std::borrow::Borrow;
 use rotamax_base::{Error, Result};
 use rotamax_kernel::{LANES, ScreenState, WeightRow, exp};
 
-use crate::{
-    ClassBlock, Schedule,
-    class_block::{FINISHED, Header},
-};
+use crate::{ClassBlock, Schedule, class_block::Header};
 
 /// What the parts so far did to one feature's weights, in multiples of the starting block's unit.
 #[derive(Clone, Copy, Default)]
@@ -137,7 +134,9 @@ impl<S: Borrow<Schedule>> Combiner<S> {
         if parts.len() != schedule.layout().block(header.index).parts as usize {
             return Err(wrong_parts(header.index));
         }
-        (header.epoch, header.part) = (header.epoch + 1, FINISHED);
+        header.epoch += 1;
+        parts.iter().for_each(|part| header.calibration.add(&part.calibration));
+        schedule.finish_header(&mut header);
         header.screen = ScreenState::mean(&Vec::from_iter(parts.iter().map(|part| part.screen)));
         for lane in 0..header.class_count as usize {
             let sum: f64 = parts.iter().map(|part| f64::from(part.intercepts[lane])).sum();

@@ -93,6 +93,16 @@ pub struct DataStats {
     pub classes: Vec<ClassStats>,
     /// Those that the example blocks hold in other units, in feature order. Usually there are none.
     pub columns: Vec<Column>,
+    /// Entry `k` is how many features are in at least `2^k` rows. Features are numbered from the
+    /// commonest, so this tells any feature's count to within a factor of two.
+    pub frequency_steps: Vec<u32>,
+}
+
+impl DataStats {
+    /// [`Self::frequency_steps`] for features that are in so many rows each, commonest first.
+    pub fn frequency_steps_of(feature_rows: &[u32]) -> Vec<u32> {
+        (0..32).map(|k| feature_rows.partition_point(|&rows| rows >= 1 << k) as u32).collect()
+    }
 }
 
 /// How many example blocks new data of this size is dealt into. Stored data records its own number.

@@ -10,12 +10,14 @@ use crate::{ClassBlock, ClassOrder, Schedule};
 const LARGEST_INHERITED_WEIGHT: f64 = 16_000.0;
 
 /// What a warm start needs to know of one class block of its parent model.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ParentBlock {
     /// Those of its classes that the new data still has, in order, by their numbers in the new data.
     pub classes: Vec<u32>,
     /// Its stored size.
     pub bytes: u64,
+    /// Its [`ClassBlock::temperature`], which is the same for all of a model's blocks.
+    pub temperature: f32,
 }
 
 /// The classes of one class block.

@@ -17,6 +17,18 @@ pub fn fast_exp(x: f32) -> f32 {
     crate::simd::Vector::exp(x)
 }
 
+/// The natural logarithm of a positive normal number, to a relative error under 1e-6.
+#[inline(always)]
+pub(crate) fn fast_ln(x: f32) -> f32 {
+    // Write x as m · 2^n with m between √½ and √2.
+    let twos = (x.to_bits() as i32 - std::f32::consts::FRAC_1_SQRT_2.to_bits() as i32) >> 23;
+    let m = f32::from_bits((x.to_bits() as i32 - (twos << 23)) as u32);
+    let z = (m - 1.0) / (m + 1.0);
+    let square = z * z;
+    let series = 2.0 + square * (2.0 / 3.0 + square * (2.0 / 5.0 + square * (2.0 / 7.0)));
+    twos as f32 * std::f32::consts::LN_2 + z * series
+}
+
 /// The natural logarithm, to about 1e-15. Arguments below the least normal number count as it.
 pub fn ln(x: f64) -> f64 {
     let bits = x.max(f64::MIN_POSITIVE).to_bits();
@@ -38,6 +50,9 @@ mod tests {
         for x in (-69_000..69_000).map(|i| f64::from(i) / 100.0) {
             assert!((exp(x) / x.exp() - 1.0).abs() < 1e-13, "exp({x})");
             assert!((ln(x.exp()) - x).abs() < 1e-15 * x.abs().max(1.0), "ln(exp({x}))");
+        }
+        for x in (1..8000).map(|i| (i as f32 / 100.0 - 40.0).exp()) {
+            assert!((fast_ln(x) - x.ln()).abs() <= 1e-6 * x.ln().abs(), "fast_ln({x})");
         }
         assert_eq!((exp(0.0), ln(1.0)), (1.0, 0.0));
     }

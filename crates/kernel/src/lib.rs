@@ -7,6 +7,7 @@
 
 #![warn(missing_docs)]
 
+mod calibration;
 mod dispatch;
 mod elementary;
 mod hash;
@@ -15,18 +16,20 @@ mod mass;
 mod rows;
 mod screen;
 mod simd;
+mod terms;
 mod tile;
 mod weights;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
+pub use calibration::Calibration;
 pub use dispatch::Kernel;
 pub use elementary::{exp, fast_exp, ln};
 pub use hash::{hash_words, mix};
 pub use index::MAX_ROWS;
 pub use mass::{Mass, Normalizer, Tally};
-pub use rows::{IndexedRows, IndexedRowsBuilder, NonzeroFormat, Normalizers};
+pub use rows::{IndexedRows, IndexedRowsBuilder, NonzeroFormat, Normalizers, Target};
 pub use screen::{ScreenRule, ScreenState};
 pub use simd::{LANES, nonzero_lanes, prefetch, set_bits};
-pub use tile::{Scratch, Tile, UpdateRule, Work};
+pub use tile::{BlockClasses, Scratch, Tile, UNUSED_LANE, UpdateRule, Work};
 pub use weights::{WeightRow, WeightTable};

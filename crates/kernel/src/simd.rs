@@ -5,7 +5,7 @@
 
 use std::array::from_fn;
 
-use crate::WeightRow;
+use crate::{WeightRow, rows::Nonzeros, terms::Terms};
 
 /// The most classes that a class block can hold.
 pub const LANES: usize = 32;
@@ -53,15 +53,21 @@ pub(crate) trait Simd: Vector {
     fn from_array(values: &[f32; LANES]) -> Self;
     fn to_array(self) -> [f32; LANES];
     fn from_weights(row: &WeightRow) -> Self;
-    /// Rounds each lane to the nearest integer, ties to even, and adds it to `row`. Both the
-    /// conversion and the addition saturate.
-    fn add_rounded_to(self, row: &mut WeightRow);
+    /// Rounds each lane to the nearest integer, ties to even, and adds it to `row`. A weight of zero
+    /// stays zero unless the integer's magnitude is over `gate`. All steps saturate.
+    fn add_rounded_to(self, row: &mut WeightRow, gate: i16);
     /// Adds the upper half of the lanes to the lower half, until one lane is left.
     fn sum(self) -> f32;
     /// The largest lane. There must be no NaN.
     fn largest(self) -> f32;
     /// A mask with a bit for each of `values` that is greater than `limit`.
     fn lanes_above(values: &[i16; LANES], limit: i16) -> u32;
+
+    /// Overwrites `terms` with those non-zeros of a row whose feature has a slot other than 0.
+    #[inline(always)]
+    fn look_up(row: Nonzeros, slots: &[u32], terms: &mut Terms) {
+        terms.look_up_one_by_one(row, slots);
+    }
 }
 
 impl Vector for f32 {
@@ -143,12 +149,14 @@ impl Simd for Portable {
         row.0.map(f32::from)
     }
 
-    fn add_rounded_to(self, row: &mut WeightRow) {
+    fn add_rounded_to(self, row: &mut WeightRow, gate: i16) {
         for (weight, change) in row.0.iter_mut().zip(self) {
             // x86 turns whatever does not fit in an `i32` into the least `i32`.
             let fits = change.abs() < 2_147_483_648.0;
             let change = if fits { change.round_ties_even() as i16 } else { i16::MIN };
-            *weight = weight.saturating_add(change);
+            if *weight != 0 || change.wrapping_abs() > gate {
+                *weight = weight.saturating_add(change);
+            }
         }
     }
 
@@ -175,6 +183,15 @@ pub fn nonzero_lanes(values: &[i16; LANES]) -> u32 {
     return crate::x86::nonzero_lanes(values);
     #[cfg(not(target_arch = "x86_64"))]
     (0..LANES).fold(0, |mask, lane| mask | u32::from(values[lane] != 0) << lane)
+}
+
+/// The largest of `values` and the negated smallest, neither less than zero.
+#[inline(always)]
+pub(crate) fn peaks(values: &[i16; LANES]) -> [i16; 2] {
+    #[cfg(target_arch = "x86_64")]
+    return crate::x86::peaks(values);
+    #[cfg(not(target_arch = "x86_64"))]
+    values.iter().fold([0, 0], |[up, down], &x| [x.max(up), x.saturating_neg().max(down)])
 }
 
 /// The positions of the bits that are set in `mask`, lowest first.

@@ -16,14 +16,17 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    IndexedRows, LANES, Mass, Normalizer, Normalizers, ScreenRule, ScreenState, WeightTable,
+    IndexedRows, LANES, Mass, Normalizers, ScreenRule, ScreenState, WeightTable,
     hash::uniform_pair,
-    prefetch,
+    mix, prefetch,
+    rows::Nonzeros,
     screen::{Choice, Screen},
+    set_bits,
     simd::{Simd, Vector},
+    terms::Terms,
 };
 
-/// A row's features are looked up, and their weights prefetched, this many chosen rows before it is
+/// A row's features are looked up this many chosen rows before it is
 /// scored. So a row does not see the features that those few rows have just added to the block, and
 /// changing this number changes the bits.
 const LOOKUP_AHEAD: usize = 2;
@@ -31,6 +34,9 @@ const LOOKUP_AHEAD: usize = 2;
 /// How many chosen rows ahead the non-zeros are prefetched, and before them the rows' heads.
 const NONZEROS_AHEAD: usize = 7;
 const HEADS_AHEAD: usize = 14;
+
+/// The intercept of a lane that has no class. Its `exp` is zero, so the lane has no mass.
+pub const UNUSED_LANE: f32 = -1e30;
 
 /// How rows change the weights. It is the same for all of a job's tiles.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,8 +49,11 @@ pub struct UpdateRule {
     pub sample_other_rows_below: f32,
     /// `τ` for rows whose true class is in this block.
     pub sample_own_rows_below: f32,
-    /// What is taken off the true class's score.
-    pub margin: f32,
+    /// A weight of zero stays zero unless a row changes it by at least this much.
+    pub least_first_change: f32,
+    /// A row adds feature `j` to the block with probability `2^−k`, where `k` is how many of these
+    /// are greater than `j`, unless its class's own probability is higher. They never rise.
+    pub admission_steps: [u32; 32],
     /// Each class also gets these shares of the summed gradient of its group of 4, of 8 and of 32.
     pub neighbour_shares: [f32; 3],
     /// Whether any row can add features to the block. If not, only rows of its own classes can.
@@ -97,59 +106,17 @@ impl Default for Scratch {
     }
 }
 
-/// The non-zeros of one row for which the block has weights: each one's slot and value.
-#[derive(Default)]
-struct Terms {
-    /// Only the first `count` are in use.
-    terms: Vec<(u32, f32)>,
-    count: usize,
-}
-
-impl Terms {
-    /// `slot_of` gives a feature's slot, or 0 to leave the feature out.
-    #[inline(always)]
-    fn look_up(&mut self, rows: &IndexedRows, row: usize, mut slot_of: impl FnMut(u32) -> u32) {
-        if self.terms.len() < rows.nonzeros(row) {
-            self.terms.resize(rows.nonzeros(row), (0, 0.0));
-        }
-        let (terms, mut count) = (&mut self.terms[..], 0);
-        rows.for_each_nonzero(row, |feature, value| {
-            // There is no branch on the slot, because the processor could not predict it.
-            let slot = slot_of(feature);
-            terms[count] = (slot, value);
-            count += usize::from(slot != 0);
-        });
-        self.count = count;
-    }
-
-    /// `W·x`, in the units of the weights and of the row's values. Even and odd terms have a sum
-    /// each, which halves the chain of dependent additions.
-    #[inline(always)]
-    fn dot<S: Simd>(&self, weights: &WeightTable) -> S {
-        let (rows, (pairs, last)) = (weights.rows(), self.terms[..self.count].as_chunks());
-        let (mut even, mut odd) = (S::splat(0.0), S::splat(0.0));
-        for &[(first, x), (second, y)] in pairs {
-            even = S::from_weights(&rows[first as usize]).mul_add(S::splat(x), even);
-            odd = S::from_weights(&rows[second as usize]).mul_add(S::splat(y), odd);
-        }
-        for &(slot, x) in last {
-            even = S::from_weights(&rows[slot as usize]).mul_add(S::splat(x), even);
-        }
-        even.add(odd)
-    }
-
-    /// `W += change · x`, rounded at random. All classes share a draw, so classes with equal
-    /// changes keep equal weights, which makes the block's bytes fewer.
-    #[inline(always)]
-    fn add_to<S: Simd>(&self, weights: &mut WeightTable, change: S, mut draw: u32) {
-        let (rows, changed) = weights.rows_and_changed_mut();
-        for &(slot, x) in &self.terms[..self.count] {
-            draw = draw.wrapping_add(0x9e37_79b9);
-            let dither = draw as i32 as f32 * (0.999 / (1_u64 << 32) as f32);
-            change.mul_add(S::splat(x), S::splat(dither)).add_rounded_to(&mut rows[slot as usize]);
-            changed[slot as usize / 64] |= 1 << (slot % 64);
-        }
-    }
+/// What a tile needs to know of a class block's classes.
+#[derive(Clone, Copy, Debug)]
+pub struct BlockClasses {
+    /// The number of the class block.
+    pub index: u32,
+    /// How many classes the block has. The lanes after them are unused.
+    pub count: usize,
+    /// By lane, what is taken off the class's score when it is the true class.
+    pub margins: [f32; LANES],
+    /// By lane, the least probability with which a row of the class adds a feature to the block.
+    pub admission: [f32; LANES],
 }
 
 /// Everything that one tile reads and writes. [`crate::Kernel::run`] runs it.
@@ -158,10 +125,8 @@ pub struct Tile<'a> {
     pub rows: &'a IndexedRows,
     /// The example block's normalizers from the last epoch.
     pub normalizers: &'a Normalizers,
-    /// The number of the class block.
-    pub class_block: u32,
-    /// How many classes the block has. The lanes after them are unused.
-    pub classes: usize,
+    /// The class block's classes.
+    pub classes: &'a BlockClasses,
     /// The class block's weights.
     pub weights: &'a mut WeightTable,
     /// The class block's intercepts. An unused lane's must be so low that its `exp` is zero.
@@ -174,6 +139,8 @@ pub struct Tile<'a> {
     pub rule: &'a UpdateRule,
     /// The step size. With a step of zero, the tile only measures mass.
     pub step: f32,
+    /// Whether held-out rows change the weights too, as they do in the last epoch.
+    pub trains_held_out_rows: bool,
     /// The seed of this tile's draws.
     pub key: u64,
     /// Working memory.
@@ -191,7 +158,7 @@ impl Tile<'_> {
         let inverse_probabilities = self.choose_rows::<S>(&mut chosen, &mut work);
 
         for turn in 0..LOOKUP_AHEAD {
-            self.look_up(&chosen, turn);
+            self.look_up::<S>(&chosen, turn);
         }
         for (turn, choice) in chosen.iter().enumerate() {
             if let Some(later) = chosen.get(turn + HEADS_AHEAD) {
@@ -201,9 +168,9 @@ impl Tile<'_> {
             if let Some(later) = chosen.get(turn + NONZEROS_AHEAD) {
                 self.rows.prefetch_nonzeros(later.row.into());
             }
-            self.look_up(&chosen, turn + LOOKUP_AHEAD);
+            self.look_up::<S>(&chosen, turn + LOOKUP_AHEAD);
             let inverse_probability = inverse_probabilities[usize::from(choice.bucket)];
-            self.train_row::<S>(*choice, inverse_probability, turn % (LOOKUP_AHEAD + 1), &mut work);
+            self.train_row::<S>(*choice, inverse_probability, turn, &mut work);
         }
 
         if let Some(rule) = self.screen_rule {
@@ -223,87 +190,136 @@ impl Tile<'_> {
         };
         let (screen, state) = (&mut self.scratch.screen, &*self.screen_state);
         screen.add_hints::<S>(self.rows, self.weights, state, work);
-        let rows = (self.rows.own_rows(self.class_block), self.normalizers);
+        let rows = (self.rows.own_rows(self.classes.index), self.normalizers);
         screen.choose::<S>(rows, (state, rule), self.intercepts, self.key, chosen)
     }
 
     #[inline(always)]
-    fn look_up(&mut self, chosen: &[Choice], turn: usize) {
+    fn look_up<S: Simd>(&mut self, chosen: &[Choice], turn: usize) {
         let Some(choice) = chosen.get(turn) else { return };
-        let (slots, weights) = (self.weights.slots(), self.weights.rows().as_ptr());
         let terms = &mut self.scratch.terms[turn % (LOOKUP_AHEAD + 1)];
-        terms.look_up(self.rows, choice.row.into(), |feature| {
-            let slot = slots[feature as usize];
-            prefetch(weights.wrapping_add(slot as usize), 1);
-            slot
-        });
+        S::look_up(self.rows.nonzeros(choice.row.into()), self.weights.slots(), terms);
     }
 
-    /// Scores one row, whose terms are in `self.scratch.terms[terms]`, and perhaps learns from it.
+    /// Scores one row, and perhaps learns from it. `boost` is `1/π`.
     #[inline(always)]
-    fn train_row<S: Simd>(&mut self, choice: Choice, boost: f32, terms: usize, work: &mut Work) {
+    fn train_row<S: Simd>(&mut self, choice: Choice, boost: f32, turn: usize, work: &mut Work) {
         let row = usize::from(choice.row);
-        let head = *self.rows.head(row);
-        let Normalizer { log_total, log_rest } = self.normalizers.values()[row];
+        let (head, normalizer) = (*self.rows.head(row), self.normalizers.values()[row]);
+        let (target, log_total) = (head.target, normalizer.log_total());
         let (draw, dither) = uniform_pair(self.key.wrapping_add(row as u64));
+        let terms = |turn: usize| &self.scratch.terms[turn % (LOOKUP_AHEAD + 1)];
+        let dot: S = terms(turn).dot(self.weights, terms(turn + 1));
         let unit = S::splat(self.weights.unit as f32 * head.value_unit);
-        let dot: S = self.scratch.terms[terms].dot(self.weights);
-        let scores = dot.mul_add(unit, S::from_array(self.intercepts));
+        let mut scores = dot.mul_add(unit, S::from_array(self.intercepts));
 
-        let is_own = head.position as usize / LANES == self.class_block as usize;
-        let (gradient, largest, sample_below);
+        let is_own = target.class_block() == self.classes.index;
+        let (mut true_score, mut boost) = (log_total, boost);
         if is_own {
-            let (lane, mut scores) = (head.position as usize % LANES, scores.to_array());
-            let true_score = std::mem::replace(&mut scores[lane], f32::MIN);
-            let masses = S::from_array(&scores).add(S::splat(-log_total)).exp();
-            self.mass.push(Mass::of_true_class(row, true_score));
-            self.mass.push(Mass::of_wrong_classes(row, masses.sum(), dither));
-
-            let pull = 1.0 / (1.0 + Vector::exp(true_score - self.rule.margin - log_rest));
-            let mut lanes = masses.min(S::splat(1.0)).to_array();
-            largest = S::from_array(&lanes).largest().max(pull);
-            lanes[lane] = -pull;
-            (gradient, sample_below) = (S::from_array(&lanes), self.rule.sample_own_rows_below);
-        } else {
-            let masses = scores.add(S::splat(-log_total)).exp();
-            let mass = masses.sum();
-            // One lucky draw must not multiply a row's `Z`, so the boost stops at a mass of 1.
-            let boosted = Vector::min(mass * boost, 1.0).max(mass);
-            self.mass.push(Mass::of_wrong_classes(row, boosted, dither));
-            self.screen_state.record(choice.bucket, mass * head.weight.max(1.0));
+            let mut lanes = scores.to_array();
+            true_score = std::mem::replace(&mut lanes[target.lane()], UNUSED_LANE);
+            (scores, boost) = (S::from_array(&lanes), 1.0);
+        }
+        let scores = scores.add(S::splat(-log_total));
+        let masses = scores.exp();
+        let mass = masses.sum();
+        // One lucky draw must not multiply a row's `Z`, so the boost stops at a mass of 1.
+        let boosted_mass = Vector::min(mass * boost, 1.0).max(mass);
+        self.mass.push(Mass::of_wrong_classes(row, boosted_mass, dither));
+        if !is_own {
+            self.screen_state.record(choice.bucket, mass * target.weight.max(1.0));
             work.other_rows += 1;
-            work.other_nonzeros += self.rows.nonzeros(row) as u64;
-
-            gradient = masses.mul(S::splat(boost)).min(S::splat(1.0));
-            (largest, sample_below) = (gradient.largest(), self.rule.sample_other_rows_below);
+            work.other_nonzeros += self.rows.nonzeros(row).len() as u64;
+        }
+        if target.is_held_out() {
+            let weighted = masses.mul(scores).sum() * (boosted_mass / mass.max(1e-30));
+            self.mass.push(Mass::of_held_out(row, true_score - log_total, weighted, dither));
+            if !self.trains_held_out_rows {
+                return;
+            }
+        } else if is_own {
+            self.mass.push(Mass::of_true_class(row, true_score));
         }
 
-        let size = largest * head.weight;
+        let mut gradient = masses.mul(S::splat(boost)).min(S::splat(1.0));
+        let (mut largest, mut sample_below) =
+            (gradient.largest(), self.rule.sample_other_rows_below);
+        if is_own {
+            let margin =
+                if target.is_held_out() { 0.0 } else { self.classes.margins[target.lane()] };
+            let pull = 1.0 / (1.0 + Vector::exp(true_score - margin - normalizer.log_rest(target)));
+            let mut lanes = gradient.to_array();
+            lanes[target.lane()] = -pull;
+            gradient = S::from_array(&lanes);
+            (largest, sample_below) = (largest.max(pull), self.rule.sample_own_rows_below);
+        }
+        let size = largest * target.weight;
         if size > draw * sample_below && self.step > 0.0 {
-            let boost = (sample_below / size).max(1.0);
-            self.update(row, is_own, gradient, boost, terms);
+            self.update(row, gradient, (sample_below / size).max(1.0), turn);
             work.updates += 1;
         }
     }
 
+    /// Moves the weights and the intercepts against `boost` times the gradient.
     #[inline(always)]
-    fn update<S: Simd>(&mut self, row: usize, is_own: bool, gradient: S, boost: f32, terms: usize) {
-        let (head, terms) = (self.rows.head(row), &mut self.scratch.terms[terms]);
-        let is_missing_features = terms.count < self.rows.nonzeros(row);
-        if is_missing_features && (is_own || self.rule.any_row_adds_features) {
-            terms.look_up(self.rows, row, |feature| self.weights.slot_or_new(feature));
-        }
-        let step = (self.rule.step_cap / head.squared_norm).min(self.step * head.weight);
-        let step = step * boost;
-        let intercept_change = S::splat(-step * self.rule.intercept_share);
+    fn update<S: Simd>(&mut self, row: usize, gradient: S, boost: f32, turn: usize) {
+        let (head, rule) = (self.rows.head(row), self.rule);
+        let step = (rule.step_cap / head.squared_norm).min(self.step * head.target.weight) * boost;
+        let intercept_change = S::splat(-step * rule.intercept_share);
         *self.intercepts =
             gradient.mul_add(intercept_change, S::from_array(self.intercepts)).to_array();
 
-        let shared = share_with_neighbours(gradient.to_array(), self.classes, self.rule);
-        let factor = -step * (head.value_unit / self.weights.unit as f32);
-        let change = S::from_array(&shared).mul(S::splat(factor));
-        let draw = crate::mix(!self.key.wrapping_add(row as u64)) as u32;
-        terms.add_to(self.weights, change, draw);
+        let shared = share_with_neighbours(gradient.to_array(), self.classes.count, rule);
+        let factor = -step * head.value_unit;
+        let (nonzeros, key) = (self.rows.nonzeros(row), mix(!self.key.wrapping_add(row as u64)));
+        let terms = &mut self.scratch.terms[turn % (LOOKUP_AHEAD + 1)];
+        if terms.len() < nonzeros.len() {
+            if rule.any_row_adds_features {
+                add_features(self.weights, nonzeros, |_, _| true);
+                S::look_up(nonzeros, self.weights.slots(), terms);
+            } else if head.target.class_block() == self.classes.index {
+                let lane = head.target.lane();
+                let least_value = rule.least_first_change / (shared[lane] * factor).abs();
+                let least_probability = self.classes.admission[lane];
+                add_features(self.weights, nonzeros, |feature, value| {
+                    // A common feature in a large class is probably there by chance. If it is not,
+                    // it will soon come again.
+                    let draw = uniform_pair(key ^ u64::from(feature)).0;
+                    let halvings = (126 - (draw.to_bits() >> 23)) as usize;
+                    let is_drawn =
+                        draw < least_probability || feature >= rule.admission_steps[halvings % 32];
+                    value.abs() >= least_value && is_drawn
+                });
+                S::look_up(nonzeros, self.weights.slots(), terms);
+            }
+        }
+        let unit = self.weights.unit as f32;
+        let gate = (rule.least_first_change / unit - 0.5) as i16;
+        terms.add_to(
+            self.weights,
+            S::from_array(&shared).mul(S::splat(factor / unit)),
+            gate,
+            key as u32,
+        );
+    }
+}
+
+/// Gives a row of zeros to each feature that has none and that `admits` accepts, with its value.
+#[inline(always)]
+fn add_features(weights: &mut WeightTable, nonzeros: Nonzeros, admits: impl Fn(u32, f32) -> bool) {
+    for start in (0..nonzeros.len()).step_by(64) {
+        // The processor could not predict a branch for each feature, so they are marked first.
+        let mut wanted = 0_u64;
+        for i in start..nonzeros.len().min(start + 64) {
+            wanted |= u64::from(weights.slots()[nonzeros.get(i).0 as usize] == 0) << (i - start);
+        }
+        for i in set_bits(wanted) {
+            let (feature, value) = nonzeros.get(start + i);
+            wanted ^= u64::from(!admits(feature, value)) << i;
+        }
+        for i in set_bits(wanted) {
+            weights.slot_or_new(nonzeros.get(start + i).0);
+        }
     }
 }
 

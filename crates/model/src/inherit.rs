@@ -39,9 +39,9 @@ impl Inheritance {
     }
 
     /// Describes the parent's block that has these classes and is stored in this many bytes.
-    pub fn parent_block(&self, classes: &[u32], bytes: u64) -> ParentBlock {
+    pub fn parent_block(&self, classes: &[u32], bytes: u64, temperature: f32) -> ParentBlock {
         let classes = classes.iter().filter_map(|&class| self.child_class(class));
-        ParentBlock { classes: classes.collect(), bytes }
+        ParentBlock { classes: classes.collect(), bytes, temperature }
     }
 
     /// The child's block at epoch 0. Features that the parent lacks start with no weights.
