@@ -94,7 +94,7 @@ def test_errors_keep_their_kinds_across_the_network(client, tmp_path):
         client.submit(tmp_path / "broken.svm")
     wide = sparse.csr_array((np.ones(600_000), np.arange(600_000), np.arange(601) * 1000))
     with pytest.raises(errors.NoRoomError):
-        client.submit(wide, np.arange(600), block_width=64)
+        client.submit(wide, np.arange(600), exact=True)
 
 
 def test_ctrl_c_ends_a_wait_and_not_the_job(client, catalogue):

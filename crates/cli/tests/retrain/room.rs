@@ -25,9 +25,7 @@ fn a_refusal_says_what_would_fit_and_plan_agrees() {
     let shape = shape_of(&cluster.json("submit data/train --epochs 1 --wait"));
     cluster.text(&format!("plan {shape} --nodes 3 {nodes} --epochs 1"));
     cluster.text("delete 1");
-    for (job, lack) in
-        [("--rings 3 --block-width 64", "memory"), ("--keep-epochs --epochs 50", "disk")]
-    {
+    for (job, lack) in [("--rings 3", "memory"), ("--keep-epochs --epochs 50", "disk")] {
         let refusal = cluster.error(3, &format!("submit data/train {job}"));
         assert!(refusal.contains(lack) && refusal.contains("would fit"), "{refusal}");
         let planned = cluster.error(3, &format!("plan {shape} --nodes 3 {nodes} {job}"));
@@ -51,7 +49,11 @@ fn files_that_overflow_the_disks_are_refused_and_dropped_at_once() {
 
 #[test]
 fn a_job_that_fits_only_later_is_queued() {
-    let cluster = Cluster::start(MEDIUM, 2, "--memory 96MiB --disk 160MiB");
+    // The disks have a little more than the first job needs, and too little for both.
+    let shape = "--rows 60000 --features 4000 --classes 600 --nnz 20";
+    let plan = Scratch::new().json(&format!("plan {shape} --nodes 2 --memory 96MiB --epochs 200"));
+    let disk = plan["peak_disk_bytes"].as_u64().unwrap() / 2 + (4 << 20);
+    let cluster = Cluster::start(MEDIUM, 2, &format!("--memory 96MiB --disk {disk}"));
     let first = cluster.submit("data/train --epochs 200");
     cluster.committed(first, 1);
     let second = cluster.submit(&format!("--data-of {first} --epochs 1"));
@@ -64,15 +66,24 @@ fn a_job_that_fits_only_later_is_queued() {
 
 #[test]
 fn no_node_passes_its_budgets_with_data_and_weights_that_fit_none() {
+    stay_within_budgets("");
+}
+
+#[test]
+fn no_node_passes_its_budgets_with_the_exact_recipe() {
+    stay_within_budgets("--exact");
+}
+
+fn stay_within_budgets(recipe: &str) {
     const MEMORY_BYTES: u64 = 64 << 20;
     const DISK_BYTES: u64 = 128 << 20;
-    let synth = "--rows 300000 --features 12000 --classes 1600 --nnz 40";
+    let synth = "--rows 300000 --features 12000 --classes 2600 --nnz 40";
     let cluster = Cluster::start(synth, 8, &format!("--memory {MEMORY_BYTES} --disk {DISK_BYTES}"));
     let pids: Vec<String> = (0..8).map(|node| cluster.pid(node)).collect();
 
     let done = thread::scope(|scope| {
         let work = scope.spawn(|| {
-            let job = cluster.submit("data/train --epochs 3");
+            let job = cluster.submit(&format!("data/train --epochs 3 {recipe}"));
             cluster.committed(job, 1);
             cluster.text(&format!("evaluate {job} data/test.svm"));
             cluster.json(&format!("wait {job}"))
@@ -85,7 +96,7 @@ fn no_node_passes_its_budgets_with_data_and_weights_that_fit_none() {
         work.join().unwrap()
     });
 
-    let plan = cluster.json(&format!("plan {} --nodes 8 --memory 64MiB", shape_of(&done)));
+    let plan = cluster.json(&format!("plan {} --nodes 8 --memory 64MiB {recipe}", shape_of(&done)));
     for size in ["data_bytes", "weights_bytes"] {
         assert!(plan[size].as_u64().unwrap() > MEMORY_BYTES, "{plan}");
     }
@@ -96,19 +107,20 @@ fn no_node_passes_its_budgets_with_data_and_weights_that_fit_none() {
         assert!(peak_bytes <= MEMORY_BYTES, "a node used {peak_bytes} bytes");
     }
     assert!(cluster.nodes().iter().all(|node| node["state"] == "up"));
-    let alone = cluster.json("train data/train --epochs 3 --threads 4 --out alone");
+    let alone =
+        cluster.json(&format!("train data/train --epochs 3 {recipe} --threads 4 --out alone"));
     assert_eq!(done["fingerprint"], alone["fingerprint"]);
 }
 
 #[test]
 fn plan_cuts_a_roomy_cluster_into_rings_that_share_the_traffic() {
     let job = "plan --rows 400000000 --nnz 60 --features 3000000 --classes 80000 \
-               --nodes 1000 --memory 64GB --threads 16 --link-rate 10Gbit --packed 1";
+               --nodes 1000 --memory 64GB --threads 16 --link-rate 10Gbit --exact";
     let scratch = Scratch::new();
     let (many, one) = (scratch.json(job), scratch.json(&format!("{job} --rings 1")));
     let rings = many["rings"].as_u64().unwrap();
     assert!(rings > 1 && many["node_memory_bytes"].as_u64() <= Some(64_000_000_000), "{many}");
-    assert_eq!(one["bytes_per_link"], one["weights_bytes"]);
+    assert_eq!(one["bytes_per_link"], one["expected_weights_bytes"]);
     assert_eq!(many["bytes_per_link"], one["bytes_per_link"].as_u64().unwrap() / rings);
     assert!(many["epoch_seconds"].as_f64() < one["epoch_seconds"].as_f64());
 }
@@ -164,29 +176,30 @@ fn one_file_whose_parsed_rows_fit_on_no_one_disk_is_trained() {
     assert_eq!(done["fingerprint"], cluster.reference("data/train --epochs 1", "reference"));
 }
 
-/// Every feature is in one row, and the weights outnumber the non-zeros by only just enough to be
-/// booked at half their dense size. A small step under no penalty made the most large weights.
+/// Every feature is in one row. A small step under no penalty leaves the most large weights, so the
+/// class blocks come as near as they can to the size that disk was reserved for.
 #[test]
-fn the_densest_job_that_is_booked_at_half_finishes_on_the_least_disk() {
-    const JOB: &str = "--step 0.01 --C 1e9 --block-width 8";
-    let scratch = Scratch::new();
-    let plan = |disk: u64| {
-        let shape = "--rows 8000 --nnz 8 --features 64000 --classes 80";
-        format!("plan {shape} {JOB} --nodes 2 --memory 96MiB --disk {disk}")
-    };
-    let booked = scratch.json(&plan(1 << 30));
-    let [peak, dense] =
-        ["peak_disk_bytes", "weights_bytes"].map(|key| booked[key].as_u64().unwrap());
-    let disk = peak.div_ceil(2);
-    scratch.error(3, &plan(disk - 1));
-    assert!(disk < 2 * dense, "two dense epochs must not fit");
+fn a_job_with_the_largest_weights_for_its_shape_finishes_on_the_least_disk() {
+    for recipe in ["", "--exact"] {
+        let (job, scratch) =
+            (format!("--step 0.01 --C 1e9 --block-width 8 {recipe}"), Scratch::new());
+        let plan = |disk: u64| {
+            let shape = "--rows 8000 --nnz 8 --features 64000 --classes 80";
+            format!("plan {shape} {job} --nodes 2 --memory 96MiB --disk {disk}")
+        };
+        let disk = scratch.json(&plan(1 << 30))["peak_disk_bytes"].as_u64().unwrap().div_ceil(2);
+        scratch.error(3, &plan(disk - 1));
 
-    let cluster = Cluster::start(TINY, 2, &format!("--memory 96MiB --disk {disk}"));
-    let row = |row: u32| {
-        let pairs: String = (1..=8).map(|at| format!(" {}:1", 8 * row + at)).collect();
-        format!("{}{pairs}\n", row % 80)
-    };
-    fs::write(cluster.path("sparse.svm"), (0..8000).map(row).collect::<String>()).unwrap();
-    let done = cluster.json(&format!("submit sparse.svm {JOB} --wait"));
-    assert_eq!(done["fingerprint"], cluster.reference(&format!("sparse.svm {JOB}"), "reference"));
+        let cluster = Cluster::start(TINY, 2, &format!("--memory 96MiB --disk {disk}"));
+        let row = |row: u32| {
+            let pairs: String = (1..=8).map(|at| format!(" {}:1", 8 * row + at)).collect();
+            format!("{}{pairs}\n", row % 80)
+        };
+        fs::write(cluster.path("sparse.svm"), (0..8000).map(row).collect::<String>()).unwrap();
+        let done = cluster.json(&format!("submit sparse.svm {job} --wait"));
+        assert_eq!(
+            done["fingerprint"],
+            cluster.reference(&format!("sparse.svm {job}"), "reference")
+        );
+    }
 }

@@ -44,6 +44,21 @@ fn twenty_four_nodes() {
 }
 
 #[test]
+fn split_laps_and_the_exact_recipe() {
+    let cluster = Cluster::start(MEDIUM, 3, "--memory 96MiB");
+    let plain = cluster.reference("data/train --epochs 2", "reference");
+    for options in ["--part-rows 800", "--exact"] {
+        let job = format!("data/train --epochs 2 {options}");
+        assert_ne!(cluster.reference(&job, "reference"), plain);
+        let done = cluster.json(&format!("submit {job} --wait"));
+        cluster.text(&format!("export {} --out exported", done["job"]));
+        assert_same_files(&cluster.path("exported"), &cluster.path("reference"));
+        let evaluate = |model: &str| cluster.json(&format!("evaluate {model} data/test.svm"));
+        assert_eq!(evaluate(&done["job"].to_string()), evaluate("reference"));
+    }
+}
+
+#[test]
 fn more_nodes_than_blocks_and_three_copies() {
     let cluster = Cluster::start("--rows 20 --features 9 --classes 3", 5, "--memory 96MiB");
     let job = "data/train --epochs 4 --class-weight balanced";
@@ -76,7 +91,10 @@ fn nodes_come_and_go_during_a_job() {
     let number = cluster.submit(job);
     cluster.committed(number, 1);
     cluster.up(5);
-    cluster.status_when(number, |status| members(status).is_superset(&["node-0", "node-4"].into()));
+    // Every slice has equally many holders, so the planner may leave one of five nodes out.
+    cluster.status_when(number, |status| {
+        members(status).len() > 3 && members(status).contains("node-0")
+    });
     cluster.signal("KILL", 0);
     cluster.status_when(number, |status| {
         !members(status).is_empty() && !members(status).contains("node-0")
