@@ -59,9 +59,11 @@ def describe(name: str, run: Run, calm_seconds: float | None) -> str:
     epochs = job["epochs"]
     mean = {key: statistics.mean(epoch["time"][key] for epoch in epochs) for key in epochs[0]["time"]}
     parts = " ".join(f"{key[:-8]} {value:.2f}" for key, value in mean.items() if key.endswith("_seconds"))
+    steps = ", ".join(f"{step} {seconds:.2f}" for step, seconds in job.get("ingest_steps", []))
+    steps = steps and f" (after {steps})"
     against = f" ({run.seconds / calm_seconds:.2f}x calm)" if calm_seconds and name != "calm" else ""
     return (
-        f"{name}: {run.seconds:.1f} s{against}; first tile {job['loading_seconds'] or 0:.2f}; "
+        f"{name}: {run.seconds:.1f} s{against}; first tile {job['loading_seconds'] or 0:.2f}{steps}; "
         f"epochs {' '.join(format(epoch['seconds'], '.1f') for epoch in epochs)} ({parts}); "
         f"{mean['bytes_per_link'] / 1e6:.0f} MB a link; peak {run.peak_bytes / 2**20:.0f} MiB{run.remark}"
     )

@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use rotamax_base::{Digest, Error, Result};
+use rotamax_base::{Digest, Error, FormatVersion, Result};
 use rotamax_kernel::MAX_WIDTH;
 use serde::{Deserialize, Serialize};
 
 /// The version of the arithmetic. Any change to the bits of any model needs a new one.
 pub const RECIPE: u32 = 2;
+
+/// What is stored for a job or a data set starts with [`RECIPE`], and is checked against this.
+pub(crate) const STORED_RECIPE: FormatVersion = FormatVersion::new("the recipe", RECIPE);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

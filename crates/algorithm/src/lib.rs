@@ -10,8 +10,10 @@ mod config;
 mod example_block;
 mod group;
 mod layout;
+mod order;
 mod packed;
 mod recipe;
+mod row_coding;
 mod shape;
 
 pub use class_block::{ClassBlock, fingerprint};
@@ -20,9 +22,11 @@ pub use config::{ClassWeight, Config, RECIPE};
 pub use example_block::{ExampleBlock, ExampleBlockBuilder, Row};
 pub use group::GROUP_FEATURES;
 pub use layout::Layout;
+pub use order::{ClassOrder, Sampler};
 pub use packed::{PackedGroup, PackedHeader};
 pub use recipe::{LossSum, Schedule};
 pub use rotamax_kernel::{Kernel, Normalizer, Tally};
+pub use row_coding::{RowCoding, RowKey};
 pub use shape::{
     ClassStats, DataStats, MAX_EXAMPLE_BLOCKS, Shape, example_block_count, example_block_of,
     shuffle_key,

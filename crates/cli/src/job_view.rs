@@ -138,6 +138,10 @@ impl fmt::Display for Status<'_> {
         if let Some(seconds) = job.loading_seconds {
             writeln!(f, "loaded in    {seconds:.2} s")?;
         }
+        if !job.ingest_steps.is_empty() {
+            let ends = job.ingest_steps.iter().map(|(phase, at)| format!("{phase:?} {at:.2} s"));
+            writeln!(f, "ingest       {}", Vec::from_iter(ends).join(", ").to_lowercase())?;
+        }
         write!(f, "committed    {} of {} epochs", job.committed_epoch, job.planned_epochs)?;
         if job.state == JobState::Training {
             write!(f, "; the next has {} of {} laps", job.laps_done, job.class_blocks)?;

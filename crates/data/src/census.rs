@@ -109,7 +109,7 @@ impl Census {
         let mut by_key: Vec<_> = (0..self.named_keys.len()).collect();
         by_key.sort_unstable_by_key(|&seen| self.named_keys[seen]);
         let labels = (0..self.label_names.len()).map(|seen| self.label_names.get(seen));
-        let labels = labels.map(|name| (name.into(), self.labels[&label_key(name.as_bytes())]));
+        let labels = labels.map(|name| (name, self.labels[&label_key(name.as_bytes())]));
         self.earlier.merge(Summary {
             numeric_rows: self.numeric_rows.into(),
             text_rows: self.text_rows.into(),

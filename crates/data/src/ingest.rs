@@ -9,7 +9,7 @@ use std::{
 };
 
 use rayon::prelude::*;
-use rotamax_algorithm::ExampleBlock;
+use rotamax_algorithm::{ClassOrder, ExampleBlock, Sampler};
 use rotamax_base::{Buffer, ByteSize, Digest, Error, Result};
 
 use crate::{
@@ -23,7 +23,7 @@ use crate::{
 };
 
 const CHUNK_BYTES: u64 = 4 << 20;
-/// What one thread needs to assemble an example block, which is the largest step.
+/// What one thread needs to parse or to scatter.
 const THREAD_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +58,7 @@ pub struct Spill {
 
 pub struct Dataset {
     catalogue: Catalogue,
+    class_order: ClassOrder,
     hash: Digest,
     blocks: Vec<Block>,
     shelf: Shelf,
@@ -79,6 +80,11 @@ enum Place {
 impl Dataset {
     pub fn catalogue(&self) -> &Catalogue {
         &self.catalogue
+    }
+
+    /// The classes, with similar ones next to each other.
+    pub fn class_order(&self) -> &ClassOrder {
+        &self.class_order
     }
 
     pub fn hash(&self) -> Digest {
@@ -169,6 +175,8 @@ fn locate_row(piece: &Piece, row: u64, options: &ReadOptions, error: Error) -> E
 
 struct Ingest<'a> {
     options: &'a IngestOptions<'a>,
+    /// What all the threads together may use, beside the shelves.
+    working_bytes: u64,
     threads: usize,
     chunk_bytes: usize,
     /// What one thread may spend on counting features before it merges its counts with the rest.
@@ -189,6 +197,7 @@ impl<'a> Ingest<'a> {
         let chunk_bytes = (working_bytes / threads / 4).clamp(64 << 10, CHUNK_BYTES);
         Self {
             options,
+            working_bytes,
             threads: threads as usize,
             chunk_bytes: chunk_bytes as usize,
             census_bytes: ((working_bytes / threads).max(THREAD_BYTES) / 3) as usize,
@@ -210,7 +219,7 @@ impl<'a> Ingest<'a> {
         open: impl Fn(usize) -> Result<Parser<'p>> + Sync,
     ) -> Result<(Chunks, Summary)> {
         let (shelf, merged, idle) = (self.shelf(), Mutex::new(None), Mutex::new(Vec::new()));
-        let by_piece = self.each(Step::Parse, 0..pieces, |piece| {
+        let by_piece = self.each(Some(Step::Parse), THREAD_BYTES, 0..pieces, |piece| {
             let (mut parser, mut items) = (open(piece)?, Vec::new());
             parser.census = idle.lock().expect("no thread panicked").pop().unwrap_or_default();
             while let Some(mut chunk) = parser.next_chunk(self.chunk_bytes)? {
@@ -267,21 +276,22 @@ impl<'a> Ingest<'a> {
             (rows_before - rows, item)
         });
         let run_shelf = self.shelf();
-        let runs = self.each(Step::Scatter, numbered, |(first_row, item)| {
-            let run = scatter(&chunks.shelf.get(&item, 0..item.len())?, first_row, &catalogue)?;
-            Ok((run.offsets, run_shelf.put(run.bytes)?))
-        })?;
+        let runs =
+            self.each(Some(Step::Scatter), THREAD_BYTES, numbered, |(first_row, item)| {
+                let run = scatter(&chunks.shelf.get(&item, 0..item.len())?, first_row, &catalogue)?;
+                Ok((run.offsets, run_shelf.put(run.bytes)?))
+            })?;
         drop(chunks.shelf);
 
         let shape = catalogue.shape();
         let fits =
             |spill: &Spill| shape.data_bytes() <= spill.resident_bytes.min(spill.memory_bytes / 4);
         let (resident, shelf) = (self.options.spill.as_ref().is_none_or(fits), self.shelf());
-        let blocks = self.each(Step::Assemble, 0..shape.example_blocks, |index| {
-            let sections =
-                runs.iter().map(|(offsets, run)| run_shelf.get(run, section_range(offsets, index)));
-            let sections = sections.collect::<Result<Vec<_>>>()?;
-            let block = assemble(&catalogue, sections.iter().map(|section| &section[..]))?;
+        let sections = |index: u32| -> Result<Vec<_>> {
+            runs.iter().map(|run| run_shelf.get(&run.1, section_range(&run.0, index))).collect()
+        };
+        let make_block = |index| {
+            let block = assemble(&catalogue, sections(index)?.iter().map(|section| &section[..]))?;
             let (rows, bytes) = (block.rows(), block.as_bytes().len());
             let digest = Digest::of(block.as_bytes());
             let place = match resident {
@@ -289,44 +299,77 @@ impl<'a> Ingest<'a> {
                 false => Place::Shelf(shelf.put_on_disk(block.as_bytes())?),
             };
             Ok(Block { rows, bytes, digest, place })
-        })?;
+        };
+        let block_bytes = 3 * shape.data_bytes() / u64::from(shape.example_blocks);
+        let make_blocks =
+            || self.each(Some(Step::Assemble), block_bytes, 0..shape.example_blocks, make_block);
+
+        let sampler = Sampler::new(catalogue.stats());
+        let profiles =
+            self.each(None, sampler.profile_memory_bytes(), 0..sampler.ranges(), |range| {
+                sampler.profiles(range, sections(shape.example_blocks + range)?)
+            })?;
+        let is_roomy = self.has_room_to_order_in_parallel(&sampler, shape.classes)?;
+        let make_order = || ClassOrder::from_profiles(catalogue.stats(), profiles, is_roomy);
+        // The first splits of the order have little to share out, so the other threads assemble.
+        let (class_order, blocks) = if is_roomy {
+            rayon::join(make_order, make_blocks)
+        } else {
+            (make_order(), make_blocks())
+        };
+        let (class_order, blocks) = (class_order?, blocks?);
         if blocks.iter().map(|block| block.rows as u64).sum::<u64>() != shape.rows {
             return Err(Error::damaged("rows went missing from the scratch files"));
         }
         // Giving gigabytes back to the system is slow enough to share among the threads.
         runs.into_par_iter().for_each(drop);
         let digests: Vec<_> = blocks.iter().map(|block| block.digest).collect();
-        Ok(Dataset {
-            hash: data_hash(catalogue.digest(), &digests),
-            catalogue,
-            blocks,
-            shelf,
-            warnings: Vec::new(),
-        })
+        let hash = data_hash(catalogue.digest(), &digests);
+        Ok(Dataset { catalogue, class_order, hash, blocks, shelf, warnings: Vec::new() })
+    }
+
+    /// Fails if the classes cannot be put in order even on one thread.
+    fn has_room_to_order_in_parallel(&self, sampler: &Sampler, classes: u32) -> Result<bool> {
+        let needed_bytes = sampler.order_memory_bytes();
+        if needed_bytes > self.working_bytes.max(THREAD_BYTES) {
+            return Err(Error::no_room(format!(
+                "grouping the {classes} classes needs {} of memory, and ingest has {} to work in; \
+                 raise --memory",
+                ByteSize(needed_bytes),
+                ByteSize(self.working_bytes)
+            )));
+        }
+        Ok(needed_bytes.saturating_mul(rayon::current_num_threads() as u64)
+            < self.working_bytes / 2)
     }
 
     /// Starts tasks in order and none after a failure, so the error is always the earliest one.
+    /// As many run at once as there is memory for, if each takes `task_bytes`.
     fn each<T: Send, R: Send>(
         &self,
-        step: Step,
+        step: Option<Step>,
+        task_bytes: u64,
         tasks: impl ExactSizeIterator<Item = T> + Send,
         work: impl Fn(T) -> Result<R> + Sync,
     ) -> Result<Vec<R>> {
         let total = tasks.len();
+        let threads =
+            (self.working_bytes / task_bytes.max(1)).clamp(1, self.threads as u64) as usize;
         let queue = Mutex::new(tasks.enumerate());
         let next = || queue.lock().expect("no thread panicked").next();
         let (done, failures) = (AtomicUsize::new(0), AtomicU64::new(0));
         let run = |(index, task)| {
             let result = work(task).and_then(|result| {
                 let share = (done.fetch_add(1, Relaxed) + 1) as f64 / total as f64;
-                self.options.progress.map_or(Ok(()), |report| report(step, share)).map(|()| result)
+                let report = self.options.progress.zip(step);
+                report.map_or(Ok(()), |(report, step)| report(step, share)).map(|()| result)
             });
             failures.fetch_add(result.is_err().into(), Relaxed);
             (index, result)
         };
         let worker = |_| std::iter::from_fn(|| (failures.load(Relaxed) == 0).then(next)?).map(run);
         let mut results: Vec<_> =
-            (0..self.threads.min(total)).into_par_iter().flat_map_iter(worker).collect();
+            (0..threads.min(total)).into_par_iter().flat_map_iter(worker).collect();
         results.sort_unstable_by_key(|&(index, _)| index);
         results.into_iter().map(|(_, result)| result).collect()
     }

@@ -7,6 +7,8 @@
 //! 3. [`scatter`] renumbers a chunk's rows and groups them by example block, in a [`Run`].
 //! 4. [`assemble`] makes one example block from its section of every run.
 //!
+//! A run also has a sample of its rows, from which the order of the classes is made during step 4.
+//!
 //! The catalogue and the example blocks depend on the rows and their order alone: not on files,
 //! pieces, chunks or formats. [`ingest`] runs the steps on one machine, and a cluster runs the same.
 
@@ -20,6 +22,7 @@ mod estimate;
 mod features;
 mod ingest;
 mod key_map;
+mod labels;
 mod names;
 mod options;
 mod parser;

@@ -5,7 +5,9 @@ use std::{cmp::Ordering, collections::BTreeMap};
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{features::NumberSamples, names::Names, sample::Sample, warnings::Suspect};
+use crate::{
+    features::NumberSamples, labels::Labels, names::Names, sample::Sample, warnings::Suspect,
+};
 
 /// Sample weights are added in units of 2^-48.
 const WEIGHT_ONE: f64 = (1_u64 << 48) as f64;
@@ -46,7 +48,7 @@ impl LabelTotal {
 pub struct Summary {
     pub(crate) numeric_rows: u64,
     pub(crate) text_rows: u64,
-    pub(crate) labels: BTreeMap<String, LabelTotal>,
+    pub(crate) labels: Labels,
     /// Each key, ascending, with the number of rows that have it.
     pub(crate) features: Vec<(u64, u64)>,
     /// One for each of `features` if all the rows are text, and otherwise none.
@@ -78,9 +80,7 @@ impl Summary {
         (self.features, self.names) = merge_features(self, &other, named);
         self.numeric_rows = self.numeric_rows.saturating_add(other.numeric_rows);
         self.text_rows = self.text_rows.saturating_add(other.text_rows);
-        for (label, total) in other.labels {
-            self.labels.entry(label).or_default().add(total);
-        }
+        self.labels.merge(&other.labels);
         for (bucket, rows) in other.norms {
             let total = self.norms.entry(bucket).or_default();
             *total = total.saturating_add(rows);
@@ -106,7 +106,9 @@ impl Summary {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         let sound = |summary: &Self| {
             let names = if summary.numeric_rows == 0 { summary.features.len() } else { 0 };
-            summary.names.len() == names && summary.features.is_sorted_by(|a, b| a.0 < b.0)
+            summary.labels.is_sound()
+                && summary.names.len() == names
+                && summary.features.is_sorted_by(|a, b| a.0 < b.0)
         };
         let summary = postcard::from_bytes(bytes).ok().filter(sound);
         summary.ok_or_else(|| Error::damaged("the summary of the rows is damaged"))
@@ -114,11 +116,16 @@ impl Summary {
 
     /// About how much memory it takes. A merge briefly needs as much again as both sides.
     pub fn memory_bytes(&self) -> usize {
-        let labels: usize = self.labels.keys().map(|label| label.len() + 96).sum();
+        let labels = self.labels.memory_bytes();
         let tables = labels + self.features.len() * 16 + self.norms.len() * 24;
         let names = self.names.memory_bytes() + self.index_names.memory_bytes();
         let suspects: usize = self.suspects.values().map(Suspect::memory_bytes).sum();
         tables + names + suspects + self.sample.memory_bytes() + self.numbers.memory_bytes()
+    }
+
+    /// About how much memory making the catalogue from it takes, with the summary itself.
+    pub fn catalogue_building_bytes(&self) -> u64 {
+        (4 * self.memory_bytes() + 192 * self.labels.len()) as u64
     }
 
     /// The median squared norm of the rows that are not empty, to within 0.4%.

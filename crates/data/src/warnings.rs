@@ -52,7 +52,7 @@ impl Summary {
         }
         let (rows, classes) = (self.rows(), self.labels.len() as u64);
         if rows >= FEWEST_ROWS_TO_JUDGE && classes > rows - rows / 5 {
-            let example = self.labels.keys().next().map_or("", String::as_str);
+            let example = self.labels.keys().next().unwrap_or_default();
             warnings.push(format!(
                 "the {rows} rows have {classes} different labels, such as {}, so the label may be \
                  an identifier and not a class; in a table, choose it with --label-column",

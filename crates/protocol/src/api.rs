@@ -155,7 +155,27 @@ pub struct JobView {
     pub class_blocks: u32,
     /// From submission to the first tile, if one leader saw both.
     pub loading_seconds: Option<f64>,
+    /// When each step of ingest ended, in seconds from submission, if one leader saw them all.
+    pub ingest_steps: Vec<(IngestPhase, f64)>,
     pub rings: Vec<RingView>,
+}
+
+/// The steps that turn a job's files into a stored data set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IngestPhase {
+    /// Finding the files.
+    List,
+    /// Reading their rows.
+    Parse,
+    /// Numbering the labels and features.
+    Catalogue,
+    /// Sorting each node's rows by the example block that they go to.
+    Scatter,
+    /// Exchanging the rows, and saving the example blocks.
+    Assemble,
+    /// Putting similar classes next to each other. It runs beside the step before.
+    Order,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -85,6 +85,9 @@ pub struct Progress {
     /// Set once the submission's held-out rows have been scored, or cannot be.
     #[serde(default)]
     pub validation: Option<crate::Validation>,
+    /// When each step of ingest ended, in seconds from submission.
+    #[serde(default)]
+    pub ingest_steps: Vec<(crate::IngestPhase, f64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -93,12 +96,14 @@ pub struct DataRecord {
     pub shape: Shape,
     pub catalogue: Object,
     pub stats: Object,
+    /// The classes, with similar ones next to each other: a [`rotamax_algorithm::ClassOrder`].
+    pub order: Object,
     pub example_blocks: Vec<Object>,
 }
 
 impl DataRecord {
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
-        [&self.catalogue, &self.stats].into_iter().chain(&self.example_blocks)
+        [&self.catalogue, &self.stats, &self.order].into_iter().chain(&self.example_blocks)
     }
 }
 

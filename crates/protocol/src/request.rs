@@ -16,7 +16,7 @@ pub enum Request {
     Join(Box<Hello>),
     /// Reply `Answer`. A node that does not lead passes it on, unless it was `passed_on` already.
     Ask { question: Question, passed_on: bool },
-    /// Reply `()`, then for each range in turn its bytes, each piece after a reply `()` of its own.
+    /// Reply `()`, then the bytes of the ranges end to end, each piece after a reply `()` of its own.
     Read(Vec<(Digest, Range<u64>)>),
     /// Reply `()`, then the sender's bytes, then reply `()` once they are stored.
     Write { object: Object, durability: Durability, pin: Pin },

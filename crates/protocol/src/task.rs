@@ -75,6 +75,19 @@ pub enum IngestStep {
         /// One for each example block.
         to: Vec<Destination>,
     },
+    /// Make the profiles of these ranges of classes, from the samples in the runs.
+    Profile {
+        ranges: Range<u32>,
+        runs: Arc<[RunsAt]>,
+        catalogue: Located,
+        to: Destination,
+    },
+    /// Make the class order from all the profiles, which are given in order.
+    Order {
+        stats: Located,
+        profiles: Vec<Located>,
+        to: Destination,
+    },
     Inherit(Box<Inherit>),
     Validate(Box<Validate>),
 }
@@ -216,6 +229,8 @@ pub enum Outcome {
     Scattered(Vec<Object>),
     /// Each example block, with its number of rows.
     Assembled(Vec<(Object, u64)>),
+    /// Profiles of classes, or the class order.
+    Made(Object),
     Inherited(Vec<SavedBlock>),
     Validated(rotamax_model::Metrics),
     Lapped(SavedBlock),
@@ -252,6 +267,20 @@ pub struct Catalogued {
     /// The small part of the catalogue that training needs.
     pub stats: Object,
     pub shape: Shape,
+    pub order: OrderNeeds,
+}
+
+/// What making a data set's class order takes. See [`rotamax_algorithm::Sampler`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OrderNeeds {
+    /// How many ranges the classes are cut into.
+    pub ranges: u32,
+    /// The expected size of the sample, over all ranges.
+    pub sample_bytes: u64,
+    /// The memory for making the profiles of one range.
+    pub profile_memory_bytes: u64,
+    /// The memory for making the order from the profiles.
+    pub order_memory_bytes: u64,
 }
 
 /// What one member spent on one batch.

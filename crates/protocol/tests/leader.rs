@@ -46,7 +46,14 @@ fn records(committed_epoch: u32, spans: u32) -> BTreeMap<Key, Vec<u8>> {
     let progress =
         Progress { committed_epoch, shape: Some(shape), started: true, ..Progress::default() };
     let example_blocks = vec![object; spans as usize];
-    let data = DataRecord { hash: digest, shape, catalogue: object, stats: object, example_blocks };
+    let data = DataRecord {
+        hash: digest,
+        shape,
+        catalogue: object,
+        stats: object,
+        order: object,
+        example_blocks,
+    };
     let spans: Vec<Span> = (0..spans).map(|at| Span { blocks: at..at + 1, object }).collect();
     let epochs = (1..=committed_epoch).flat_map(|epoch| {
         let time = EpochTime::default();

@@ -1,30 +1,25 @@
 //! The steps of ingest, as `rotamax-data` defines them, between this node's disk and its peers'.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rotamax_base::{Buffer, Error, ErrorKind};
-use rotamax_data::{
-    Bounds, Catalogue, LeastSize, Piece, ReadOptions, Summary, assemble, list_parts, scatter,
-};
+use rotamax_algorithm::Sampler;
+use rotamax_base::{Error, ErrorKind};
+use rotamax_data::{Bounds, Catalogue, LeastSize, Piece, ReadOptions, Summary, list_parts};
 use rotamax_protocol::{
-    Catalogued, Destination, Failure, IngestStep, Located, Outcome, RunsAt, Table, Ticket,
+    Catalogued, Destination, Failure, IngestStep, Located, OrderNeeds, Outcome, Table, Ticket,
 };
 
-use crate::{Node, memory::Lease, sections, transfer::staggered};
+use crate::{Node, memory::Lease, shuffle::ShuffleStep};
+
+/// How many summaries one step fetches at once.
+const SUMMARY_FETCHES: usize = 6;
 
 /// One step's memory and pin. It moves to whichever thread is doing the work.
 struct Step {
     node: Arc<Node>,
     ticket: Ticket,
     lease: Lease,
-}
-
-/// One holder's sections of the example blocks being assembled.
-struct Gathered {
-    bytes: Buffer,
-    /// For each run, where each example block's section lies in `bytes`.
-    sections: Vec<Vec<Range<usize>>>,
 }
 
 /// A source that cannot be read is the user's to mend, so it is not tried again.
@@ -50,7 +45,7 @@ impl Node {
         step: IngestStep,
         memory_bytes: u64,
     ) -> Result<Outcome, Failure> {
-        let mut work =
+        let work =
             Step { node: self.clone(), ticket, lease: self.memory.lease(memory_bytes).await? };
         match step {
             IngestStep::List { paths } => self.runtime.blocking(move || work.list(&paths)).await,
@@ -72,18 +67,26 @@ impl Node {
                 work.find_excess(&summaries, bounds, Arc::new(options), &to).await
             }
             IngestStep::Scatter { chunks, first_row, catalogue, to } => {
-                let catalogue = work.read_catalogue(&catalogue).await?;
-                work.scatter(&chunks, first_row, Arc::new(catalogue), &to).await
+                work.shuffle().scatter(&chunks, first_row, &catalogue, &to).await
             }
             IngestStep::Assemble { blocks, runs, catalogue, to } => {
-                let catalogue = work.read_catalogue(&catalogue).await?;
-                work.assemble(blocks, &runs, Arc::new(catalogue), &to).await
+                work.shuffle().assemble(blocks, &runs, &catalogue, &to).await
+            }
+            IngestStep::Profile { ranges, runs, catalogue, to } => {
+                work.shuffle().profile(ranges, &runs, &catalogue, &to).await
+            }
+            IngestStep::Order { stats, profiles, to } => {
+                work.shuffle().order(&stats, &profiles, &to).await
             }
         }
     }
 }
 
 impl Step {
+    fn shuffle(self) -> ShuffleStep {
+        ShuffleStep::new(self.node, self.ticket, self.lease)
+    }
+
     fn list(&self, paths: &[String]) -> Result<Outcome, Failure> {
         paths.iter().try_for_each(|path| self.node.machine.readable(path)).map_err(unreadable)?;
         let parts = list_parts(paths).map_err(unreadable)?;
@@ -137,12 +140,16 @@ impl Step {
         to: &Destination,
     ) -> Result<Outcome, Failure> {
         let (node, mut total) = (self.node.clone(), Summary::default());
-        for summary in summaries {
-            let bytes = node.fetch(summary).await?;
+        let fetches = Vec::from_iter(summaries.iter().map(|summary| node.fetch(summary)));
+        let stored_bytes: u64 = summaries.iter().map(|summary| summary.object.bytes).sum();
+        self.lease.grow_to(stored_bytes)?;
+        let fetched: Vec<_> = stream::iter(fetches).buffered(SUMMARY_FETCHES).try_collect().await?;
+        for bytes in fetched {
             let merge = move || -> Result<_, Failure> {
                 let part = Summary::from_bytes(&bytes)?;
                 drop(bytes);
-                self.lease.grow_to(2 * (total.memory_bytes() + part.memory_bytes()) as u64)?;
+                let merging_bytes = 2 * (total.memory_bytes() + part.memory_bytes()) as u64;
+                self.lease.grow_to(stored_bytes + merging_bytes)?;
                 total.merge(part);
                 Ok((self, total))
             };
@@ -165,7 +172,7 @@ impl Step {
             if bounds.are_passed_by(&summary, &options) {
                 return Ok(None);
             }
-            self.lease.grow_to(4 * summary.memory_bytes() as u64)?;
+            self.lease.grow_to(summary.catalogue_building_bytes())?;
             let warnings = summary.warnings();
             let catalogue = Catalogue::from_summary(summary, &options)?;
             let stats = postcard::to_stdvec(catalogue.stats()).expect("stats are plain data");
@@ -181,116 +188,16 @@ impl Step {
             node.save(Arc::new(stats), to, step.ticket)
         )?;
         let table = Table { object, memory_bytes: catalogue.memory_bytes() as u64 };
+        let sampler = Sampler::new(catalogue.stats());
+        let order = OrderNeeds {
+            ranges: sampler.ranges(),
+            sample_bytes: sampler.sample_bytes(),
+            profile_memory_bytes: sampler.profile_memory_bytes(),
+            order_memory_bytes: sampler.order_memory_bytes(),
+        };
         Ok(Outcome::Catalogued(
-            Catalogued { catalogue: table, digest, stats, shape: catalogue.shape() },
+            Catalogued { catalogue: table, digest, stats, shape: catalogue.shape(), order },
             warnings,
         ))
     }
-
-    async fn read_catalogue(&mut self, from: &Located) -> Result<Catalogue, Failure> {
-        let bytes = self.node.fetch(from).await?;
-        Ok(self.node.runtime.blocking(move || Catalogue::from_bytes(&bytes)).await?)
-    }
-
-    async fn scatter(
-        mut self,
-        chunks: &[Located],
-        mut first_row: u64,
-        catalogue: Arc<Catalogue>,
-        to: &Destination,
-    ) -> Result<Outcome, Failure> {
-        let (node, mut runs) = (self.node.clone(), Vec::new());
-        for chunk in chunks {
-            let (length, catalogue) = (chunk.object.bytes, catalogue.clone());
-            self.lease.grow_to(catalogue.memory_bytes() as u64 + 3 * length)?;
-            let bytes = node.read_part(chunk, 0..length, Buffer::zeroed(length as usize)).await?;
-            let make = move || -> Result<_, Failure> {
-                let run = scatter(&bytes, first_row, &catalogue)?;
-                drop(bytes);
-                let starts: Vec<usize> = run.offsets.iter().map(|&at| at as usize).collect();
-                let mut object = sections::zeroed(&starts);
-                sections::body_mut(&mut object).copy_from_slice(&run.bytes);
-                Ok((self, object, first_row + run.rows))
-            };
-            let run;
-            (self, run, first_row) = node.runtime.blocking(make).await?;
-            runs.push(node.save(Arc::new(run), to, self.ticket).await?);
-        }
-        Ok(Outcome::Scattered(runs))
-    }
-
-    async fn assemble(
-        mut self,
-        blocks: Range<u32>,
-        runs: &[RunsAt],
-        catalogue: Arc<Catalogue>,
-        to: &[Destination],
-    ) -> Result<Outcome, Failure> {
-        let node = self.node.clone();
-        let holders = staggered(runs, self.ticket);
-        let reads: Vec<_> = holders.iter().map(|at| read_indexes(&node, at, &blocks)).collect();
-        let indexes: Vec<Vec<Vec<u64>>> =
-            stream::iter(reads).buffered(node.calls_at_once()).try_collect().await?;
-        let bytes_of = |block: usize| {
-            indexes.iter().flatten().map(|index| index[block + 1] - index[block]).sum::<u64>()
-        };
-        let sizes: Vec<u64> = (0..blocks.len()).map(bytes_of).collect();
-        let working_bytes = 3 * sizes.iter().max().unwrap_or(&0);
-        self.lease
-            .grow_to(catalogue.memory_bytes() as u64 + sizes.iter().sum::<u64>() + working_bytes)?;
-        let reads: Vec<_> =
-            holders.iter().zip(indexes).map(|(at, indexes)| gather(&node, at, indexes)).collect();
-        let gathered: Vec<Gathered> =
-            stream::iter(reads).buffer_unordered(node.calls_at_once() / 2).try_collect().await?;
-
-        let (gathered, ticket) = (Arc::new((gathered, self.lease)), self.ticket);
-        let make = |(block, to): (usize, _)| {
-            let (node, gathered, catalogue) = (&node, gathered.clone(), catalogue.clone());
-            async move {
-                let build = move || {
-                    let holders = gathered.0.iter();
-                    assemble(
-                        &catalogue,
-                        holders.flat_map(|at| {
-                            at.sections.iter().map(|run| &at.bytes[run[block].clone()])
-                        }),
-                    )
-                };
-                let examples = node.runtime.blocking(build).await?;
-                let rows = examples.rows() as u64;
-                Ok::<_, Failure>((
-                    node.save(Arc::new(examples.into_buffer()), to, ticket).await?,
-                    rows,
-                ))
-            }
-        };
-        let makes: Vec<_> = to.iter().enumerate().map(make).collect();
-        Ok(Outcome::Assembled(stream::iter(makes).buffered(2).try_collect().await?))
-    }
-}
-
-/// For each of a holder's runs, the offsets of these example blocks' sections and of their end.
-async fn read_indexes(
-    node: &Node,
-    at: &RunsAt,
-    blocks: &Range<u32>,
-) -> Result<Vec<Vec<u64>>, Failure> {
-    let ranges = at.runs.iter().map(|&run| (run, sections::index_range(blocks.clone()))).collect();
-    let into = Buffer::zeroed(at.runs.len() * (blocks.len() + 1) * sections::OFFSET_BYTES);
-    let (indexes, read) = node.read_ranges(&at.holder, ranges, into).await;
-    read?;
-    Ok(bytemuck::cast_slice(&indexes).chunks(blocks.len() + 1).map(<[u64]>::to_vec).collect())
-}
-
-async fn gather(node: &Node, at: &RunsAt, indexes: Vec<Vec<u64>>) -> Result<Gathered, Failure> {
-    let (mut ranges, mut sections, mut length) = (Vec::new(), Vec::new(), 0);
-    for (&run, index) in at.runs.iter().zip(indexes) {
-        let (start, end) = (index[0], index[index.len() - 1]);
-        let place = |offset: u64| length + (offset - start) as usize;
-        sections.push(index.windows(2).map(|pair| place(pair[0])..place(pair[1])).collect());
-        ranges.push((run, start..end));
-        length = place(end);
-    }
-    let (bytes, read) = node.read_ranges(&at.holder, ranges, Buffer::zeroed(length)).await;
-    read.map(|()| Gathered { bytes, sections })
 }

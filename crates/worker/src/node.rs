@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     cores::Cores, follow::Allegiance, lead::Office, memory::Memory, meters::Counters,
-    records::RecordFiles, store::Store, tasks::Tasks, watchdog::Watchdog,
+    records::RecordFiles, shuffle::SharedCatalogue, store::Store, tasks::Tasks, watchdog::Watchdog,
 };
 
 /// Longer than a dialer keeps an idle connection, so that it is the dialer that hangs up.
@@ -25,6 +25,12 @@ const WRITES_AT_ONCE: usize = 8;
 /// Clients have permits of their own, so that those on slow links cannot hold up training.
 const DOWNLOADS_AT_ONCE: usize = 8;
 const UPLOADS_AT_ONCE: usize = 8;
+
+/// In the shuffle, each of a node's tasks calls every peer. A handshake costs as much as moving a
+/// megabyte, so a node with memory to spare keeps more connections open.
+fn idle_connections(memory_bytes: u64) -> usize {
+    (memory_bytes / (3 << 20)).clamp(32, 192) as usize
+}
 
 pub struct Host {
     pub runtime: Arc<dyn Runtime>,
@@ -78,6 +84,7 @@ pub struct Node {
     pub(crate) uploads: Semaphore,
     pub(crate) counters: Counters,
     pub(crate) tasks: Tasks,
+    pub(crate) catalogue: SharedCatalogue,
     pub(crate) allegiance: Mutex<Allegiance>,
     /// Present while this node leads.
     pub(crate) office: Mutex<Option<Office>>,
@@ -95,7 +102,8 @@ impl Node {
         };
         let (store, record_files) = runtime.blocking(open).await?;
         let node = Arc::new(Self {
-            dialer: Dialer::new(network, runtime.clone(), PROTOCOL, timeouts.silence),
+            dialer: Dialer::new(network, runtime.clone(), PROTOCOL, timeouts.silence)
+                .keeping_idle(idle_connections(spec.memory_bytes)),
             store: Arc::new(store),
             record_files: Arc::new(record_files),
             watchdog,
@@ -108,6 +116,7 @@ impl Node {
             uploads: Semaphore::new(UPLOADS_AT_ONCE),
             counters: Counters::default(),
             tasks: Tasks::default(),
+            catalogue: SharedCatalogue::default(),
             allegiance: Mutex::default(),
             office: Mutex::default(),
             spec,

@@ -14,7 +14,7 @@ use rotamax_protocol::{
 };
 use tokio::sync::Semaphore;
 
-use crate::{Node, store::Writer};
+use crate::{Node, range_reader::RangeReader, store::Writer};
 
 /// The scrubber reads no faster than this, and rests between its rounds.
 const SCRUB_BYTES_PER_SECOND: f64 = 4e6;
@@ -52,16 +52,14 @@ impl Node {
         ranges: Ranges,
         mut into: Buffer,
     ) -> (Buffer, Result<(), Failure>) {
+        debug_assert_eq!(
+            into.len() as u64,
+            ranges.iter().map(|(_, it)| it.end - it.start).sum::<u64>()
+        );
         let (into, result) = if holder.name == self.spec.peer.name {
             let store = self.store.clone();
             let read = move || {
-                let mut rest = &mut into[..];
-                let result = ranges.into_iter().try_for_each(|(digest, range)| {
-                    let part = rest
-                        .split_off_mut(..(range.end - range.start) as usize)
-                        .expect("it has room");
-                    store.reader(digest)?.read_at(range.start, part)
-                });
+                let result = RangeReader::new(store, ranges).fill(&mut into);
                 (into, result)
             };
             self.runtime.blocking(read).await
@@ -72,22 +70,12 @@ impl Node {
         (into, result.map_err(|error| blame(holder, error)))
     }
 
-    async fn read_from_peer(
-        &self,
-        holder: &Peer,
-        ranges: Ranges,
-        mut into: &mut [u8],
-    ) -> Result<()> {
-        let lengths: Vec<usize> =
-            ranges.iter().map(|(_, range)| (range.end - range.start) as usize).collect();
+    async fn read_from_peer(&self, holder: &Peer, ranges: Ranges, into: &mut [u8]) -> Result<()> {
         let (mut conversation, ()) =
             self.dialer.open(&holder.address, &Request::Read(ranges)).await?;
-        for length in lengths {
-            for piece in into.split_off_mut(..length).expect("it has room").chunks_mut(PIECE_BYTES)
-            {
-                conversation.await_reply::<()>().await??;
-                conversation.receiver.receive_bytes(piece).await?;
-            }
+        for piece in into.chunks_mut(PIECE_BYTES) {
+            conversation.await_reply::<()>().await??;
+            conversation.receiver.receive_bytes(piece).await?;
         }
         conversation.end();
         Ok(())
@@ -247,24 +235,17 @@ impl Node {
     ) -> Result<()> {
         let _turn = connection.keep_waiting(permits.acquire()).await?;
         connection.reply(Ok(())).await?;
-        let mut piece = Vec::new();
-        for (digest, range) in ranges {
-            let mut reader = None;
-            for offset in range.clone().step_by(PIECE_BYTES) {
-                piece.resize((range.end - offset).min(PIECE_BYTES as u64) as usize, 0);
-                let store = self.store.clone();
-                let read = self.runtime.blocking(move || -> Result<_> {
-                    let reader = reader.map_or_else(|| store.reader(digest), Ok)?;
-                    reader.read_at(offset, &mut piece)?;
-                    Ok((Some(reader), piece))
-                });
-                (reader, piece) = match connection.keep_waiting(read).await? {
-                    Ok(read) => read,
-                    Err(error) => return connection.reply::<()>(Err(error)).await,
-                };
-                connection.reply(Ok(())).await?;
-                connection.sender.send_bytes(&piece).await?;
-            }
+        let (mut reader, mut piece) = (RangeReader::new(self.store.clone(), ranges), Vec::new());
+        while reader.bytes_left() > 0 {
+            piece.resize(reader.bytes_left().min(PIECE_BYTES as u64) as usize, 0);
+            let read =
+                self.runtime.blocking(move || reader.fill(&mut piece).map(|()| (reader, piece)));
+            (reader, piece) = match connection.keep_waiting(read).await? {
+                Ok(read) => read,
+                Err(error) => return connection.reply::<()>(Err(error)).await,
+            };
+            connection.reply(Ok(())).await?;
+            connection.sender.send_bytes(&piece).await?;
         }
         Ok(())
     }

@@ -63,7 +63,8 @@ def _needs(run: Run):
                     what = f"normalizers from {span['blocks']['start']} of epoch {epoch}"
                     yield Need(job, what, span["object"]["digest"], written, replaced)
         if job.data:
-            for each in [job.data["catalogue"], job.data["stats"], *job.data["example_blocks"]]:
+            tables = [job.data[name] for name in ("catalogue", "stats", "order")]
+            for each in [*tables, *job.data["example_blocks"]]:
                 yield Need(job, "data", each["digest"], job.data_revision, deleted, False)
 
 

@@ -116,7 +116,7 @@ impl Catalogue {
         };
         let contents = Contents {
             stats,
-            labels: labels.into_iter().map(|(label, _)| label.clone()).collect(),
+            labels: labels.into_iter().map(|(label, _)| label.to_owned()).collect(),
             keys: features.iter().map(|&(key, _)| key).collect(),
             vocabulary,
         };

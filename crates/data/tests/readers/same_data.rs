@@ -162,3 +162,24 @@ fn synth_makes_the_same_rows_in_any_number_of_parts() {
     assert_eq!(hash(spec, 1), hash(spec, 7));
     assert_ne!(hash(spec, 1), hash(Spec { seed: 8, ..spec }, 1));
 }
+
+#[test]
+fn the_class_order_puts_similar_classes_together_however_the_rows_are_read() {
+    // Classes whose numbers are equal modulo 8 share features, and each has too many rows to sample.
+    let mut text = String::new();
+    for row in 0..64_000_u64 {
+        let (class, other) = (row % 64, 100 + rotamax_kernel::mix(row) % 50);
+        text += &format!("{class} {}:1 {}:0.5 {other}:0.3\n", class % 8, 8 + class);
+    }
+    let folder = Folder::new();
+    let (first, rest) = text.split_at(text[..100_000].rfind('\n').unwrap() + 1);
+    let whole = load(folder.write("whole.svm", &text)).unwrap();
+    let order = whole.class_order().classes();
+    let mixed_groups = order.chunks(4).filter(|it| it.iter().any(|class| class % 8 != it[0] % 8));
+    assert!(mixed_groups.count() <= 6, "{order:?}");
+
+    let paths = [folder.write("0.svm", first), folder.write("1.svm", rest)];
+    let spill = Spill { folder: folder.path().into(), memory_bytes: 1 << 20, resident_bytes: 0 };
+    let cut = ingest(&paths, &IngestOptions { spill: Some(spill), ..IngestOptions::default() });
+    assert_eq!(cut.unwrap().class_order(), whole.class_order());
+}

@@ -1,6 +1,9 @@
 //! Finding an object's copies, and choosing where new ones go.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use rotamax_base::Sabotage;
 
@@ -85,6 +88,37 @@ impl Cluster {
         Destination { candidates: candidates.collect(), copies, durability }
     }
 
+    /// Like [`Self::destination`], for one of many large objects that are saved at once. Of the two
+    /// nodes that follow `near`, it takes the one that `saves` counts fewer for, and counts this one.
+    pub fn balanced_destination(
+        &mut self,
+        near: &NodeName,
+        bytes: u64,
+        copies: u8,
+        saves: &mut BTreeMap<NodeName, u32>,
+    ) -> Destination {
+        let mut to = self.destination(near, bytes, copies, Durability::Fsynced);
+        let zone = |name: &NodeName| &self.members[name].spec.zone;
+        if let [first, second, third, ..] = &mut to.candidates[..]
+            && first.name == *near
+            && saves.get(&third.name) < saves.get(&second.name)
+            && zone(&third.name) == zone(&second.name)
+            && self.is_sound_for(&self.members[&third.name], bytes)
+        {
+            std::mem::swap(second, third);
+        }
+        for peer in to.candidates.iter().take(to.copies.into()) {
+            *saves.entry(peer.name.clone()).or_default() += 1;
+        }
+        to
+    }
+
+    /// It has room for many such objects, because other saves that have not been counted yet are on
+    /// their way.
+    fn is_sound_for(&self, member: &Member, bytes: u64) -> bool {
+        member.free_disk_bytes() > bytes.saturating_mul(8) && !self.is_benched(member)
+    }
+
     /// Where a step on `node` keeps its scratch: there, and with `spill` on other disks after that.
     pub fn scratch_destination(&self, node: &NodeName, spill: bool) -> Destination {
         let mut others = if spill { self.roomiest(0) } else { Vec::new() };
@@ -117,10 +151,7 @@ impl Cluster {
         let abroad = |member: &Member| {
             member.name() == near || home_zone.is_none() || member.spec.zone.as_ref() != home_zone
         };
-        // Room for many, because other saves are on their way that have not been counted yet.
-        let sound = |member: &Member| {
-            member.free_disk_bytes() > bytes.saturating_mul(8) && !self.is_benched(member)
-        };
+        let sound = |member: &Member| self.is_sound_for(member, bytes);
         let mut chosen: Vec<NodeName> = round
             .clone()
             .filter(|member| sound(member) && abroad(member))

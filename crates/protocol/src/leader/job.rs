@@ -268,6 +268,9 @@ impl Job {
         if self.progress.started || ingest.shape().is_none() {
             self.waiting_for = ingest.waiting_for.clone();
         }
+        if let Some(submitted) = self.submitted_at {
+            self.progress.ingest_steps = ingest.steps_since(submitted);
+        }
         let Some(data) = data else { return Ok(()) };
         if self.data.as_ref().is_some_and(|stored| stored.example_blocks != data.example_blocks) {
             return Err(Error::not_found(

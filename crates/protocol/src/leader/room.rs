@@ -194,8 +194,18 @@ impl Leader {
             self.cluster.log.announce(format!("job {id}: has right of way, as the disks are full"));
         }
         if self.refuse_overdrafts(id) == 0 && had_right_of_way && self.jobs[&id].is_working() {
-            self.cluster.log.announce(format!("job {id}: starts its step again, in less room"));
             let job = self.jobs.get_mut(&id).expect("it is working");
+            let all_up = self.cluster.members.values().all(|member| member.up);
+            if job.is_unadmitted() && job.history.is_frugal && all_up {
+                // It has started again once already, and nothing else that could be dropped is left.
+                let error = Error::no_room(
+                    "the job cannot fit: the disks have no room even for the summaries of its \
+                     files. It would fit with more disk or nodes, or with other jobs deleted",
+                );
+                job.fail(&mut self.cluster, error);
+                return true;
+            }
+            self.cluster.log.announce(format!("job {id}: starts its step again, in less room"));
             job.stop(&mut self.cluster);
             job.history.is_frugal = true;
         }

@@ -86,6 +86,7 @@ impl Job {
                 .shape()
                 .map_or(0, |shape| Layout::new(&self.submission.config, shape).class_blocks),
             loading_seconds: self.progress.loading_seconds,
+            ingest_steps: self.progress.ingest_steps.clone(),
             rings: rings.iter().map(ring_view).collect(),
         }
     }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use rotamax_algorithm::{Normalizer, Tally};
+use rotamax_algorithm::{Normalizer, Sampler, Tally};
 use rotamax_base::Sabotage;
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,7 @@ const DISK_SLACK: f64 = 1.05;
 pub(crate) const BATCHES_PER_EPOCH: u32 = 12;
 
 /// Ingest combines this many summaries at a time.
-pub(crate) const SUMMARY_FAN_IN: usize = 12;
+pub(crate) const SUMMARY_FAN_IN: usize = 6;
 
 const WEIGHT_BYTES: u64 = size_of::<f32>() as u64;
 /// What an object spends on finding one section in it, at most.
@@ -151,8 +151,8 @@ impl Needs {
         }
         let (shape, measured) = (self.footprint.layout.shape, self.measured);
         let indexes = measured.chunks * u64::from(shape.example_blocks) * INDEX_BYTES;
-        let runs =
-            shape.data_bytes() + shape.rows * RUN_ROW_BYTES + indexes.max(shape.data_bytes() / 8);
+        let extras = indexes.max(shape.data_bytes() / 8) + Sampler::most_sample_bytes(shape);
+        let runs = shape.data_bytes() + shape.rows * RUN_ROW_BYTES + extras;
         let scattering = runs + measured.parsed_bytes + nodes * 2 * measured.largest_chunk_bytes;
         // Only files that the nodes can read again are ever scattered beside their example blocks.
         let unused = if self.upload_bytes > 0 { self.on_disk(shape.data_bytes()) } else { 0 };

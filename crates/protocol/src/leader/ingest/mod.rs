@@ -6,12 +6,13 @@
 
 mod inherit;
 mod listing;
+mod order;
 mod shuffle;
 mod size;
 mod summaries;
 mod validate;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_algorithm::Shape;
 use rotamax_base::{Error, ErrorKind, Result};
@@ -20,6 +21,7 @@ use rotamax_data::{LeastSize, Piece, data_hash};
 pub(super) use self::{inherit::Inheriting, validate::Validating};
 use self::{
     listing::Listing,
+    order::ClassOrdering,
     shuffle::Assembling,
     size::{Excess, Sampling},
 };
@@ -30,8 +32,8 @@ use super::{
     upkeep::{Want, Wanted},
 };
 use crate::{
-    Catalogued, Destination, IngestStep, NodeName, Object, Outcome, Parse, Parsed, Submission,
-    Table, Task,
+    Catalogued, Destination, IngestPhase, IngestStep, NodeName, Object, Outcome, Parse, Parsed,
+    Submission, Table, Task,
     plan::{Measured, side_bytes, task_budget_bytes},
     record::{DataRecord, Progress},
 };
@@ -100,8 +102,13 @@ pub(super) struct Ingest {
     combined: Vec<Vec<Slot<Table>>>,
     catalogue: Slot<Catalogued>,
     assembling: Vec<Assembling>,
+    /// How many example blocks each node has been asked to save.
+    saves: BTreeMap<NodeName, u32>,
+    ordering: ClassOrdering,
     /// With their numbers of rows.
     example_blocks: Vec<Option<(Object, u64)>>,
+    /// When each step was first complete.
+    ended_at: BTreeMap<IngestPhase, Duration>,
     pub waiting_for: Option<String>,
     /// What looks like a mistake in the data. It is known once the catalogue is.
     warnings: Vec<String>,
@@ -118,7 +125,10 @@ impl Ingest {
             combined: Vec::new(),
             catalogue: Slot::default(),
             assembling: Vec::new(),
+            saves: BTreeMap::new(),
+            ordering: ClassOrdering::default(),
             example_blocks: Vec::new(),
+            ended_at: BTreeMap::new(),
             waiting_for: None,
             warnings: Vec::new(),
         }
@@ -135,6 +145,16 @@ impl Ingest {
 
     pub fn warnings(&self) -> &[String] {
         &self.warnings
+    }
+
+    /// The steps that have ended, each with the seconds from `start` to its end.
+    pub fn steps_since(&self, start: Duration) -> Vec<(IngestPhase, f64)> {
+        let since = |end: &Duration| end.saturating_sub(start).as_secs_f64();
+        self.ended_at.iter().map(|(&phase, end)| (phase, since(end))).collect()
+    }
+
+    fn note_end(&mut self, phase: IngestPhase, cluster: &Cluster) {
+        self.ended_at.entry(phase).or_insert(cluster.now);
     }
 
     pub fn measured(&self) -> Measured {
@@ -157,26 +177,36 @@ impl Ingest {
         if self.pieces.is_empty() && !self.list(cluster, submission)? {
             return Ok(None);
         }
+        self.note_end(IngestPhase::List, cluster);
         self.collect_pieces(cluster)?;
+        if self.pieces.iter().all(|piece| piece.parsed.output.is_some()) {
+            self.note_end(IngestPhase::Parse, cluster);
+        }
         self.sample(cluster, submission)?;
         let Some(catalogued) = self.make_catalogue(cluster, submission)? else {
             // Nothing would collect them, and they would keep the catalogue from every node's cores.
             self.assembling.clear();
+            self.ordering.cancel();
             return Ok(None);
         };
+        self.note_end(IngestPhase::Catalogue, cluster);
         if progress.shape.is_some_and(|admitted| admitted != catalogued.shape) {
             return Err(Error::bad_input("the files have changed since the job was admitted"));
+        }
+        if progress.shape.is_none() {
+            self.check_room_to_shuffle(cluster, &catalogued)?;
         }
         if !progress.started {
             return Ok(None);
         }
-        let Some(example_blocks) = self.shuffle(cluster, submission, catalogued)? else {
+        let Some((example_blocks, order)) = self.shuffle(cluster, submission, catalogued)? else {
             return Ok(None);
         };
-        let Catalogued { catalogue, digest, stats, shape } = catalogued;
+        let Catalogued { catalogue, digest, stats, shape, .. } = catalogued;
         let digests: Vec<_> = example_blocks.iter().map(|block| block.digest).collect();
         let hash = data_hash(digest, &digests);
-        let data = DataRecord { hash, shape, catalogue: catalogue.object, stats, example_blocks };
+        let data =
+            DataRecord { hash, shape, catalogue: catalogue.object, stats, order, example_blocks };
         if data.objects().all(|object| cluster.is_saved(object, submission.replicas)) {
             return Ok(Some(data));
         }
@@ -207,6 +237,7 @@ impl Ingest {
             wanted.add([&catalogue.object], Want::KEPT);
             wanted.add([&catalogue.object, stats], Want::urgently(replicas));
         }
+        self.ordering.want(wanted, replicas);
         wanted.add(
             self.example_blocks.iter().flatten().map(|(object, _)| object),
             Want::urgently(replicas),

@@ -3,11 +3,12 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{ByteSize, Error, Result};
 
-use super::{Claim, Cluster, Foreman, Ingest};
+use super::{Claim, ClassOrdering, Cluster, Foreman, Ingest};
 use crate::{
-    Catalogued, Durability, IngestStep, NodeName, Object, Outcome, RunsAt, Submission, Table,
+    Catalogued, IngestPhase, IngestStep, NodeName, Object, Outcome, RunsAt, Submission, Table,
+    plan::process_bytes,
 };
 
 /// An assembler reads from every node that parsed, so only this many do it. That keeps the
@@ -20,13 +21,41 @@ pub(super) struct Assembling {
 }
 
 impl Ingest {
-    /// The example blocks, once they have all been made.
+    /// Refuses data if no node has the memory for one of the steps that follow the catalogue. Once
+    /// a job is admitted, it would wait for such a node for ever.
+    pub(super) fn check_room_to_shuffle(
+        &self,
+        cluster: &Cluster,
+        catalogued: &Catalogued,
+    ) -> Result<()> {
+        let Catalogued { catalogue, shape, .. } = catalogued;
+        let chunks = self.pieces.iter().flat_map(|it| &it.parsed.output).flat_map(|it| &it.chunks);
+        let row_bytes = shape.data_bytes().min(chunks.map(|chunk| chunk.bytes).sum());
+        let block_bytes = row_bytes / u64::from(shape.example_blocks) * 9 / 8;
+        let needs = [
+            ("assembling an example block", catalogue.memory_bytes + 3 * block_bytes),
+            ("grouping its classes", ClassOrdering::least_memory_bytes(catalogued)),
+        ];
+        let all_are_up = cluster.members.values().all(|member| member.up);
+        match needs.iter().find(|(_, bytes)| all_are_up && *bytes > cluster.largest_task_bytes) {
+            None => Ok(()),
+            Some(&(step, bytes)) => Err(Error::no_room(format!(
+                "the job cannot fit: {step} needs {} of memory on one node, and the largest has \
+                 {} for all its work. It would fit with --memory {} on one node",
+                ByteSize(bytes),
+                ByteSize(cluster.largest_task_bytes),
+                ByteSize(bytes + process_bytes(2 * bytes).max(process_bytes(1 << 29))),
+            ))),
+        }
+    }
+
+    /// The example blocks and the class order, once they have all been made.
     pub(super) fn shuffle(
         &mut self,
         cluster: &mut Cluster,
         submission: &Submission,
         catalogued: Catalogued,
-    ) -> Result<Option<Vec<Object>>> {
+    ) -> Result<Option<(Vec<Object>, Object)>> {
         self.example_blocks.resize(catalogued.shape.example_blocks as usize, None);
         for Assembling { blocks, claim } in &mut self.assembling {
             if let Some(Outcome::Assembled(made)) = self.foreman.collect(cluster, claim)? {
@@ -46,7 +75,14 @@ impl Ingest {
         if all.is_some() && rows != catalogued.shape.rows {
             return Err(Error::damaged("the example blocks lack some of the rows that were read"));
         }
+        let order = self.ordering.collect(cluster, &mut self.foreman)?;
+        let ends = [(IngestPhase::Assemble, all.is_some()), (IngestPhase::Order, order.is_some())];
+        for (phase, _) in ends.into_iter().filter(|&(_, has_ended)| has_ended) {
+            self.note_end(phase, cluster);
+        }
+        let all = all.zip(order);
         if all.is_none() && self.scatter(cluster, submission, catalogued)? {
+            self.note_end(IngestPhase::Scatter, cluster);
             self.assemble(cluster, submission, catalogued);
         }
         Ok(all)
@@ -94,18 +130,33 @@ impl Ingest {
         let mut wanted: Vec<bool> = self.example_blocks.iter().map(Option::is_none).collect();
         self.assembling.iter().for_each(|assembling| wanted[assembling.blocks.clone()].fill(false));
         let runs = || self.pieces.iter().flat_map(|piece| piece.runs.output.iter().flatten());
-        let section_bytes =
-            runs().map(|run| run.bytes).sum::<u64>() / u64::from(shape.example_blocks) * 9 / 8;
+        let run_bytes: u64 = runs().map(|run| run.bytes).sum();
+        let row_bytes = run_bytes.saturating_sub(catalogued.order.sample_bytes).max(run_bytes / 4);
+        let section_bytes = row_bytes / u64::from(shape.example_blocks) * 9 / 8;
         let fixed_bytes = catalogue.memory_bytes + catalogue.object.bytes + 3 * section_bytes;
 
         let mut crew: Vec<NodeName> = cluster.circle.clone();
         crew.sort_by_key(|node| std::cmp::Reverse(cluster.members[node].spec.memory_bytes));
         crew.truncate(MAX_ASSEMBLERS);
+        let mut grouped = None;
+        let mut runs_at = |cluster: &Cluster| {
+            grouped.get_or_insert_with(|| group_by_holder(cluster, runs())).clone()
+        };
+        // The order's last step runs on one node, so its first steps must start before the rest.
+        let job = (&catalogued, submission.replicas);
+        self.ordering.start_steps(cluster, &self.foreman, job, &crew, &mut runs_at);
+
         // Every task calls every node. Several each let a slow assembler take fewer, but in a large
         // cluster the calls cost more than that saves.
-        let tasks_each = if cluster.circle.len() > MAX_ASSEMBLERS { 1 } else { 4 };
-        let even = wanted.len().div_ceil(tasks_each * crew.len().max(1));
-        let (mut runs_at, mut start) = (None, 0);
+        let tasks_of = |node: &NodeName| match cluster.circle.len() > MAX_ASSEMBLERS {
+            true => 1,
+            false => 2 * (cluster.members[node].spec.threads as usize + 1),
+        };
+        let tasks = crew.iter().map(tasks_of).sum::<usize>().max(1);
+        // The first tasks take one block more than the last, so that every node gets the same share.
+        let (fewest, larger_tasks) = (wanted.len() / tasks, wanted.len() % tasks);
+        let even = |first: usize| fewest + usize::from(first < larger_tasks * (fewest + 1));
+        let mut start = 0;
         while let Some(first) = (start..wanted.len()).find(|&block| wanted[block]) {
             let Some(node) = self.foreman.pick(cluster, &crew, fixed_bytes + section_bytes) else {
                 return;
@@ -115,7 +166,7 @@ impl Ingest {
                 continue;
             }
             let room = cluster.members[&node].free_memory_bytes().saturating_sub(fixed_bytes) / 2;
-            let most = ((room / section_bytes.max(1)) as usize).clamp(1, even);
+            let most = ((room / section_bytes.max(1)) as usize).min(even(first)).max(1);
             start = first + wanted[first..].iter().take(most).take_while(|&&wanted| wanted).count();
             let bytes = section_bytes * (start - first) as u64;
             let destination = |block: usize| {
@@ -127,12 +178,12 @@ impl Ingest {
                     _ => &node,
                 };
                 let (near, replicas) = (near.clone(), submission.replicas);
-                cluster.destination(&near, section_bytes, replicas, Durability::Fsynced)
+                cluster.balanced_destination(&near, section_bytes, replicas, &mut self.saves)
             };
             let to = (first..start).map(destination).collect();
             let step = IngestStep::Assemble {
                 blocks: first as u32..start as u32,
-                runs: runs_at.get_or_insert_with(|| group_by_holder(cluster, runs())).clone(),
+                runs: runs_at(cluster),
                 catalogue: cluster.locate(catalogue.object),
                 to,
             };
@@ -151,7 +202,7 @@ fn start_scatter(
     catalogue: Table,
 ) -> Option<Claim> {
     let chunk_bytes = chunks.iter().map(|chunk| chunk.bytes).max().unwrap_or(0);
-    let memory_bytes = catalogue.memory_bytes + catalogue.object.bytes + 3 * chunk_bytes;
+    let memory_bytes = catalogue.memory_bytes + catalogue.object.bytes + 4 * chunk_bytes;
     let suits = |node: &&NodeName| {
         !cluster.is_benched(&cluster.members[*node])
             && !foreman.outgrows(cluster, node, memory_bytes)

@@ -1,0 +1,254 @@
+//! From a sample of each class's rows to its profile.
+//!
+//! All sums here are of integers, so the order in which sections arrive does not matter.
+
+use std::cmp::Reverse;
+
+use rotamax_base::{Error, Result};
+use rotamax_kernel::mix;
+
+use crate::{DataStats, Shape};
+
+/// The sample has about this many non-zeros in all, within the limits on rows for each class.
+const SAMPLE_NONZEROS: u64 = 1 << 25;
+const FEWEST_ROWS_OF_A_CLASS: u64 = 8;
+const MOST_ROWS_OF_A_CLASS: u64 = 128;
+
+/// All profiles together have about this many features, within the limits for each class.
+const PROFILE_FEATURES: u32 = 1 << 22;
+const FEWEST_FEATURES_OF_A_CLASS: u32 = 24;
+const MOST_FEATURES_OF_A_CLASS: u32 = 128;
+
+/// A range of classes has about this many sampled non-zeros.
+const RANGE_NONZEROS: u64 = 1 << 18;
+
+/// A row or a profile is scaled to this length before its values are rounded to integers.
+const LENGTH: f32 = i16::MAX as f32;
+
+/// Samples and profiles are both lists of records. A record is a class (4 bytes), a count of
+/// non-zeros that it stands for (8), a count of entries (4), and the entries.
+const RECORD_HEADER_BYTES: usize = 16;
+
+/// An entry is a feature (4 bytes) and a value (2).
+const ENTRY_BYTES: usize = 6;
+
+struct Record<'a> {
+    class: u32,
+    nonzeros: u64,
+    entries: &'a [[u8; ENTRY_BYTES]],
+}
+
+impl<'a> Record<'a> {
+    /// Takes the first record off `bytes`.
+    fn take(bytes: &mut &'a [u8]) -> Result<Self> {
+        let damaged = || Error::damaged("a sample of the data is damaged");
+        let header = bytes.split_off(..RECORD_HEADER_BYTES).ok_or_else(damaged)?;
+        let count: u32 = bytemuck::pod_read_unaligned(&header[12..]);
+        let entries = bytes.split_off(..count as usize * ENTRY_BYTES).ok_or_else(damaged)?;
+        Ok(Self {
+            class: bytemuck::pod_read_unaligned(&header[..4]),
+            nonzeros: bytemuck::pod_read_unaligned(&header[4..12]),
+            entries: entries.as_chunks().0,
+        })
+    }
+
+    fn write(
+        bytes: &mut Vec<u8>,
+        (class, nonzeros): (u32, u64),
+        entries: impl ExactSizeIterator<Item = (u32, f32)>,
+    ) {
+        bytes.extend(class.to_le_bytes());
+        bytes.extend(nonzeros.to_le_bytes());
+        bytes.extend((entries.len() as u32).to_le_bytes());
+        for (feature, value) in entries {
+            let ([a, b, c, d], [e, f]) = (feature.to_le_bytes(), (value as i16).to_le_bytes());
+            bytes.extend_from_slice(&[a, b, c, d, e, f]);
+        }
+    }
+
+    fn entries(&self) -> impl Iterator<Item = (u32, i16)> + use<'a> {
+        let entries = self.entries.iter();
+        entries.map(|&[a, b, c, d, e, f]| {
+            (u32::from_le_bytes([a, b, c, d]), i16::from_le_bytes([e, f]))
+        })
+    }
+}
+
+/// Samples a data set's rows by class, and turns the samples into profiles.
+///
+/// The classes are cut into consecutive *ranges*, each of which one task can handle.
+pub struct Sampler {
+    /// By class, how many rows it has.
+    class_rows: Vec<u64>,
+    /// The expected number of sampled rows of a class that has more than this.
+    rows_wanted: u64,
+    features_kept: usize,
+    features: u32,
+    mean_nonzeros: u64,
+    /// The first class of each range, and then the number of classes.
+    range_starts: Vec<u32>,
+}
+
+impl Sampler {
+    /// The sampler for this data set.
+    pub fn new(stats: &DataStats) -> Self {
+        let (shape, classes) = (stats.shape, stats.shape.classes.max(1));
+        let (mean_nonzeros, rows_wanted) = Self::row_length_and_rows_wanted(shape);
+        let class_rows = Vec::from_iter(stats.classes.iter().map(|class| class.rows));
+        let (mut range_starts, mut in_range) = (vec![0], 0);
+        for (class, rows) in (0..).zip(&class_rows) {
+            if in_range >= RANGE_NONZEROS {
+                range_starts.push(class);
+                in_range = 0;
+            }
+            in_range += rows_wanted.min(*rows) * mean_nonzeros;
+        }
+        range_starts.push(class_rows.len() as u32);
+        let features_kept = (PROFILE_FEATURES / classes)
+            .clamp(FEWEST_FEATURES_OF_A_CLASS, MOST_FEATURES_OF_A_CLASS);
+        let (features_kept, features) = (features_kept as usize, shape.features);
+        Self { class_rows, rows_wanted, features_kept, features, mean_nonzeros, range_starts }
+    }
+
+    fn row_length_and_rows_wanted(shape: Shape) -> (u64, u64) {
+        let mean_nonzeros = shape.nonzeros.div_ceil(shape.rows.max(1)).max(1);
+        let rows_wanted = SAMPLE_NONZEROS / u64::from(shape.classes.max(1)) / mean_nonzeros;
+        (mean_nonzeros, rows_wanted.clamp(FEWEST_ROWS_OF_A_CLASS, MOST_ROWS_OF_A_CLASS))
+    }
+
+    /// The most that [`Self::sample_bytes`] can be for data of this shape.
+    pub fn most_sample_bytes(shape: Shape) -> u64 {
+        let (mean_nonzeros, rows_wanted) = Self::row_length_and_rows_wanted(shape);
+        let rows = shape.rows.min(rows_wanted * u64::from(shape.classes));
+        rows.saturating_mul(RECORD_HEADER_BYTES as u64 + mean_nonzeros * ENTRY_BYTES as u64)
+    }
+
+    /// How many ranges there are.
+    pub fn ranges(&self) -> u32 {
+        self.range_starts.len() as u32 - 1
+    }
+
+    /// The expected size of all sections together.
+    pub fn sample_bytes(&self) -> u64 {
+        let rows: u64 = self.class_rows.iter().map(|&rows| rows.min(self.rows_wanted)).sum();
+        rows * (RECORD_HEADER_BYTES as u64 + self.mean_nonzeros * ENTRY_BYTES as u64)
+    }
+
+    /// About how much memory [`Self::profiles`] takes with its sections, if rows are of even length.
+    pub fn profile_memory_bytes(&self) -> u64 {
+        let sections = self.sample_bytes().div_ceil(self.ranges().into());
+        4 * sections + 4 * u64::from(self.features) + (1 << 20)
+    }
+
+    /// The most memory that [`super::ClassOrder::from_profiles`] takes on one thread, with its inputs.
+    pub fn order_memory_bytes(&self) -> u64 {
+        let features = |rows: &u64| (rows * self.mean_nonzeros).min(self.features_kept as u64);
+        let entries: u64 = self.class_rows.iter().map(features).sum();
+        let distinct = entries.min(self.features.into());
+        14 * entries
+            + 96 * self.class_rows.len() as u64
+            + 4 * u64::from(self.features)
+            + 8 * distinct
+    }
+
+    /// Whether the row with this number, counted through the whole data set, is in the sample.
+    #[inline]
+    pub fn takes(&self, row_number: u64, class: u32) -> bool {
+        // The shuffle has used the first hash of the number.
+        let draw = mix(mix(row_number));
+        let rank = (u128::from(draw) * u128::from(self.class_rows[class as usize])) >> 64;
+        rank < self.rows_wanted.into()
+    }
+
+    /// Adds a row that is in the sample to `sections`, which has one *section* for each range.
+    pub fn add(&self, class: u32, features: &[u32], values: &[f32], sections: &mut [Vec<u8>]) {
+        let squared_norm: f64 = values.iter().map(|&x| f64::from(x) * f64::from(x)).sum();
+        let factor = LENGTH / (squared_norm.sqrt() as f32).max(1e-30);
+        let entries = features.iter().zip(values).map(|(&feature, x)| (feature, x * factor));
+        let range = self.range_starts.partition_point(|&start| start <= class) - 1;
+        Record::write(&mut sections[range], (class, features.len() as u64), entries);
+    }
+
+    /// The profiles of one range's classes, from all of that range's sections. The
+    /// sections may come in any order, and may be joined end to end.
+    pub fn profiles(
+        &self,
+        range: u32,
+        sections: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<Vec<u8>> {
+        let damaged = || Error::damaged("a sample of the data belongs to another data set");
+        let classes = self.range_starts[range as usize]..self.range_starts[range as usize + 1];
+        let sections = Vec::from_iter(sections);
+        let mut rows_by_class = Vec::from_iter(classes.clone().map(|_| Vec::new()));
+        for mut bytes in sections.iter().map(AsRef::as_ref) {
+            while !bytes.is_empty() {
+                let row = Record::take(&mut bytes)?;
+                let place = row.class.wrapping_sub(classes.start) as usize;
+                rows_by_class.get_mut(place).ok_or_else(damaged)?.push(row);
+            }
+        }
+
+        let (mut sums, mut largest, mut profiles) =
+            (vec![0_i32; self.features as usize], Vec::new(), Vec::new());
+        for (class, rows) in classes.zip(rows_by_class) {
+            for (feature, value) in rows.iter().flat_map(Record::entries) {
+                let sum = sums.get_mut(feature as usize).ok_or_else(damaged)?;
+                *sum = sum.wrapping_add(value.into());
+            }
+            largest.clear();
+            for (feature, _) in rows.iter().flat_map(Record::entries) {
+                let sum = std::mem::take(&mut sums[feature as usize]);
+                largest.extend((sum != 0).then_some((feature, sum)));
+            }
+            if largest.len() > self.features_kept {
+                let by_size = |&(feature, sum): &(u32, i32)| (Reverse(sum.unsigned_abs()), feature);
+                largest.select_nth_unstable_by_key(self.features_kept, by_size);
+                largest.truncate(self.features_kept);
+            }
+            largest.sort_unstable();
+            let squares: f64 =
+                largest.iter().map(|&(_, sum)| f64::from(sum) * f64::from(sum)).sum();
+            let factor = LENGTH / squares.sqrt() as f32;
+            let entries = largest.iter().map(|&(feature, sum)| (feature, sum as f32 * factor));
+            let sampled_nonzeros: u64 = rows.iter().map(|row| row.nonzeros).sum();
+            let row_length = match rows.len() as u64 {
+                0 => self.mean_nonzeros,
+                count => sampled_nonzeros.div_ceil(count),
+            };
+            let nonzeros = row_length.saturating_mul(self.class_rows[class as usize]);
+            Record::write(&mut profiles, (class, nonzeros), entries);
+        }
+        Ok(profiles)
+    }
+}
+
+/// The profiles of the first so many classes.
+#[derive(Default)]
+pub(super) struct Profiles {
+    /// By class, an estimate of the non-zeros in all its rows.
+    pub nonzeros: Vec<u64>,
+    /// By class, where its entries end.
+    pub ends: Vec<usize>,
+    /// Features and values. Each class's have a length of 1.
+    pub entries: Vec<(u32, f32)>,
+}
+
+impl Profiles {
+    /// Adds the result of [`Sampler::profiles`] for the next range.
+    pub fn append(&mut self, mut bytes: &[u8], features: u32) -> Result<()> {
+        self.entries.reserve_exact(bytes.len() / ENTRY_BYTES);
+        while !bytes.is_empty() {
+            let profile = Record::take(&mut bytes)?;
+            let is_sound = profile.class as usize == self.ends.len()
+                && profile.entries().all(|(feature, _)| feature < features);
+            if !is_sound {
+                return Err(Error::damaged("the classes' profiles are damaged or out of order"));
+            }
+            self.entries
+                .extend(profile.entries().map(|(feature, x)| (feature, f32::from(x) / LENGTH)));
+            self.ends.push(self.entries.len());
+            self.nonzeros.push(profile.nonzeros);
+        }
+        Ok(())
+    }
+}

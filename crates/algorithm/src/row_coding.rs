@@ -1,0 +1,228 @@
+//! A compact and lossless way to store one row's keys and values.
+//!
+//! Rows cross the network three or more times before the first tile, so their size sets that time.
+//! Keys take as few bytes as the row's largest needs. Values that are all equal are stored once.
+//! Values that are all short decimals, such as counts, prices or weights rounded to four places,
+//! are stored as 16-bit multiples of a power of ten. Any other values stay 32-bit floats.
+
+use std::ops::BitOr;
+
+/// The powers of ten that decimal values may be multiplied by. Each is exact as an `f32`.
+const SCALES: [f32; 8] = [1.0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7];
+
+/// Adding this to a small number rounds it to an integer, which the sum has in its low bits.
+const ROUNDER: f32 = (3 << 22) as f32;
+
+/// A feature's number or, before features have numbers, its key.
+pub trait RowKey: Copy + Default + Into<u64> + BitOr<Output = Self> {
+    /// The low bits of `key`.
+    fn narrowed(key: u64) -> Self;
+}
+
+impl RowKey for u64 {
+    fn narrowed(key: u64) -> Self {
+        key
+    }
+}
+
+impl RowKey for u32 {
+    fn narrowed(key: u64) -> Self {
+        key as u32
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Values {
+    Floats,
+    Shared,
+    Decimals { places: u8 },
+}
+
+/// How one row is stored. It depends on that row alone, so equal rows always have equal bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RowCoding {
+    /// 2, 3, 4 or 8. With 3, all the keys' low 16 bits come first, and then their high 8.
+    key_bytes: u8,
+    values: Values,
+}
+
+impl RowCoding {
+    /// Appends the keys and then the values to `out`, and returns how they were stored.
+    #[inline]
+    pub fn write<K: RowKey>(keys: &[K], values: &[f32], out: &mut Vec<u8>) -> Self {
+        assert_eq!(keys.len(), values.len());
+        let key_bytes = match keys.iter().fold(K::default(), |bits, &key| bits | key).into() {
+            0..=0xffff => 2,
+            0x1_0000..=0xff_ffff => 3,
+            0x100_0000..=0xffff_ffff => 4,
+            _ => 8,
+        };
+        match key_bytes {
+            2 | 3 => append(out, keys, |key| (key.into() as u16).to_le_bytes()),
+            4 => append(out, keys, |key| (key.into() as u32).to_le_bytes()),
+            _ => append(out, keys, |key| key.into().to_le_bytes()),
+        }
+        if key_bytes == 3 {
+            append(out, keys, |key| [(key.into() >> 16) as u8]);
+        }
+        Self { key_bytes, values: write_values(values, out) }
+    }
+
+    /// The two bytes that stand for it in a row's header.
+    #[inline]
+    pub fn to_bytes(self) -> [u8; 2] {
+        match self.values {
+            Values::Floats => [self.key_bytes, 0],
+            Values::Shared => [self.key_bytes, 1],
+            Values::Decimals { places } => [self.key_bytes, 2 + places],
+        }
+    }
+
+    /// `None` if the bytes stand for no coding.
+    #[inline]
+    pub fn from_bytes([key_bytes, values]: [u8; 2]) -> Option<Self> {
+        let values = match values {
+            0 => Values::Floats,
+            1 => Values::Shared,
+            _ if usize::from(values - 2) < SCALES.len() => Values::Decimals { places: values - 2 },
+            _ => return None,
+        };
+        matches!(key_bytes, 2 | 3 | 4 | 8).then_some(Self { key_bytes, values })
+    }
+
+    /// How many bytes a row of `count` non-zeros takes.
+    #[inline]
+    pub fn stored_bytes(self, count: usize) -> usize {
+        count * usize::from(self.key_bytes)
+            + match self.values {
+                Values::Floats => 4 * count,
+                Values::Shared => 4,
+                Values::Decimals { .. } => 2 * count,
+            }
+    }
+
+    /// Overwrites `keys` and `values` with a row of `count` non-zeros. `bytes` must be
+    /// [`Self::stored_bytes`] long.
+    #[inline]
+    pub fn read<K: RowKey>(
+        self,
+        count: usize,
+        bytes: &[u8],
+        keys: &mut Vec<K>,
+        values: &mut Vec<f32>,
+    ) {
+        let (key_bytes, value_bytes) = bytes.split_at(count * usize::from(self.key_bytes));
+        keys.clear();
+        match self.key_bytes {
+            2 => keys.extend(each(key_bytes).map(|b| K::narrowed(u16::from_le_bytes(b).into()))),
+            3 => {
+                let (low, high) = key_bytes.split_at(2 * count);
+                let join = |([a, b], &c): ([u8; 2], &u8)| {
+                    K::narrowed(u32::from_le_bytes([a, b, c, 0]).into())
+                };
+                keys.extend(each(low).zip(high).map(join));
+            }
+            4 => keys.extend(each(key_bytes).map(|b| K::narrowed(u32::from_le_bytes(b).into()))),
+            _ => keys.extend(each(key_bytes).map(|b| K::narrowed(u64::from_le_bytes(b)))),
+        }
+        values.clear();
+        match self.values {
+            Values::Floats => values.extend(each(value_bytes).map(f32::from_le_bytes)),
+            Values::Shared => values.resize(count, bytemuck::pod_read_unaligned(value_bytes)),
+            Values::Decimals { places } => {
+                let scale = SCALES[usize::from(places)];
+                values.extend(each(value_bytes).map(|b| f32::from(i16::from_le_bytes(b)) / scale));
+            }
+        }
+    }
+}
+
+/// The folds here do not stop early, so that they compile to vector code.
+#[inline]
+fn write_values(values: &[f32], out: &mut Vec<u8>) -> Values {
+    let [first, second, ..] = *values else {
+        append(out, values, f32::to_le_bytes);
+        return Values::Floats;
+    };
+    let is_first = |value: &f32| value.to_bits() == first.to_bits();
+    if is_first(&second) && values.iter().fold(true, |all, value| all & is_first(value)) {
+        out.extend(first.to_le_bytes());
+        return Values::Shared;
+    }
+    // The most places that leave room for the largest value serve for any fewer places too.
+    let largest = values.iter().fold(0, |most, value| most.max(value.abs().to_bits() as i32));
+    let fits = |scale: &&f32| f32::from_bits(largest as u32) * **scale <= f32::from(i16::MAX);
+    if let Some(places) = SCALES.iter().filter(fits).count().checked_sub(1) {
+        let scale = SCALES[places];
+        let rounded = |value: f32| value * scale + ROUNDER;
+        let is_exact =
+            |value: f32| ((rounded(value) - ROUNDER) / scale).to_bits() == value.to_bits();
+        if is_exact(first) && values.iter().fold(true, |all, &value| all & is_exact(value)) {
+            append(out, values, |value| (rounded(value).to_bits() as u16).to_le_bytes());
+            return Values::Decimals { places: places as u8 };
+        }
+    }
+    append(out, values, f32::to_le_bytes);
+    Values::Floats
+}
+
+#[inline(always)]
+fn append<T: Copy, const N: usize>(out: &mut Vec<u8>, items: &[T], bytes: impl Fn(T) -> [u8; N]) {
+    let start = out.len();
+    out.resize(start + N * items.len(), 0);
+    let slots = out[start..].as_chunks_mut().0;
+    slots.iter_mut().zip(items).for_each(|(slot, &item)| *slot = bytes(item));
+}
+
+#[inline(always)]
+fn each<const N: usize>(bytes: &[u8]) -> impl Iterator<Item = [u8; N]> {
+    bytes.as_chunks().0.iter().copied()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Checks that the row comes back with the same bits, and returns its stored size.
+    fn round_trip(keys: &[u64], values: &[f32]) -> usize {
+        let mut bytes = Vec::new();
+        let coding = RowCoding::write(keys, values, &mut bytes);
+        assert_eq!(RowCoding::from_bytes(coding.to_bytes()), Some(coding));
+        assert_eq!(coding.stored_bytes(keys.len()), bytes.len());
+        let (mut read_keys, mut read_values) = (vec![1_u64], vec![1.0]);
+        coding.read(keys.len(), &bytes, &mut read_keys, &mut read_values);
+        let bits = |values: &[f32]| Vec::from_iter(values.iter().map(|value| value.to_bits()));
+        assert_eq!((&read_keys[..], bits(&read_values)), (keys, bits(values)));
+        bytes.len()
+    }
+
+    #[test]
+    fn short_keys_and_decimals_take_fewer_bytes() {
+        assert_eq!(round_trip(&[], &[]), 0);
+        assert_eq!(round_trip(&[1, 2, 65_535], &[0.0914, -3.2767, 2.0]), 3 * (2 + 2));
+        assert_eq!(round_trip(&[1, 2, 65_536], &[7.0, 1.0, 32_767.0]), 3 * (3 + 2));
+        assert_eq!(round_trip(&[1, 2, 1 << 24], &[0.0914, 3.2769, 2.0]), 3 * (4 + 4));
+        assert_eq!(round_trip(&[1, 2, 1 << 32], &[0.3; 3]), 3 * 8 + 4);
+        assert_eq!(round_trip(&[1, 2], &[1.0, -0.0]), 2 * (2 + 4));
+    }
+
+    proptest! {
+        #[test]
+        fn any_row_comes_back_exactly(
+            key_shift in 0..64_u32,
+            scale in 0..10_i32,
+            row in prop::collection::vec((any::<u64>(), -34_000..34_000_i32), 0..12),
+            odd_value in prop::option::of(any::<u32>()),
+        ) {
+            let keys = Vec::from_iter(row.iter().map(|(key, _)| key >> key_shift));
+            let decimal = |&(_, digits): &(u64, i32)| (f64::from(digits) / 10_f64.powi(scale)) as f32;
+            let mut values = Vec::from_iter(row.iter().map(decimal));
+            if let Some((last, bits)) = values.last_mut().zip(odd_value) {
+                *last = f32::from_bits(bits);
+            }
+            round_trip(&keys, &values);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Reads many ranges of stored objects as one run of bytes.
+//!
+//! The shuffle asks each node for a few kilobytes of each of hundreds of objects. Joined end to end,
+//! they cost one message and one trip to a disk thread for each full piece, and not for each range.
+
+use std::{collections::VecDeque, ops::Range, sync::Arc};
+
+use rotamax_base::{Digest, Result};
+
+use crate::store::{Reader, Store};
+
+/// The ranges that are still to be read. Reading blocks.
+pub(crate) struct RangeReader {
+    store: Arc<Store>,
+    ranges: VecDeque<(Digest, Range<u64>)>,
+    bytes_left: u64,
+    /// The object that was read last, which is kept open.
+    open: Option<(Digest, Reader)>,
+}
+
+impl RangeReader {
+    pub fn new(store: Arc<Store>, mut ranges: Vec<(Digest, Range<u64>)>) -> Self {
+        ranges.retain(|(_, range)| !range.is_empty());
+        let lengths = ranges.iter().map(|(_, range)| range.end - range.start);
+        let bytes_left = lengths.fold(0, u64::saturating_add);
+        Self { store, ranges: ranges.into(), bytes_left, open: None }
+    }
+
+    pub fn bytes_left(&self) -> u64 {
+        self.bytes_left
+    }
+
+    /// Fills `into`, which must not be longer than what is left.
+    pub fn fill(&mut self, mut into: &mut [u8]) -> Result<()> {
+        while !into.is_empty() {
+            let (digest, range) = self.ranges.front_mut().expect("there are bytes left");
+            let reader = match self.open.take() {
+                Some((open, reader)) if open == *digest => reader,
+                _ => self.store.reader(*digest)?,
+            };
+            let length = (range.end - range.start).min(into.len() as u64);
+            let part = into.split_off_mut(..length as usize).expect("it is long enough");
+            reader.read_at(range.start, part)?;
+            self.open = Some((*digest, reader));
+            range.start += length;
+            self.bytes_left -= length;
+            if range.is_empty() {
+                self.ranges.pop_front();
+            }
+        }
+        Ok(())
+    }
+}
