@@ -29,6 +29,7 @@ mod layout;
 mod order;
 mod recipe;
 mod reference;
+mod row_coding;
 mod schedule;
 mod shape;
 mod warm_start;
@@ -44,6 +45,7 @@ pub use layout::{BlockLayout, Layout};
 pub use order::{ClassOrder, Sampler};
 pub use reference::{EpochEnd, reference};
 pub use rotamax_kernel::{Kernel, LANES, Mass, Normalizer, Normalizers, Tally, Work};
+pub use row_coding::{RowCoding, RowKey};
 pub use schedule::{Examples, LossSum, Schedule};
 pub use shape::{
     ClassStats, DataStats, MAX_EXAMPLE_BLOCKS, Shape, example_block_count, example_block_of,

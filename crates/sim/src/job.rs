@@ -3,7 +3,8 @@
 use std::{fmt::Write, rc::Rc, sync::Arc};
 
 use rotamax_algorithm::{
-    ClassBlock, ClassOrder, Config, EpochEnd, ExampleBlock, Kernel, Layout, Schedule, reference,
+    ClassBlock, ClassOrder, Config, EpochEnd, ExampleBlock, Kernel, Layout, Sampler, Schedule,
+    reference,
 };
 use rotamax_base::{Digest, Result};
 use rotamax_client::{Input, NewJob};
@@ -142,8 +143,8 @@ impl JobPlan {
         config.part_rows = self.part_rows;
         config.parent = parent.and_then(|parent| Some(parent.truths.last()?.fingerprint));
         let parts = self.write_parts();
-        let (catalogue, stored) = ingest(parts.iter().flat_map(|part| &part.1).copied().collect())?;
-        let order = class_order(&catalogue, &stored)?;
+        let (catalogue, stored, order) =
+            ingest(parts.iter().flat_map(|part| &part.1).copied().collect())?;
         let inheritance =
             parent.map(|it| Inheritance::new(&catalogue, &it.catalogue)).transpose()?;
         let parent = parent.zip(inheritance);
@@ -229,7 +230,7 @@ impl JobPlan {
 }
 
 /// The steps of ingest at their plainest, on all the rows as one chunk.
-fn ingest(text: Vec<u8>) -> Result<(Catalogue, Vec<ExampleBlock>)> {
+fn ingest(text: Vec<u8>) -> Result<(Catalogue, Vec<ExampleBlock>, ClassOrder)> {
     let (piece, options) = (Piece::whole("all.svm", text.len() as u64), ReadOptions::default());
     let mut parser = Parser::from_reader(&piece, &text[..], &options)?;
     let chunk = parser.next_chunk(16 * text.len())?.expect("there are rows");
@@ -238,12 +239,11 @@ fn ingest(text: Vec<u8>) -> Result<(Catalogue, Vec<ExampleBlock>)> {
     let blocks = 0..catalogue.shape().example_blocks;
     let examples = blocks.map(|block| assemble(&catalogue, [run.section(block)]));
     let examples = examples.collect::<Result<_>>()?;
-    Ok((catalogue, examples))
-}
-
-// TEMP
-fn class_order(catalogue: &Catalogue, _: &[ExampleBlock]) -> Result<ClassOrder> {
-    ClassOrder::of_blocks(catalogue.stats(), [])
+    let (sampler, first) = (Sampler::new(catalogue.stats()), catalogue.shape().example_blocks);
+    let profiles = (0..sampler.ranges()).map(|it| sampler.profiles(it, [run.section(first + it)]));
+    let profiles: Vec<_> = profiles.collect::<Result<_>>()?;
+    let order = ClassOrder::from_profiles(catalogue.stats(), profiles, false)?;
+    Ok((catalogue, examples, order))
 }
 
 /// What admission will learn from parsing each part as one chunk.
@@ -256,8 +256,9 @@ fn measure(parts: &[(String, Vec<u8>)], catalogue: &Catalogue) -> Result<Measure
         chunks.extend(chunk.map(|chunk| Object::of(&chunk.bytes).file_bytes()));
         summaries.push(Object::of(&parser.finish().to_bytes()).file_bytes());
     }
-    // A tiny job's catalogue is smaller than its shape suggests.
-    let measured = Measured::new(catalogue.to_bytes().len() as u64, &chunks, &summaries);
+    let stats = postcard::to_stdvec(catalogue.stats()).expect("stats are plain data");
+    let measured =
+        Measured::new((catalogue.to_bytes().len() + stats.len()) as u64, &chunks, &summaries);
     Ok(Measured { scaled_columns: catalogue.stats().columns.len() as u32, ..measured })
 }
 

@@ -94,7 +94,7 @@ fn check(
     let data = source.ingest(&read, Default::default(), &budget, &scratch, progress)?;
     check_data(&folder, &data)?;
     let parent = parent.map(|folder| Parent::new(folder, data.catalogue())).transpose()?;
-    let schedule = Arc::new(make_schedule(&provenance.config, &data, parent.as_ref(), &budget)?);
+    let schedule = Arc::new(make_schedule(&provenance.config, &data, parent.as_ref())?);
     check_schedule(manifest, &stored_schedule, &schedule)?;
     // A checksum list can be rewritten to suit a changed file, but reading a block hashes it afresh.
     checked_blocks.iter().try_for_each(|&index| folder.block(index).map(drop))?;

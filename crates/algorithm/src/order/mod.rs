@@ -3,7 +3,7 @@
 //! With similar classes in one class block, a row has mass in few blocks, and neighbours can share
 //! their updates. The order is made in three steps, none of which sees all the rows:
 //!
-//! 1. [`Sampler::sample`] takes a few rows of each class from an example block.
+//! 1. [`Sampler::takes`] chooses a few rows of each class, and [`Sampler::add`] collects them.
 //! 2. [`Sampler::profiles`] sums them into a *profile* for each class: its largest mean features.
 //! 3. [`ClassOrder::from_profiles`] halves the classes again and again by their profiles.
 //!
@@ -51,16 +51,23 @@ impl ClassOrder {
         Ok(Self { classes: bisect::order(all, stats.shape.features, parallel), nonzeros })
     }
 
-    /// Runs all three steps on one thread, for example blocks that are all in memory.
+    /// Runs all three steps on one thread, for example blocks that were made by hand.
+    ///
+    /// It numbers the rows as they lie in the blocks. Ingest numbers them as they lay in the files,
+    /// so for a data set that was ingested, use the order that came with it.
     pub fn of_blocks<'a>(
         stats: &DataStats,
         blocks: impl IntoIterator<Item = &'a ExampleBlock>,
     ) -> Result<Self> {
         let sampler = Sampler::new(stats);
-        let sample = |(index, block)| sampler.sample(index, block, 0..sampler.ranges());
-        let samples: Vec<_> = (0..).zip(blocks).map(sample).collect();
-        let profiles = (0..sampler.ranges())
-            .map(|range| sampler.profiles(range, samples.iter().map(|s| &s[range as usize])));
+        let mut sections = vec![Vec::new(); sampler.ranges() as usize];
+        for (number, row) in (0..).zip(blocks.into_iter().flat_map(ExampleBlock::iter)) {
+            if sampler.takes(number, row.class) {
+                let (features, values): (Vec<_>, Vec<_>) = row.nonzeros().unzip();
+                sampler.add(row.class, &features, &values, &mut sections);
+            }
+        }
+        let profiles = (0..).zip(&sections).map(|(range, it)| sampler.profiles(range, [it]));
         Self::from_profiles(stats, profiles.collect::<Result<Vec<_>>>()?, false)
     }
 
