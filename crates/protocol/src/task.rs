@@ -75,6 +75,19 @@ pub enum IngestStep {
         /// One for each example block.
         to: Vec<Destination>,
     },
+    /// Make the profiles of these ranges of classes, from the samples in the runs.
+    Profile {
+        ranges: Range<u32>,
+        runs: Arc<[RunsAt]>,
+        catalogue: Located,
+        to: Destination,
+    },
+    /// Make the class order from all the profiles, which are given in order.
+    Order {
+        stats: Located,
+        profiles: Vec<Located>,
+        to: Destination,
+    },
     MakeSchedule(Box<MakeSchedule>),
     /// Tell the leader the layout of a schedule that is saved already.
     ReadSchedule(Located),
@@ -274,6 +287,8 @@ pub enum Outcome {
     Scattered(Vec<Object>),
     /// Each example block, with its number of rows.
     Assembled(Vec<(Object, u64)>),
+    /// Profiles of classes, or the class order.
+    Made(Object),
     Validated(rotamax_model::Metrics),
     Scheduled {
         schedule: Object,
@@ -320,6 +335,20 @@ pub struct Catalogued {
     pub shape: Shape,
     /// How many columns are rescaled. Each adds a few bytes to every class block.
     pub scaled_columns: u32,
+    pub order: OrderNeeds,
+}
+
+/// What making a data set's class order takes. See [`rotamax_algorithm::Sampler`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OrderNeeds {
+    /// How many ranges the classes are cut into.
+    pub ranges: u32,
+    /// The expected size of the sample, over all ranges.
+    pub sample_bytes: u64,
+    /// The memory for making the profiles of one range.
+    pub profile_memory_bytes: u64,
+    /// The memory for making the order from the profiles.
+    pub order_memory_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, path::Path};
 
-use rotamax_algorithm::{Config, Layout, Normalizer, Normalizers, Sampler, Schedule, Tally};
+use rotamax_algorithm::{Config, Layout, Normalizer, Normalizers, Schedule, Tally};
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_data::{Bounds, Dataset, Spill};
 
@@ -36,13 +36,6 @@ pub(crate) struct Plan {
     pub resident_weight_bytes: u64,
 }
 
-/// How ordering the classes uses the memory.
-pub(crate) struct OrderPlan {
-    pub workers: usize,
-    /// How many ranges of classes are sampled in one reading of the data.
-    pub ranges_at_once: usize,
-}
-
 impl Budget {
     pub fn new(memory_bytes: Option<u64>) -> Result<Self> {
         if memory_bytes.is_some() {
@@ -65,19 +58,6 @@ impl Budget {
     pub fn spill(&self, folder: &Path) -> Spill {
         let memory_bytes = self.bytes - PROCESS_BYTES;
         Spill { folder: folder.to_owned(), memory_bytes, resident_bytes: memory_bytes / 4 }
-    }
-
-    pub fn plan_order(&self, data: &Dataset, sampler: &Sampler) -> Result<OrderPlan> {
-        let worker_bytes = Self::streamed_bytes(data) + sampler.profile_memory_bytes();
-        self.spare(Self::base_bytes(data) + worker_bytes)?;
-        self.spare(Self::base_bytes(data) + sampler.order_memory_bytes())?;
-        // A quarter each goes to the workers, the sample and the profiles, and one is left alone.
-        let quarter = self.spare(Self::base_bytes(data))? / 4;
-        let workers = (quarter / worker_bytes).clamp(1, rayon::current_num_threads() as u64);
-        // A list that has grown by doubling can take twice its length.
-        let range_bytes = 2 * sampler.sample_bytes() / u64::from(sampler.ranges());
-        let ranges_at_once = (quarter / range_bytes.max(1)).clamp(1, sampler.ranges().into());
-        Ok(OrderPlan { workers: workers as usize, ranges_at_once: ranges_at_once as usize })
     }
 
     /// `held_bytes` is whatever else the caller keeps in memory meanwhile.

@@ -75,7 +75,7 @@ pub fn train(
         data.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
         let ingest_seconds = started.elapsed().as_secs_f64();
         let parent = parent.map(|folder| Parent::new(folder, data.catalogue())).transpose()?;
-        let schedule = Arc::new(make_schedule(&config, &data, parent.as_ref(), &budget)?);
+        let schedule = Arc::new(make_schedule(&config, &data, parent.as_ref())?);
         let kernel = options.machine.kernel.unwrap_or_else(Kernel::fastest);
         let layout = schedule.layout();
 
