@@ -39,8 +39,10 @@ pub struct Layout {
     pub shape: Shape,
     /// The most classes that a class block has.
     pub block_width: u32,
-    /// Whether every row is scored against every class block.
+    /// Whether the job keeps every weight and splits no lap.
     pub exact: bool,
+    /// Whether tiles choose which rows to score. If not, every row is scored against every block.
+    pub screened: bool,
     blocks: Vec<BlockLayout>,
     nonzero_format: NonzeroFormat,
     first_lap_start: u32,
@@ -107,6 +109,7 @@ impl Layout {
             shape,
             block_width,
             exact: config.exact,
+            screened: !config.exact && !is_dense(shape),
             blocks: blocks.iter().map(block).collect(),
             nonzero_format: NonzeroFormat::choose(
                 shape.features,
@@ -236,7 +239,7 @@ impl Layout {
     /// The most memory that the [`crate::Examples`] of one example block of this size take.
     pub fn examples_bytes(&self, rows: u64, nonzeros: u64) -> u64 {
         let counts = (self.shape.features, self.class_blocks());
-        IndexedRows::max_bytes(self.nonzero_format, counts, (rows, nonzeros), !self.exact)
+        IndexedRows::max_bytes(self.nonzero_format, counts, (rows, nonzeros), self.screened)
     }
 
     pub(crate) fn max_features(&self) -> u32 {
@@ -253,6 +256,11 @@ fn rows_in_a_part(config: &Config, shape: Shape) -> u64 {
     let usual =
         (shape.rows / PARTS_OF_ALL_ROWS).clamp(*ROWS_IN_A_PART.start(), *ROWS_IN_A_PART.end());
     config.part_rows.unwrap_or(usual).max(1)
+}
+
+/// Whether a typical row has a large share of all features. Hints then cost as much as scores.
+fn is_dense(shape: Shape) -> bool {
+    shape.nonzeros / shape.rows.max(1) >= u64::from(shape.features) / 4
 }
 
 /// A tile costs the same at any width, so the widest blocks are fastest. But the exact recipe does

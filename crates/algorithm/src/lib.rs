@@ -31,6 +31,7 @@ mod recipe;
 mod reference;
 mod schedule;
 mod shape;
+mod shrinkage;
 mod warm_start;
 
 pub use block_stream::{BlockStream, STREAM_PIECE_BYTES};

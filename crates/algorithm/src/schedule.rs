@@ -1,6 +1,6 @@
 //! One job's training, as pure functions.
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Buffer, Error, Result};
 use rotamax_kernel::{
     BlockClasses, IndexedRows, IndexedRowsBuilder, LANES, MAX_ROWS, ScreenState, Target,
     UNUSED_LANE, WeightRow, hash_words, ln, mix, nonzero_lanes,
@@ -16,6 +16,7 @@ use crate::{
     layout::{BlockContents, block_width},
     recipe::{ClassRule, Recipe},
     shape::label_key,
+    shrinkage::Shrinkage,
     warm_start::{Group, group_classes},
 };
 
@@ -46,16 +47,15 @@ impl LossSum {
 }
 
 /// An example block in the form that one job's tiles read. [`Schedule::index`] makes it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Examples {
-    index: u32,
     rows: IndexedRows,
 }
 
 impl Examples {
     /// The number of the example block.
     pub fn index(&self) -> u32 {
-        self.index
+        self.rows.number()
     }
 
     /// How many rows there are.
@@ -65,17 +65,18 @@ impl Examples {
 
     /// The memory that it takes.
     pub fn memory_bytes(&self) -> usize {
-        self.rows.memory_bytes()
+        self.as_bytes().len()
     }
 
     /// Bytes for another node of the same build. They are not meant to be stored.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("it can be serialized")
+    pub fn as_bytes(&self) -> &[u8] {
+        self.rows.as_bytes()
     }
 
-    /// Reads what [`Self::to_bytes`] wrote.
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        postcard::from_bytes(bytes).map_err(|_| Error::damaged("an example block is damaged"))
+    /// Takes back what [`Self::as_bytes`] gave, without a copy.
+    pub fn from_buffer(bytes: Buffer) -> Result<Self> {
+        let rows = IndexedRows::from_buffer(bytes);
+        rows.map(|rows| Self { rows }).ok_or_else(|| Error::damaged("an example block is damaged"))
     }
 }
 
@@ -157,7 +158,7 @@ impl Schedule {
             class_rules: stats
                 .classes
                 .iter()
-                .map(|class| ClassRule::new(config, class.rows))
+                .map(|class| ClassRule::new(config, shape, class.rows))
                 .collect(),
             columns: stats.columns.clone(),
         })
@@ -254,7 +255,9 @@ impl Schedule {
                 &values,
             );
         }
-        Ok(Examples { index, rows: builder.finish(self.layout.class_blocks(), !self.layout.exact) })
+        Ok(Examples {
+            rows: builder.finish(index, self.layout.class_blocks(), self.layout.screened),
+        })
     }
 
     /// A class block at epoch 0 of a cold start: no weights, and the log prior for intercepts.
@@ -269,7 +272,7 @@ impl Schedule {
         (header.index, header.features) = (class_block, self.layout.shape.features);
         (header.class_count, header.part) = (classes.len() as u32, FINISHED);
         (header.unit, header.temperature) = (self.recipe.unit, self.recipe.temperature);
-        header.screen = ScreenState::new(self.recipe.first_threshold);
+        header.screen = ScreenState::default();
         header.intercepts = [UNUSED_LANE; LANES];
         for (lane, &class) in classes.iter().enumerate() {
             header.classes[lane] = class;
@@ -378,6 +381,7 @@ impl Schedule {
             let mut rows = FinalRows {
                 writer: RowWriter::new(bytes),
                 least,
+                shrinkage: self.shrinkage(&header),
                 max_bytes: bounds.max_stored_bytes as usize - overhead,
                 max_rows: bounds.max_features,
                 columns: &self.columns,
@@ -401,6 +405,16 @@ impl Schedule {
         }
     }
 
+    /// The extra penalty that a block pays, if this is the end of a lap that has learnt anything.
+    fn shrinkage(&self, header: &Header) -> Option<Shrinkage> {
+        let strength = self.recipe.common_feature_penalty * self.step(header.epoch, 0, 1);
+        let own_share =
+            self.layout.block(header.index).own_rows as f64 / self.layout.shape.rows as f64;
+        let key = hash_words(&[self.seed, header.epoch.into(), header.index.into()]);
+        (header.part == FINISHED && strength > 0.0)
+            .then(|| Shrinkage::new(&self.recipe.frequency_steps, strength, own_share, key))
+    }
+
     /// The least stored weight that the end of a lap keeps, in a block with this unit.
     pub(crate) fn least_kept_weight(&self, unit: f64) -> i16 {
         (self.recipe.drop_below / unit).ceil() as i16
@@ -411,6 +425,7 @@ impl Schedule {
 pub(crate) struct FinalRows<'a> {
     writer: RowWriter<'a>,
     least: i16,
+    shrinkage: Option<Shrinkage>,
     max_bytes: usize,
     max_rows: u32,
     /// The rescaled columns that have not been passed yet.
@@ -423,6 +438,7 @@ pub(crate) struct FinalRows<'a> {
 impl FinalRows<'_> {
     #[inline]
     pub fn push(&mut self, feature: u32, row: &WeightRow) {
+        let row = self.shrinkage.as_mut().map_or(*row, |shrinkage| shrinkage.apply(feature, row));
         let row = row.without_small(self.least);
         if nonzero_lanes(&row.0) == 0 || self.is_over_bounds() {
             return;

@@ -1,6 +1,6 @@
 //! An inverted index of an example block: for each feature, the rows that have it.
 
-use serde::{Deserialize, Serialize};
+use bytemuck::{Pod, Zeroable};
 
 use crate::prefetch;
 
@@ -8,8 +8,9 @@ use crate::prefetch;
 pub const MAX_ROWS: usize = 1 << 16;
 
 /// Says which of 32 consecutive features have a list, and how many earlier features have one.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct DirectoryEntry {
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct DirectoryEntry {
     present: u32,
     lists_before: u32,
 }
@@ -18,13 +19,21 @@ struct DirectoryEntry {
 ///
 /// A list does not hold the rows' values. It holds one typical value, relative to the typical
 /// value of the row. For tf-idf, the product of the two is close to the real value.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct InvertedIndex {
-    directory: Vec<DirectoryEntry>,
+#[derive(Clone, Copy)]
+pub(crate) struct InvertedIndex<'a> {
+    pub directory: &'a [DirectoryEntry],
     /// Where each list starts in `lists`, and then where the last one ends.
-    starts: Vec<u32>,
+    pub starts: &'a [u32],
     /// Each list is its typical value (the upper half of an `f32`) followed by its rows.
-    lists: Vec<u16>,
+    pub lists: &'a [u16],
+}
+
+/// The arrays of an [`InvertedIndex`] that has just been built.
+#[derive(Default)]
+pub(crate) struct IndexArrays {
+    pub directory: Vec<DirectoryEntry>,
+    pub starts: Vec<u32>,
+    pub lists: Vec<u16>,
 }
 
 /// One non-zero, as the index is built from it.
@@ -37,25 +46,39 @@ pub(crate) struct Entry {
 
 /// Something that can list its non-zeros more than once, in the same order each time.
 pub(crate) trait Entries {
+    /// How many there are at most.
+    fn count(&self) -> usize;
     fn for_each(&self, visit: impl FnMut(Entry));
 }
 
-impl InvertedIndex {
+impl IndexArrays {
     pub fn new(features: u32, entries: &impl Entries) -> Self {
-        let mut index = Self::default();
-        index.directory.resize(features.div_ceil(32) as usize, DirectoryEntry::default());
-        entries.for_each(|Entry { feature, .. }| {
-            index.directory[feature as usize / 32].present |= 1 << (feature % 32);
-        });
+        let mut directory = vec![DirectoryEntry::default(); features.div_ceil(32) as usize];
+        if (features as usize) < entries.count() / 4 {
+            // Most features are present, so giving each a list saves a pass over the entries.
+            directory.iter_mut().for_each(|entry| entry.present = u32::MAX);
+        } else {
+            entries.for_each(|Entry { feature, .. }| {
+                directory[feature as usize / 32].present |= 1 << (feature % 32);
+            });
+        }
         let mut lists = 0;
-        for entry in &mut index.directory {
+        for entry in &mut directory {
             entry.lists_before = lists;
             lists += entry.present.count_ones();
         }
+        match lists as usize == directory.len() * 32 {
+            true => Self::with_lists(lists, entries, |feature| feature as usize),
+            false => Self::with_lists(lists, entries, |feature| find(&directory, feature).0),
+        }
+        .with_directory(directory)
+    }
 
-        let mut totals = vec![(0_u32, 0.0_f32); lists as usize];
+    /// A counting sort of the entries by `list_of` their feature.
+    fn with_lists(count: u32, entries: &impl Entries, list_of: impl Fn(u32) -> usize) -> Self {
+        let mut totals = vec![(0_u32, 0.0_f32); count as usize];
         entries.for_each(|entry| {
-            let (count, sum) = &mut totals[index.find(entry.feature).0];
+            let (count, sum) = &mut totals[list_of(entry.feature)];
             (*count, *sum) = (*count + 1, *sum + entry.relative_value);
         });
         let length = totals.iter().map(|&(count, _)| count as usize + 1).sum();
@@ -64,27 +87,38 @@ impl InvertedIndex {
         let mut start = 0;
         starts.push(0);
         for (count, sum) in totals {
-            lists[start as usize] = ((sum / count as f32).to_bits() >> 16) as u16;
+            lists[start as usize] = ((sum / count.max(1) as f32).to_bits() >> 16) as u16;
             starts.push(start + 1);
             start += count + 1;
         }
         entries.for_each(|entry| {
-            let free = &mut starts[index.find(entry.feature).0 + 1];
+            let free = &mut starts[list_of(entry.feature) + 1];
             lists[*free as usize] = entry.row;
             *free += 1;
         });
-        Self { starts, lists, ..index }
+        Self { directory: Vec::new(), starts, lists }
     }
 
-    /// The most memory that an index of so many non-zeros takes, if they have so many features.
-    pub fn max_bytes(features: u32, distinct_features: u64, nonzeros: u64) -> u64 {
-        u64::from(features) / 4 + 12 + distinct_features * 6 + nonzeros * 2
+    fn with_directory(self, directory: Vec<DirectoryEntry>) -> Self {
+        Self { directory, ..self }
     }
 
-    pub fn memory_bytes(&self) -> usize {
-        size_of_val(&*self.directory) + size_of_val(&*self.starts) + size_of_val(&*self.lists)
+    /// The most memory that the indexes of both signs take together.
+    pub fn max_bytes(features: u32, nonzeros: u64) -> u64 {
+        let features = u64::from(features).next_multiple_of(32);
+        features / 2 + 8 + (nonzeros + 64).min(2 * features) * 6 + nonzeros * 2
     }
+}
 
+/// The number of the feature's list, and whether it has one at all.
+#[inline(always)]
+fn find(directory: &[DirectoryEntry], feature: u32) -> (usize, bool) {
+    let DirectoryEntry { present, lists_before } = directory[feature as usize / 32];
+    let earlier = present & ((1 << (feature % 32)) - 1);
+    ((lists_before + earlier.count_ones()) as usize, present >> (feature % 32) & 1 == 1)
+}
+
+impl<'a> InvertedIndex<'a> {
     pub fn is_empty(&self) -> bool {
         self.lists.is_empty()
     }
@@ -92,9 +126,9 @@ impl InvertedIndex {
     /// The number of the feature's list, and whether it has one at all.
     #[inline(always)]
     pub fn find(&self, feature: u32) -> (usize, bool) {
-        let DirectoryEntry { present, lists_before } = self.directory[feature as usize / 32];
-        let earlier = present & ((1 << (feature % 32)) - 1);
-        ((lists_before + earlier.count_ones()) as usize, present >> (feature % 32) & 1 == 1)
+        // An index with a list for every feature needs no directory.
+        let is_full = self.starts.len() > self.directory.len() * 32;
+        if is_full { (feature as usize, true) } else { find(self.directory, feature) }
     }
 
     #[inline(always)]
@@ -111,7 +145,7 @@ impl InvertedIndex {
 
     /// A list's typical relative value, and its rows.
     #[inline(always)]
-    pub fn list(&self, list: usize) -> (f32, &[u16]) {
+    pub fn list(&self, list: usize) -> (f32, &'a [u16]) {
         let list = &self.lists[self.starts[list] as usize..self.starts[list + 1] as usize];
         (f32::from_bits(u32::from(list[0]) << 16), &list[1..])
     }

@@ -1,10 +1,12 @@
 //! An example block in the form that a tile reads.
 
+use bytemuck::{Pod, Zeroable, bytes_of, cast_slice};
+use rotamax_base::Buffer;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Calibration, LANES, MAX_ROWS, Normalizer,
-    index::{Entries, Entry, InvertedIndex},
+    index::{Entries, Entry, IndexArrays, InvertedIndex},
     prefetch,
     screen::screening_key,
 };
@@ -39,7 +41,8 @@ impl NonzeroFormat {
 }
 
 /// A row's true class, and how the row is trained.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
 pub struct Target {
     /// The class block times [`LANES`], plus the lane, plus perhaps [`Self::HELD_OUT`].
     position: u32,
@@ -101,7 +104,8 @@ impl Nonzeros<'_> {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
 pub(crate) struct RowHead {
     /// Where the row's non-zeros start. They end where the next row's start.
     start: u32,
@@ -112,25 +116,61 @@ pub(crate) struct RowHead {
     pub squared_norm: f32,
 }
 
-/// The rows of an example block, with the indexes that screening needs.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct IndexedRows {
-    format: NonzeroFormat,
-    /// One for each row, and one more that marks the end.
-    heads: Vec<RowHead>,
-    words: Vec<u32>,
-    /// For the positive values, and for the negative ones. Both are empty without screening.
-    indexes: [InvertedIndex; 2],
-    /// The root mean square of each row's values, in 32nds of `typical_value`.
-    relative_sizes: Vec<u8>,
+/// The arrays in an [`IndexedRows`]: the five of [`Rows`], and three for each inverted index.
+const ARRAYS: usize = 11;
+
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+struct Header {
+    number: u32,
+    /// Zero for [`NonzeroFormat::Wide`].
+    feature_bits: u32,
     typical_value: f32,
-    /// All rows, grouped by the class block of their true class.
-    rows_by_block: Vec<u16>,
-    /// Where each class block's rows start in `rows_by_block`, and where the last one's end.
-    block_starts: Vec<u32>,
+    rows: u32,
+    /// Where each array starts and ends in the buffer.
+    arrays: [[u64; 2]; ARRAYS],
+}
+
+/// The rows of an example block, with the indexes that screening needs.
+///
+/// They are all in one buffer, so that huge pages can back it. Tiles read it at random, and with
+/// small pages they would spend much of their time on translating addresses.
+#[derive(Clone, Debug)]
+pub struct IndexedRows {
+    buffer: Buffer,
 }
 
 impl IndexedRows {
+    fn assemble(mut header: Header, arrays: [&[u8]; ARRAYS]) -> Self {
+        let mut end = size_of::<Header>();
+        for (range, array) in header.arrays.iter_mut().zip(arrays) {
+            let start = end.next_multiple_of(64);
+            end = start + array.len();
+            *range = [start as u64, end as u64];
+        }
+        let mut buffer = Buffer::zeroed(end);
+        buffer[..size_of::<Header>()].copy_from_slice(bytes_of(&header));
+        for ([start, end], array) in header.arrays.into_iter().zip(arrays) {
+            buffer[start as usize..end as usize].copy_from_slice(array);
+        }
+        Self { buffer }
+    }
+
+    /// Takes back what [`Self::as_bytes`] gave, in the same build. Only the outline is checked.
+    /// Damage within the arrays can give wrong numbers or a panic, but nothing unsafe.
+    pub fn from_buffer(buffer: Buffer) -> Option<Self> {
+        let header: &Header = bytemuck::from_bytes(buffer.get(..size_of::<Header>())?);
+        let is_inside = |&[start, end]: &[u64; 2]| {
+            start % 64 == 0 && start <= end && end <= buffer.len() as u64
+        };
+        (header.feature_bits < 31 && header.arrays.iter().all(is_inside)).then_some(Self { buffer })
+    }
+
+    /// All of its memory.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.buffer
+    }
+
     /// The most memory that a block of this size takes.
     pub fn max_bytes(
         format: NonzeroFormat,
@@ -138,41 +178,95 @@ impl IndexedRows {
         (rows, nonzeros): (u64, u64),
         screened: bool,
     ) -> u64 {
-        // Signed data has two indexes, so it can have two lists for each feature.
-        let lists = nonzeros.min(2 * u64::from(features));
-        let indexes = InvertedIndex::max_bytes(features, lists, nonzeros) + u64::from(features) / 4;
-        (rows + 1) * (size_of::<RowHead>() as u64 + 3)
+        (size_of::<Header>() + 64 * ARRAYS) as u64
+            + (rows + 1) * (size_of::<RowHead>() as u64 + 3)
             + nonzeros * 4 * format.words() as u64
             + (u64::from(class_blocks) + 1) * 4
-            + if screened { indexes + 12 } else { 0 }
+            + if screened { IndexArrays::max_bytes(features, nonzeros) } else { 0 }
     }
 
-    /// The memory that it takes.
-    pub fn memory_bytes(&self) -> usize {
-        size_of_val(&*self.heads)
-            + size_of_val(&*self.words)
-            + self.indexes.iter().map(InvertedIndex::memory_bytes).sum::<usize>()
-            + 3 * self.rows()
-            + size_of_val(&*self.block_starts)
+    /// The number of the example block.
+    pub fn number(&self) -> u32 {
+        self.header().number
     }
 
     /// How many rows there are.
     pub fn rows(&self) -> usize {
-        self.heads.len() - 1
+        self.header().rows as usize
     }
 
     /// Each row's target.
     pub fn targets(&self) -> impl Iterator<Item = Target> {
-        self.heads[..self.rows()].iter().map(|head| head.target)
+        self.view().heads[..self.rows()].iter().map(|head| head.target)
     }
 
     #[inline(always)]
-    pub(crate) fn head(&self, row: usize) -> &RowHead {
+    pub(crate) fn view(&self) -> Rows<'_> {
+        let Header { feature_bits, typical_value, .. } = *self.header();
+        let index = |first: usize| InvertedIndex {
+            directory: self.array(first),
+            starts: self.array(first + 1),
+            lists: self.array(first + 2),
+        };
+        Rows {
+            format: if feature_bits == 0 {
+                NonzeroFormat::Wide
+            } else {
+                NonzeroFormat::Packed { feature_bits }
+            },
+            typical_value,
+            heads: self.array(0),
+            words: self.array(1),
+            relative_sizes: self.array(2),
+            rows_by_block: self.array(3),
+            block_starts: self.array(4),
+            indexes: [index(5), index(8)],
+        }
+    }
+
+    #[inline(always)]
+    fn header(&self) -> &Header {
+        bytemuck::from_bytes(&self.buffer[..size_of::<Header>()])
+    }
+
+    #[inline(always)]
+    fn array<T: Pod>(&self, number: usize) -> &[T] {
+        let [start, end] = self.header().arrays[number];
+        cast_slice(&self.buffer[start as usize..end as usize])
+    }
+}
+
+/// The contents of an [`IndexedRows`].
+#[derive(Clone, Copy)]
+pub(crate) struct Rows<'a> {
+    format: NonzeroFormat,
+    typical_value: f32,
+    /// One for each row, and one more that marks the end.
+    heads: &'a [RowHead],
+    words: &'a [u32],
+    /// The root mean square of each row's values, in 32nds of `typical_value`.
+    relative_sizes: &'a [u8],
+    /// All rows, grouped by the class block of their true class.
+    rows_by_block: &'a [u16],
+    /// Where each class block's rows start in `rows_by_block`, and where the last one's end.
+    block_starts: &'a [u32],
+    /// For the positive values, and for the negative ones. Both are empty without screening.
+    indexes: [InvertedIndex<'a>; 2],
+}
+
+impl<'a> Rows<'a> {
+    #[inline(always)]
+    pub(crate) fn len(&self) -> usize {
+        self.heads.len() - 1
+    }
+
+    #[inline(always)]
+    pub(crate) fn head(&self, row: usize) -> &'a RowHead {
         &self.heads[row]
     }
 
     #[inline(always)]
-    pub(crate) fn nonzeros(&self, row: usize) -> Nonzeros<'_> {
+    pub(crate) fn nonzeros(&self, row: usize) -> Nonzeros<'a> {
         let words = &self.words[self.heads[row].start as usize..self.heads[row + 1].start as usize];
         Nonzeros { format: self.format, words }
     }
@@ -191,8 +285,8 @@ impl IndexedRows {
     }
 
     #[inline(always)]
-    pub(crate) fn index(&self, sign: usize) -> &InvertedIndex {
-        &self.indexes[sign]
+    pub(crate) fn index(&self, sign: usize) -> InvertedIndex<'a> {
+        self.indexes[sign]
     }
 
     #[inline(always)]
@@ -202,7 +296,7 @@ impl IndexedRows {
 
     /// The rows whose true class is in this class block.
     #[inline(always)]
-    pub(crate) fn own_rows(&self, class_block: u32) -> &[u16] {
+    pub(crate) fn own_rows(&self, class_block: u32) -> &'a [u16] {
         let starts = &self.block_starts[class_block as usize..];
         &self.rows_by_block[starts[0] as usize..starts[1] as usize]
     }
@@ -263,29 +357,45 @@ impl IndexedRowsBuilder {
         self.heads.push(RowHead { start, target, value_unit, squared_norm });
     }
 
-    /// Builds the indexes. The inverted ones are left out unless the rows will be `screened`.
-    pub fn finish(mut self, class_blocks: u32, screened: bool) -> IndexedRows {
+    /// `number` is the example block's. The inverted indexes are left out unless the rows will be `screened`.
+    pub fn finish(mut self, number: u32, class_blocks: u32, screened: bool) -> IndexedRows {
         let (rows_by_block, block_starts) = group_by_class_block(&self.heads, class_blocks);
         self.heads.push(RowHead { start: self.words.len() as u32, ..RowHead::default() });
         let typical_value = median_of_nonempty(&self.sizes);
         let relative_size =
             |size: &f32| (32.0 * size / typical_value + 0.5).clamp(1.0, 255.0) as u8;
-        let mut rows = IndexedRows {
-            format: self.format,
-            heads: self.heads,
-            words: self.words,
-            indexes: Default::default(),
-            relative_sizes: self.sizes.iter().map(relative_size).collect(),
-            typical_value,
-            rows_by_block,
-            block_starts,
+        let relative_sizes = Vec::from_iter(self.sizes.iter().map(relative_size));
+        let [positive, negative] =
+            [(1.0, true), (-1.0, self.has_negative_values)].map(|(sign, occurs)| {
+                let entries = OfOneSign { rows: &self, sign };
+                if screened && occurs {
+                    IndexArrays::new(self.features, &entries)
+                } else {
+                    IndexArrays::default()
+                }
+            });
+        let feature_bits = match self.format {
+            NonzeroFormat::Packed { feature_bits } => feature_bits,
+            NonzeroFormat::Wide => 0,
         };
-        let signs = if screened { 1 + usize::from(self.has_negative_values) } else { 0 };
-        for sign in 0..signs {
-            let entries = OfOneSign { rows: &rows, sizes: &self.sizes, sign: [1.0, -1.0][sign] };
-            rows.indexes[sign] = InvertedIndex::new(self.features, &entries);
-        }
-        rows
+        let rows = self.sizes.len() as u32;
+        let header = Header { number, feature_bits, typical_value, rows, ..Header::zeroed() };
+        IndexedRows::assemble(
+            header,
+            [
+                cast_slice(&self.heads),
+                cast_slice(&self.words),
+                &relative_sizes,
+                cast_slice(&rows_by_block),
+                cast_slice(&block_starts),
+                cast_slice(&positive.directory),
+                cast_slice(&positive.starts),
+                cast_slice(&positive.lists),
+                cast_slice(&negative.directory),
+                cast_slice(&negative.starts),
+                cast_slice(&negative.lists),
+            ],
+        )
     }
 }
 
@@ -310,17 +420,22 @@ fn group_by_class_block(heads: &[RowHead], class_blocks: u32) -> (Vec<u16>, Vec<
 }
 
 struct OfOneSign<'a> {
-    rows: &'a IndexedRows,
-    sizes: &'a [f32],
+    rows: &'a IndexedRowsBuilder,
     sign: f32,
 }
 
 impl Entries for OfOneSign<'_> {
+    fn count(&self) -> usize {
+        self.rows.words.len() / self.rows.format.words()
+    }
+
     #[inline(always)]
     fn for_each(&self, mut visit: impl FnMut(Entry)) {
-        for (row, size) in self.sizes.iter().enumerate() {
+        for (row, size) in self.rows.sizes.iter().enumerate() {
             let factor = self.sign * self.rows.heads[row].value_unit / size;
-            let nonzeros = self.rows.nonzeros(row);
+            let [start, end] = [row, row + 1].map(|row| self.rows.heads[row].start as usize);
+            let nonzeros =
+                Nonzeros { format: self.rows.format, words: &self.rows.words[start..end] };
             for (feature, value) in (0..nonzeros.len()).map(|i| nonzeros.get(i)) {
                 if value * factor > 0.0 {
                     visit(Entry { row: row as u16, feature, relative_value: value * factor });
@@ -345,8 +460,8 @@ impl Normalizers {
 
     /// `values` has one normalizer for each of `rows`.
     pub fn new(rows: &impl AsRef<IndexedRows>, values: Vec<Normalizer>) -> Self {
-        let rows = rows.as_ref();
-        assert_eq!(rows.rows(), values.len(), "normalizers of another example block");
+        let rows = rows.as_ref().view();
+        assert_eq!(rows.len(), values.len(), "normalizers of another example block");
         let mut calibration = Calibration::default();
         let mut keys = vec![[0; LANES]; values.len().div_ceil(LANES)];
         for (row, key) in keys.as_flattened_mut()[..values.len()].iter_mut().enumerate() {

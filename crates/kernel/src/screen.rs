@@ -20,9 +20,11 @@ use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    IndexedRows, LANES, MAX_ROWS, Normalizer, Normalizers, WeightTable, Work,
+    LANES, MAX_ROWS, Normalizer, Normalizers, WeightTable, Work,
     elementary::fast_ln,
-    mix, set_bits,
+    mix,
+    rows::Rows,
+    set_bits,
     simd::{Simd, Vector},
 };
 
@@ -37,6 +39,9 @@ const LEVEL_ORIGIN: f32 = 48.0;
 
 /// Hints are summed as integers, with this many steps to a unit for a row of typical size.
 const HINT_STEPS: f32 = 32.0;
+
+/// The hint threshold that every class block starts with.
+const FIRST_THRESHOLD: f32 = 0.7;
 
 /// Before a bucket is measured, its estimate counts as much as this many measured rows.
 const PRIOR_ROWS: f32 = 4.0;
@@ -79,12 +84,14 @@ pub struct ScreenState {
     squared_masses: [f32; BUCKETS],
 }
 
-impl ScreenState {
-    /// The state of a block that has measured nothing yet.
-    pub fn new(threshold: f32) -> Self {
-        Self { threshold, ..Self::zeroed() }
+/// The state of a block that has measured nothing yet.
+impl Default for ScreenState {
+    fn default() -> Self {
+        Self { threshold: FIRST_THRESHOLD, ..Self::zeroed() }
     }
+}
 
+impl ScreenState {
     /// The mean of the states in which the parts of a split lap ended.
     pub fn mean(states: &[Self]) -> Self {
         let mut mean = Self::zeroed();
@@ -179,7 +186,7 @@ impl Screen {
     #[inline(always)]
     pub fn add_hints<S: Simd>(
         &mut self,
-        rows: &IndexedRows,
+        rows: &Rows,
         weights: &WeightTable,
         state: &ScreenState,
         work: &mut Work,

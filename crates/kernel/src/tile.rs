@@ -19,7 +19,7 @@ use crate::{
     IndexedRows, LANES, Mass, Normalizers, ScreenRule, ScreenState, WeightTable,
     hash::uniform_pair,
     mix, prefetch,
-    rows::Nonzeros,
+    rows::{Nonzeros, Rows},
     screen::{Choice, Screen},
     set_bits,
     simd::{Simd, Vector},
@@ -54,8 +54,8 @@ pub struct UpdateRule {
     /// A row adds feature `j` to the block with probability `2^−k`, where `k` is how many of these
     /// are greater than `j`, unless its class's own probability is higher. They never rise.
     pub admission_steps: [u32; 32],
-    /// Each class also gets these shares of the summed gradient of its group of 4, of 8 and of 32.
-    pub neighbour_shares: [f32; 3],
+    /// Each class also gets this share of the summed gradients of its groups of 4, of 8 and of 32.
+    pub neighbour_share: f32,
     /// Whether any row can add features to the block. If not, only rows of its own classes can.
     pub any_row_adds_features: bool,
     /// The weights' unit is doubled when the penalty has shrunk it under this.
@@ -152,29 +152,30 @@ pub struct Tile<'a> {
 impl Tile<'_> {
     #[inline(always)]
     pub(crate) fn run<S: Simd>(mut self) -> Work {
+        let rows = &self.rows.view();
         let mut work = Work::default();
         self.weights.prepare(self.rule.least_unit, self.key);
         let mut chosen = std::mem::take(&mut self.scratch.chosen);
-        let inverse_probabilities = self.choose_rows::<S>(&mut chosen, &mut work);
+        let inverse_probabilities = self.choose_rows::<S>(rows, &mut chosen, &mut work);
 
         for turn in 0..LOOKUP_AHEAD {
-            self.look_up::<S>(&chosen, turn);
+            self.look_up::<S>(rows, &chosen, turn);
         }
         for (turn, choice) in chosen.iter().enumerate() {
             if let Some(later) = chosen.get(turn + HEADS_AHEAD) {
-                self.rows.prefetch_head(later.row.into());
+                rows.prefetch_head(later.row.into());
                 prefetch(self.normalizers.values().as_ptr().wrapping_add(later.row.into()), 1);
             }
             if let Some(later) = chosen.get(turn + NONZEROS_AHEAD) {
-                self.rows.prefetch_nonzeros(later.row.into());
+                rows.prefetch_nonzeros(later.row.into());
             }
-            self.look_up::<S>(&chosen, turn + LOOKUP_AHEAD);
+            self.look_up::<S>(rows, &chosen, turn + LOOKUP_AHEAD);
             let inverse_probability = inverse_probabilities[usize::from(choice.bucket)];
-            self.train_row::<S>(*choice, inverse_probability, turn, &mut work);
+            self.train_row::<S>(rows, *choice, inverse_probability, turn, &mut work);
         }
 
         if let Some(rule) = self.screen_rule {
-            self.screen_state.finish_tile(rule, &work, self.rows.rows());
+            self.screen_state.finish_tile(rule, &work, rows.len());
         }
         self.scratch.chosen = chosen;
         work
@@ -182,30 +183,42 @@ impl Tile<'_> {
 
     /// Fills `chosen`, and returns `1/π` for each bucket.
     #[inline(always)]
-    fn choose_rows<S: Simd>(&mut self, chosen: &mut Vec<Choice>, work: &mut Work) -> [f32; LANES] {
+    fn choose_rows<S: Simd>(
+        &mut self,
+        rows: &Rows,
+        chosen: &mut Vec<Choice>,
+        work: &mut Work,
+    ) -> [f32; LANES] {
         chosen.clear();
         let Some(rule) = self.screen_rule else {
-            chosen.extend((0..self.rows.rows()).map(|row| Choice { row: row as u16, bucket: 0 }));
+            chosen.extend((0..rows.len()).map(|row| Choice { row: row as u16, bucket: 0 }));
             return [1.0; LANES];
         };
         let (screen, state) = (&mut self.scratch.screen, &*self.screen_state);
-        screen.add_hints::<S>(self.rows, self.weights, state, work);
-        let rows = (self.rows.own_rows(self.classes.index), self.normalizers);
+        screen.add_hints::<S>(rows, self.weights, state, work);
+        let rows = (rows.own_rows(self.classes.index), self.normalizers);
         screen.choose::<S>(rows, (state, rule), self.intercepts, self.key, chosen)
     }
 
     #[inline(always)]
-    fn look_up<S: Simd>(&mut self, chosen: &[Choice], turn: usize) {
+    fn look_up<S: Simd>(&mut self, rows: &Rows, chosen: &[Choice], turn: usize) {
         let Some(choice) = chosen.get(turn) else { return };
         let terms = &mut self.scratch.terms[turn % (LOOKUP_AHEAD + 1)];
-        S::look_up(self.rows.nonzeros(choice.row.into()), self.weights.slots(), terms);
+        S::look_up(rows.nonzeros(choice.row.into()), self.weights.slots(), terms);
     }
 
     /// Scores one row, and perhaps learns from it. `boost` is `1/π`.
     #[inline(always)]
-    fn train_row<S: Simd>(&mut self, choice: Choice, boost: f32, turn: usize, work: &mut Work) {
+    fn train_row<S: Simd>(
+        &mut self,
+        rows: &Rows,
+        choice: Choice,
+        boost: f32,
+        turn: usize,
+        work: &mut Work,
+    ) {
         let row = usize::from(choice.row);
-        let (head, normalizer) = (*self.rows.head(row), self.normalizers.values()[row]);
+        let (head, normalizer) = (*rows.head(row), self.normalizers.values()[row]);
         let (target, log_total) = (head.target, normalizer.log_total());
         let (draw, dither) = uniform_pair(self.key.wrapping_add(row as u64));
         let terms = |turn: usize| &self.scratch.terms[turn % (LOOKUP_AHEAD + 1)];
@@ -229,7 +242,7 @@ impl Tile<'_> {
         if !is_own {
             self.screen_state.record(choice.bucket, mass * target.weight.max(1.0));
             work.other_rows += 1;
-            work.other_nonzeros += self.rows.nonzeros(row).len() as u64;
+            work.other_nonzeros += rows.nonzeros(row).len() as u64;
         }
         if target.is_held_out() {
             let weighted = masses.mul(scores).sum() * (boosted_mass / mass.max(1e-30));
@@ -255,15 +268,15 @@ impl Tile<'_> {
         }
         let size = largest * target.weight;
         if size > draw * sample_below && self.step > 0.0 {
-            self.update(row, gradient, (sample_below / size).max(1.0), turn);
+            self.update(rows, row, gradient, (sample_below / size).max(1.0), turn);
             work.updates += 1;
         }
     }
 
     /// Moves the weights and the intercepts against `boost` times the gradient.
     #[inline(always)]
-    fn update<S: Simd>(&mut self, row: usize, gradient: S, boost: f32, turn: usize) {
-        let (head, rule) = (self.rows.head(row), self.rule);
+    fn update<S: Simd>(&mut self, rows: &Rows, row: usize, gradient: S, boost: f32, turn: usize) {
+        let (head, rule) = (rows.head(row), self.rule);
         let step = (rule.step_cap / head.squared_norm).min(self.step * head.target.weight) * boost;
         let intercept_change = S::splat(-step * rule.intercept_share);
         *self.intercepts =
@@ -271,7 +284,7 @@ impl Tile<'_> {
 
         let shared = share_with_neighbours(gradient.to_array(), self.classes.count, rule);
         let factor = -step * head.value_unit;
-        let (nonzeros, key) = (self.rows.nonzeros(row), mix(!self.key.wrapping_add(row as u64)));
+        let (nonzeros, key) = (rows.nonzeros(row), mix(!self.key.wrapping_add(row as u64)));
         let terms = &mut self.scratch.terms[turn % (LOOKUP_AHEAD + 1)];
         if terms.len() < nonzeros.len() {
             if rule.any_row_adds_features {
@@ -331,7 +344,6 @@ fn share_with_neighbours(
     classes: usize,
     rule: &UpdateRule,
 ) -> [f32; LANES] {
-    let [of_four, of_eight, of_all] = rule.neighbour_shares;
     let (mut fours, mut all) = ([0.0; LANES / 4], 0.0);
     for (sum, &[a, b, c, d]) in fours.iter_mut().zip(gradient.as_chunks().0) {
         *sum = (a + b) + (c + d);
@@ -339,7 +351,7 @@ fn share_with_neighbours(
     }
     for (group, lanes) in gradient.as_chunks_mut::<4>().0.iter_mut().enumerate() {
         let eight = fours[group] + fours[group ^ 1];
-        let share = of_four * fours[group] + of_eight * eight + of_all * all;
+        let share = rule.neighbour_share * (fours[group] + eight + all);
         for lane in lanes {
             *lane += share;
         }

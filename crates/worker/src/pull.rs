@@ -64,7 +64,8 @@ impl Node {
                 match self.memory.resident(ResidentKey { schedule, example_block }) {
                     Some(resident) => {
                         let _turn = connection.keep_waiting(self.reads.acquire()).await?;
-                        let encode = self.runtime.blocking(move || resident.examples.to_bytes());
+                        let encode =
+                            self.runtime.blocking(move || resident.examples.as_bytes().to_vec());
                         let bytes = connection.keep_waiting(encode).await?;
                         let lengths = vec![bytes.len() as u64];
                         return self.send_pulled(connection, lengths, std::iter::once(bytes)).await;

@@ -149,8 +149,7 @@ impl Node {
                 continue;
             };
             let bytes: Buffer = found.pop()?;
-            let examples = self.cores.run(move || Examples::from_bytes(&bytes)).await;
-            if let Ok(examples) = examples {
+            if let Ok(examples) = Examples::from_buffer(bytes) {
                 return Some(examples);
             }
         }

@@ -66,7 +66,7 @@ impl Workload {
         let (rows, nonzeros) = (layout.shape.rows as f64, layout.shape.nonzeros as f64);
         let blocks = f64::from(layout.class_blocks());
         let bound = layout.max_model_bytes() as f64;
-        if layout.exact {
+        if !layout.screened {
             let core_seconds = blocks * (nonzeros + rows) * CORE_SECONDS_PER_EXACT_NONZERO;
             return Self { core_seconds, model_bytes: bound / 2.0 };
         }
@@ -86,7 +86,7 @@ impl Workload {
         // Screening costs the same for every block, and a block scores about as many other rows as
         // the mean block does. Only its own rows differ.
         let mean_rows = layout.shape.rows.div_ceil(layout.class_blocks().into());
-        if layout.exact { mean_rows } else { mean_rows + layout.block(class_block).own_rows }
+        if layout.screened { mean_rows + layout.block(class_block).own_rows } else { mean_rows }
     }
 }
 
