@@ -7,8 +7,6 @@ use rotamax_base::{Digest, Error, Result};
 use rotamax_data::{Catalogue, Dataset};
 use rotamax_model::{BlockEntry, Folder, Inheritance};
 
-use crate::{budget::Budget, order::order_classes};
-
 pub(crate) struct Parent {
     folder: Folder,
     inheritance: Inheritance,
@@ -56,17 +54,11 @@ pub(crate) fn make_schedule(
     config: &Config,
     data: &Dataset,
     parent: Option<&Parent>,
-    budget: &Budget,
 ) -> Result<Schedule> {
     let stats = data.catalogue().stats();
     Schedule::check(config, stats)?;
     let blocks = parent.map(|parent| parent.folder.parent_blocks(&parent.inheritance));
-    Schedule::new(
-        config,
-        stats,
-        &order_classes(data, budget)?,
-        &blocks.transpose()?.unwrap_or_default(),
-    )
+    Schedule::new(config, stats, data.class_order(), &blocks.transpose()?.unwrap_or_default())
 }
 
 /// A class block at epoch 0.

@@ -2,12 +2,12 @@
 //!
 //! All sums here are of integers, so the order in which sections arrive does not matter.
 
-use std::{cmp::Reverse, ops::Range};
+use std::cmp::Reverse;
 
 use rotamax_base::{Error, Result};
 use rotamax_kernel::mix;
 
-use crate::{DataStats, ExampleBlock};
+use crate::{DataStats, Shape};
 
 /// The sample has about this many non-zeros in all, within the limits on rows for each class.
 const SAMPLE_NONZEROS: u64 = 1 << 25;
@@ -20,7 +20,7 @@ const FEWEST_FEATURES_OF_A_CLASS: u32 = 24;
 const MOST_FEATURES_OF_A_CLASS: u32 = 128;
 
 /// A range of classes has about this many sampled non-zeros.
-const RANGE_NONZEROS: u64 = 1 << 19;
+const RANGE_NONZEROS: u64 = 1 << 18;
 
 /// A row or a profile is scaled to this length before its values are rounded to integers.
 const LENGTH: f32 = i16::MAX as f32;
@@ -93,9 +93,7 @@ impl Sampler {
     /// The sampler for this data set.
     pub fn new(stats: &DataStats) -> Self {
         let (shape, classes) = (stats.shape, stats.shape.classes.max(1));
-        let mean_nonzeros = shape.nonzeros.div_ceil(shape.rows.max(1)).max(1);
-        let rows_wanted = (SAMPLE_NONZEROS / u64::from(classes) / mean_nonzeros)
-            .clamp(FEWEST_ROWS_OF_A_CLASS, MOST_ROWS_OF_A_CLASS);
+        let (mean_nonzeros, rows_wanted) = Self::row_length_and_rows_wanted(shape);
         let class_rows = Vec::from_iter(stats.classes.iter().map(|class| class.rows));
         let (mut range_starts, mut in_range) = (vec![0], 0);
         for (class, rows) in (0..).zip(&class_rows) {
@@ -112,12 +110,25 @@ impl Sampler {
         Self { class_rows, rows_wanted, features_kept, features, mean_nonzeros, range_starts }
     }
 
+    fn row_length_and_rows_wanted(shape: Shape) -> (u64, u64) {
+        let mean_nonzeros = shape.nonzeros.div_ceil(shape.rows.max(1)).max(1);
+        let rows_wanted = SAMPLE_NONZEROS / u64::from(shape.classes.max(1)) / mean_nonzeros;
+        (mean_nonzeros, rows_wanted.clamp(FEWEST_ROWS_OF_A_CLASS, MOST_ROWS_OF_A_CLASS))
+    }
+
+    /// The most that [`Self::sample_bytes`] can be for data of this shape.
+    pub fn most_sample_bytes(shape: Shape) -> u64 {
+        let (mean_nonzeros, rows_wanted) = Self::row_length_and_rows_wanted(shape);
+        let rows = shape.rows.min(rows_wanted * u64::from(shape.classes));
+        rows.saturating_mul(RECORD_HEADER_BYTES as u64 + mean_nonzeros * ENTRY_BYTES as u64)
+    }
+
     /// How many ranges there are.
     pub fn ranges(&self) -> u32 {
         self.range_starts.len() as u32 - 1
     }
 
-    /// The expected size of all sections of all example blocks together.
+    /// The expected size of all sections together.
     pub fn sample_bytes(&self) -> u64 {
         let rows: u64 = self.class_rows.iter().map(|&rows| rows.min(self.rows_wanted)).sum();
         rows * (RECORD_HEADER_BYTES as u64 + self.mean_nonzeros * ENTRY_BYTES as u64)
@@ -126,7 +137,7 @@ impl Sampler {
     /// About how much memory [`Self::profiles`] takes with its sections, if rows are of even length.
     pub fn profile_memory_bytes(&self) -> u64 {
         let sections = self.sample_bytes().div_ceil(self.ranges().into());
-        5 * sections + 4 * u64::from(self.features) + (1 << 20)
+        4 * sections + 4 * u64::from(self.features) + (1 << 20)
     }
 
     /// The most memory that [`super::ClassOrder::from_profiles`] takes on one thread, with its inputs.
@@ -140,31 +151,25 @@ impl Sampler {
             + 8 * distinct
     }
 
-    /// The sampled rows of the example block with this number: one *section* for each of `ranges`.
-    pub fn sample(&self, index: u32, block: &ExampleBlock, ranges: Range<u32>) -> Vec<Vec<u8>> {
-        let starts = &self.range_starts[ranges.start as usize..=ranges.end as usize];
-        let classes = starts[0]..starts[starts.len() - 1];
-        let mut sections = vec![Vec::new(); ranges.len()];
-        let (mut features, mut values) = (Vec::new(), Vec::new());
-        for (number, row) in
-            block.iter().enumerate().filter(|(_, row)| classes.contains(&row.class))
-        {
-            let draw = mix(u64::from(index) << 32 | number as u64);
-            let rank = (u128::from(draw) * u128::from(self.class_rows[row.class as usize])) >> 64;
-            if rank < self.rows_wanted.into() {
-                row.copy_to(&mut features, &mut values);
-                let factor = LENGTH / row.squared_norm.sqrt().max(1e-30);
-                let entries =
-                    features.iter().zip(&values).map(|(&feature, x)| (feature, x * factor));
-                let section =
-                    &mut sections[starts.partition_point(|&start| start <= row.class) - 1];
-                Record::write(section, (row.class, features.len() as u64), entries);
-            }
-        }
-        sections
+    /// Whether the row with this number, counted through the whole data set, is in the sample.
+    #[inline]
+    pub fn takes(&self, row_number: u64, class: u32) -> bool {
+        // The shuffle has used the first hash of the number.
+        let draw = mix(mix(row_number));
+        let rank = (u128::from(draw) * u128::from(self.class_rows[class as usize])) >> 64;
+        rank < self.rows_wanted.into()
     }
 
-    /// The profiles of one range's classes, from that range's section of every example block. The
+    /// Adds a row that is in the sample to `sections`, which has one *section* for each range.
+    pub fn add(&self, class: u32, features: &[u32], values: &[f32], sections: &mut [Vec<u8>]) {
+        let squared_norm: f64 = values.iter().map(|&x| f64::from(x) * f64::from(x)).sum();
+        let factor = LENGTH / (squared_norm.sqrt() as f32).max(1e-30);
+        let entries = features.iter().zip(values).map(|(&feature, x)| (feature, x * factor));
+        let range = self.range_starts.partition_point(|&start| start <= class) - 1;
+        Record::write(&mut sections[range], (class, features.len() as u64), entries);
+    }
+
+    /// The profiles of one range's classes, from all of that range's sections. The
     /// sections may come in any order, and may be joined end to end.
     pub fn profiles(
         &self,

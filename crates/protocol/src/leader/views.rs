@@ -41,6 +41,7 @@ impl Job {
             laps_in_flight: training.map_or(0, Training::laps_in_flight) as u32,
             class_blocks: self.class_blocks(),
             loading_seconds: self.progress.loading_seconds,
+            ingest_steps: self.progress.ingest_steps.clone(),
             slices: training.map(Training::slices).unwrap_or_default(),
         }
     }
