@@ -56,8 +56,8 @@ def nodes_up(client):
 
 
 def hosts_at_work(client, job):
-    rings = command("status", job.id, "--cluster", client.path)["rings"]
-    names = {name for ring in rings for name, _ in ring["members"]}
+    slices = command("status", job.id, "--cluster", client.path)["slices"]
+    names = {name for each in slices for name in each["holders"]}
     return {node["host"] for node in client.nodes() if node["name"] in names}
 
 

@@ -141,9 +141,10 @@ fn a_warm_start_outlives_its_parents_job_a_restart_and_the_loss_of_its_own_weigh
 
     // With no weights of its own left, a rebuild has to begin from the parent's again.
     cluster.text("cluster down");
+    // Only the child has more than 500 features.
     let is_own_block = |file: &PathBuf| {
         let block = ClassBlock::from_buffer(Buffer::copy_of(&fs::read(file).unwrap()));
-        block.is_ok_and(|block| block.classes().len() <= 4)
+        block.is_ok_and(|block| block.features() > 500)
     };
     let own: Vec<_> =
         files_under(&cluster.path("cluster/nodes")).into_iter().filter(is_own_block).collect();
