@@ -120,12 +120,24 @@ impl ScreenState {
     fn probabilities<S: Simd>(&self, rule: &ScreenRule) -> [i16; BUCKETS] {
         let log_masses = from_fn(|bucket| (bucket as f32 + 0.5 - BUCKET_OF_FULL_MASS).min(0.0));
         let expected = S::from_array(&log_masses).exp().to_array();
-        let (mut probabilities, mut least) = ([0; BUCKETS], rule.least_probability);
+        // Where a higher bucket has had less mass than a lower one, the two are pooled, and so on
+        // down (isotonic regression). Each pool is its first bucket, its rows and its sum of squares.
+        let (mut pools, mut count) = ([(0, 0.0, 0.0); BUCKETS], 0);
         for bucket in 0..BUCKETS {
             let prior = PRIOR_ROWS * expected[bucket] * expected[bucket];
-            let square = (self.squared_masses[bucket] + prior) / (self.rows[bucket] + PRIOR_ROWS);
-            least = Vector::min((square.sqrt() / rule.certain_mass).max(least), 1.0);
-            probabilities[bucket] = ((least * CERTAIN) as i16).max(1);
+            let mut pool = (bucket, self.rows[bucket] + PRIOR_ROWS, self.squared_masses[bucket] + prior);
+            while count > 0 && pools[count - 1].2 * pool.1 > pool.2 * pools[count - 1].1 {
+                count -= 1;
+                pool = (pools[count].0, pools[count].1 + pool.1, pools[count].2 + pool.2);
+            }
+            pools[count] = pool;
+            count += 1;
+        }
+        let (mut probabilities, mut end) = ([0; BUCKETS], BUCKETS);
+        for &(first, rows, squares) in pools[..count].iter().rev() {
+            let probability = ((squares / rows).sqrt() / rule.certain_mass).max(rule.least_probability);
+            probabilities[first..end].fill(((probability * CERTAIN) as i16).max(1));
+            end = first;
         }
         probabilities
     }
