@@ -8,15 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Config, DataStats, Layout, ParentBlock, Shape};
 
-pub(crate) fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |text| text.parse().unwrap())
-}
-
 /// The default `C` and first step of the exact recipe.
 const EXACT_C: f64 = 30.0;
 const EXACT_STEP: f64 = 4.0;
 
 const DEFAULT_C: f64 = 60.0;
+
+/// The number of epochs that the default recipe was tuned for.
+const USUAL_EPOCHS: f64 = 10.0;
 
 /// No row moves its own scores more than this many times as far as a typical row does at first, so
 /// that a few huge or heavy rows cannot wreck a model.
@@ -39,10 +38,10 @@ const DROP_BELOW: f64 = 0.3;
 const LEAST_FIRST_CHANGE: f64 = 0.06;
 
 /// A class or a feature with up to 2 to this power rows always adds its features to a block.
-const ALWAYS_ADMITTED_LOG_ROWS: usize = 5;
+const ALWAYS_ADMITTED_LOG_ROWS: usize = 6;
 
 /// See [`crate::shrinkage`]. This is multiplied by the step.
-const COMMON_FEATURE_PENALTY: f64 = 0.09;
+const COMMON_FEATURE_PENALTY: f64 = 0.075;
 
 /// The best single temperature over many data sets, for jobs too small or too short to fit one.
 const USUAL_TEMPERATURE: f32 = 1.18;
@@ -87,7 +86,7 @@ impl Recipe {
         let shape = stats.shape;
         let norm =
             if stats.typical_norm > 0.0 { stats.typical_norm.clamp(1e-20, 1e20) } else { 1.0 };
-        let default_c = if config.exact { EXACT_C } else { knob("K_C", DEFAULT_C) };
+        let default_c = if config.exact { EXACT_C } else { DEFAULT_C };
         let c = config.c.unwrap_or(default_c / norm).clamp(1e-100, 1e100);
         let step = config.step.unwrap_or_else(|| default_step(config, layout));
         let first_step = (step / norm).min(MAX_LAP_DECAY * c * mean_weight);
@@ -122,7 +121,7 @@ impl Recipe {
             recipe.add_changes_for_accuracy(config, shape, norm, parent);
         }
         if layout.screened {
-            recipe.add_changes_for_speed(layout, norm, largest_change);
+            recipe.add_changes_for_speed(config, layout, norm, largest_change);
         }
         recipe.unit = recipe.unit.clamp(1e-25, 1e25);
         recipe.update.least_unit = 0.7 * recipe.unit;
@@ -139,13 +138,11 @@ impl Recipe {
         parent: Option<&ParentBlock>,
     ) {
         self.update.intercept_share = (0.1 * norm) as f32;
-        self.update.neighbour_share = knob("K_SHARE", 0.1) as f32;
-        self.update.sample_own_rows_below = knob("K_OWN", 0.03) as f32;
-        self.update.sample_other_rows_below = knob("K_TAU", 0.03) as f32;
+        self.update.neighbour_share = 0.1;
+        self.update.sample_own_rows_below = SAMPLE_BELOW;
         // A user who gives `C` has chosen the penalty.
         if config.c.is_none() {
-            self.common_feature_penalty =
-                knob("K_PEN", COMMON_FEATURE_PENALTY) * abundance(shape) * norm;
+            self.common_feature_penalty = COMMON_FEATURE_PENALTY * abundance(shape) * norm;
         }
         // The parent may have learnt from any of the rows, so a warm start cannot hold some out.
         let usual = if config.epochs == 1 { 1.0 } else { USUAL_TEMPERATURE };
@@ -157,22 +154,28 @@ impl Recipe {
     }
 
     /// Screening, and all that keeps a class block small.
-    fn add_changes_for_speed(&mut self, layout: &Layout, norm: f64, largest_change: f64) {
+    fn add_changes_for_speed(
+        &mut self,
+        config: &Config,
+        layout: &Layout,
+        norm: f64,
+        largest_change: f64,
+    ) {
         let tiles = layout.shape.example_blocks as f32;
         self.screen = Some(ScreenRule {
-            certain_mass: knob("K_STAU", 0.2) as f32,
-            least_probability: (knob("K_FLOOR", 0.25) as f32 / layout.class_blocks() as f32)
-                .min(0.01),
+            certain_mass: 0.2,
+            least_probability: (0.5 / layout.class_blocks() as f32).min(0.01),
             memory: 1.0 - 1.0 / tiles,
-            least_threshold: knob("K_LEAST", 0.4) as f32,
-            hint_cost_share: knob("K_HINT", 1.0) as f32,
+            least_threshold: 0.4,
+            hint_cost_share: 0.7,
             threshold_step: 1.0 + (1.0 / tiles).max(0.02),
         });
-        let length = norm.sqrt();
-        self.unit = (knob("K_GRID", UNIT) / length).min(largest_change / 8.0);
-        self.drop_below = (knob("K_DROP", DROP_BELOW) / length).min(2.0 * largest_change);
+        // A longer job takes smaller steps, so it has finer weights and keeps smaller ones.
+        let scale = (USUAL_EPOCHS / f64::from(config.epochs)).min(1.0) / norm.sqrt();
+        self.unit = (UNIT * scale).min(largest_change / 8.0);
+        self.drop_below = (DROP_BELOW * scale).min(2.0 * largest_change);
         self.update.least_first_change =
-            (knob("K_GATE", LEAST_FIRST_CHANGE) / length).min(largest_change / 4.0) as f32;
+            (LEAST_FIRST_CHANGE * scale).min(largest_change / 4.0) as f32;
         self.update.any_row_adds_features = false;
         let steps = self.frequency_steps.iter().skip(ALWAYS_ADMITTED_LOG_ROWS + 1);
         self.update.admission_steps.iter_mut().zip(steps).for_each(|(to, &from)| *to = from);
@@ -197,10 +200,8 @@ impl ClassRule {
             return Self { margin: 0.0, admission: 1.0, may_hold_out: false };
         }
         // About 10 for a class of 3 rows, 7 for 32 rows, 3 for 1,000 rows and 1 for 100,000.
-        let margin = (knob("K_MARGIN", 7.0) + abundance(shape))
-            * exp(-0.25 * ln((rows as f64 + 8.0) / 40.0));
-        let admission =
-            knob("K_ADMIT", (1 << ALWAYS_ADMITTED_LOG_ROWS) as f64) as f32 / rows.max(1) as f32;
+        let margin = (7.0 + abundance(shape)) * exp(-0.25 * ln((rows as f64 + 8.0) / 40.0));
+        let admission = (1 << ALWAYS_ADMITTED_LOG_ROWS) as f32 / rows.max(1) as f32;
         Self { margin: margin as f32, admission, may_hold_out: rows >= 3 }
     }
 }
@@ -209,20 +210,27 @@ fn rows_per_class(shape: Shape) -> f64 {
     shape.rows as f64 / f64::from(shape.classes)
 }
 
-/// Rises from 0 at 32 rows a class to 1 at 256.
+/// Rises from 0 at 32 rows a class to 1 at 256. It is 0 for tiny data.
 fn abundance(shape: Shape) -> f64 {
-    (ln(rows_per_class(shape) / 32.0) / ln(8.0)).clamp(0.0, 1.0)
+    if shape.rows < 4096 {
+        0.0
+    } else {
+        (ln(rows_per_class(shape) / 32.0) / ln(8.0)).clamp(0.0, 1.0)
+    }
 }
 
 /// A job that sees each class only a few times takes larger steps. So does a short job, unless it
 /// has a parent to start from.
 fn default_step(config: &Config, layout: &Layout) -> f64 {
-    let rows_per_class = rows_per_class(layout.shape);
+    let (rows_per_class, epochs) = (rows_per_class(layout.shape), f64::from(config.epochs));
+    let most_hurry = if config.parent.is_some() { 1.0 } else { 4.0 };
+    if config.exact {
+        return EXACT_STEP
+            * (5.0 / epochs).min((500.0 / rows_per_class).sqrt()).clamp(1.0, most_hurry);
+    }
     let least = if layout.screened { 2.0 } else { 3.0 };
-    let usual = match config.exact {
-        true => EXACT_STEP,
-        false => knob("K_STEP", 1.0) * (2.7 * (32.0 / rows_per_class).sqrt()).clamp(least, 8.0),
-    };
-    let hurry = (5.0 / f64::from(config.epochs)).min((500.0 / rows_per_class).sqrt());
-    (usual * if config.parent.is_some() { 1.0 } else { hurry.clamp(1.0, 4.0) }).min(16.0)
+    let usual = (2.7 * (32.0 / rows_per_class).sqrt()).clamp(least, 8.0);
+    // Large classes have had enough updates after a few epochs, so they need not hurry.
+    let most_hurry = (2000.0 / rows_per_class).sqrt().clamp(1.0, most_hurry);
+    (usual * (USUAL_EPOCHS / epochs).min(most_hurry)).min(16.0)
 }

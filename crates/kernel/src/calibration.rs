@@ -41,11 +41,11 @@ impl Calibration {
         self.entropy = self.entropy.saturating_add(other.entropy);
     }
 
-    /// The fitted temperature, from 0.5 to 2. With few rows it stays close to `prior`.
+    /// The fitted temperature, from 0.5 to 2.5. With few rows it stays close to `prior`.
     pub fn temperature(&self, prior: f32) -> f32 {
         // Adding 1 to both sums keeps data that is predicted almost perfectly from a wild ratio.
         let fitted = 0.5 * ln((self.loss as f64 + ONE) / (self.entropy as f64 + ONE));
         let share = self.rows as f64 / (self.rows as f64 + PRIOR_ROWS);
-        exp(share * fitted + (1.0 - share) * ln(prior.into())).clamp(0.5, 2.0) as f32
+        exp(share * fitted + (1.0 - share) * ln(prior.into())).clamp(0.5, 2.5) as f32
     }
 }

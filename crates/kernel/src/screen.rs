@@ -125,7 +125,8 @@ impl ScreenState {
         let (mut pools, mut count) = ([(0, 0.0, 0.0); BUCKETS], 0);
         for bucket in 0..BUCKETS {
             let prior = PRIOR_ROWS * expected[bucket] * expected[bucket];
-            let mut pool = (bucket, self.rows[bucket] + PRIOR_ROWS, self.squared_masses[bucket] + prior);
+            let mut pool =
+                (bucket, self.rows[bucket] + PRIOR_ROWS, self.squared_masses[bucket] + prior);
             while count > 0 && pools[count - 1].2 * pool.1 > pool.2 * pools[count - 1].1 {
                 count -= 1;
                 pool = (pools[count].0, pools[count].1 + pool.1, pools[count].2 + pool.2);
@@ -135,7 +136,8 @@ impl ScreenState {
         }
         let (mut probabilities, mut end) = ([0; BUCKETS], BUCKETS);
         for &(first, rows, squares) in pools[..count].iter().rev() {
-            let probability = ((squares / rows).sqrt() / rule.certain_mass).max(rule.least_probability);
+            let probability =
+                ((squares / rows).sqrt() / rule.certain_mass).max(rule.least_probability);
             probabilities[first..end].fill(((probability * CERTAIN) as i16).max(1));
             end = first;
         }
@@ -234,6 +236,9 @@ impl Screen {
                 let (relative_value, list) = index.list(list as usize);
                 let term = f32::from(peak) * typical_term * relative_value;
                 if term > state.threshold {
+                    // Small terms mostly come from different classes, and large ones from the class
+                    // that the row resembles. So large terms count for more than their size.
+                    let term = term * 2.5 * term / (term + 1.0);
                     let steps = Vector::min(term * HINT_STEPS, 1023.0) as u16;
                     for &row in list {
                         let hint = &mut self.hints[usize::from(row)];
