@@ -1,0 +1,43 @@
+//! An extra penalty on the weights of common features, paid at the end of each lap.
+//!
+//! With many rows, a class block sees most common features a few times by chance. Without this
+//! penalty it would use them to memorise its rows, and more epochs would make the model worse.
+//! If chance alone would put a feature in `e` of the block's own rows, then
+//!
+//! ```text
+//! the feature's weights ·= exp(−strength · e / (e + 2))
+//! ```
+
+use rotamax_kernel::{WeightRow, exp, mix};
+
+/// A factor of 1 in fixed point.
+const ONE: f64 = (1 << 15) as f64;
+
+/// Shrinks one class block's rows, which must come in feature order.
+pub(crate) struct Shrinkage {
+    /// For each range of features of about equal frequency, where it ends and its factor. The range
+    /// of the commonest features is last.
+    ranges: Vec<(u32, i32)>,
+    key: u64,
+}
+
+impl Shrinkage {
+    /// `frequency_steps` is as in [`crate::DataStats`], `own_share` is the share of all rows whose
+    /// class is in the block, and `key` seeds the rounding.
+    pub fn new(frequency_steps: &[u32], strength: f64, own_share: f64, key: u64) -> Self {
+        let range = |(k, &end): (usize, &u32)| {
+            let by_chance = 1.4 * (1_u64 << k) as f64 * own_share;
+            (end, (ONE * exp(-strength * by_chance / (by_chance + 2.0))) as i32)
+        };
+        Self { ranges: frequency_steps.iter().enumerate().map(range).collect(), key }
+    }
+
+    /// The shrunken row, rounded at random.
+    #[inline]
+    pub fn apply(&mut self, feature: u32, row: &WeightRow) -> WeightRow {
+        while self.ranges.pop_if(|&mut (end, _)| end <= feature).is_some() {}
+        let Some(&(_, factor)) = self.ranges.last() else { return *row };
+        let dither = (mix(self.key ^ u64::from(feature)) >> 49) as i32;
+        WeightRow(row.0.map(|weight| ((i32::from(weight) * factor + dither) >> 15) as i16))
+    }
+}
