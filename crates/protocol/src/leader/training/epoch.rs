@@ -13,6 +13,7 @@ use rotamax_algorithm::{Layout, LossSum, Normalizer};
 use rotamax_base::Result;
 
 use super::{
+    decisions::{Decisions, Writer},
     groups::{Group, GroupLimits, Lap},
     merges::Merges,
     placement::SlicePlacement,
@@ -74,6 +75,7 @@ pub(super) struct EpochDriver {
     results: Results,
     merges: Merges,
     spent: Spent,
+    log: Decisions,
     /// The cluster's count of lost copies when the results were last checked.
     copies_lost: u64,
 }
@@ -95,14 +97,16 @@ impl EpochDriver {
         };
         let cut = placement.cut().to_vec();
         let groups = Group::form(laps, &cut, limits);
+        let log = Decisions::start(job, goal.epoch, goal.class_blocks.len(), cut.len());
         Self {
             job,
+            log,
             layout,
             accumulators: BTreeMap::new(),
             stages: StageQueue::new(groups, cut.len(), goal.merge, placement.least_buffer_bytes()),
             saves: BTreeMap::new(),
             combining: BTreeMap::new(),
-            results: Results::default(),
+            results: Results::new(log),
             merges: Merges::new(&cut),
             spent: Spent::default(),
             copies_lost: 0,
@@ -282,10 +286,12 @@ impl EpochDriver {
     }
 
     fn poll_saves(&mut self, cluster: &Cluster, faults: &mut Vec<Fault>) {
-        self.saves.retain(|&group, (_, claim)| {
+        self.saves.retain(|&group, (holder, claim)| {
             match cluster.tickets.poll(claim) {
                 Ok(Some(Outcome::Saved(objects))) => {
-                    self.results.add_group(&self.stages.groups()[group], objects, claim.ticket);
+                    let writer =
+                        Writer { task: claim.ticket, hold: self.accumulators[holder].hold };
+                    self.results.add_group(&self.stages.groups()[group], objects, writer);
                     self.stages.saved(group);
                 }
                 Ok(_) => return true,
@@ -296,8 +302,9 @@ impl EpochDriver {
         self.combining.retain(|&class_block, Combining { claim, holder }| {
             match cluster.tickets.poll(claim) {
                 Ok(Some(Outcome::Saved(objects))) => {
-                    let saved = SavedBlock { object: objects[0], writer: claim.ticket };
-                    self.results.add_block(class_block, saved);
+                    let writer =
+                        Writer { task: claim.ticket, hold: self.accumulators[holder].hold };
+                    self.results.add_block(class_block, objects[0], writer);
                 }
                 Ok(_) => return true,
                 Err(fault) => faults.push(fault),
@@ -445,6 +452,7 @@ impl EpochDriver {
             let holders =
                 self.accumulators.values().filter(|it| it.is_open && it.capacity.slice == slice);
             let sources = Vec::from_iter(holders.map(|it| (it.peer.clone(), it.claim.ticket)));
+            self.log.merging(slice);
             let mut turn = cluster.next_turn();
             self.merges.start(slice, sources.len(), |blocks| {
                 turn += 1;

@@ -4,6 +4,7 @@
 //! runs what. `choice` asks the planner which nodes to use.
 
 mod choice;
+mod decisions;
 mod epoch;
 mod groups;
 mod merges;
