@@ -27,7 +27,9 @@ def parser() -> argparse.ArgumentParser:
     soak = commands.add_parser("soak", help="faults at random")
     soak.add_argument("--faults", type=int, default=200, help="for each cluster")
     soak.add_argument("--clusters", type=int, default=1, help="each with the next seed")
-    soak.add_argument("--braids", action="store_true", help="one job at a time, that no node holds")
+    soak.add_argument(
+        "--replicated", action="store_true", help="one job at a time, on replicated slices"
+    )
     for each in (aimed, soak):
         each.add_argument("--seed", type=int, default=1)
         each.add_argument("--out", type=path, default=ROOT / "target/faults")
@@ -57,7 +59,7 @@ def main() -> bool:
                 for name in args.names or [*SCENARIOS, *SABOTAGES]
             ]
         case "soak":
-            name = f"soak-{args.faults}" + "-braids" * args.braids
+            name = f"soak-{args.faults}" + "-replicated" * args.replicated
             runs = [(name, args.seed + n, args.binary) for n in range(args.clusters)]
         case "check":
             run = checks.Run(record.load(args.folder), args.slack)

@@ -5,30 +5,35 @@ import random
 import re
 import signal
 import time
-from collections import defaultdict
 from contextlib import ExitStack, contextmanager
+from dataclasses import replace
 from pathlib import Path
 
 from . import record
-from .catalogue import Catalogue, Spec
+from .catalogue import DENSE, TABLE, TEXT, Catalogue, Spec
 from .clients import Client, Traffic
 from .disks import DiskWatcher, digest_of
 from .history import History
 from .hosts import Host, Network, run
+from .logs import LOG_FILTER, LogWatcher
 from .record import STATE, Recorder, wait_for
 
 MIB = 1 << 20
-# Time enough to notice a fault, elect, form rings and train an epoch, many times over.
+# Time enough to notice a fault, elect, load slices and train an epoch, many times over.
 PROGRESS_LIMIT_SECONDS = 90
 # Links are slow, so that an epoch takes about a second and little arithmetic.
 LINK_RATE = "60Mbit"
 SPECS = [
-    Spec(rows=12_000, features=3000, classes=256, epochs=8),
-    Spec(rows=12_000, features=3000, classes=256, epochs=5, seed=1, block_width=8),
+    Spec(rows=12_000, features=3000, classes=256, epochs=8, part_rows=400),
+    Spec(rows=12_000, features=3000, classes=256, epochs=5, seed=1, block_width=8, exact=1),
     Spec(rows=3_000, features=1000, classes=100, epochs=12, block_width=4),
+    Spec(rows=6_000, features=1000, classes=100, epochs=8, form=DENSE, part_rows=400),
+    Spec(rows=6_000, features=3000, classes=256, epochs=8, form=TABLE),
+    Spec(rows=6_000, features=3000, classes=256, epochs=8, form=TEXT, part_rows=400),
 ]
-# No node holds its data (26 MB), and its weights are too large for one ring of six to be best.
-BRAIDED = Spec(rows=100_000, features=20_000, classes=256, epochs=8, block_width=8, nnz=40)
+# No node has room for this data (25 MB), but half of the nodes together do.
+_MEDIUM = Spec(rows=100_000, features=20_000, classes=256, epochs=8, block_width=8, nnz=40)
+MEDIUM_SPECS = [replace(_MEDIUM, part_rows=2000), replace(_MEDIUM, exact=1)]
 
 
 class Bed:
@@ -55,6 +60,7 @@ class Bed:
         self.watchers = {
             node: DiskWatcher(self.recorder, node.name, self.objects(node)) for node in self.nodes
         }
+        self.logs = LogWatcher([node.log for node in self.nodes])
         self.history = History(self.recorder, self._etcd.split(","), self._credentials)
         self.catalogue = Catalogue(binary, self._scratch, seed)
         connection = self._credentials / "connection.toml"
@@ -71,7 +77,8 @@ class Bed:
             if host in self.members:
                 host.command = [self.binary, "etcd", *common, "--advertise", f"{host.address}:2379"]
             else:
-                host.command = ["prlimit", f"--data={memory_bytes}", self.binary, "node", *common]
+                host.command = ["env", f"ROTAMAX_LOG={LOG_FILTER}"]
+                host.command += ["prlimit", f"--data={memory_bytes}", self.binary, "node", *common]
                 host.command += ["--listen", f"{host.address}:7470", "--link-rate", link_rate]
                 host.command += ["--name", host.name, "--host", host.name, "--threads", 1]
                 host.command += ["--memory", memory_bytes, "--disk", disk_bytes]
@@ -81,17 +88,17 @@ class Bed:
             host.start()
         self.expect_all_up()
 
-    def start_with_traffic(self):
+    def start_with_traffic(self, specs=SPECS):
         self.start()
         lone = [self.client_of(node) for node in self.nodes[:2]]
-        self.traffic.start(SPECS, users=2, observers=[self.client, *lone])
+        self.traffic.start(specs, users=2, observers=[self.client, *lone])
         self.expect_progress("at first")
 
-    def start_with_braids(self):
-        """One user, so that each job has every node, and the choice of rings left to the leader."""
+    def start_with_replicated_slices(self):
+        """One user, so that each job has every node. The leader chooses how to place it."""
         self.start(link_rate="300Mbit")
         lone = [self.client_of(node) for node in self.nodes[:2]]
-        self.traffic.start([BRAIDED], users=1, observers=[self.client, *lone], sets_rings=False)
+        self.traffic.start(MEDIUM_SPECS, 1, observers=[self.client, *lone], sets_rings=False)
         self.expect_progress("at first")
 
     def finish(self):
@@ -144,28 +151,25 @@ class Bed:
     def others(self, *hosts: Host) -> list[Host]:
         return [host for host in self.hosts if host not in hosts]
 
-    def rings(self) -> list[list[Host]]:
-        rings = [value for key, value in self.history.state().items() if "/rings/" in key]
-        return [[self.node(name) for name, _ in ring["members"]] for ring in rings]
+    def placements(self, job: int | None = None) -> list[list[list[Host]]]:
+        """The holders of each slice, for this job or for every job that has nodes."""
+        ending = f"/{job}/placement" if job else "/placement"
+        records = [value for key, value in self.history.state().items() if key.endswith(ending)]
+        return [[list(map(self.node, it["holders"])) for it in each["slices"]] for each in records]
 
-    def braids(self, job: int | None = None) -> list[list[list[Host]]]:
-        """The holders of each slice, for each ring with several slices and several strands."""
-        found = []
-        for key, ring in self.history.state().items():
-            if f"{job or ''}/rings/" in key:
-                holders = defaultdict(list)
-                for name, blocks in ring["members"]:
-                    holders[blocks["start"]].append(self.node(name))
-                if 1 < len(holders) < len(ring["members"]):
-                    found.append(list(holders.values()))
-        return found
+    def replicated_placements(self, job: int | None = None) -> list[list[list[Host]]]:
+        """Those with several slices, each of which has several holders."""
+        return [it for it in self.placements(job) if len(it) > 1 and min(map(len, it)) > 1]
+
+    def holders(self) -> list[list[Host]]:
+        """Each job's holders, slice after slice."""
+        return [nodes for slices in self.placements() if (nodes := sum(slices, []))]
 
     def worker(self) -> Host:
-        """A node that does not lead, and is in a ring if any is."""
-        leader = self.node(self.history.leader())
+        """A node that does not lead, and holds a slice if any does."""
+        leader, holders = self.node(self.history.leader()), sum(self.holders(), [])
         idle = [node for node in self.nodes if node is not leader]
-        busy = [node for node in idle if any(node in ring for ring in self.rings())]
-        return self.rng.choice(busy or idle)
+        return self.rng.choice([node for node in idle if node in holders] or idle)
 
     def job_state(self, job: int, key: str):
         return self.history.state().get(f"{STATE}jobs/{job}/{key}")
@@ -178,8 +182,10 @@ class Bed:
             if digest_of(name) == digest
         ]
 
-    def rejections(self) -> int:
-        return sum(len(node.rejections()) for node in self.nodes)
+    def rejections(self, owner: Host) -> int:
+        """How often the owner's work has been refused, or it has refused to pass its own on."""
+        named = (line for node in self.nodes for line in node.rejections())
+        return len(owner.rejections()) + sum(f"work of {owner} " in line for line in named)
 
     # What is demanded
 

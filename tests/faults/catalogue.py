@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import random
 import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +13,11 @@ from zlib import crc32
 from .record import Recorder
 
 QUERY_ROWS = [1, 3, 10, 40, 150]
-PLAIN, TEXT, PRICED = range(3)  # The last has a column that is far out of scale.
+# The forms of data. PRICED has a column that is far out of scale. DENSE has signed values in every
+# column, so it is not screened. TABLE is CSV with a text, a category and a number in each row.
+PLAIN, TEXT, PRICED, DENSE, TABLE = FORMS = range(5)
+_SUFFIXES = {TEXT: "tsv", TABLE: "csv"}
+_DENSE_COLUMNS = 24
 
 
 @dataclass(frozen=True)
@@ -28,6 +33,8 @@ class Spec:
     nnz: int = 20
     form: int = PLAIN
     warm: int = 0  # With 1, it starts from its `parent`.
+    exact: int = 0  # With 1, it has `--exact`.
+    part_rows: int = 0  # With 0, it has no `--part-rows`, and no lap of so few rows is split.
 
     @property
     def parent(self) -> "Spec":
@@ -46,7 +53,13 @@ class Spec:
         return Spec(*map(int, name.split("-")))
 
     def options(self) -> list:
-        return ["--epochs", self.epochs, "--seed", self.seed, "--block-width", self.block_width]
+        options = ["--epochs", self.epochs, "--seed", self.seed, "--block-width", self.block_width]
+        options += ["--exact"] * self.exact
+        return options + ["--part-rows", self.part_rows] * bool(self.part_rows)
+
+    def reading_options(self) -> list:
+        columns = ["--text-column=title", "--category-column=brand", "--number-column=price"]
+        return columns if self.form == TABLE else []
 
 
 def summarise(answer: dict) -> dict:
@@ -75,6 +88,29 @@ def _add_prices(folder: Path, index: int):
         path.write_text("".join(f"{row} {index}:{crc32(row.encode()) % 500}\n" for row in rows))
 
 
+def _rewrite_as_dense(folder: Path):
+    """Each class has a centre, and each row is that centre with noise."""
+    for path in folder.rglob("*.svm"):
+        rows = []
+        for row in path.read_text().splitlines():
+            label = row.split()[0]
+            centre, noise = random.Random(label), random.Random(row)
+            values = (centre.gauss(0, 1) + noise.gauss(0, 1) for _ in range(_DENSE_COLUMNS))
+            rows.append(" ".join([label, *(f"{at}:{x:.3f}" for at, x in enumerate(values))]))
+        path.write_text("\n".join(rows) + "\n")
+
+
+def _rewrite_as_table(folder: Path):
+    for path in folder.rglob("*.svm"):
+        rows = ["label,title,brand,price"]
+        for row in path.read_text().splitlines():
+            label, words = row.split()[0], re.findall(r"(\d+):", row)
+            title, price = ", ".join(f"w{word}" for word in words), crc32(row.encode()) % 500 - 50
+            rows.append(f'{label},"{title}",b{int(words[0]) % 40},{price if price % 7 else ""}')
+        path.with_suffix(".csv").write_text("\n".join(rows) + "\n")
+        path.unlink()
+
+
 class Catalogue:
     def __init__(self, binary: Path, folder: Path, seed: int):
         self._binary, self._folder = binary, folder
@@ -100,10 +136,14 @@ class Catalogue:
                 _rewrite_as_text(folder)
             elif spec.form == PRICED:
                 _add_prices(folder, spec.features + 1)
+            elif spec.form == DENSE:
+                _rewrite_as_dense(folder)
+            elif spec.form == TABLE:
+                _rewrite_as_table(folder)
         return folder
 
     def query(self, spec: Spec, number: int) -> Path:
-        return self.data(spec) / f"query-{number}.{'tsv' if spec.form == TEXT else 'svm'}"
+        return self.data(spec) / f"query-{number}.{_SUFFIXES.get(spec.form, 'svm')}"
 
     def record_references(self, recorder: Recorder, calls: list[dict]):
         """Trains every job that was submitted, and asks it everything that the cluster answered."""
@@ -126,11 +166,13 @@ class Catalogue:
     def _train(self, recorder: Recorder, spec: Spec) -> Path:
         models = self._folder / f"reference-{spec.name}"
         how = ["--reference", "--keep-epochs", models, "--out", models.with_suffix(".last")]
+        reading = spec.reading_options()
         if spec.warm:
             how += ["--warm-start", parent := models.with_suffix(".parent")]
             rows = self.data(spec.parent) / "train"
-            self._run("train", rows, *spec.parent.options(), "--reference", "--out", parent)
-        self._run("train", self.data(spec) / "train", *spec.options(), *how)
+            options = [*spec.parent.options(), *reading]
+            self._run("train", rows, *options, "--reference", "--out", parent)
+        self._run("train", self.data(spec) / "train", *spec.options(), *reading, *how)
         for epoch in range(1, spec.last_epoch + 1):
             manifest = json.loads((models / f"epoch-{epoch}/manifest.json").read_text())
             recorder.add(

@@ -13,7 +13,7 @@ import uuid
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from .catalogue import PLAIN, PRICED, QUERY_ROWS, TEXT, Catalogue, Spec, summarise, summarise_folder
+from .catalogue import FORMS, QUERY_ROWS, Catalogue, Spec, summarise, summarise_folder
 from .record import Recorder, spawn, wait_for
 
 # Commands promise to give up after 20 s without an answer. One that takes this long has hung.
@@ -35,7 +35,7 @@ class Job:
 
 
 def _view(job: dict) -> dict:
-    view = {key: value for key, value in job.items() if key not in ("epochs", "rings", "shape")}
+    view = {key: value for key, value in job.items() if key not in ("epochs", "slices", "shape")}
     return view | {"losses": [epoch["loss"] for epoch in job.get("epochs", [])]}
 
 
@@ -74,7 +74,7 @@ class Client:
 
     def submit(self, spec: Spec, key: str, *options, too_large=False) -> dict:
         data = [LOCAL_PARTS if "--local-parts" in options else self.catalogue.data(spec) / "train"]
-        data = [] if "--data-of" in options else data
+        data = [] if "--data-of" in options else data + spec.reading_options()
         user = key.split("/")[0]
         args = [*data, *spec.options(), "--user", user, "--key", key, "--name", key, *options]
         return self._call("submit", args, spec=spec.name, key=key, too_large=too_large)
@@ -141,7 +141,8 @@ class Traffic:
 
     def add_heir(self, spec: Spec, shared_files: bool):
         """One more user, whose jobs live on what a job that was then deleted had stored."""
-        specs = [replace(spec, form=form) for form in (PLAIN, TEXT, PRICED)]
+        specs = [replace(spec, form=form) for form in FORMS]
+        specs += [replace(spec, exact=1), replace(spec, part_rows=40)]
         for each in specs:
             self.client.catalogue.data(each)
             self.client.catalogue.data(each.parent)

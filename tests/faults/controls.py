@@ -2,10 +2,12 @@
 
 import copy
 import time
+from dataclasses import replace
 from pathlib import Path
 
 from . import checks, harm, record, scenarios
-from .bed import Bed
+from .bed import SPECS, Bed
+from .clients import ENDED
 from .doctored import DOCTORINGS
 
 # The record to doctor comes from here, since it has several terms and destroyed copies.
@@ -22,6 +24,12 @@ def _power_loss(bed: Bed):
         time.sleep(1)
 
 
+def _split_laps(bed: Bed):
+    bed.start()
+    job = bed.traffic.submit(replace(SPECS[0], part_rows=20), "split/0")
+    bed.expect_soon("the job ends", lambda: bed.client.status(job) and job.state in ENDED, 0.3)
+
+
 # A debug build obeys ROTAMAX_SABOTAGE. For each: what is done, and the checks that may catch it.
 SABOTAGES = {
     "fencing-off": (
@@ -31,7 +39,17 @@ SABOTAGES = {
     "one-copy": (_no_fault, {"saved_means_two_machines"}),
     "fsync-off": (_power_loss, {"saved_means_two_machines"}),
     "mass-twice": (_no_fault, {"commits_equal_the_reference"}),
+    "part-twice": (_split_laps, {"jobs_finish_and_can_be_read"}),
 }
+
+
+def is_caught(sabotage: str, violations: dict[str, list[str]]) -> bool:
+    found = [each for check in SABOTAGES[sabotage][1] for each in violations.get(check, [])]
+    if sabotage == "part-twice":
+        # The cluster itself must notice: the job fails, says why, and commits nothing wrong.
+        is_named = any("counted twice" in each for each in found)
+        return is_named and "commits_equal_the_reference" not in violations
+    return bool(found)
 
 
 def uncaught_doctorings(folder: Path) -> list[str]:

@@ -1,10 +1,8 @@
 """Ways to falsify a good record. Each must be noticed, by the check that it is filed under."""
 
-import copy
-
 from .checks import Run
 from .disks import digest_of
-from .record import STATE
+from .record import HISTORY, STATE
 
 DOCTORINGS = []
 
@@ -112,29 +110,52 @@ def a_destroyed_disk_is_not_made_up_for(events):
         events.append({"kind": "destroyed", **end})
 
 
+@caught_by("saved_means_two_machines")
+def a_schedule_is_not_saved(events):
+    digest = _writes(events, "/schedule")[0][1][1]["digest"]
+    _forget_copies(events, lambda _, name: digest_of(name) == digest)
+
+
 @caught_by("only_the_leader_writes")
 def a_deposed_leader_writes(events):
-    _, (key, ring) = _writes(events, "/rings/")[0]
-    _writes(events, "/rings/")[-1][0]["changes"].append([key + "000", ring])
+    first, last = (dict(_writes(events, "/epochs/")[at][0]["changes"]) for at in (0, -1))
+    last[HISTORY]["position"]["writer"] = first[HISTORY]["position"]["writer"]
 
 
 @caught_by("only_the_leader_writes")
 def a_deposed_leader_repeats_itself(events):
-    _, (key, ring) = _writes(events, "/rings/")[0]
+    _, (key, page) = _writes(events, "/blocks/")[0]
     for event in (event for event in events if event["kind"] == "revision"):
         event["changes"] = [each for each in event["changes"] if each != [key, None]]
-    _writes(events, "/rings/")[-1][0]["changes"].append([key, ring])
+    _writes(events, "/blocks/")[-1][0]["changes"].append([key, page])
+
+
+def _acceptance(events, of_a_part: bool) -> dict:
+    steps = (event for event in events if event.get("step") == "accept")
+    return next(step for step in steps if (step["part"] is not None) == of_a_part)
 
 
 @caught_by("one_writer_and_none_after_its_fence")
-def a_batch_is_accepted_after_its_fence(events):
-    _writes(events, "/batches/")[-1][1][1]["generation"]["serial"] = 0
+def a_lap_is_accepted_after_its_fence(events):
+    step = _acceptance(events, of_a_part=False)
+    events.insert(events.index(step), step | {"step": "fence"})
 
 
 @caught_by("one_writer_and_none_after_its_fence")
 def a_lap_is_accepted_twice(events):
-    event, (key, batch) = _writes(events, "/batches/")[0]
-    event["changes"].append([key + "000", copy.deepcopy(batch)])
+    step = _acceptance(events, of_a_part=False)
+    events.insert(events.index(step), step.copy())
+
+
+@caught_by("one_writer_and_none_after_its_fence")
+def a_part_is_accepted_twice(events):
+    step = _acceptance(events, of_a_part=True)
+    events.insert(events.index(step), step.copy())
+
+
+@caught_by("one_writer_and_none_after_its_fence")
+def a_commit_has_a_lap_that_was_not_accepted(events):
+    _lasting_commit(events).blocks[0]["writer"]["serial"] = 0
 
 
 @caught_by("commits_equal_the_reference")

@@ -2,6 +2,7 @@
 
 Run `watch-disk` beside each node, from before its start, and `traffic` on a machine that is left in
 peace. Tell `note` of each fault. Then gather every `--out` below one folder, and `check` it.
+Put each node's log there too, as NAME.log. Start the nodes with ROTAMAX_LOG set as in logs.py.
 """
 
 import tempfile

@@ -8,6 +8,7 @@ from .bed import SPECS, Bed
 from .checks.run import job_key
 from .disks import digest_in, is_durable
 from .harm import freeze, thaw
+from .logs import Epoch
 from .record import STATE, spawn, wait_for
 
 _serials = itertools.count()
@@ -41,12 +42,9 @@ def _submit_one(bed: Bed):
     spawn(bed.traffic.submit, SPECS[2], f"aimed/{next(_serials)}")
 
 
-def _laps_to_go(bed: Bed, job: int, epoch: int) -> int:
-    state, prefix = bed.history.state(), f"{STATE}jobs/{job}/"
-    batches = [value for key, value in state.items() if key.startswith(f"{prefix}batches/")]
-    classes = state[f"{prefix}data"]["shape"]["classes"]
-    width = state[f"{prefix}submission"]["config"]["block_width"]
-    return -(-classes // width) - sum(len(b["laps"]) for b in batches if b["epoch"] == epoch)
+def _is_mid_lap(step: dict, epoch: Epoch | None) -> bool:
+    """A result has just been accepted, and at least half of the epoch's are still to come."""
+    return step["step"] == "accept" and len(epoch.accepted) <= epoch.blocks // 2
 
 
 def during_upload(bed: Bed, choose):
@@ -65,28 +63,50 @@ def during_ingest(bed: Bed, choose):
 
 
 def once_written(bed: Bed, kind: str, user: str, choose, first):
-    """As soon as one of this user's jobs gets such a record, which `first` brings about."""
+    """As soon as one of this user's jobs gets such a record, which `first` brings about.
 
-    def written(job, found, _):
-        return found == kind and (bed.job_state(job, "submission") or {}).get("user") == user
+    The kind "laps" is no record: it stands for the middle of the job's first epoch.
+    """
 
-    return _in_etcd(bed, f"a job of {user} has its {kind}", written, choose, first)
+    def is_the_users(job: int) -> bool:
+        return (bed.job_state(job, "submission") or {}).get("user") == user
+
+    def has_laps(step, epoch):
+        return _is_mid_lap(step, epoch) and is_the_users(step["job"])
+
+    that = f"a job of {user} has its {kind}"
+    if kind == "laps":
+        return _when(bed, that, [bed.logs], has_laps, choose, first)
+    return _in_etcd(bed, that, lambda job, it, _: it == kind and is_the_users(job), choose, first)
 
 
 def mid_lap(bed: Bed, choose):
-    def some_left(job, kind, batch):
-        return kind == "batches" and _laps_to_go(bed, job, batch["epoch"]) > 0
-
-    return _in_etcd(bed, "an epoch is under way", some_left, choose)
+    return _when(bed, "an epoch is under way", [bed.logs], _is_mid_lap, choose)
 
 
-def mid_hop(bed: Bed, choose):
-    """Here `choose` is given the holders of each slice of a braid."""
+def mid_lap_on_replicated_slices(bed: Bed, choose):
+    """Here `choose` is given the holders of each slice."""
+    found = []
 
-    def some_left(job, kind, batch):
-        return kind == "batches" and _laps_to_go(bed, job, batch["epoch"]) > 0 and bed.braids(job)
+    def at_work(step, epoch):
+        found[:] = bed.replicated_placements(step["job"]) if _is_mid_lap(step, epoch) else []
+        return found
 
-    return _in_etcd(bed, "a braid is at work", some_left, lambda: choose(bed.braids()[0]))
+    that = "slices with several holders are at work"
+    return _when(bed, that, [bed.logs], at_work, lambda: choose(found[0]))
+
+
+def after_a_part(bed: Bed, choose):
+    """Here `choose` is given the node that has saved a part of a split lap. It does not lead."""
+    found = []
+
+    def is_a_part(step, epoch):
+        if _is_mid_lap(step, epoch) and step["part"] is not None:
+            found[:] = {bed.logs.holders[step["hold"]]} - {step["node"]}
+        return found
+
+    that = "a part of a split lap is accepted"
+    return _when(bed, that, [bed.logs], is_a_part, lambda: choose(bed.node(found[0])))
 
 
 def between_copies(bed: Bed, choose):
@@ -118,10 +138,12 @@ def _holds_up_a_second_copy(bed: Bed, node) -> bool:
 
 
 def before_commit(bed: Bed, choose):
-    def last_lap(job, kind, batch):
-        return kind == "batches" and _laps_to_go(bed, job, batch["epoch"]) == 0
+    def last_merge(step, epoch):
+        return step["step"] == "merge" and len(epoch.merging) == epoch.slices
 
-    return _in_etcd(bed, "an epoch's last lap is accepted", last_lap, choose)
+    return _when(
+        bed, "every lap has run, and its mass is being merged", [bed.logs], last_merge, choose
+    )
 
 
 def during_commit(bed: Bed, choose):

@@ -16,12 +16,17 @@
 | `exit`      | hosts      | A process ended, with its peak memory                             |
 | `settled`   | clients    | Everything was healed and has had time to finish                  |
 | `reference` | reference  | What `train --reference` gives                                    |
+
+The nodes' logs are part of the record too. Each `NAME.log` gives one `log` event, and a `step` for
+each decision that the node made as the leader (see logs.py).
 """
 
 import json
 import threading
 import time
 from pathlib import Path
+
+from . import logs
 
 LEADER = "rotamax/leader"
 STATE = "rotamax/state/"
@@ -57,6 +62,8 @@ def load(folder: Path) -> list[dict]:
         with open(path) as lines:
             # A recorder that is still running may be half way through its last line.
             events += [json.loads(line) for line in lines if line.endswith("\n")]
+    for path in sorted(folder.rglob("*.log")):
+        events += logs.load(path)
     return sorted(events, key=lambda event: event["t"])
 
 

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from . import checks, record
 from .bed import Bed
-from .controls import DOCTORED_SCENARIO, SABOTAGES, uncaught_doctorings
+from .controls import DOCTORED_SCENARIO, SABOTAGES, is_caught, uncaught_doctorings
 from .hosts import HEAD_START
 from .scenarios import LONG_SCENARIOS, SCENARIOS
 from .soak import soak
@@ -46,7 +46,7 @@ def play(name: str, binary: Path, folder: Path, seed: int):
         if name in SABOTAGES:
             SABOTAGES[name][0](bed)
         elif name.startswith("soak-"):
-            soak(bed, faults=int(name.split("-")[1]), braids=name.endswith("-braids"))
+            soak(bed, faults=int(name.split("-")[1]), replicated=name.endswith("-replicated"))
         else:
             (SCENARIOS | LONG_SCENARIOS)[name](bed)
         if name not in SABOTAGES:
@@ -59,7 +59,7 @@ def play(name: str, binary: Path, folder: Path, seed: int):
 
 def _complaints(name: str, folder: Path, violations: dict) -> list[str]:
     if name in SABOTAGES:
-        caught = SABOTAGES[name][1] & violations.keys()
+        caught = is_caught(name, violations)
         return [] if caught else ["the sabotage was not caught", *listing(violations)]
     if name == DOCTORED_SCENARIO and not violations:
         return uncaught_doctorings(folder)

@@ -4,22 +4,33 @@ import functools
 import time
 from dataclasses import replace
 
-from . import capacity, harm, moments, recovery, seats
+from . import capacity, harm, moments, recovery, slices, sources
 from .bed import SPECS, Bed
 from .clients import Job
 from .record import wait_for
 from .steps import expect_done, expect_repair, trained, victims
 
-SCENARIOS = {each.__name__: each for each in (seats.every_way_in, seats.faults_in_a_braid)}
+SCENARIOS = {}
 # These keep many cores busy, so they run only when they are named, as `make soak` does.
 LONG_SCENARIOS = {
-    each.__name__: each for each in (seats.faults_in_the_trial, capacity.faults_on_tight_disks)
+    each.__name__: each
+    for each in (slices.faults_before_the_first_lap, capacity.faults_on_tight_disks)
 }
 
 
 def scenario(function):
     SCENARIOS[function.__name__] = function
     return function
+
+
+# The longest come first, so that none is left to run alone at the end.
+scenario(sources.every_way_in)
+scenario(slices.faults_in_replicated_slices)
+scenario(slices.parts_of_split_laps_are_lost)
+scenario(capacity.faults_in_a_job_larger_than_a_node)
+scenario(capacity.memory_under_churn)
+scenario(capacity.just_over_and_just_under)
+scenario(capacity.just_over_and_just_under_when_exact)
 
 
 def crash_at_every_moment(crash, who: str, bed: Bed):
@@ -51,10 +62,10 @@ def split_ownership(bed: Bed, who: str, receivers: list):
             bed.expect_soon(f"the {who} is replaced", functools.partial(_owns_nothing, bed, owner))
             bed.expect_progress(f"while the {who} sleeps")
             bed.network.heal()
-            before = bed.rejections()
+            before = bed.rejections(owner)
         bed.expect_all_up()
         bed.expect_progress(f"after the {who} woke")
-        rejected += bed.rejections() - before
+        rejected += bed.rejections(owner) - before
     bed.expect(f"what the woken {who} held is rejected, and logged", rejected)
     status = bed.client.cluster_status()
     counted = status["rejections"] + sum(node["rejections"] for node in status["nodes"])
@@ -62,7 +73,7 @@ def split_ownership(bed: Bed, who: str, receivers: list):
 
 
 def _owns_nothing(bed: Bed, node) -> bool:
-    return bed.history.leader() != node.name and not any(node in ring for ring in bed.rings())
+    return bed.history.leader() != node.name and not any(node in it for it in bed.holders())
 
 
 @scenario
@@ -88,11 +99,11 @@ def minority_partitions(bed: Bed):
             time.sleep(4)
             trained(bed, replace(SPECS[2], rows=rows, epochs=3), f"majority/{who}")
         expect_repair(bed)
-    # A ring that is cut off whole still agrees with itself.
-    ring = bed.expect_soon("there is a ring", bed.rings)[0]
-    with harm.partition(bed, ring):
+    # The holders of a job's slices, cut off together, can still pass its blocks round.
+    holders = bed.expect_soon("a job has holders", bed.holders)[0]
+    with harm.partition(bed, holders):
         time.sleep(6)
-    bed.expect_progress("after a ring was cut off")
+    bed.expect_progress("after a job's holders were cut off")
 
 
 @scenario
@@ -106,13 +117,17 @@ def one_way_partitions(bed: Bed):
             bed.expect_all_up()
 
 
+def _rings(bed: Bed) -> list:
+    return [slices for slices in bed.placements() if len(slices) > 1 and all(slices)]
+
+
 @scenario
 def broken_links(bed: Bed):
     """Both ends still reach etcd, so neither looks dead to it."""
     bed.start_with_traffic()
     for ways in ("both", "out"):
-        rings = bed.expect_soon("a ring has links", lambda: [r for r in bed.rings() if len(r) > 1])
-        with harm.partition(bed, rings[0][:1], rings[0][1:2], ways):
+        slices = bed.expect_soon("a job has two slices", lambda: _rings(bed))[0]
+        with harm.partition(bed, slices[0][:1], slices[1][:1], ways):
             time.sleep(3)
             bed.expect_progress(f"while a link in a ring is cut, {ways}")
     leader = bed.leader()
@@ -339,7 +354,5 @@ def _frozen_in_training(bed: Bed, spec, key: str, *options) -> Job:
     return job
 
 
-scenario(capacity.just_over_and_just_under)
-scenario(capacity.memory_under_churn)
 scenario(recovery.etcd_is_restored_from_a_snapshot)
 scenario(recovery.etcd_loses_every_disk)

@@ -36,10 +36,10 @@ def _to_a_disk(bed: Bed):
     return fault(bed, bed.rng.choice(bed.nodes if fault is harm.failing_fsync else bed.hosts))
 
 
-def soak(bed: Bed, faults: int, braids: bool):
+def soak(bed: Bed, faults: int, replicated: bool):
     """Copies are destroyed on one machine at a time, with a repair between: two is what is kept."""
-    if braids:
-        bed.start_with_braids()
+    if replicated:
+        bed.start_with_replicated_slices()
     else:
         bed.start_with_traffic()
         bed.traffic.add_heir(SPECS[2], shared_files=True)

@@ -39,6 +39,7 @@ def extent(run: Run) -> Counter:
         jobs=len(run.jobs),
         terms=len({revision.term for revision in run.revisions} - {None}),
         commits=sum(len(job.commits) for job in run.jobs.values()),
+        parts=sum(it["step"] == "accept" and it["part"] is not None for it in run.of("step")),
         calls=len(run.of("call")),
         answers=sum("sha256" in (call["answer"] or {}) for call in run.of("call")),
         copies=len(run.of("copy")),

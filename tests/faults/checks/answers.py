@@ -22,7 +22,7 @@ def commits_equal_the_reference(run: Run):
             found = {
                 "fingerprint": commit.summary["fingerprint"],
                 "loss": commit.summary["loss"],
-                "blocks": [block["digest"] for block in commit.blocks],
+                "blocks": [block["object"]["digest"] for block in commit.blocks],
             }
             if wrong := [key for key in found if found[key] != reference.get(key)]:
                 yield f"job {job.number}'s epoch {epoch} differs from the reference in {wrong}"

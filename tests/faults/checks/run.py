@@ -2,17 +2,20 @@
 
 import bisect
 import itertools
+import json
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from ..record import LEADER, REVISIONS_PER_RECOVERY, STATE
+from ..record import HISTORY, LEADER, REVISIONS_PER_RECOVERY, STATE
 
 
 @dataclass
 class Revision:
     number: int
     term: int | None  # Of the leader whose key existed when the transaction began.
+    leader: str | None  # That leader's name.
+    author: int | None  # The random number of the leader that sent the transaction.
     changes: dict[str, object]  # Keys are below rotamax/state/. A deletion is None.
     written: dict[str, object]  # The changes, and also the puts that changed nothing.
 
@@ -34,6 +37,7 @@ class Job:
     commits: dict[int, Commit] = field(default_factory=dict)
     data: dict | None = None
     data_revision: int | None = None
+    schedule: tuple[dict, int] | None = None  # Its object, and the revision that recorded it.
     stopped_revision: int | None = None  # It was cancelled, or it failed.
     deleted_revision: int | None = None
 
@@ -99,7 +103,7 @@ class Run:
         return [call for call in self.calls("predict", "evaluate", "export") if call["answer"]]
 
     def _replay(self):
-        term, values = None, {}
+        term, leader, values = None, None, {}
         recovered_to = [event["revision"] for event in self.of("recovery")]
         first_shown = {event["revision"]: event for event in reversed(self.of("revision"))}
         for number, event in sorted(first_shown.items()):
@@ -113,10 +117,12 @@ class Run:
             state = {k.removeprefix(STATE): v for k, v in changes.items() if k.startswith(STATE)}
             # A transaction whose answer was lost is sent again, and then changes nothing.
             changed = {key: value for key, value in state.items() if value != values.get(key)}
-            yield Revision(number, term, changed, state)
+            author = (changes.get(HISTORY) or {}).get("position", {}).get("writer")
+            yield Revision(number, term, leader, author, changed, state)
             values |= state
             if LEADER in changes:
                 term = None if changes[LEADER] is None else term or number
+                leader = json.loads(changes[LEADER] or "{}").get("name")
 
     def _find_jobs(self) -> dict[int, Job]:
         submits = {call["key"]: call for call in reversed(self.calls("submit"))}
@@ -134,6 +140,8 @@ class Run:
             for number, kind, rest, value in changes:
                 if kind == "data" and value and not jobs[number].data:
                     jobs[number].data, jobs[number].data_revision = value, revision.number
+                elif kind == "schedule" and value and not jobs[number].schedule:
+                    jobs[number].schedule = value, revision.number
                 elif kind == "progress" and value and (value["cancelled"] or value["failure"]):
                     jobs[number].stopped_revision = jobs[number].stopped_revision or revision.number
                 elif kind == "epochs" and value:

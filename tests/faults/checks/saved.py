@@ -45,6 +45,14 @@ def _inputs(run: Run, job: Job):
         commits = run.jobs[int(parent)].commits
         for block in commits[max(commits)].blocks:
             yield Need(job, "parent", block["object"]["digest"], since, deleted, False)
+        yield Need(
+            job,
+            "parent's schedule",
+            run.jobs[int(parent)].schedule[0]["digest"],
+            since,
+            deleted,
+            False,
+        )
 
 
 def _needs(run: Run):
@@ -62,6 +70,9 @@ def _needs(run: Run):
                 for span in commit.normalizers[written]:
                     what = f"normalizers from {span['blocks']['start']} of epoch {epoch}"
                     yield Need(job, what, span["object"]["digest"], written, replaced)
+        if job.schedule:
+            schedule, since = job.schedule
+            yield Need(job, "schedule", schedule["digest"], since, deleted, False)
         if job.data:
             tables = [job.data[name] for name in ("catalogue", "stats", "order")]
             for each in [*tables, *job.data["example_blocks"]]:

@@ -2,83 +2,85 @@
 
 from collections import defaultdict
 
-from .run import Job, Revision, Run, job_key
+from .run import Run, job_key
 
 
 def only_the_leader_writes(run: Run):
-    """Every write, even a repeated one, falls in a term. Its tickets are of that term, and new."""
-    used = set()
-    for revision in run.revisions:
-        if revision.written and revision.term is None:
-            yield f"revision {revision.number} was written while there was no leader"
-        for key, value in revision.written.items():
-            _, kind, rest = job_key(key)
-            if kind in ("rings", "batches") and value is not None:
-                if int(rest[0].split(".")[0]) != revision.term:
-                    yield f"{key} was written in term {revision.term}, at {revision.number}"
-                if rest[0] in used and key in revision.changes:
-                    yield f"the ticket of {key} was used again at revision {revision.number}"
-                used.add(rest[0])
+    """Every write, even a repeated one, falls in a term, and is made by that term's leader.
 
-
-def _laps(batch: dict) -> set[tuple[int, int]]:
-    return {(batch["epoch"], block) for block, _ in batch["laps"]}
+    Each transaction names its author by a random number, and each saved block names its term.
+    """
+    authors, terms = {}, {}
+    for revision in (each for each in run.revisions if each.written):
+        number, term, author = revision.number, revision.term, revision.author
+        if term is None or author is None:
+            yield f"revision {number} was written without a leader, or does not name one"
+        elif authors.setdefault(term, author) != author or terms.setdefault(author, term) != term:
+            yield f"revision {number} is in term {term}, and was not written by its leader"
+        for key, page in revision.written.items():
+            if job_key(key)[1] == "blocks" and page:
+                if any(block["writer"]["term"] != term for block in page):
+                    yield f"{key} has another term's work, and was written in term {term}"
 
 
 class _Ledger:
-    """One job's live generations and batches."""
+    """The holders that the leaders had, and what they accepted in each run of an epoch."""
 
     def __init__(self):
-        self.rings, self.batches, self.committed = set(), {}, 0
+        self.runs = defaultdict(list)
+        self._live, self._fenced, self._tasks = set(), set(), {}
 
-    def accepted(self, epoch: int) -> list:
-        return [lap for b in self.batches.values() if b["epoch"] == epoch for lap in b["laps"]]
+    def take(self, step: dict):
+        job, leader = step["job"], step["node"]
+        match step["step"]:
+            case "hold":
+                if (job, step["hold"]) in self._live or step["hold"] in self._fenced:
+                    yield f"ticket {step['hold']} was used again at {step['t']:.3f}"
+                self._live.add((job, step["hold"]))
+            case "fence":
+                self._live.discard((job, step["hold"]))
+                self._fenced.add(step["hold"])
+            case "start":
+                self.runs[leader, job, step["epoch"]].append({})
+            case "drop":
+                self.runs[leader, job, step["epoch"]][-1].pop((step["block"], step["part"]), None)
+            case "accept":
+                yield from self._accept(step, self.runs[leader, job, step["epoch"]][-1])
 
-    def accept(self, revision: Revision, key: str, batch: dict):
-        term, serial = batch["generation"]["term"], batch["generation"]["serial"]
-        if term != revision.term or f"{term}.{serial}" not in self.rings:
-            yield f"{key} was accepted at {revision.number}, after {term}.{serial} was fenced off"
-        if batch["epoch"] != self.committed + 1:
-            yield f"{key} is of epoch {batch['epoch']}, and the counter was {self.committed}"
-        # A transaction may revoke a batch, and accept the laps that were run in its place.
-        for other in [k for k in self.batches if revision.changes.get(k, True) is None]:
-            if _laps(self.batches[other]) & _laps(batch):
-                del self.batches[other]
-        self.batches[key] = batch
-        blocks = [block for block, _ in self.accepted(batch["epoch"])]
-        if len(blocks) != len(set(blocks)):
-            yield f"{key} gave a class block of epoch {batch['epoch']} a second writer"
-
-    def commit(self, job: Job, epoch: int):
-        self.committed = epoch
-        accepted = sorted(self.accepted(epoch), key=lambda lap: lap[0])
-        if accepted != [list(lap) for lap in enumerate(job.commits[epoch].blocks)]:
-            yield f"job {job.number}'s epoch {epoch} is not made of its accepted laps, once each"
-
-
-def _order(change: tuple) -> tuple:
-    """A transaction may hold many steps. It is judged as if they came in the one lawful order."""
-    key, value = change
-    kind = job_key(key)[1]
-    if value is None:
-        return (2,)
-    return (1, value["epoch"], kind == "epochs") if kind in ("batches", "epochs") else (0,)
+    def _accept(self, step: dict, accepted: dict):
+        job, hold, writer = step["job"], step["hold"], step["writer"]
+        piece = step["block"], step["part"]
+        what = f"job {job}'s class block and part {piece} of epoch {step['epoch']}"
+        if (job, hold) not in self._live or hold.split(".")[0] != writer.split(".")[0]:
+            yield f"{what} was accepted at {step['t']:.3f}, after holder {hold} was fenced off"
+        if piece in accepted:
+            yield f"{what} was given a second writer at {step['t']:.3f}"
+        task = job, step["epoch"], hold
+        if self._tasks.setdefault(writer, task) != task:
+            yield f"ticket {writer} was used again at {step['t']:.3f}"
+        accepted[piece] = step["digest"], writer
 
 
 def one_writer_and_none_after_its_fence(run: Run):
-    ledgers = defaultdict(_Ledger)
-    for revision in run.revisions:
-        for key, value in sorted(revision.changes.items(), key=_order):
-            job, kind, rest = job_key(key)
-            ledger = ledgers[job]
-            match kind, value:
-                case "rings", None:
-                    ledger.rings.discard(rest[0])
-                case "rings", _:
-                    ledger.rings.add(rest[0])
-                case "batches", None:
-                    ledger.batches.pop(key, None)
-                case "batches", _:
-                    yield from ledger.accept(revision, key, value)
-                case "epochs", {"epoch": epoch}:
-                    yield from ledger.commit(run.jobs[job], epoch)
+    """A result comes from a live holder, and replaces another only if that one was dropped.
+
+    A commit in etcd is made of exactly the class blocks that one run of its epoch had accepted.
+    """
+    ledger = _Ledger()
+    for step in run.of("step"):
+        yield from ledger.take(step)
+    leaders = {revision.number: revision.leader for revision in run.revisions}
+    logged = {event["node"] for event in run.of("log")}
+    if not logged:
+        yield "no node's log was kept"
+    for job in run.jobs.values():
+        for epoch, commit in job.commits.items():
+            committed = {
+                index: (block["object"]["digest"], "{term}.{serial}".format(**block["writer"]))
+                for index, block in enumerate(commit.blocks)
+            }
+            runs = ledger.runs[leaders[commit.revision], job.number, epoch]
+            whole = [{b: it for (b, part), it in each.items() if part is None} for each in runs]
+            # A real machine that was destroyed took its log with it.
+            if leaders[commit.revision] in logged and committed not in whole:
+                yield f"job {job.number}'s epoch {epoch} is not made of its accepted laps"
