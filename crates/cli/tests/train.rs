@@ -45,12 +45,22 @@ fn assert_refused(output: Output, status: i32, says: &str) {
 }
 
 #[test]
-#[expect(clippy::zombie_processes, reason = "wait4 reaps it")]
 fn it_keeps_to_its_memory_when_neither_data_nor_weights_fit() {
-    // 102 MB of example blocks and 120 MB of weights.
+    train_within(64, "--exact");
+}
+
+/// Combining the parts of a split lap takes memory that the exact recipe does not need.
+#[test]
+fn it_keeps_to_its_memory_when_laps_are_split_and_the_data_does_not_fit() {
+    train_within(96, "");
+}
+
+#[expect(clippy::zombie_processes, reason = "wait4 reaps it")]
+fn train_within(mebibytes: i64, recipe: &str) {
+    // 102 MB of example blocks, and 30 million weights.
     let folder = Folder::with_data("--rows 400000 --features 60000 --classes 500");
-    let job = "train data/train --epochs 2 --threads 4";
-    let mut capped = folder.command(&format!("{job} --out model --memory 64MiB"));
+    let job = format!("train data/train --epochs 2 --threads 4 {recipe}");
+    let mut capped = folder.command(&format!("{job} --out model --memory {mebibytes}MiB"));
     let mut child = capped.stdout(Stdio::piped()).spawn().unwrap();
     let mut printed = String::new();
     child.stdout.take().unwrap().read_to_string(&mut printed).unwrap();
@@ -60,7 +70,7 @@ fn it_keeps_to_its_memory_when_neither_data_nor_weights_fit() {
         assert!(libc::wait4(child.id() as i32, &mut status, 0, &mut usage) > 0);
         usage
     };
-    assert!(usage.ru_maxrss <= 64 << 10, "its peak was {} KiB", usage.ru_maxrss);
+    assert!(usage.ru_maxrss <= mebibytes << 10, "its peak was {} KiB", usage.ru_maxrss);
     let capped: Value = serde_json::from_str(&printed).unwrap();
     assert_eq!(capped["fingerprint"], folder.json(&format!("{job} --no-save"))["fingerprint"]);
 }
