@@ -21,7 +21,7 @@ impl Folder {
 
     fn command(&self, words: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_rotamax"));
-        command.args(words.split(' ')).arg("--json").current_dir(self.0.path());
+        command.args(words.split_whitespace()).arg("--json").current_dir(self.0.path());
         command
     }
 
