@@ -40,19 +40,19 @@ class Bed:
     def __init__(self, binary: Path, folder: Path, seed: int):
         self.binary, self.folder, self.rng = binary, folder, random.Random(seed)
         self.recorder = Recorder(folder, "record")
-        self._scratch, logs = folder / "scratch", folder / "logs"
-        self._scratch.mkdir()
+        self.scratch, logs = folder / "scratch", folder / "logs"
+        self.scratch.mkdir()
         logs.mkdir()
-        run("mount", "-t", "tmpfs", "scratch", self._scratch)
+        run("mount", "-t", "tmpfs", "scratch", self.scratch)
         self.faults = 0
         self.rollbacks: list[Host] = []
         self.filled: set[Host] = set()
         self.network = Network()
-        where = (self.network, self._scratch, logs, self.recorder)
+        where = (self.network, self.scratch, logs, self.recorder)
         self.nodes = [Host(f"node-{n}", *where) for n in range(6)]
         self.members = [Host(f"etcd-{n}", *where) for n in range(3)]
         self.hosts = self.nodes + self.members
-        self._credentials = self._scratch / "credentials"
+        self._credentials = self.scratch / "credentials"
         self._etcd = ",".join(f"{member.address}:2379" for member in self.members)
         self._addresses = [f"{node.address}:7470" for node in self.nodes]
         contacts = ["--etcd", self._etcd, "--nodes", ",".join(self._addresses)]
@@ -62,7 +62,7 @@ class Bed:
         }
         self.logs = LogWatcher([node.log for node in self.nodes])
         self.history = History(self.recorder, self._etcd.split(","), self._credentials)
-        self.catalogue = Catalogue(binary, self._scratch, seed)
+        self.catalogue = Catalogue(binary, self.scratch, seed)
         connection = self._credentials / "connection.toml"
         self.client = Client(binary, connection, self.catalogue, self.recorder)
         self.traffic = Traffic(self.client, seed)
@@ -82,7 +82,7 @@ class Bed:
                 host.command += ["--listen", f"{host.address}:7470", "--link-rate", link_rate]
                 host.command += ["--name", host.name, "--host", host.name, "--threads", 1]
                 host.command += ["--memory", memory_bytes, "--disk", disk_bytes]
-                host.command += ["--data-root", self._scratch]
+                host.command += ["--data-root", self.scratch]
                 about = {"node": host.name, "host": host.name, "memory_bytes": memory_bytes}
                 self.recorder.add("machine", **about)
             host.start()
@@ -137,8 +137,8 @@ class Bed:
     def objects(self, node: Host) -> Path:
         return node.disk.path / "dir/objects"
 
-    def client_of(self, node: Host) -> Client:
-        return self.client.through(f"{node.address}:7470", self._scratch)
+    def client_of(self, node: Host, user: Client | None = None) -> Client:
+        return (user or self.client).through(f"{node.address}:7470", self.scratch)
 
     def node(self, name: str | None) -> Host | None:
         return next((node for node in self.nodes if node.name == name), None)

@@ -31,11 +31,23 @@ def _least(fits) -> int:
     return high
 
 
+def _upload_bytes(bed: Bed, spec: Spec) -> int:
+    """What `submit` sends, which `plan` must be told. Leaves the cluster empty again."""
+    bed.start(memory_bytes=128 * MIB, link_rate="2Gbit")
+    job = bed.traffic.submit(spec, "probe/0")
+    bed.expect_fresh_view()
+    pieces = bed.job_state(job.number, "submission")["source"]["Uploaded"]
+    bed.client.delete(job)
+    bed.expect_no_litter(".")
+    return sum(upload["bytes"] for _, upload in pieces)
+
+
 def _least_budgets(bed: Bed, spec: Spec) -> tuple[int, int]:
     data = bed.catalogue.data(spec) / "train"
     shape = json.loads(run(bed.binary, "train", data, "--epochs", 1, "--no-save", "--json"))
     job = [f"--{key}={shape[key]}" for key in ("rows", "features", "classes")]
     job += [f"--nnz={spec.nnz}", f"--nodes={len(bed.nodes)}", *map(str, spec.options())]
+    job += [f"--upload={_upload_bytes(bed, spec)}"]
 
     def fits(memory: int, disk: int) -> bool:
         command = [bed.binary, "plan", *job, f"--memory={memory}", f"--disk={disk}"]

@@ -75,6 +75,11 @@ def summarise_folder(model: Path) -> dict:
     return summarise({"epoch": manifest["epoch"], "fingerprint": manifest["fingerprint"], **hashes})
 
 
+def summarise_compact(made: dict) -> dict:
+    """From what `compact` prints. The file's own checksum covers every byte of it."""
+    return {"epoch": made["epoch"], "fingerprint": made["fingerprint"], "sha256": made["checksum"]}
+
+
 def _rewrite_as_text(folder: Path):
     for path in folder.rglob("*.svm"):
         rows = re.sub(r"^(\S+) ", r"\1\t", path.read_text(), flags=re.M)
@@ -191,4 +196,7 @@ class Catalogue:
     def _ask(self, spec: Spec, model: Path, op: str, query: int | None) -> dict:
         if op == "export":
             return summarise_folder(model)
+        if op == "compact":
+            made = self._run(op, model, "--out", model.with_suffix(".rmx"), "--json")
+            return summarise_compact(json.loads(made))
         return summarise(json.loads(self._run(op, model, self.query(spec, query), "--json")))

@@ -13,7 +13,15 @@ import uuid
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from .catalogue import FORMS, QUERY_ROWS, Catalogue, Spec, summarise, summarise_folder
+from .catalogue import (
+    FORMS,
+    QUERY_ROWS,
+    Catalogue,
+    Spec,
+    summarise,
+    summarise_compact,
+    summarise_folder,
+)
 from .record import Recorder, spawn, wait_for
 
 # Commands promise to give up after 20 s without an answer. One that takes this long has hung.
@@ -46,7 +54,7 @@ class Client:
 
     def through(self, address: str, folder: Path) -> "Client":
         """A client that knows only one node, and so may hear from a deposed leader."""
-        path = folder / f"connection-{address}.toml"
+        path = folder / f"{self.connection.stem}-{address}.toml"
         text = self.connection.read_text()
         # Another thread's command may be reading the file at this moment.
         draft = path.with_suffix(f".{uuid.uuid4().hex}")
@@ -54,7 +62,20 @@ class Client:
         draft.replace(path)
         return Client(self.binary, path, self.catalogue, self.recorder)
 
-    def _call(self, op: str, args: list, digest=_view, out=None, **context) -> dict:
+    def add_user(self, name: str) -> "Client":
+        """Registers a user who is no admin. This client must be the first admin's."""
+        path = self.connection.with_name(f"{name}.toml")
+        call = self.attempt("user add", name, "--credentials", path.parent, "--out", path)
+        assert call["exit"] == 0, call["error"]
+        return Client(self.binary, path, self.catalogue, self.recorder)
+
+    def attempt(self, op: str, *args) -> dict:
+        """A command whose answer the scenario judges. The checker asks only that it ends well."""
+        return self._call(op, list(args), lambda answer: answer, is_attempt=True)
+
+    def _call(
+        self, op: str, args: list, digest=_view, out=None, is_attempt=False, **context
+    ) -> dict:
         command = [*map(str, [self.binary, *op.split(), *args]), "--json"]
         environment = os.environ | {"ROTAMAX_CLUSTER": str(self.connection)}
         start = time.time()
@@ -70,6 +91,7 @@ class Client:
         outcome = {"end": end, "exit": status, "answer": answer, "error": error if status else ""}
         if out:
             outcome["left"] = os.listdir(out)
+        op = f"attempt to {op}" if is_attempt else op
         return self.recorder.add("call", t=start, op=op, args=command[1:], **outcome, **context)
 
     def submit(self, spec: Spec, key: str, *options, too_large=False) -> dict:
@@ -112,6 +134,10 @@ class Client:
         shutil.rmtree(folder)
         return call
 
+    def compact(self, job: Job, file: Path) -> dict:
+        about = {"job": job.number, "spec": job.spec.name, "asked_epoch": None}
+        return self._call("compact", [job.number, "--out", file], summarise_compact, **about)
+
     def cancel(self, job: Job) -> dict:
         return self._call("cancel", [job.number], job=job.number)
 
@@ -148,10 +174,10 @@ class Traffic:
             self.client.catalogue.data(each.parent)
         self._users.append(spawn(self._inherit, specs, shared_files))
 
-    def submit(self, spec: Spec, key: str, *options) -> Job | None:
+    def submit(self, spec: Spec, key: str, *options, client: Client | None = None) -> Job | None:
         """Retries under one key, as a script would. None means refused."""
         while not self._stop.is_set():
-            call = self.client.submit(spec, key, *options)
+            call = (client or self.client).submit(spec, key, *options)
             if call["exit"] == 0:
                 self.jobs.append(job := Job(call["answer"]["job"], spec))
                 return job

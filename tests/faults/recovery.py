@@ -53,6 +53,14 @@ def _lose_etcd(bed: Bed, snapshots: list | None):
         member.start()
 
 
+@contextmanager
+def loss_of_etcd(bed: Bed, fault, snapshots: list | None):
+    """While `fault` holds every node, etcd is restored or emptied. Afterwards it is recovered."""
+    with _recovery(bed), fault(bed, bed.nodes):
+        _lose_etcd(bed, snapshots)
+        yield
+
+
 def etcd_is_restored_from_a_snapshot(bed: Bed):
     """The nodes are killed the first time. The second time the leader lives through it."""
     bed.start_with_traffic()
@@ -60,8 +68,8 @@ def etcd_is_restored_from_a_snapshot(bed: Bed):
         snapshots = _snapshots(bed)
         for _ in range(5):
             bed.expect_progress("after the snapshot")
-        with _recovery(bed), fault(bed, bed.nodes):
-            _lose_etcd(bed, snapshots)
+        with loss_of_etcd(bed, fault, snapshots):
+            pass
 
 
 def etcd_loses_every_disk(bed: Bed):
@@ -69,5 +77,5 @@ def etcd_loses_every_disk(bed: Bed):
     for fault in (harm.power_loss, harm.pause):
         for _ in range(5):
             bed.expect_progress("before the loss")
-        with _recovery(bed), fault(bed, bed.nodes):
-            _lose_etcd(bed, None)
+        with loss_of_etcd(bed, fault, None):
+            pass

@@ -4,7 +4,7 @@ import functools
 import time
 from dataclasses import replace
 
-from . import capacity, harm, moments, recovery, slices, sources
+from . import capacity, harm, moments, recovery, serving, sharing, slices, sources
 from .bed import SPECS, Bed
 from .clients import Job
 from .record import wait_for
@@ -354,5 +354,7 @@ def _frozen_in_training(bed: Bed, spec, key: str, *options) -> Job:
     return job
 
 
+scenario(sharing.owners_and_revocation)
+scenario(serving.served_model_is_replaced)
 scenario(recovery.etcd_is_restored_from_a_snapshot)
 scenario(recovery.etcd_loses_every_disk)

@@ -100,7 +100,8 @@ class Run:
                     yield call, view["job"], view
 
     def answers(self) -> list[dict]:
-        return [call for call in self.calls("predict", "evaluate", "export") if call["answer"]]
+        calls = self.calls("predict", "evaluate", "export", "compact")
+        return [call for call in calls if call["answer"]]
 
     def _replay(self):
         term, leader, values = None, None, {}
