@@ -222,8 +222,8 @@ fn measure(parts: &[(String, Vec<u8>)], catalogue: &Catalogue) -> Result<Measure
         chunks.extend(chunk.map(|chunk| Object::of(&chunk.bytes).file_bytes()));
         summaries.push(Object::of(&parser.finish().to_bytes()).file_bytes());
     }
-    // A tiny job's catalogue is smaller than its shape suggests.
-    Ok(Measured::new(catalogue.to_bytes().len() as u64, &chunks, &summaries))
+    let stats = postcard::to_stdvec(catalogue.stats()).expect("stats are plain data");
+    Ok(Measured::new((catalogue.to_bytes().len() + stats.len()) as u64, &chunks, &summaries))
 }
 
 impl Truth {
