@@ -1,0 +1,259 @@
+"""What each machine does in a run on separate machines. Any launcher may call it; see README.md.
+
+Every command takes the same --dir, which is a folder on the machine's own disk.
+"""
+
+import argparse
+import json
+import os
+import random
+import re
+import resource
+import shlex
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import replace
+from pathlib import Path
+
+from workloads import WORKLOADS
+
+ETCD_MEMBERS = 3
+ETCD_PORT = 2379
+FIRST_NODE_PORT = 7470
+PARTS_ON_A_MACHINE = 8
+RESTART_SECONDS = 1
+TICKS = os.sysconf("SC_CLK_TCK")
+
+
+def etcd_addresses(hosts: list[str]) -> str:
+    return ",".join(f"{host}:{ETCD_PORT}" for host in hosts[:ETCD_MEMBERS])
+
+
+def credentials(args: argparse.Namespace) -> None:
+    """Makes the keys in --dir. Run it once, anywhere, and copy the folder to every machine."""
+    nodes = ",".join(f"{host}:{FIRST_NODE_PORT}" for host in args.hosts[:ETCD_MEMBERS])
+    command = ["rotamax", "credentials", "--out", args.dir, "--etcd", etcd_addresses(args.hosts), "--nodes", nodes]
+    subprocess.run(command, check=True)
+
+
+def parts(args: argparse.Namespace) -> None:
+    """Makes this machine's share of the text. Machine 0 also makes the test file."""
+    workload = WORKLOADS[args.workload]
+    workload = replace(workload, rows=args.rows or workload.rows)
+    began, data = time.monotonic(), args.dir / "data"
+    shutil.rmtree(data, ignore_errors=True)
+    synth = ["rotamax", "synth", *workload.synth_options(), "--parts", PARTS_ON_A_MACHINE * args.machines, "--out", data]
+    shares = [["--part", args.index * PARTS_ON_A_MACHINE + part] for part in range(PARTS_ON_A_MACHINE)]
+    shares += [["--test-only"]] * (args.index == 0)
+    with ThreadPoolExecutor(os.cpu_count()) as pool:
+        list(pool.map(lambda share: subprocess.run(list(map(str, synth + share)), check=True, stdout=subprocess.DEVNULL), shares))
+    # Otherwise the job would share the disk with the writing of its own input.
+    os.sync()
+    size = sum(file.stat().st_size for file in (data / "train").iterdir())
+    print(f"{size / 1e9:.2f} GB of text in {time.monotonic() - began:.0f} s; {shutil.disk_usage(data).free / 1e9:.1f} GB free")
+
+
+def commands(args: argparse.Namespace) -> dict[str, tuple[list[object], int | None]]:
+    """By name, each process that this machine runs, and its limit on memory."""
+    workload, host = WORKLOADS[args.workload], args.hosts[args.index]
+    count, memory = args.nodes or workload.nodes, args.memory_bytes or workload.memory_bytes
+    shared = ["--credentials", args.credentials, "--etcd", etcd_addresses(args.hosts)]
+    found = {}
+    if args.index < ETCD_MEMBERS:
+        folder = (args.etcd_dir or args.dir) / "etcd"
+        found["etcd"] = (["etcd", "--dir", folder, *shared, "--advertise", f"{host}:{ETCD_PORT}", "--listen", "0.0.0.0"], None)
+    disk = shutil.disk_usage(args.dir).free * 9 // 10 // count
+    for number in range(count):
+        name, port = f"{host}-{number}", FIRST_NODE_PORT + number
+        node = ["node", "--dir", args.dir / "nodes" / name, *shared, "--name", name, "--host", host]
+        node += ["--advertise", f"{host}:{port}", "--listen", f"0.0.0.0:{port}", "--data-root", args.dir / "data"]
+        node += ["--memory", memory, "--disk", disk, "--threads", workload.threads, *shlex.split(args.node_options)]
+        found[name] = (node, memory)
+    return found
+
+
+def run(args: argparse.Namespace) -> None:
+    """Runs the nodes, and an etcd member on the first three machines, until it is terminated.
+
+    Like a service manager, it starts again any process that ends. Every second it records what the
+    machine has used.
+    """
+    args.logs.mkdir(parents=True, exist_ok=True)
+    for folder in ("nodes", "pids"):
+        shutil.rmtree(args.dir / folder, ignore_errors=True)
+        (args.dir / folder).mkdir(parents=True)
+    shutil.rmtree((args.etcd_dir or args.dir) / "etcd", ignore_errors=True)
+    (args.dir / "runner.pid").write_text(str(os.getpid()))
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    wanted, running = commands(args), {}
+    try:
+        with (args.dir / "usage.jsonl").open("w", buffering=1) as usage:
+            while True:
+                for name, (command, memory) in wanted.items():
+                    if name not in running or running[name].poll() is not None:
+                        running[name] = start(command, memory, args.logs / f"{name}.log")
+                        (args.dir / "pids" / name).write_text(str(running[name].pid))
+                print(json.dumps(measure(args.dir, running)), file=usage)
+                time.sleep(RESTART_SECONDS)
+    finally:
+        for process in running.values():
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+
+
+def start(command: list[object], memory_bytes: int | None, log: Path) -> subprocess.Popen:
+    def limit() -> None:
+        if memory_bytes:
+            resource.setrlimit(resource.RLIMIT_DATA, (memory_bytes, memory_bytes))
+
+    with log.open("a") as out:
+        return subprocess.Popen(["rotamax", *map(str, command)], stdout=out, stderr=out, preexec_fn=limit, start_new_session=True)
+
+
+def measure(folder: Path, running: dict[str, subprocess.Popen]) -> dict:
+    """The machine's counters, and each process's seconds of processor and peak memory."""
+    user, nice, system, _, iowait, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
+    pages = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+    memory = dict(re.findall(r"(\w+):\s+(\d+)", Path("/proc/meminfo").read_text()))
+    processes = {}
+    for name, process in running.items():
+        with suppress(OSError, IndexError, TypeError):
+            # The etcd server is the only child of `rotamax etcd`.
+            pid = children(process.pid)[0] if name == "etcd" else process.pid
+            ticks = sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
+            peak = re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]
+            processes[name] = [ticks / TICKS, int(peak) << 10]
+    return {
+        "time": time.time(),
+        "busy_seconds": (user + nice + system + irq + softirq) / TICKS,
+        "iowait_seconds": iowait / TICKS,
+        "read_bytes": int(pages["pgpgin"]) << 10,
+        "written_bytes": int(pages["pgpgout"]) << 10,
+        "memory_bytes": int(memory["MemTotal"]) - int(memory["MemAvailable"]) << 10,
+        "disk_bytes": shutil.disk_usage(folder).used,
+        "processes": processes,
+    }
+
+
+def children(pid: int) -> list[int]:
+    return [int(child) for task in Path(f"/proc/{pid}/task").iterdir() for child in (task / "children").read_text().split()]
+
+
+def report(args: argparse.Namespace) -> None:
+    """Prints this machine's peaks and totals since `run` began, or since --since."""
+    lines = (args.dir / "usage.jsonl").read_text().splitlines()
+    samples = [sample for sample in map(json.loads, lines[:-1]) if sample["time"] >= args.since]
+    first, last = samples[0], samples[-1]
+    for before, after in zip(samples[:: args.every], samples[args.every :: args.every]) if args.every else []:
+        rate = {key: (after[key] - before[key]) / (after["time"] - before["time"]) for key in before if key != "processes"}
+        print(
+            f"{after['time'] - first['time']:4.0f} s: {rate['busy_seconds']:.1f} cores, {rate['iowait_seconds']:.1f} waiting for the disk, "
+            f"read {rate['read_bytes'] / 1e6:.0f} and wrote {rate['written_bytes'] / 1e6:.0f} MB/s, "
+            f"memory {after['memory_bytes'] / 1e9:.1f} GB, disk {after['disk_bytes'] / 1e9:.1f} GB"
+        )
+
+    def used(name: str) -> str:
+        seen = [sample["processes"][name] for sample in samples if name in sample["processes"]]
+        # A process that was started again counts from zero.
+        seconds = sum(max(after[0] - before[0], 0) for before, after in zip(seen, seen[1:]))
+        return f"{name} {seconds:.0f} s and {max(peak for _, peak in seen) / 2**20:.0f} MiB"
+
+    peaks = {name: peak for sample in samples for name, (_, peak) in sample["processes"].items() if name != "etcd"}
+    leaders = [log.stem for log in args.logs.glob("*.log") if "leading in term" in log.read_text()]
+    figures = [
+        f"peak memory {max(sample['memory_bytes'] for sample in samples) / 1e9:.1f} GB",
+        f"peak disk {max(sample['disk_bytes'] for sample in samples) / 1e9:.1f} GB (from {first['disk_bytes'] / 1e9:.1f})",
+        f"busy {last['busy_seconds'] - first['busy_seconds']:.0f} core-s",
+        f"largest node {used(max(peaks, key=peaks.get))}",
+        *(f"LEADER {used(name)}" for name in leaders),
+        *([used("etcd")] if "etcd" in last["processes"] else []),
+    ]
+    print("; ".join(figures))
+
+
+def send(args: argparse.Namespace, number: signal.Signals, names: list[str] | None = None) -> None:
+    """Signals these nodes, or all of this machine's."""
+    for name in names or node_names(args):
+        with suppress(ProcessLookupError, ValueError):
+            os.kill(int((args.dir / "pids" / name).read_text()), number)
+
+
+def node_names(args: argparse.Namespace) -> list[str]:
+    return sorted(file.name for file in (args.dir / "pids").iterdir() if file.name != "etcd")
+
+
+def slow(args: argparse.Namespace) -> None:
+    """Leaves this machine's nodes one part in --factor of their time, for --seconds."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    end, turn_seconds = time.monotonic() + args.seconds, 0.01
+    try:
+        while time.monotonic() < end:
+            send(args, signal.SIGSTOP)
+            time.sleep(turn_seconds * (args.factor - 1))
+            send(args, signal.SIGCONT)
+            time.sleep(turn_seconds)
+    finally:
+        send(args, signal.SIGCONT)
+
+
+def harass(args: argparse.Namespace) -> None:
+    """Kills or pauses a random node of this machine now and then, for --seconds. `run` restarts it."""
+    draws, end = random.Random(args.seed), time.monotonic() + args.seconds
+    while (gap := draws.expovariate(1 / args.mean_gap_seconds)) < end - time.monotonic():
+        time.sleep(gap)
+        victim, is_killed = [draws.choice(node_names(args))], draws.random() < 0.5
+        print(f"{time.time():.1f} {'killed' if is_killed else 'paused'} {victim[0]}", flush=True)
+        send(args, signal.SIGKILL if is_killed else signal.SIGSTOP, victim)
+        if not is_killed:
+            time.sleep(args.pause_seconds)
+            send(args, signal.SIGCONT, victim)
+
+
+def stop(args: argparse.Namespace) -> None:
+    """Ends `run`, and so its processes."""
+    with suppress(ProcessLookupError, FileNotFoundError):
+        os.kill(int((args.dir / "runner.pid").read_text()), signal.SIGTERM)
+        (args.dir / "runner.pid").unlink()
+        time.sleep(2 * RESTART_SECONDS)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    subparsers = parser.add_subparsers(required=True)
+
+    def command(function, *options: tuple[str, dict]) -> None:
+        subparser = subparsers.add_parser(function.__name__, help=function.__doc__.splitlines()[0], description=function.__doc__)
+        subparser.set_defaults(function=function)
+        for name, settings in [("--dir", dict(type=Path, required=True)), *options]:
+            subparser.add_argument(name, **settings)
+
+    hosts = ("--hosts", dict(type=lambda text: text.split(","), required=True, help="every machine's name, in order"))
+    index = ("--index", dict(type=int, required=True, help="this machine's number, from 0"))
+    workload = ("--workload", dict(choices=WORKLOADS, required=True))
+    logs = ("--logs", dict(type=Path, required=True, help="a folder for the processes' logs"))
+    seconds = ("--seconds", dict(type=float, required=True))
+    command(credentials, hosts)
+    command(parts, workload, index, ("--machines", dict(type=int, required=True)), ("--rows", dict(type=int, help="in place of the workload's")))
+    command(
+        run, workload, hosts, index, logs,
+        ("--credentials", dict(type=Path, required=True)),
+        ("--etcd-dir", dict(type=Path, help="a folder on another disk, if there is one")),
+        ("--nodes", dict(type=int, help="on this machine, in place of the workload's")),
+        ("--memory-bytes", dict(type=int, help="of each node, in place of the workload's")),
+        ("--node-options", dict(default="", help="further options for `rotamax node`")),
+    )  # fmt: skip
+    command(report, logs, ("--since", dict(type=float, default=0, help="a Unix time")), ("--every", dict(type=int, help="also print a line for each so many seconds")))
+    command(slow, seconds, ("--factor", dict(type=float, default=3)))
+    command(harass, seconds, ("--seed", dict(type=int, required=True)), ("--mean-gap-seconds", dict(type=float, default=60)), ("--pause-seconds", dict(type=float, default=8)))
+    command(stop)
+    args = parser.parse_args()
+    args.function(args)
+
+
+if __name__ == "__main__":
+    main()
