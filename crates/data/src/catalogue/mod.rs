@@ -401,3 +401,22 @@ pub fn data_hash(catalogue: Digest, example_blocks: &[Digest]) -> Digest {
     }
     hasher.finish()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_number_of_example_blocks_is_read_back_and_not_derived_again() {
+        let shape = Shape { example_blocks: 7, ..Shape::new(10_000, 0, 0, 1) };
+        assert_ne!(shape, Shape::new(10_000, 0, 0, 1));
+        let classes = vec![ClassStats::new("a", 10_000, 10_000.0)];
+        let stats = DataStats { shape, typical_norm: 1.0, classes, columns: Vec::new() };
+        let contents =
+            Contents { stats, labels: vec!["a".into()], keys: Vec::new(), vocabulary: None };
+        let bytes =
+            Catalogue::indexed(ReadOptions::default(), contents, Vec::new(), Names::default())
+                .to_bytes();
+        assert_eq!(Catalogue::from_bytes(&bytes).unwrap().shape(), shape);
+    }
+}

@@ -256,3 +256,30 @@ fn records_of_another_version_are_refused_and_left_alone() {
         assert_eq!((saved_files(), etcd::record_keys()), (files, keys));
     });
 }
+
+/// Slow disks keep the replicas well behind etcd, so an answer that did not wait for them is lost.
+#[test]
+fn whatever_a_client_was_told_survives_the_loss_of_etcd_and_the_leaders_disk_a_moment_later() {
+    tell(|| async {
+        let slow = |plan| NodePlan { longest_work: Duration::from_millis(200), ..plan };
+        let cluster = Cluster::start(NodePlan::roomy(4).into_iter().map(slow).collect()).await;
+        etcd::snapshot();
+        let lose_all = async || {
+            let leader = cluster.leader().await;
+            power_off(&cluster);
+            etcd::erase();
+            disk::replace(leader, disk::Image::default());
+            cluster.others(&[leader]).into_iter().for_each(|node| cluster.boot(node));
+            sleep(seconds(3)).await;
+            cluster.boot(leader);
+            recover(&cluster).await;
+        };
+        let job = cluster.submit(&JobPlan::default().prepare()).await.unwrap();
+        lose_all().await;
+        while cluster.look(job).await.unwrap().committed_epoch == 0 {}
+        lose_all().await;
+        cluster.delete(job).await.unwrap();
+        lose_all().await;
+        assert_eq!(cluster.look(job).await.unwrap_err().kind, ErrorKind::NotFound);
+    });
+}
