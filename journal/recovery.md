@@ -34,6 +34,8 @@ count. So a position also names the leader that wrote it, and etcd keeps where e
   save for one failure timeout is no longer waited for, and a metric shows it.
 - The first version remembered the alarm on each node, and so told clients to run a recovery for a moment after one had
   ended. Four simulator stories caught that. A node now looks at etcd again before it says so.
+- On 400 seeds, one story had a query fail just after a recovery. Its last try took an idle connection from before the power
+  loss. Closing idle connections once one is found silent did not help. A read now closes them after its first failure of any kind.
 - The replicas were first kept in `objects/`, which broke the promise that `--disk` covers that folder.
 
 ## What it costs
@@ -44,6 +46,8 @@ Four nodes on one busy machine (load 40 to 55), release builds, three runs of ea
 |---|---|---|
 | `rotamax delete`, median of 30 | 14.5, 11.1, 20.2 ms | 16.2, 14.1, 15.8 ms |
 | A job of 20 epochs on 3,000 rows | 1.10, 1.03, 2.92 s | 1.42, 1.53, 1.28 s |
+
+Recovering the 671 records of a job of 200 epochs and 500 class blocks took 1.9 s (one run).
 
 The leader now holds the records as bytes for its whole term. After a job of 400 epochs and 500 class blocks, its
 peak memory was 81 MiB, and the other nodes' 19 MiB. A new leader also holds back its answers until the nodes

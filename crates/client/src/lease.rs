@@ -98,6 +98,10 @@ impl Lease {
                 let view = self.view();
                 return Err(error.at(ModelName { job: view.job, epoch: Some(view.epoch) }));
             }
+            if !retried {
+                // Connections from before a power loss are silent, and would use up the next try.
+                self.client().dialer.close_idle();
+            }
             retried = true;
             backoff.pause(runtime).await;
             match self.held.refresh(REFRESH_LIMIT).await {
