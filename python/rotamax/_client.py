@@ -1,6 +1,5 @@
 """A connection to a cluster."""
 
-import getpass
 import json
 import os
 from collections.abc import Sequence
@@ -26,6 +25,7 @@ class Job:
     name: str | None
     user: str
     state: Literal["queued", "loading", "training", "stalled", "done", "failed", "cancelled"]
+    kept: bool
     waiting_for: str | None
     committed_epoch: int
     fingerprint: str | None
@@ -56,6 +56,7 @@ class Job:
         return cls(
             id=view["job"],
             error=error,
+            kept=view["kept"],
             submitted_at=_time(view["submitted_at"]),
             ended_at=_time(view["ended_at"]),
             options=view["options"],
@@ -116,6 +117,7 @@ class Client:
         sample_weight: ArrayLike | None = None,
         feature_names: ArrayLike | None = None,
         name: str | None = None,
+        priority: Literal["low", "normal", "high"] = "normal",
         shared: bool = False,
         warm_start: Job | int | None = None,
         rings: int | None = None,
@@ -132,7 +134,7 @@ class Client:
         labelled files that the cluster scores the finished model on.
         """
         submission = {
-            "user": _user(),
+            "priority": priority,
             "name": name,
             "shared": shared,
             "parent": None if warm_start is None else _id(warm_start),
@@ -175,6 +177,10 @@ class Client:
         """Stops a job. What it has committed stays."""
         return Job._of(json.loads(self._native.cancel(_id(job))))
 
+    def keep(self, job: Job | int, kept: bool = True) -> Job:
+        """Marks a job never to expire or, with `kept=False`, lets it expire again."""
+        return Job._of(json.loads(self._native.keep(_id(job), kept)))
+
     def delete(self, job: Job | int) -> None:
         """Forgets a job, and frees whatever no other job uses."""
         self._native.delete(_id(job))
@@ -214,10 +220,3 @@ def _id(job: Job | int) -> int:
 
 def _time(unix_seconds: int | None) -> datetime | None:
     return None if unix_seconds is None else datetime.fromtimestamp(unix_seconds, timezone.utc)
-
-
-def _user() -> str:
-    try:
-        return getpass.getuser()
-    except (KeyError, OSError):
-        return f"uid-{os.getuid()}"

@@ -75,6 +75,12 @@ class InternalError(RotamaxError):
     kind = "internal"
 
 
+class DeniedError(RotamaxError, PermissionError):
+    """You may not do that, or your certificate has been revoked or has expired."""
+
+    kind = "denied"
+
+
 _KINDS = {exception.kind: exception for exception in RotamaxError.__subclasses__()}
 
 

@@ -27,6 +27,8 @@ pub enum ErrorKind {
     Internal,
     /// etcd has lost changes, and the cluster waits for `rotamax cluster recover`.
     NeedsRecovery,
+    /// The user may not do that, or their certificate has been revoked or has expired.
+    Denied,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -51,7 +53,8 @@ impl Error {
 
     constructors!(
         bad_input => BadInput, no_room => NoRoom, damaged => Damaged, not_found => NotFound,
-        unavailable => Unavailable, fenced => Fenced, cancelled => Cancelled, internal => Internal
+        unavailable => Unavailable, fenced => Fenced, cancelled => Cancelled, internal => Internal,
+        denied => Denied
     );
 
     /// Says where it happened: a file, a line, a node.

@@ -2,6 +2,7 @@
 
 mod allocator;
 mod buffer;
+mod caller;
 mod digest;
 mod error;
 mod job_scope;
@@ -11,6 +12,7 @@ mod version;
 
 pub use allocator::tame_allocator;
 pub use buffer::Buffer;
+pub use caller::{Caller, UserCertificate};
 pub use digest::{Digest, Hasher};
 pub use error::{Error, ErrorKind, Result};
 pub use job_scope::{JobScope, Panic};

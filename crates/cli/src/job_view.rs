@@ -9,7 +9,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 use rotamax_base::{ByteSize, Digest, Error, Result};
 use rotamax_client::{Blocking, Until};
 use rotamax_protocol::{
-    EpochView, JobId, JobState, JobView, OptionValue, RingView, Validation, plan::strand_length,
+    EpochView, JobId, JobState, JobView, OptionValue, Priority, RingView, Validation,
+    plan::strand_length,
 };
 
 use crate::Global;
@@ -114,6 +115,12 @@ impl fmt::Display for Status<'_> {
         let name = job.name.as_ref().map_or(String::new(), |name| format!(" ({name})"));
         writeln!(f, "job          {}{name}, submitted by {}", job.job, job.user)?;
         writeln!(f, "state        {}", state_name(job.state))?;
+        if job.priority != Priority::Normal {
+            writeln!(f, "priority     {}", format!("{:?}", job.priority).to_lowercase())?;
+        }
+        if job.kept {
+            writeln!(f, "kept         for good")?;
+        }
         if let Some(reason) = &job.waiting_for {
             writeln!(f, "waiting for  {reason}")?;
         }

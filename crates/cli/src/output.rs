@@ -4,6 +4,7 @@
 use std::{
     fmt::Display,
     io::{self, Write},
+    time::{Duration, UNIX_EPOCH},
 };
 
 use rotamax_base::{Error, Result};
@@ -24,6 +25,25 @@ impl Global {
             print_line(text(value).to_string().trim_end())
         }
     }
+}
+
+/// Lines up the columns of some rows under a header.
+pub fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
+    let rows: Vec<_> = [header.map(str::to_owned)].into_iter().chain(rows).collect();
+    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
+    let widths: Vec<usize> = (0..N).filter_map(width).collect();
+    let line = |row: &[String; N]| {
+        let padded = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}"));
+        padded.collect::<Vec<_>>().join("  ").trim_end().to_owned() + "\n"
+    };
+    rows.iter().map(line).collect()
+}
+
+/// A time in seconds since 1970, written like `2027-01-04T18:30:00Z`.
+pub fn utc_time(unix_seconds: u64) -> String {
+    const END_OF_YEAR_9999: u64 = 253_402_300_799;
+    let time = UNIX_EPOCH + Duration::from_secs(unix_seconds.min(END_OF_YEAR_9999));
+    humantime::format_rfc3339_seconds(time).to_string()
 }
 
 fn print_line(text: impl Display) -> Result<()> {

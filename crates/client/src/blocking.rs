@@ -16,6 +16,7 @@ const INTERRUPT_CHECK: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct Blocking {
     client: Client,
+    user: Arc<str>,
     threads: Arc<Threads>,
     interrupt: Arc<dyn Fn() -> Result<()> + Send + Sync>,
 }
@@ -23,7 +24,11 @@ pub struct Blocking {
 impl Blocking {
     /// `path` is the folder of `cluster up`, or a connection file.
     pub fn connect(path: &Path) -> Result<Self> {
-        let file = ConnectionFile::load(path)?;
+        Self::connect_with(&ConnectionFile::load(path)?)
+    }
+
+    /// Like [`Self::connect`], for a connection file that is in memory.
+    pub fn connect_with(file: &ConnectionFile) -> Result<Self> {
         // A query has a socket for each node, and the usual soft limit is 1,024.
         let _ = rlimit::increase_nofile_limit(16_384);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -32,9 +37,15 @@ impl Blocking {
         let runtime = TokioRuntime::on(tokio.handle().clone());
         Ok(Self {
             client: Client::new(&file.nodes, file.network()?, runtime),
+            user: file.user_name()?.into(),
             threads: Arc::new(Threads(Some(tokio))),
             interrupt: Arc::new(|| Ok(())),
         })
+    }
+
+    /// The name in the connection's certificate, which will own the jobs that it submits.
+    pub fn user(&self) -> &str {
+        &self.user
     }
 
     /// `check` is called on the waiting thread ten times a second, and its error ends the wait.

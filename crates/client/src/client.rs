@@ -60,7 +60,7 @@ impl Client {
     }
 
     pub(crate) async fn ask_within(&self, limit: Duration, question: Question) -> Result<Answer> {
-        let request = Request::Ask { question, passed_on: false };
+        let request = Request::Ask { question, passed_on_for: None };
         let mut last_failure = None;
         let rounds = async {
             let mut backoff = Backoff::new();

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use rotamax_base::{Error, Result};
-use rotamax_protocol::{Answer, ClusterView, JobId, JobState, JobView, Question, Validation};
+use rotamax_protocol::{
+    AdminChange, Answer, AuditEvent, ClusterView, JobId, JobState, JobView, Policy, Question,
+    UserView, Validation,
+};
 
 use crate::{Client, client::unexpected, hedge::is_passing};
 
@@ -69,6 +72,27 @@ impl Client {
         self.ask(Question::Delete(job)).await.map(drop)
     }
 
+    /// Marks a job to be kept for good, so that it never expires, or takes that mark off.
+    pub async fn keep(&self, job: JobId, kept: bool) -> Result<JobView> {
+        job_in(self.ask(Question::Keep(job, kept)).await?)
+    }
+
+    /// Every user, and the rules that apply to them all.
+    pub async fn users(&self) -> Result<(Vec<UserView>, Policy)> {
+        users_in(self.ask(Question::Users).await?)
+    }
+
+    /// Makes a change that only an admin may make, and returns what [`Self::users`] then would.
+    pub async fn change(&self, change: AdminChange) -> Result<(Vec<UserView>, Policy)> {
+        users_in(self.ask(Question::Change(change)).await?)
+    }
+
+    /// The record of who did what, oldest first.
+    pub async fn events(&self) -> Result<Vec<AuditEvent>> {
+        let Answer::Events(events) = self.ask(Question::Events).await? else { return unexpected() };
+        Ok(events)
+    }
+
     /// Follows a job through changes of leader and restarts, showing `watch` each view of it, or
     /// why there is none. A job that failed is returned like any other: see [`outcome`].
     pub async fn wait(
@@ -103,6 +127,11 @@ impl Client {
                 .await;
         }
     }
+}
+
+fn users_in(answer: Answer) -> Result<(Vec<UserView>, Policy)> {
+    let Answer::Users(users, policy) = answer else { return unexpected() };
+    Ok((users, policy))
 }
 
 fn job_in(answer: Answer) -> Result<JobView> {

@@ -7,7 +7,8 @@ use rotamax_algorithm::Config;
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
 use rotamax_data::{Bounds, LeastSize, Piece, ReadOptions, locate_error, locate_warning};
 use rotamax_protocol::{
-    Answer, Destination, JobView, Object, Peer, Pin, Question, Request, Source, Submission,
+    Answer, Destination, JobView, Object, Peer, Pin, Priority, Question, Request, Source,
+    Submission,
 };
 
 use crate::{
@@ -73,6 +74,7 @@ pub struct NewJob {
     pub key: Option<u64>,
     pub user: String,
     pub name: Option<String>,
+    pub priority: Priority,
     pub config: Config,
     pub options: ReadOptions,
     /// The job is refused if these would not fit, and fails if its data passes them.
@@ -92,6 +94,7 @@ impl NewJob {
             key: None,
             user: user.to_owned(),
             name: None,
+            priority: Priority::default(),
             config,
             options: ReadOptions::default(),
             bounds: Bounds::default(),
@@ -116,6 +119,7 @@ impl NewJob {
         let Self {
             user,
             name,
+            priority,
             config,
             options,
             bounds,
@@ -131,6 +135,7 @@ impl NewJob {
             nonce,
             user,
             name,
+            priority,
             config,
             source,
             options,

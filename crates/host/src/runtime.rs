@@ -10,8 +10,9 @@ pub trait Runtime: Send + Sync + 'static {
     /// Monotonic, from an arbitrary origin. Nothing compares the clocks of two nodes.
     fn now(&self) -> Duration;
 
-    /// The time since 1970 by this machine's clock. It is only for showing to people, and decides
-    /// nothing. A simulated machine has no calendar, so by default it is [`Self::now`].
+    /// The time since 1970 by this machine's clock. It dates records, and decides when
+    /// certificates and old jobs expire. A simulated machine has no calendar, so by default it
+    /// is [`Self::now`].
     fn unix_time(&self) -> Duration {
         self.now()
     }

@@ -1,12 +1,12 @@
 //! The one file that a user of a cluster needs.
 
-use std::{fs, path::Path, sync::Arc};
+use std::{fs, path::Path, sync::Arc, time::UNIX_EPOCH};
 
 use rotamax_base::{Error, Result};
 use rotamax_host::Network;
 use serde::{Deserialize, Serialize};
 
-use crate::{Identity, Link, TcpNetwork, write_private};
+use crate::{Identity, Link, TcpNetwork, login_name, write_private};
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -38,6 +38,18 @@ impl ConnectionFile {
 
     pub fn save(&self, path: &Path) -> Result<()> {
         write_private(path, &toml::to_string_pretty(self).expect("it holds only strings"))
+    }
+
+    /// The name in its certificate or, without one, the login name. It fails if the certificate has
+    /// expired, since a node would then hang up without saying why.
+    pub fn user_name(&self) -> Result<String> {
+        let Some(user) = self.tls.as_ref().and_then(|identity| identity.user().ok()) else {
+            return Ok(login_name().unwrap_or_else(|| "anonymous".to_owned()));
+        };
+        if UNIX_EPOCH.elapsed().is_ok_and(|now| now.as_secs() > user.expires_at) {
+            return Err(user.expired());
+        }
+        Ok(user.name)
     }
 
     /// Its connections must be made on a tokio runtime.

@@ -2,25 +2,31 @@
 //!
 //! There are two authorities. One signs for nodes and etcd members, and the other for clients. etcd
 //! trusts only the first, so a client cannot reach it, and a node tells a client from a peer by who
-//! signed. Both authorities' keys are thrown away once they have signed.
+//! signed. The first authority's key is thrown away once it has signed. The second's is kept in the
+//! folder, to sign for new users.
 
 use std::{
     fs,
     io::Write,
     path::{Path, PathBuf},
+    time::{Duration, SystemTime},
 };
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, KeyUsagePurpose,
+    Issuer, KeyPair, KeyUsagePurpose,
 };
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, Result, UserCertificate};
 use serde::{Deserialize, Serialize};
+
+const CLIENT_AUTHORITY: &str = "rotamax clients";
+const FIRST_ADMIN_LIFETIME: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Holder {
     Node,
     Etcd,
+    /// The first admin: whoever made the credentials.
     Client,
 }
 
@@ -53,6 +59,33 @@ impl Identity {
     pub fn read(authority: &Path, certificate: &Path, key: &Path) -> Result<Self> {
         Ok(Self { authority: read(authority)?, certificate: read(certificate)?, key: read(key)? })
     }
+
+    /// The user that the certificate names.
+    pub fn user(&self) -> Result<UserCertificate> {
+        let chain = crate::tls::certificates(&self.certificate)?;
+        read_user_certificate(chain.first().map_or(&[], |leaf| leaf))
+    }
+}
+
+/// Reads a certificate in DER form. It does not check the signature.
+pub(crate) fn read_user_certificate(der: &[u8]) -> Result<UserCertificate> {
+    let read = || {
+        let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
+        Some(UserCertificate {
+            name: certificate.subject().iter_common_name().next()?.as_str().ok()?.to_owned(),
+            serial: u64::try_from(&certificate.serial).ok()?,
+            expires_at: u64::try_from(certificate.validity().not_after.timestamp()).ok()?,
+        })
+    };
+    read().ok_or_else(|| {
+        Error::bad_input("the certificate names no user; make one with `rotamax user add`")
+    })
+}
+
+/// The name of the person who is running this process, if it is fit to be a user's name.
+pub fn login_name() -> Option<String> {
+    let names = ["USER", "LOGNAME"].into_iter().filter_map(|variable| std::env::var(variable).ok());
+    names.into_iter().find(|name| UserCertificate::check_name(name).is_ok())
 }
 
 /// A folder of PEM files. A machine needs only the authorities and its own pair.
@@ -110,6 +143,27 @@ impl Credentials {
         )
     }
 
+    /// Signs a certificate for a user. The cluster accepts it only once an admin has registered it.
+    pub fn issue_user(&self, name: &str, lifetime: Duration) -> Result<Identity> {
+        UserCertificate::check_name(name)?;
+        let key = KeyPair::from_pem(&read(&self.client_authority_key_path())?);
+        let issuer =
+            Issuer::new(authority_params(CLIENT_AUTHORITY), key.map_err(Error::bad_input)?);
+        // 53 bits, which any reader of JSON can hold exactly.
+        let serial = getrandom::u64().map_err(Error::unavailable)? >> 12 | 1 << 52;
+        let key = new_key().map_err(Error::bad_input)?;
+        let certificate = user_leaf(name, serial, lifetime).signed_by(&key, &issuer);
+        Ok(Identity {
+            authority: read(&self.authority_path())?,
+            certificate: certificate.map_err(Error::bad_input)?.pem(),
+            key: key.serialize_pem(),
+        })
+    }
+
+    fn client_authority_key_path(&self) -> PathBuf {
+        self.folder.join("client-ca.key")
+    }
+
     pub(crate) fn client_authority(&self) -> Result<String> {
         read(&self.client_authority_path())
     }
@@ -119,7 +173,7 @@ impl Credentials {
     }
 
     fn issue(&self, hosts: &[String]) -> Result<Vec<(PathBuf, String)>, rcgen::Error> {
-        let (members, clients) = (authority("rotamax members")?, authority("rotamax clients")?);
+        let (members, clients) = (authority("rotamax members")?, authority(CLIENT_AUTHORITY)?);
         let mut files = Vec::new();
         for (holder, issuer) in
             [(Holder::Node, &members), (Holder::Etcd, &members), (Holder::Client, &clients)]
@@ -130,6 +184,7 @@ impl Credentials {
             files.push((self.key_path(holder), key.serialize_pem()));
         }
         files.push((self.client_authority_path(), clients.pem()));
+        files.push((self.client_authority_key_path(), clients.key().serialize_pem()));
         // Last, because it marks the folder as complete.
         files.push((self.authority_path(), members.pem()));
         Ok(files)
@@ -142,25 +197,41 @@ fn new_key() -> Result<KeyPair, rcgen::Error> {
 }
 
 fn authority(name: &str) -> Result<CertifiedIssuer<'static, KeyPair>, rcgen::Error> {
+    CertifiedIssuer::self_signed(authority_params(name), new_key()?)
+}
+
+fn authority_params(name: &str) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, name);
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    CertifiedIssuer::self_signed(params, new_key()?)
+    params
+}
+
+fn user_leaf(name: &str, serial: u64, lifetime: Duration) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.serial_number = Some(serial.into());
+    params.not_after = (SystemTime::now() + lifetime).into();
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+    params.use_authority_key_identifier_extension = true;
+    params
 }
 
 fn leaf(holder: Holder, hosts: &[String]) -> Result<CertificateParams, rcgen::Error> {
-    let mut names = vec![holder.server_name()];
-    let mut uses = vec![ExtendedKeyUsagePurpose::ClientAuth];
-    if holder != Holder::Client {
-        names.extend(["localhost", "127.0.0.1", "::1"].map(String::from));
-        names.extend_from_slice(hosts);
-        uses.push(ExtendedKeyUsagePurpose::ServerAuth);
+    if holder == Holder::Client {
+        let name = login_name().unwrap_or_else(|| "admin".to_owned());
+        return Ok(user_leaf(&name, UserCertificate::FIRST_ADMIN_SERIAL, FIRST_ADMIN_LIFETIME));
     }
+    let mut names = vec![holder.server_name()];
+    names.extend(["localhost", "127.0.0.1", "::1"].map(String::from));
+    names.extend_from_slice(hosts);
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, holder.server_name());
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-    params.extended_key_usages = uses;
+    params.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
     params.use_authority_key_identifier_extension = true;
     Ok(params)
 }

@@ -11,9 +11,9 @@ mod socket;
 mod tls;
 
 pub use connection_file::ConnectionFile;
-pub use credentials::{Credentials, Holder, Identity, write_private};
+pub use credentials::{Credentials, Holder, Identity, login_name, write_private};
 pub use link::{BitRate, Link};
-pub use listener::{Listener, Role};
+pub use listener::Listener;
 pub use network::TcpNetwork;
 pub use runtime::TokioRuntime;
 pub use tls::ServerTls;

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Caller, Error, Result};
 use rotamax_host::{PIECE_BYTES, Stream};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
@@ -34,13 +34,6 @@ const PAUSE: Duration = Duration::from_millis(2);
 /// Counted apart, so that clients cannot crowd nodes out.
 const MAX_NODE_CONNECTIONS: usize = 8192;
 const MAX_CLIENT_CONNECTIONS: usize = 512;
-
-/// Who signed for a caller. Without credentials there is no telling, and everyone is a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    Node,
-    Client,
-}
 
 pub struct Listener {
     socket: TcpListener,
@@ -81,7 +74,7 @@ impl Listener {
     /// Runs `serve` as a task of its own for each caller that is admitted.
     pub async fn run<S, F>(self, serve: S) -> Infallible
     where
-        S: Fn(Stream, Role) -> F + Clone + Send + 'static,
+        S: Fn(Stream, Caller) -> F + Clone + Send + 'static,
         F: Future<Output = ()> + Send + 'static,
     {
         let mut handshakes = VecDeque::new();
@@ -124,36 +117,36 @@ impl Door {
         }
     }
 
-    async fn admit<F>(self: Arc<Self>, stream: TcpStream, serve: impl Fn(Stream, Role) -> F)
+    async fn admit<F>(self: Arc<Self>, stream: TcpStream, serve: impl Fn(Stream, Caller) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let (stream, role) = match timeout(HANDSHAKE_TIME, self.handshake(stream)).await {
+        let (stream, caller) = match timeout(HANDSHAKE_TIME, self.handshake(stream)).await {
             Ok(Ok(caller)) => caller,
             // Not a warning, or a stranger could fill the disk with them.
             Ok(Err(error)) => return tracing::debug!("turned a caller away: {error}"),
             Err(_) => return tracing::debug!("turned a silent caller away"),
         };
         self.pauses_since_admission.store(0, Relaxed);
-        let places = if role == Role::Node { &self.nodes } else { &self.clients };
+        let places = if caller == Caller::Node { &self.nodes } else { &self.clients };
         let Ok(place) = places.clone().try_acquire_owned() else {
-            return tracing::debug!("turned a caller away: too many of the role {role:?}");
+            return tracing::debug!("turned a caller away: no place for {}", caller.name());
         };
-        let conversations = Box::pin(serve(stream, role));
+        let conversations = Box::pin(serve(stream, caller));
         tokio::spawn(async move {
             conversations.await;
             drop(place);
         });
     }
 
-    async fn handshake(&self, stream: TcpStream) -> io::Result<(Stream, Role)> {
+    async fn handshake(&self, stream: TcpStream) -> io::Result<(Stream, Caller)> {
         let socket = Socket::new(stream, self.link.clone())?;
-        let Some(tls) = &self.tls else { return Ok((Box::new(socket.trusted()), Role::Node)) };
+        let Some(tls) = &self.tls else { return Ok((Box::new(socket.trusted()), Caller::Node)) };
         let mut stream = tls.acceptor.accept(socket).await?;
         let (socket, session) = stream.get_mut();
         socket.trust();
         session.set_buffer_limit(Some(PIECE_BYTES));
-        let role = tls.role(session.peer_certificates().unwrap_or_default());
-        Ok((Box::new(stream), role))
+        let caller = tls.caller(session.peer_certificates().unwrap_or_default());
+        Ok((Box::new(stream), caller.map_err(io::Error::other)?))
     }
 }

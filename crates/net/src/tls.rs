@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Caller, Error, Result};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
@@ -12,7 +12,7 @@ use rustls::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{Credentials, Holder, Identity, Role};
+use crate::{Credentials, Holder, Identity, credentials::read_user_certificate};
 
 /// Every class block is encrypted at every hop, so there is one cipher: the cheapest.
 #[allow(
@@ -28,7 +28,7 @@ fn unusable(error: impl std::fmt::Display) -> Error {
     Error::bad_input(error).at("the credentials are unusable")
 }
 
-fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>> {
+pub(crate) fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>> {
     CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>().map_err(unusable)
 }
 
@@ -85,10 +85,11 @@ impl ServerTls {
     }
 
     /// `chain` has passed the handshake, so one of the two authorities signed it.
-    pub(crate) fn role(&self, chain: &[CertificateDer<'_>]) -> Role {
-        let is_member = chain.split_first().is_some_and(|(leaf, rest)| {
-            self.members.verify_client_cert(leaf, rest, UnixTime::now()).is_ok()
-        });
-        if is_member { Role::Node } else { Role::Client }
+    pub(crate) fn caller(&self, chain: &[CertificateDer<'_>]) -> Result<Caller> {
+        let (leaf, rest) = chain.split_first().ok_or_else(|| Error::denied("no certificate"))?;
+        match self.members.verify_client_cert(leaf, rest, UnixTime::now()) {
+            Ok(_) => Ok(Caller::Node),
+            Err(_) => read_user_certificate(leaf).map(Caller::User),
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::future::join_all;
 use rotamax_host::{Connection, Network, Stream};
 use rotamax_net::{
-    Credentials, Holder, Identity, Link, Listener, Role, ServerTls, TcpNetwork, TokioRuntime,
+    Credentials, Holder, Identity, Link, Listener, ServerTls, TcpNetwork, TokioRuntime,
 };
 use tempfile::TempDir;
 use tokio::{
@@ -26,7 +26,7 @@ fn serve(credentials: &Credentials, link: Arc<Link>) -> String {
     let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), Some(tls), link).unwrap();
     let address = listener.address().to_string();
     tokio::spawn(listener.run(|mut stream, role| async move {
-        let mut answer = u8::from(role == Role::Node);
+        let mut answer = u8::from(role == rotamax_base::Caller::Node);
         while stream.write_u8(answer).await.is_ok() && stream.flush().await.is_ok() {
             let Ok(length) = stream.read_u32().await else { return };
             let mut bytes = vec![0; length as usize];

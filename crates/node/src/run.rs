@@ -4,10 +4,10 @@ use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc};
 
 use rotamax_base::Result;
 use rotamax_net::{
-    BitRate, Credentials, Holder, Link, Listener, Role, ServerTls, TcpNetwork, TokioRuntime,
+    BitRate, Credentials, Holder, Link, Listener, ServerTls, TcpNetwork, TokioRuntime,
 };
 use rotamax_protocol::{NodeSpec, Peer, Timeouts};
-use rotamax_worker::{Caller, Host, Node};
+use rotamax_worker::{Host, Node};
 
 use crate::{
     Address, EtcdCluster, EtcdTls, Folder, FolderLock,
@@ -82,9 +82,8 @@ async fn serve(mut settings: Settings) -> Result<Infallible> {
     if let Some(web) = web {
         tokio::spawn(web::serve(web, node.clone()));
     }
-    let serve = move |stream, role| {
+    let serve = move |stream, caller| {
         let node = node.clone();
-        let caller = if role == Role::Node { Caller::Node } else { Caller::Client };
         async move { node.serve(stream, caller).await }
     };
     Ok(listener.run(serve).await)

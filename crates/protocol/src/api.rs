@@ -11,8 +11,8 @@ use rotamax_data::{Bounds, LeastSize, Piece, ReadOptions};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Destination, JobId, Located, Meters, NodeName, NodeSpec, Object, OptionValue, Span, Term,
-    Ticket, Validation,
+    AdminChange, AuditEvent, Destination, JobId, Located, Meters, NodeName, NodeSpec, Object,
+    OptionValue, Policy, Priority, Span, Term, Ticket, UserView, Validation,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +55,14 @@ pub enum Question {
     Cluster,
     /// This node is gone for good: stop waiting for it.
     Forget(NodeName),
+    /// Whether the job is to be kept for good, however old it gets. Answered with the job.
+    Keep(JobId, bool),
+    /// Answered like `Users`, once the change has been made.
+    Change(AdminChange),
+    /// Every user, and the policy.
+    Users,
+    /// The record of who did what, oldest first.
+    Events,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +76,8 @@ pub enum Answer {
     Model(Box<ModelView>),
     Normalizers(Vec<Span<Located>>),
     Cluster(Box<ClusterView>),
+    Users(Vec<UserView>, Policy),
+    Events(Vec<AuditEvent>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,8 +87,11 @@ pub struct Submission {
     /// Random, and the same in every copy of one request. A copy that comes after its job has been
     /// deleted is known by it from a new submission under the same key.
     pub nonce: u64,
+    /// The job's owner. Only an admin may name someone other than themselves.
     pub user: String,
     pub name: Option<String>,
+    #[serde(default)]
+    pub priority: Priority,
     pub config: Config,
     pub source: Source,
     pub options: ReadOptions,
@@ -128,6 +141,9 @@ pub struct JobView {
     pub name: Option<String>,
     pub user: String,
     pub state: JobState,
+    pub priority: Priority,
+    /// It never expires.
+    pub kept: bool,
     /// The data has been sized, and the job fits.
     pub admitted: bool,
     pub waiting_for: Option<String>,

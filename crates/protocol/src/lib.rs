@@ -14,6 +14,7 @@ mod score;
 mod session;
 mod settings;
 mod task;
+mod users;
 pub mod versions;
 
 pub use api::*;
@@ -25,3 +26,4 @@ pub use score::*;
 pub use session::*;
 pub use settings::*;
 pub use task::*;
+pub use users::*;

@@ -3,10 +3,10 @@
 
 use std::{fmt::Display, ops::RangeInclusive};
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, Result, UserCertificate};
 use serde_json::Value;
 
-use crate::{Question, Request, ScoreWork, Source, Submission};
+use crate::{AdminChange, Question, Request, ScoreWork, Source, Submission};
 
 /// The most characters in the name of a job.
 pub const MAX_JOB_NAME_CHARS: usize = 100;
@@ -71,6 +71,11 @@ impl Question {
             }
             Self::Submit(submission) => submission.check(),
             Self::Forget(node) => check_text("the node's name", node, MAX_TEXT_CHARS),
+            Self::Change(
+                AdminChange::AddUser { certificate: UserCertificate { name, .. }, .. }
+                | AdminChange::RevokeUser(name)
+                | AdminChange::SetQuota(name, _),
+            ) => UserCertificate::check_name(name),
             // The others hold only numbers that are looked up.
             _ => Ok(()),
         }
@@ -209,6 +214,7 @@ mod tests {
             source: Source::Shared(vec!["/data".into()]),
             options: Default::default(),
             bounds: Default::default(),
+            priority: Default::default(),
             rings: None,
             replicas: 2,
             keep_epochs: false,

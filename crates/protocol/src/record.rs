@@ -21,6 +21,12 @@ pub enum Key {
     /// A [`NodeSpec`](crate::NodeSpec).
     Node(NodeName),
     Job(JobId, JobKey),
+    /// A [`UserRecord`](crate::UserRecord).
+    User(String),
+    /// The [`Policy`](crate::Policy), once an admin has set one.
+    Policy,
+    /// An [`AuditEvent`](crate::AuditEvent), by its number.
+    Event(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,6 +76,9 @@ pub struct Progress {
     /// From submission to the first tile, if one leader saw both.
     #[serde(default)]
     pub loading_seconds: Option<f64>,
+    /// It is to be kept for good, and never expires.
+    #[serde(default)]
+    pub kept: bool,
     /// The crashes that its work has caused: each node, and the incarnation that reported the crash.
     #[serde(default)]
     pub crashes: Vec<(NodeName, u64)>,
@@ -144,6 +153,9 @@ impl fmt::Display for Key {
         let (job, key) = match self {
             Self::Cluster => return write!(f, "cluster"),
             Self::Node(name) => return write!(f, "nodes/{name}"),
+            Self::User(name) => return write!(f, "users/{name}"),
+            Self::Policy => return write!(f, "policy"),
+            Self::Event(number) => return write!(f, "events/{number}"),
             Self::Job(job, key) => (job, key),
         };
         write!(f, "jobs/{job}/")?;
@@ -180,6 +192,9 @@ fn parse_key(text: &str) -> Option<Key> {
     let parts: Vec<&str> = text.split('/').collect();
     let key = match parts[..] {
         ["cluster"] => return Some(Key::Cluster),
+        ["users", name] => return Some(Key::User(name.to_owned())),
+        ["policy"] => return Some(Key::Policy),
+        ["events", number] => return Some(Key::Event(number.parse().ok()?)),
         ["jobs", _, "submission"] => JobKey::Submission,
         ["jobs", _, "progress"] => JobKey::Progress,
         ["jobs", _, "data"] => JobKey::Data,

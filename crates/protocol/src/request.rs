@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rotamax_base::Digest;
+use rotamax_base::{Caller, Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -14,8 +14,9 @@ use crate::{
 pub enum Request {
     /// Reply `Welcome`. The connection then carries a session.
     Join(Box<Hello>),
-    /// Reply `Answer`. A node that does not lead passes it on, unless it was `passed_on` already.
-    Ask { question: Question, passed_on: bool },
+    /// Reply `Answer`. A node that does not lead passes it on, once, and says who asked it in
+    /// `passed_on_for`. Only a node may set that field.
+    Ask { question: Question, passed_on_for: Option<Caller> },
     /// Reply `()`, then the bytes of the ranges end to end, each piece after a reply `()` of its own.
     Read(Vec<(Digest, Range<u64>)>),
     /// Reply `()`, then the sender's bytes, then reply `()` once they are stored.

@@ -4,13 +4,14 @@
 //! gave on it and forgets the node's copies; the next session starts from a fresh inventory. So a
 //! node that comes back with an empty disk, or an old one, is simply believed about what it has now.
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use rotamax_base::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     DiskPositions, Failure, JobId, NodeSpec, Outcome, Position, StoredCopy, Task, Term, Ticket,
+    Users,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +51,8 @@ pub enum Order {
     Remove(Vec<u64>),
     /// The records have reached this position. The node saves it, to notice if etcd goes back.
     Position(Position),
+    /// The users to serve from now on. It is sent when a session begins, and at every change.
+    Users(Arc<Users>),
 }
 
 /// Worker to leader.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_algorithm::{Config, Shape};
-use rotamax_base::Result;
+use rotamax_base::{Caller, Result};
 use rotamax_protocol::{
     Answer, Durability, EpochTime, EpochView, Hello, NodeSpec, Object, Order, Peer, Pin, Question,
     Report, SavedBlock, Source, Span, StoredCopy, Submission, Timeouts,
@@ -31,6 +31,7 @@ fn submission(epochs: u32) -> Submission {
         source: Source::Shared(vec!["/data".into()]),
         options: Default::default(),
         bounds: Default::default(),
+        priority: Default::default(),
         rings: Some(2),
         replicas: 2,
         keep_epochs: false,
@@ -131,7 +132,7 @@ fn tell(leader: &mut Leader, events: impl IntoIterator<Item = Event>) -> Option<
 }
 
 fn ask(leader: &mut Leader, question: Question) -> Result<Answer> {
-    tell(leader, [Event::Asked(0, question)]).expect("it is answered")
+    tell(leader, [Event::Asked(0, Caller::Node, question)]).expect("it is answered")
 }
 
 #[test]
@@ -147,8 +148,11 @@ fn a_node_can_be_forgotten_before_its_ring_has_been_dissolved() {
     let mut leader = leader_of_two(records(0, 4));
     let Ok(Answer::Job(job)) = ask(&mut leader, Question::Job(1)) else { panic!("no job") };
     assert_eq!(job.rings.len(), 2);
-    let forget = Event::Asked(1, Question::Forget("node-1".into()));
-    let answer = tell(&mut leader, [Event::Left(1), forget, Event::Asked(2, Question::Cluster)]);
+    let forget = Event::Asked(1, Caller::Node, Question::Forget("node-1".into()));
+    let answer = tell(
+        &mut leader,
+        [Event::Left(1), forget, Event::Asked(2, Caller::Node, Question::Cluster)],
+    );
     let Some(Ok(Answer::Cluster(cluster))) = answer else { panic!("no cluster") };
     assert_eq!(cluster.nodes.len(), 1);
 }
@@ -185,6 +189,23 @@ fn no_task_is_started_for_a_job_that_is_not_yet_in_etcd() {
         let actions = leader.advance(Duration::ZERO);
         actions.iter().any(|action| matches!(action, Action::Order(_, Order::Start(..))))
     };
-    assert!(!starts_a_task(Event::Asked(0, Question::Submit(submission(1).into()))));
+    assert!(!starts_a_task(Event::Asked(0, Caller::Node, Question::Submit(submission(1).into()))));
     assert!(starts_a_task(Event::Confirmed));
+}
+
+#[test]
+fn of_two_copies_on_one_node_the_newer_is_kept() {
+    let mut leader = leader_of_two(records(0, 4));
+    let (durability, pin) = (Durability::Fsynced, Pin::None);
+    let newer = StoredCopy { number: 99, object: object(), durability, pin };
+    let now = Duration::from_secs(1);
+    leader.handle(now, Event::Reported(0, Report::Stored(vec![newer])));
+    leader.advance(now);
+    leader.handle(now, Event::Confirmed);
+    let removed = |action| match action {
+        Action::Order(0, Order::Remove(numbers)) => numbers,
+        _ => Vec::new(),
+    };
+    let removed: Vec<u64> = leader.advance(now).into_iter().flat_map(removed).collect();
+    assert!(removed.len() == 1 && removed != [99], "{removed:?}");
 }

@@ -39,7 +39,7 @@ pub struct Cluster(ProcessLocal<Blocking>);
 
 #[derive(Deserialize)]
 struct Submission {
-    user: String,
+    priority: String,
     name: Option<String>,
     shared: bool,
     parent: Option<JobId>,
@@ -68,12 +68,20 @@ impl Cluster {
         let source = data.source()?;
         Task::run(py, 1, on_progress.as_ref(), |task| {
             let (config, options) = parse_options(options)?;
-            let Submission { user, name, shared, parent, rings, replicas, keep_epochs, validation } =
-                from_json(submission)?;
+            let Submission {
+                priority,
+                name,
+                shared,
+                parent,
+                rings,
+                replicas,
+                keep_epochs,
+                validation,
+            } = from_json(submission)?;
             let parent = parent.map(|job| ModelName { job, epoch: None });
-            let job = NewJob::new(&user, config);
-            let mut job = NewJob { name, options, rings, replicas, keep_epochs, parent, ..job };
             let cluster = self.0.get()?;
+            let job = NewJob { priority: priority.parse()?, ..NewJob::new(cluster.user(), config) };
+            let mut job = NewJob { name, options, rings, replicas, keep_epochs, parent, ..job };
             cluster.run(cluster.inherit_options(&mut job))?;
             if !validation.is_empty() {
                 job.validation = Input::list(&validation, &job.options)?;
@@ -108,6 +116,10 @@ impl Cluster {
 
     fn cancel(&self, py: Python, job: JobId) -> PyResult<String> {
         self.ask(py, |cluster| cluster.cancel(job))
+    }
+
+    fn keep(&self, py: Python, job: JobId, kept: bool) -> PyResult<String> {
+        self.ask(py, |cluster| cluster.keep(job, kept))
     }
 
     fn delete(&self, py: Python, job: JobId) -> PyResult<()> {

@@ -4,7 +4,7 @@ use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_host::{Connection, Receiver, Sender};
-use rotamax_protocol::{Hello, JobId, Peer, Report, Request, Term, Welcome};
+use rotamax_protocol::{Hello, JobId, Peer, Report, Request, Term, Users, Welcome};
 use tokio::sync::mpsc;
 
 use crate::{Node, election::Revision};
@@ -22,6 +22,8 @@ pub(crate) struct Allegiance {
     pub slice: Option<(Digest, Range<u32>)>,
     /// The epoch that it last worked on, and when it began to. A new leader times it from then.
     epoch: Option<(JobId, u32, Duration)>,
+    /// The users that its latest leader told it of.
+    pub users: Option<Arc<Users>>,
     /// It stands in no election before this.
     pub abstain_until: Duration,
     /// Why it cannot lead, if that needs an operator. Clients are told this while there is no leader.

@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, future::Fuse, stream::FuturesUnordered};
-use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_base::{Caller, Error, ErrorKind, Result};
 use rotamax_host::{Connection, LeaseId, Receiver, Sender};
 use rotamax_protocol::{
     Answer, Hello, History, Order, Position, Question, Welcome,
@@ -43,7 +43,7 @@ type SafePosition = Arc<Mutex<Option<Position>>>;
 enum Letter {
     Plain(Event),
     Join(SessionId, Box<Hello>, SessionEnd),
-    Ask(QuestionId, Question, oneshot::Sender<Result<Answer>>),
+    Ask(QuestionId, Caller, Question, oneshot::Sender<Result<Answer>>),
 }
 
 struct SessionEnd {
@@ -65,9 +65,9 @@ impl Office {
         self.letters.send(letter).await.map_err(out_of_office)
     }
 
-    pub async fn ask(&self, question: Question) -> Result<Answer> {
+    pub async fn ask(&self, caller: Caller, question: Question) -> Result<Answer> {
         let (reply, answer) = oneshot::channel();
-        self.post(Letter::Ask(self.new_id(), question, reply)).await?;
+        self.post(Letter::Ask(self.new_id(), caller, question, reply)).await?;
         answer.await.map_err(out_of_office)?
     }
 }
@@ -98,9 +98,9 @@ impl Desk {
                 self.sessions.insert(session, end);
                 Event::Joined(session, hello)
             }
-            Letter::Ask(id, question, reply) => {
+            Letter::Ask(id, caller, question, reply) => {
                 self.askers.insert(id, reply);
-                Event::Asked(id, question)
+                Event::Asked(id, caller, question)
             }
         })
     }

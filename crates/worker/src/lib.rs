@@ -30,6 +30,6 @@ mod validate;
 mod watchdog;
 
 pub use election::{HISTORY_KEY, LEADER_KEY, STATE_PREFIX};
-pub use node::{Caller, Host, Machine, Node};
+pub use node::{Host, Machine, Node};
 pub use pages::CopyFile;
 pub use records::ALARM_KEY;

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Error, ErrorKind, Result, Sabotage};
+use rotamax_base::{Caller, Error, ErrorKind, Result, Sabotage};
 use rotamax_host::{Connection, Dialer, Disk, Etcd, Network, Runtime, Stream};
 use rotamax_protocol::{
     Answer, JobId, NodeSpec, Pin, Question, Request, Timeouts, versions::PROTOCOL,
@@ -55,13 +55,6 @@ pub trait Machine: Send + Sync + 'static {
     fn crashed_by(&self) -> Option<JobId> {
         None
     }
-}
-
-/// What a connection's credentials show it to be.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Caller {
-    Node,
-    Client,
 }
 
 pub struct Node {
@@ -139,7 +132,7 @@ impl Node {
         while let Ok(request) = connection.receiver.receive_within(IDLE_LIMIT).await {
             // A session is part of the leader, which must not carry on after a panic.
             let is_session = matches!(request, Request::Join(_));
-            let conversation = self.converse(&mut connection, request, caller);
+            let conversation = self.converse(&mut connection, request, caller.clone());
             let ended = match is_session {
                 true => Ok(conversation.await),
                 false => self.runtime.isolate(None, conversation).await,
@@ -165,21 +158,26 @@ impl Node {
             | Request::SurveyRecords
             | Request::ReadRecords
             | Request::Recover(_) => true,
+            Request::Ask { passed_on_for, .. } => passed_on_for.is_some(),
             Request::Write { pin, .. } => !matches!(pin, Pin::Upload(_)),
             _ => false,
         };
         if for_nodes_only && caller != Caller::Node {
             return connection.reply::<()>(Err(Error::bad_input("only a node may ask that"))).await;
         }
-        if let Err(error) = request.check() {
+        // The leader judges a question, since it has the latest list of users.
+        let is_question = matches!(request, Request::Ask { .. });
+        let admitted = if is_question { Ok(()) } else { self.admit(&caller) };
+        if let Err(error) = admitted.and_then(|()| request.check()) {
             return connection.reply::<()>(Err(error)).await;
         }
         // Boxed, so that an idle connection does not carry the state of the largest conversation.
         match request {
             Request::Join(hello) => Box::pin(self.serve_session(connection, hello)).await,
-            Request::Ask { question, passed_on } => {
-                let answer =
-                    Box::pin(connection.keep_waiting(self.answer(question, passed_on))).await?;
+            Request::Ask { question, passed_on_for } => {
+                let passed_on = passed_on_for.is_some();
+                let answer = self.answer(passed_on_for.unwrap_or(caller), question, passed_on);
+                let answer = Box::pin(connection.keep_waiting(answer)).await?;
                 connection.reply(answer).await
             }
             Request::Read(ranges) => {
@@ -217,17 +215,41 @@ impl Node {
         }
     }
 
-    pub async fn ask(&self, question: Question) -> Result<Answer> {
-        self.answer(question, false).await
+    /// Whether a leader has told this process who the users are.
+    pub fn knows_users(&self) -> bool {
+        self.allegiance.lock().unwrap().users.is_some()
     }
 
-    async fn answer(&self, question: Question, passed_on: bool) -> Result<Answer> {
+    /// Refuses a user whose certificate is not valid now. It is checked for every request, so that
+    /// a revocation also reaches connections that are already open.
+    pub fn admit(&self, caller: &Caller) -> Result<()> {
+        let Caller::User(certificate) = caller else { return Ok(()) };
+        let allegiance = self.allegiance.lock().unwrap();
+        let now = self.runtime.unix_time().as_secs();
+        match allegiance.users.as_ref().map(|users| users.admit(certificate, now)) {
+            Some(Ok(())) => Ok(()),
+            Some(Err(denied)) if allegiance.leader_address.is_some() => Err(denied),
+            // Its list may lack a new user, so the client should try another node.
+            _ => Err(Error::unavailable(format!(
+                "{} has no leader to check the certificate with",
+                self.spec.peer.name
+            ))),
+        }
+    }
+
+    pub async fn ask(&self, question: Question) -> Result<Answer> {
+        self.answer(Caller::Node, question, false).await
+    }
+
+    async fn answer(&self, caller: Caller, question: Question, passed_on: bool) -> Result<Answer> {
         let office = self.office.lock().unwrap().clone();
         let leader = self.allegiance.lock().unwrap().leader_address.clone();
         match (office, leader) {
-            (Some(office), _) => office.ask(question).await,
+            (Some(office), _) => office.ask(caller, question).await,
             (None, Some(leader)) if !passed_on => {
-                self.dialer.call(&leader, &Request::Ask { question, passed_on: true }).await
+                self.dialer
+                    .call(&leader, &Request::Ask { question, passed_on_for: Some(caller) })
+                    .await
             }
             _ => Err(self.why_no_leader().await),
         }

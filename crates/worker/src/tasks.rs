@@ -76,6 +76,7 @@ impl Node {
                 self.record_files.note(position);
                 self.save_position();
             }
+            Order::Users(users) => self.allegiance.lock().unwrap().users = Some(users),
             Order::Start(ticket, job, task) => {
                 let (node, reports) = (self.clone(), reports.clone());
                 let run = async move {

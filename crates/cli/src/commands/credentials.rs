@@ -10,7 +10,8 @@ use crate::Global;
 /// Make the certificates and the connection file for a cluster of real machines
 #[derive(clap::Args)]
 #[command(after_help = "Give the folder to the nodes and the etcd members, as --credentials. \
-                        Give users only the connection.toml in it.")]
+                        The connection.toml in it is yours, as the first admin. Make one for each \
+                        other user with `rotamax user add`.")]
 pub struct Args {
     /// The folder to make
     #[arg(long, value_name = "DIR")]
@@ -31,7 +32,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     ConnectionFile { nodes, tls: Some(credentials.identity(Holder::Client)?) }.save(&path)?;
     global.report(&json!({ "credentials": args.out, "connection_file": path }), |_| {
         format!(
-            "For nodes and etcd members:  --credentials {}\nFor users:                   --cluster {}",
+            "For nodes and etcd members:  --credentials {}\nFor you, the first admin:    --cluster {}",
             args.out.display(),
             path.display()
         )

@@ -10,16 +10,20 @@ mod credentials;
 mod delete;
 mod etcd;
 mod evaluate;
+mod events;
 mod export;
 mod jobs;
+mod keep;
 mod node;
 mod plan;
+mod policy;
 mod predict;
 mod serve;
 mod status;
 mod submit;
 mod synth;
 mod train;
+mod user;
 mod wait;
 
 use rotamax_base::Result;
@@ -45,7 +49,11 @@ pub enum Command {
     Wait(wait::Args),
     Cancel(cancel::Args),
     Delete(delete::Args),
+    Keep(keep::Args),
     Export(export::Args),
+    Events(events::Args),
+    User(user::Args),
+    Policy(policy::Args),
     Cluster(cluster::Args),
     Node(node::Args),
     Etcd(etcd::Args),
@@ -71,6 +79,10 @@ impl Command {
             Self::Wait(args) => wait::run(args, global),
             Self::Cancel(args) => cancel::run(args, global),
             Self::Delete(args) => delete::run(args, global),
+            Self::Keep(args) => keep::run(args, global),
+            Self::Events(args) => events::run(args, global),
+            Self::User(args) => user::run(args, global),
+            Self::Policy(args) => policy::run(args, global),
             Self::Export(args) => export::run(args, global),
             Self::Cluster(args) => cluster::run(args, global),
             Self::Node(args) => node::run(args, global),

@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 use indicatif::ProgressBar;
 use rotamax_base::{Error, Result};
 use rotamax_client::{Data, Input, ModelName, NewJob, Until, outcome};
-use rotamax_protocol::{JobId, Source};
+use rotamax_protocol::{JobId, Priority, Source};
 
 use crate::{
     Global,
@@ -44,9 +44,12 @@ pub struct Args {
     /// Shown by `jobs`
     #[arg(long)]
     name: Option<String>,
-    /// Whose turns in the queue the job takes
-    #[arg(long, env = "USER", default_value = "anonymous")]
-    user: String,
+    /// For admins: the job's owner [default: the name in your certificate]
+    #[arg(long)]
+    user: Option<String>,
+    /// Which jobs go first. Only an admin may ask for high
+    #[arg(long, default_value = "normal", value_name = "low|normal|high")]
+    priority: Priority,
     /// Any text. Submitting with it again gives the same job, so a script can safely retry
     #[arg(long)]
     key: Option<String>,
@@ -79,8 +82,10 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let (config, read) = args.job.config()?;
     let cluster = global.connect()?;
     let source = args.source()?;
+    let user = args.user.as_deref().unwrap_or(cluster.user());
     let mut job = NewJob {
-        key: args.key.map(|key| NewJob::key_of(&args.user, &key)),
+        priority: args.priority,
+        key: args.key.map(|key| NewJob::key_of(user, &key)),
         name: args.name,
         parent: args.warm_start,
         options: args.read.over(read)?,
@@ -88,7 +93,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         rings: args.room.rings,
         replicas: args.room.replicas,
         keep_epochs: args.room.keep_epochs,
-        ..NewJob::new(&args.user, config)
+        ..NewJob::new(user, config)
     };
     if args.data_of.is_none() {
         cluster.run(cluster.inherit_options(&mut job))?;

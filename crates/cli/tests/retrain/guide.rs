@@ -19,6 +19,11 @@ fn the_steps_for_backup_recovery_and_upgrade_work() {
     run_examples(include_str!("../../../../docs/recovery.md"));
 }
 
+#[test]
+fn every_example_in_the_guide_to_users_runs() {
+    run_examples(include_str!("../../../../docs/users.md"));
+}
+
 fn run_examples(guide: &str) {
     let examples = guide.split("```sh\n").skip(1).filter_map(|rest| rest.split("```").next());
     let script: String = examples.collect();

@@ -12,4 +12,5 @@ mod room;
 mod sources;
 mod tables;
 mod training;
+mod users;
 mod watching;

@@ -13,7 +13,7 @@ use hyper::{
     service::service_fn,
 };
 use hyper_util::rt::TokioIo;
-use rotamax_base::{Error, Result};
+use rotamax_base::{Caller, Error, Result};
 use rotamax_host::Stream;
 use rotamax_net::{Link, Listener, ServerTls};
 use rotamax_protocol::{Answer, ClusterView, JobView, Question};
@@ -54,7 +54,7 @@ pub fn bind(address: SocketAddr, tls: Option<ServerTls>, link: Arc<Link>) -> Res
 pub async fn serve(Port { listener, is_loopback }: Port, node: Arc<Node>) -> Infallible {
     let places = Semaphore::new(MAX_CONNECTIONS);
     let site = Arc::new(Site { node, is_loopback, places, latest: Mutex::new(None) });
-    listener.run(move |stream, _| site.clone().converse(stream)).await
+    listener.run(move |stream, caller| site.clone().converse(stream, caller)).await
 }
 
 struct Site {
@@ -67,10 +67,11 @@ struct Site {
 type Page = Response<Full<Bytes>>;
 
 impl Site {
-    async fn converse(self: Arc<Self>, stream: Stream) {
+    async fn converse(self: Arc<Self>, stream: Stream, caller: Caller) {
         let Ok(_place) = self.places.try_acquire() else { return };
-        let service =
-            service_fn(|request| async { Ok::<_, Infallible>(self.answer(request).await) });
+        let service = service_fn(|request| async {
+            Ok::<_, Infallible>(self.answer(request, &caller).await)
+        });
         let connection = http1::Builder::new()
             .keep_alive(false)
             .max_buf_size(MAX_REQUEST_BYTES)
@@ -78,7 +79,13 @@ impl Site {
         let _ = timeout(CONNECTION_TIME, connection).await;
     }
 
-    async fn answer(&self, request: Request<Incoming>) -> Page {
+    async fn answer(&self, request: Request<Incoming>, caller: &Caller) -> Page {
+        // A node that has never met a leader has nothing to show but that it cannot reach one.
+        if let Err(error) = self.node.admit(caller)
+            && self.node.knows_users()
+        {
+            return refusal(StatusCode::FORBIDDEN, error.message);
+        }
         if self.is_loopback && !names_loopback(&request) {
             return refusal(StatusCode::FORBIDDEN, "call this page localhost or 127.0.0.1");
         }

@@ -71,7 +71,7 @@ impl Cluster {
         self.members.get(node).is_some_and(|member| member.up)
     }
 
-    /// Whole seconds since 1970. It is only for showing to people.
+    /// Whole seconds since 1970, by this leader's clock.
     pub fn unix_seconds(&self) -> u64 {
         (self.unix_time_at_zero + self.now).as_secs()
     }

@@ -80,6 +80,18 @@ impl Job {
         Key::Job(self.id, key)
     }
 
+    /// Jobs are served in ascending order of this.
+    pub fn place_in_queue(&self) -> impl Ord + use<> {
+        (self.submission.priority, self.progress.turn, self.id)
+    }
+
+    /// Its name and its owner, for the record of who did what.
+    pub fn description(&self) -> String {
+        let Submission { name, user, .. } = &self.submission;
+        name.as_ref()
+            .map_or_else(|| format!("owned by {user}"), |it| format!("{it}, owned by {user}"))
+    }
+
     pub fn planned_epochs(&self) -> u32 {
         self.submission.config.last_epoch()
     }

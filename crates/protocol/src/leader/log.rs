@@ -55,6 +55,15 @@ impl Log {
         self.atomically(vec![(key, None)]);
     }
 
+    /// Adds a write to the transaction of the latest write to `key`, which must have just been made.
+    pub fn put_beside(&mut self, key: &Key, write: Write) {
+        let group = self.queue.iter_mut().rev().find_map(|entry| match entry {
+            Entry::Writes(group) if group.iter().any(|(written, _)| written == key) => Some(group),
+            _ => None,
+        });
+        group.expect("the key has just been written").push(write);
+    }
+
     pub fn once_confirmed(&mut self, action: Action) {
         self.queue.push_back(Entry::Action(action));
     }

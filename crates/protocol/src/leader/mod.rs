@@ -2,7 +2,9 @@
 //! the [`Action`]s. It is on no block's path, and holds nothing that a successor cannot read back
 //! from etcd, learn from the nodes, or have computed again.
 
+mod access;
 mod archive;
+mod audit;
 mod cluster;
 mod copies;
 mod early_refusal;
@@ -27,16 +29,18 @@ mod trial;
 mod upkeep;
 mod views;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use rotamax_base::{Error, JobScope, Result};
+use rotamax_base::{Caller, Error, JobScope, Result};
 
 pub use self::log::Write;
 use self::{
-    cluster::Cluster, job::Job, members::Member, room::Shortage, tickets::Fault, upkeep::Wanted,
+    audit::AuditLog, cluster::Cluster, job::Job, members::Member, room::Shortage, tickets::Fault,
+    upkeep::Wanted,
 };
 use crate::{
-    Answer, Hello, JobId, NodeName, Order, Question, Report, Term, Ticket, Timeouts, Welcome,
+    Answer, Hello, JobId, NodeName, Order, Policy, Question, Report, Term, Ticket, Timeouts, Users,
+    Welcome,
     record::{ClusterRecord, Key},
 };
 
@@ -50,7 +54,7 @@ pub enum Event {
     Reported(SessionId, Report),
     /// The connection broke or fell silent.
     Left(SessionId),
-    Asked(QuestionId, Question),
+    Asked(QuestionId, Caller, Question),
     /// The last `Transact` was accepted.
     Confirmed,
 }
@@ -88,6 +92,9 @@ pub struct Leader {
     cluster: Cluster,
     sessions: BTreeMap<SessionId, NodeName>,
     jobs: BTreeMap<JobId, Job>,
+    users: Arc<Users>,
+    policy: Policy,
+    audit: AuditLog,
     shortage: Option<Shortage>,
     /// Something has happened since jobs were last advanced.
     stirred: bool,
@@ -115,6 +122,9 @@ impl Leader {
             cluster: Cluster::new(term, timeouts, now),
             sessions: BTreeMap::new(),
             jobs: BTreeMap::new(),
+            users: Arc::default(),
+            policy: Policy::default(),
+            audit: AuditLog::default(),
             shortage: None,
             stirred: true,
             next_review: now,
@@ -151,7 +161,7 @@ impl Leader {
         self.stirred |= match &event {
             Event::Reported(_, Report::Beat(_)) => false,
             Event::Confirmed => !self.cluster.log.unrecorded_jobs().is_empty(),
-            Event::Asked(_, question) => {
+            Event::Asked(_, _, question) => {
                 matches!(question, Question::Submit(_) | Question::Cancel(_) | Question::Delete(_))
             }
             _ => true,
@@ -163,8 +173,9 @@ impl Leader {
             }
             Event::Reported(session, report) => self.take_report(session, report),
             Event::Left(session) => self.leave(session),
-            Event::Asked(id, question) => {
-                let answer = self.answer(question);
+            Event::Asked(id, caller, question) => {
+                let allowed = self.authorize(&caller, &question);
+                let answer = allowed.and_then(|()| self.answer(&caller, question));
                 self.cluster.log.once_confirmed(Action::Answer(id, answer));
             }
             Event::Confirmed => self.cluster.log.confirm(&mut self.cluster.actions),
@@ -226,6 +237,7 @@ impl Leader {
 
     /// Looks at every object, so it is done a few times a second, and less often if they are many.
     fn review(&mut self) {
+        self.expire_jobs();
         self.make_room();
         let mut wanted = Wanted::default();
         self.for_each_job(|job, cluster| job.review(cluster, &mut wanted));
@@ -292,6 +304,7 @@ impl Leader {
         }
         let member = Member { session: Some(session), slice, ..Member::new(spec, cluster.now) };
         cluster.members.insert(name.clone(), member);
+        cluster.log.once_confirmed(Action::Order(session, Order::Users(self.users.clone())));
         self.sessions.insert(session, name);
         Ok(Welcome { cluster: self.record.id, term: self.term })
     }

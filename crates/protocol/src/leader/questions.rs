@@ -1,11 +1,11 @@
 //! Answering clients.
 
 use rotamax_algorithm::Layout;
-use rotamax_base::{ByteSize, Digest, Error, Result};
+use rotamax_base::{ByteSize, Caller, Digest, Error, Result};
 
 use super::{Leader, history::Committed, job::Job, log::put, upkeep::UPLOAD_LEASE};
 use crate::{
-    Answer, Durability, JobId, NodeName, Object, Question, Source, Submission,
+    Answer, AuditAction, Durability, JobId, NodeName, Object, Question, Source, Submission,
     record::{DataRecord, JobKey, Key, ParentRecord, Progress},
 };
 
@@ -21,7 +21,7 @@ fn no_such_job(id: JobId) -> Error {
 }
 
 impl Leader {
-    pub(super) fn answer(&mut self, question: Question) -> Result<Answer> {
+    pub(super) fn answer(&mut self, caller: &Caller, question: Question) -> Result<Answer> {
         let cluster = &mut self.cluster;
         let depends_on_copies = matches!(
             question,
@@ -34,6 +34,7 @@ impl Leader {
         if depends_on_copies && !cluster.settled {
             return Err(Error::unavailable("a new leader is still hearing from the nodes"));
         }
+        let user = Some(caller.name());
         let view = |job: &Job| Answer::Job(Box::new(job.view()));
         match question {
             Question::Place { upload, count, bytes, replicas } => {
@@ -46,7 +47,7 @@ impl Leader {
             Question::CheckSize { submission, sampled, upload_bytes } => {
                 self.check_size(&submission, sampled, upload_bytes).map(|()| Answer::Done)
             }
-            Question::Submit(submission) => self.submit(*submission),
+            Question::Submit(submission) => self.submit(caller, *submission),
             Question::Job(id) => self.jobs.get(&id).map(view).ok_or_else(|| no_such_job(id)),
             Question::Jobs => Ok(Answer::Jobs(self.job_list())),
             Question::Cancel(id) => {
@@ -55,16 +56,27 @@ impl Leader {
                     job.progress.cancelled = true;
                     job.save_progress(cluster);
                     job.stop(cluster);
+                    let (key, detail) = (job.key(JobKey::Progress), job.description());
+                    self.audit.record(cluster, key, user, AuditAction::Cancel, detail);
+                }
+                Ok(view(job))
+            }
+            Question::Keep(id, kept) => {
+                let job = self.jobs.get_mut(&id).ok_or_else(|| no_such_job(id))?;
+                if std::mem::replace(&mut job.progress.kept, kept) != kept {
+                    job.save_progress(cluster);
+                    let (key, detail) = (job.key(JobKey::Progress), job.description());
+                    let action = if kept { AuditAction::Keep } else { AuditAction::Release };
+                    self.audit.record(cluster, key, user, action, detail);
                 }
                 Ok(view(job))
             }
             Question::Delete(id) => {
-                match self.jobs.remove(&id) {
-                    Some(job) => self.delete(job),
-                    // The answer to an earlier try may have been lost.
-                    None if (1..self.record.next_job).contains(&id) => {}
-                    None => return Err(no_such_job(id)),
+                // A job that has gone already is no error: an earlier answer may have been lost.
+                if !(1..self.record.next_job).contains(&id) && !self.jobs.contains_key(&id) {
+                    return Err(no_such_job(id));
                 }
+                self.delete(id, user, AuditAction::Delete);
                 Ok(Answer::Done)
             }
             Question::Model { job: id, epoch } => {
@@ -76,17 +88,38 @@ impl Leader {
                 job.locate_normalizers(cluster, epoch).map(Answer::Normalizers)
             }
             Question::Cluster => Ok(Answer::Cluster(Box::new(self.cluster_view()))),
-            Question::Forget(node) => self.forget(&node).map(|()| Answer::Done),
+            Question::Forget(node) => {
+                let was_known = cluster.members.contains_key(&node);
+                self.forget(&node)?;
+                if was_known {
+                    let (key, detail) = (Key::Node(node.clone()), node.to_string());
+                    self.audit.record(
+                        &mut self.cluster,
+                        key,
+                        user,
+                        AuditAction::ForgetNode,
+                        detail,
+                    );
+                }
+                Ok(Answer::Done)
+            }
+            Question::Change(change) => self.change(caller, change).map(|()| self.list_users()),
+            Question::Users => Ok(self.list_users()),
+            Question::Events => Ok(Answer::Events(self.audit.events())),
         }
     }
 
-    fn delete(&mut self, job: Job) {
+    /// Deletes a job if it exists, and records who did that and why.
+    pub(super) fn delete(&mut self, id: JobId, user: Option<&str>, action: AuditAction) {
+        let Some(job) = self.jobs.remove(&id) else { return };
+        let (key, detail) = (job.key(JobKey::Submission), job.description());
         if self.record.deleted.len() == DELETIONS_REMEMBERED {
             self.record.deleted.pop_front();
         }
         self.record.deleted.push_back(job.submission.nonce);
         self.cluster.log.put(Key::Cluster, &self.record);
         job.delete(&mut self.cluster);
+        self.audit.record(&mut self.cluster, key, user, action, detail);
     }
 
     pub(super) fn forget(&mut self, node: &NodeName) -> Result<()> {
@@ -128,8 +161,9 @@ impl Leader {
         Ok(Answer::Places(places))
     }
 
-    fn submit(&mut self, mut submission: Submission) -> Result<Answer> {
-        if let Some(job) = self.jobs.values().find(|job| job.submission.key == submission.key) {
+    fn submit(&mut self, caller: &Caller, mut submission: Submission) -> Result<Answer> {
+        let is_same = |it: &Submission| it.key == submission.key && it.user == submission.user;
+        if let Some(job) = self.jobs.values().find(|job| is_same(&job.submission)) {
             return Ok(Answer::Job(Box::new(job.view())));
         }
         if self.record.deleted.contains(&submission.nonce) {
@@ -176,9 +210,8 @@ impl Leader {
         writes.extend(job.parent.as_ref().map(|parent| put(job.key(JobKey::Parent), parent)));
         self.cluster.log.atomically(writes);
         self.cluster.log.note_submitted(job.id);
-        self.cluster
-            .log
-            .announce(format!("job {} was submitted by {}", job.id, job.submission.user));
+        let (key, user) = (job.key(JobKey::Submission), Some(caller.name()));
+        self.audit.record(&mut self.cluster, key, user, AuditAction::Submit, job.description());
         let view = job.view();
         self.jobs.insert(job.id, job);
         Ok(Answer::Job(Box::new(view)))

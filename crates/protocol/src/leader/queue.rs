@@ -1,6 +1,6 @@
 //! Which jobs run, and on how many nodes.
 //!
-//! Jobs are ordered by their turn, which interleaves users. A node is in one ring at a time, so jobs
+//! Jobs are ordered by their priority, and then by their turn, which interleaves users. A node is in one ring at a time, so jobs
 //! that run together share the cluster out in whole rings.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,7 +28,7 @@ struct Share {
 impl Leader {
     fn in_turn(&self, include: impl Fn(&Job) -> bool) -> Vec<JobId> {
         let mut jobs: Vec<&Job> = self.jobs.values().filter(|job| include(job)).collect();
-        jobs.sort_by_key(|job| (job.progress.turn, job.id));
+        jobs.sort_by_key(|job| job.place_in_queue());
         jobs.into_iter().map(|job| job.id).collect()
     }
 
@@ -48,7 +48,9 @@ impl Leader {
             self.in_turn(|job| job.is_active() && !job.progress.started && job.shape().is_some())
         {
             let shape = self.jobs[&id].shape().expect("it was filtered for");
-            let excess = self.excess_of_records(&self.jobs[&id]).map(Verdict::Never);
+            let excess = self.excess_of_records(&self.jobs[&id]);
+            let excess =
+                excess.or_else(|| self.excess_of_quota(&self.jobs[&id])).map(Verdict::Never);
             let verdict =
                 excess.or_else(|| JobScope::enter(Some(id), || self.verdict(&self.jobs[&id])));
             let (job, cluster) = (self.jobs.get_mut(&id).expect("it exists"), &mut self.cluster);

@@ -1,6 +1,6 @@
 //! A new leader's first step: reading back what its predecessors wrote.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use rotamax_base::{Error, Result};
 use serde::de::DeserializeOwned;
@@ -41,6 +41,12 @@ impl Leader {
                     let spec = records.take(key.clone())?.expect("it was listed");
                     self.cluster.members.insert(name.clone(), Member::new(spec, self.cluster.now));
                 }
+                Key::User(_) => {
+                    Arc::make_mut(&mut self.users)
+                        .insert(records.take(key)?.expect("it was listed"));
+                }
+                Key::Policy => self.policy = records.take(key)?.expect("it was listed"),
+                Key::Event(_) => self.audit.restore(records.take(key)?.expect("it was listed")),
                 &Key::Job(id, JobKey::Submission) => {
                     let job = self.restore_job(id, &mut records)?;
                     self.jobs.insert(id, job);

@@ -69,7 +69,7 @@ impl Job {
     }
 
     /// Jobs may share objects, which are `counted` once. A parent model is not included.
-    fn booking(&self, nodes: &[&NodeSpec], counted: &mut BTreeSet<Digest>) -> Booking {
+    pub(super) fn booking(&self, nodes: &[&NodeSpec], counted: &mut BTreeSet<Digest>) -> Booking {
         let needs = self.progress.shape.map(|shape| self.needs(shape));
         if let Some(needs) = needs.as_ref().filter(|_| self.is_active()) {
             return needs
@@ -165,7 +165,7 @@ impl Leader {
 
     fn new_shortage(&self) -> Option<Shortage> {
         let working = self.jobs.values().filter(|job| job.is_working());
-        let job = working.min_by_key(|job| (job.is_unadmitted(), job.progress.turn, job.id))?;
+        let job = working.min_by_key(|job| (job.is_unadmitted(), job.place_in_queue()))?;
         self.cluster.is_full(job.submission.replicas).then(|| Shortage {
             job: job.id,
             milestone: job.milestone(),

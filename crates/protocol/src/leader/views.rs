@@ -13,6 +13,8 @@ use crate::{ClusterView, JobView, Located, ModelView, NodeView, READ_LEASE, Ring
 
 /// The most epochs in the list of all jobs, which has to fit in one message.
 const MAX_LISTED_EPOCHS: usize = 16_000;
+/// For the same reason, older jobs than this many are listed without their longer texts.
+const MAX_JOBS_LISTED_IN_FULL: usize = 250;
 /// The list of jobs has the options and sources of only this many, the newest.
 const MAX_DESCRIBED_JOBS: usize = 500;
 
@@ -64,6 +66,8 @@ impl Job {
             name: self.submission.name.clone(),
             user: self.submission.user.clone(),
             state: self.state(),
+            priority: self.submission.priority,
+            kept: self.progress.kept,
             admitted: self.progress.shape.is_some(),
             waiting_for: self.reason_for_waiting(),
             submitted_at: self.progress.submitted_at,
@@ -156,6 +160,10 @@ impl Leader {
         }
         for job in jobs.iter_mut().rev().skip(MAX_DESCRIBED_JOBS) {
             (job.options, job.sources) = Default::default();
+        }
+        let older = jobs.len().saturating_sub(MAX_JOBS_LISTED_IN_FULL);
+        for job in &mut jobs[..older] {
+            (job.options, job.sources, job.warnings) = Default::default();
         }
         jobs
     }

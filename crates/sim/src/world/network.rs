@@ -13,10 +13,10 @@ use std::{
 };
 
 use futures::FutureExt;
-use rotamax_base::{Error, Result};
+use rotamax_base::{Caller, Error, Result, UserCertificate};
 use rotamax_host::{Network, Stream, async_trait};
 use rotamax_protocol::Request;
-use rotamax_worker::{Caller, Node};
+use rotamax_worker::Node;
 use slab::Slab;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -219,9 +219,14 @@ fn open(caller: usize, server: usize, recording: Option<Vec<u8>>) -> Option<Sock
     };
     let connection = NET.with_borrow_mut(|net| net.connections.insert(connection));
     let [near, far] = [0, 1].map(|side| Socket { connection, side, alarm: None });
-    let role = if caller == CLIENTS { Caller::Client } else { Caller::Node };
+    let role = if caller == CLIENTS { Caller::User(first_admin()) } else { Caller::Node };
     process.spawn(async move { node.serve(Box::new(far), role).await });
     Some(near)
+}
+
+fn first_admin() -> UserCertificate {
+    let serial = UserCertificate::FIRST_ADMIN_SERIAL;
+    UserCertificate { name: "admin".to_owned(), serial, expires_at: u64::MAX }
 }
 
 /// The request that these bytes begin with, after any handshake, and where it ends.

@@ -13,7 +13,7 @@ fn a_caller_with_another_version_is_told_both() {
     tell(|| async {
         let cluster = Cluster::start(NodePlan::roomy(2)).await;
         let mut connection = cluster.dial(0, FormatVersion::new("", 77)).await.unwrap();
-        let request = Request::Ask { question: Question::Jobs, passed_on: false };
+        let request = Request::Ask { question: Question::Jobs, passed_on_for: None };
         connection.sender.send(&request).await.unwrap();
         let refusal = connection.await_reply::<()>().await.unwrap().unwrap_err().message;
         assert!(refusal.contains("found version 77 of the network protocol"), "{refusal}");

@@ -4,7 +4,7 @@ use clap::Parser;
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_client::Client;
 use rotamax_launch::local::{LocalCluster, Settings};
-use rotamax_net::{BitRate, TokioRuntime};
+use rotamax_net::{BitRate, ConnectionFile, Holder, TokioRuntime};
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -53,7 +53,9 @@ pub fn run(args: Args, folder: &Path, global: &Global) -> Result<()> {
     cluster.grow(args.nodes.unwrap_or(0).into())?;
     args.apply(&mut cluster)?;
     check_nodes(&cluster)?;
-    let file = cluster.save()?;
+    // With the nodes' key, so that it works even if the first admin has been revoked.
+    let nodes = cluster.save()?.nodes;
+    let file = ConnectionFile { nodes, tls: Some(cluster.credentials().identity(Holder::Node)?) };
     block_on(async {
         let client = Client::new(&file.nodes, file.network()?, TokioRuntime::current());
         let joined = async || match timeout(ASK_TIME, client.cluster()).await {

@@ -1,0 +1,65 @@
+//! Who is at the other end of a connection.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+const MAX_NAME_BYTES: usize = 64;
+
+/// What a connection's certificate shows its other end to be.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Caller {
+    /// A node, or someone who has the nodes' key. In a cluster without credentials, everyone.
+    Node,
+    /// A user, who may since have been revoked.
+    User(UserCertificate),
+}
+
+/// The parts of a user's certificate that a cluster looks at.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UserCertificate {
+    /// The user's name, which is the owner of their jobs.
+    pub name: String,
+    /// Tells this certificate from any other with the same name.
+    pub serial: u64,
+    /// When it stops being valid, in seconds since 1970.
+    pub expires_at: u64,
+}
+
+impl Caller {
+    /// The name under which the cluster records what someone did with the nodes' key.
+    pub const OPERATOR: &str = "operator";
+
+    /// The name to record for this caller.
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Node => Self::OPERATOR,
+            Self::User(certificate) => &certificate.name,
+        }
+    }
+}
+
+impl UserCertificate {
+    /// The serial number of the first admin's certificate, which is made before the cluster exists.
+    pub const FIRST_ADMIN_SERIAL: u64 = 1;
+
+    /// The error for a certificate that is past its expiry.
+    pub fn expired(&self) -> Error {
+        let name = &self.name;
+        Error::denied(format!("the certificate of {name} has expired; ask an admin for a new one"))
+    }
+
+    /// Refuses a name that a user may not have. Only ASCII is allowed, so that no two names look alike.
+    pub fn check_name(name: &str) -> Result<()> {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-@".contains(&byte);
+        if !(1..=MAX_NAME_BYTES).contains(&name.len()) || !name.bytes().all(is_allowed) {
+            return Err(Error::bad_input(format!(
+                "a user's name must be 1 to {MAX_NAME_BYTES} ASCII letters, digits, `.`, `_`, `-` or `@`"
+            )));
+        }
+        if name == Caller::OPERATOR {
+            return Err(Error::bad_input(format!("the name `{name}` is reserved")));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,51 @@
+use std::time::Duration;
+
+use rotamax_base::{ByteSize, Error, Result};
+use rotamax_protocol::{AdminChange, Policy};
+
+use crate::Global;
+
+/// Show the default disk quota and the age at which jobs expire. An admin may change them
+#[derive(clap::Args)]
+pub struct Args {
+    /// The disk that a user with no quota of their own may keep
+    #[arg(long, value_name = "SIZE|none", value_parser = default_quota)]
+    default_quota: Option<AdminChange>,
+    /// Delete a job this long after it ended, such as 30d, unless it is marked with `keep`. This
+    /// also applies to the jobs that there are now
+    #[arg(long, value_name = "AGE|never", value_parser = expiry)]
+    expire_after: Option<AdminChange>,
+}
+
+pub fn run(args: Args, global: &Global) -> Result<()> {
+    let cluster = global.connect()?;
+    for change in [args.default_quota, args.expire_after].into_iter().flatten() {
+        cluster.run(cluster.change(change))?;
+    }
+    global.report(&cluster.run(cluster.users())?.1, describe)
+}
+
+fn describe(policy: &Policy) -> String {
+    let quota = policy.default_quota_bytes.map(|bytes| ByteSize(bytes).to_string());
+    let age = policy.expire_after_seconds.map(Duration::from_secs).map(humantime::format_duration);
+    format!(
+        "default quota  {}\nexpire after   {}",
+        quota.as_deref().unwrap_or("none"),
+        age.map_or_else(|| "never".to_owned(), |age| age.to_string())
+    )
+}
+
+fn default_quota(text: &str) -> Result<AdminChange> {
+    let size = (text != "none").then(|| text.parse::<ByteSize>()).transpose()?;
+    Ok(AdminChange::SetDefaultQuota(size.map(|size| size.0)))
+}
+
+fn expiry(text: &str) -> Result<AdminChange> {
+    if text == "never" {
+        return Ok(AdminChange::SetExpiry(None));
+    }
+    match humantime::parse_duration(text).map_err(Error::bad_input)?.as_secs() {
+        0 => Err(Error::bad_input("the age must be at least 1s; `never` switches expiry off")),
+        seconds => Ok(AdminChange::SetExpiry(Some(seconds))),
+    }
+}

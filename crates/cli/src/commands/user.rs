@@ -1,0 +1,147 @@
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use rotamax_base::{ByteSize, Error, Result};
+use rotamax_client::Blocking;
+use rotamax_net::{ConnectionFile, Credentials, Holder};
+use rotamax_protocol::{AdminChange, UserView};
+use serde_json::json;
+
+use crate::{
+    Global,
+    output::{table, utc_time},
+};
+
+const LONGEST_VALIDITY: Duration = Duration::from_secs(100 * 366 * 24 * 3600);
+
+/// Add, revoke and list a cluster's users, and set their disk quotas
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    Add(AddArgs),
+    /// Stop accepting a user's certificate, at once. Their jobs stay
+    Revoke {
+        name: String,
+    },
+    /// Set how much disk a user's jobs may keep, counting every replica
+    Quota {
+        name: String,
+        #[arg(value_name = "SIZE|default")]
+        size: String,
+    },
+    /// List the users, with their quotas and the disk that they use
+    List,
+}
+
+/// Make a user's connection file. Doing it again replaces their certificate
+#[derive(clap::Args)]
+struct AddArgs {
+    name: String,
+    /// An admin may manage users, and cancel or delete any job
+    #[arg(long)]
+    admin: bool,
+    /// The folder made by `rotamax credentials` or by `cluster up`. Without --cluster, the first
+    /// admin's connection file in it is used
+    #[arg(long, value_name = "DIR")]
+    credentials: PathBuf,
+    /// Where to write the connection file, which holds the user's private key
+    #[arg(long, value_name = "CONNECTION_FILE")]
+    out: PathBuf,
+    /// How long the certificate is valid
+    #[arg(long, default_value = "365d", value_name = "TIME", value_parser = humantime::parse_duration)]
+    valid_for: Duration,
+    /// Act with the nodes' key, for when no admin has a valid certificate
+    #[arg(long)]
+    as_operator: bool,
+}
+
+pub fn run(args: Args, global: &Global) -> Result<()> {
+    let (name, change) = match args.action {
+        Action::Add(args) => return add(args, global),
+        Action::List => {
+            let cluster = global.connect()?;
+            let (users, _) = cluster.run(cluster.users())?;
+            return global.report(&json!({ "users": users }), |_| user_table(&users));
+        }
+        Action::Revoke { name } => (name.clone(), AdminChange::RevokeUser(name)),
+        Action::Quota { name, size } => {
+            let size = (size != "default").then(|| size.parse::<ByteSize>()).transpose()?;
+            (name.clone(), AdminChange::SetQuota(name, size.map(|size| size.0)))
+        }
+    };
+    let cluster = global.connect()?;
+    report_user(&name, cluster.run(cluster.change(change))?.0, global)
+}
+
+fn add(args: AddArgs, global: &Global) -> Result<()> {
+    if args.valid_for > LONGEST_VALIDITY {
+        return Err(Error::bad_input("--valid-for may be at most 100 years"));
+    }
+    if args.out.exists() {
+        return Err(Error::bad_input("it exists already; name a new file").at(args.out.display()));
+    }
+    let inside = Credentials::at(args.credentials.join("credentials"));
+    let credentials = if inside.exist() { inside } else { Credentials::at(&args.credentials) };
+    let identity = credentials.issue_user(&args.name, args.valid_for)?;
+    let certificate = identity.user()?;
+
+    let mut own = match &global.cluster {
+        Some(path) => ConnectionFile::load(path)?,
+        None => first_admins_file(credentials.folder())?,
+    };
+    if own.tls.as_ref().is_none_or(|own| own.authority != identity.authority) {
+        return Err(Error::bad_input("--credentials and --cluster are not of the same cluster"));
+    }
+    if args.as_operator {
+        own.tls = Some(credentials.identity(Holder::Node)?);
+    }
+    let cluster = Blocking::connect_with(&own)?;
+    if cluster.user() == args.name && !args.as_operator {
+        // A repeat of the request would come with the very certificate that it had just replaced.
+        return Err(Error::bad_input("to replace your own certificate, add --as-operator"));
+    }
+    // The file is written first, so that nobody's certificate is replaced by one that was not saved.
+    ConnectionFile { nodes: own.nodes, tls: Some(identity) }.save(&args.out)?;
+    let added =
+        cluster.run(cluster.change(AdminChange::AddUser { certificate, admin: args.admin }));
+    let (users, _) = added.inspect_err(|_| drop(fs::remove_file(&args.out)))?;
+    report_user(&args.name, users, global)
+}
+
+/// `rotamax credentials` puts it among the credentials, and `cluster up` in the folder above them.
+fn first_admins_file(credentials: &Path) -> Result<ConnectionFile> {
+    let is_inside = credentials.join(ConnectionFile::NAME).exists();
+    ConnectionFile::load(&credentials.join(if is_inside { "." } else { ".." }))
+}
+
+fn report_user(name: &str, mut users: Vec<UserView>, global: &Global) -> Result<()> {
+    users.retain(|user| user.name == name);
+    global.report(&users.first(), |_| user_table(&users))
+}
+
+fn user_table(users: &[UserView]) -> String {
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let cells = |user: &UserView| {
+        let certificate = match user {
+            UserView { revoked: true, .. } => "revoked".to_owned(),
+            _ if now > user.expires_at => "expired".to_owned(),
+            _ => format!("valid until {}", utc_time(user.expires_at)),
+        };
+        [
+            user.name.clone(),
+            if user.admin { "admin" } else { "user" }.to_owned(),
+            certificate,
+            ByteSize(user.used_bytes).to_string(),
+            user.quota_bytes.map_or_else(|| "none".to_owned(), |bytes| ByteSize(bytes).to_string()),
+        ]
+    };
+    table(["name", "role", "certificate", "disk", "quota"], users.iter().map(cells))
+}

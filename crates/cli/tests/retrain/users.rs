@@ -1,0 +1,180 @@
+//! Several people on one cluster: their certificates, what they may do, quotas and expiry.
+
+use std::{fs, time::Duration};
+
+use rotamax_base::{Caller, Digest, ErrorKind, Result};
+use rotamax_client::Blocking;
+use rotamax_host::Dialer;
+use rotamax_net::{ConnectionFile, Credentials, TokioRuntime};
+use rotamax_protocol::{Answer, Question, Request, versions::PROTOCOL};
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, MEDIUM, TINY, eventually};
+
+fn add_user(cluster: &Cluster, name: &str, options: &str) {
+    cluster.text(&format!("user add {name} --credentials cluster --out {name}.toml {options}"));
+}
+
+/// Each event after the first, which registers the first admin, as its user, action and job.
+fn events(cluster: &Cluster) -> Vec<Value> {
+    let events = cluster.json("events");
+    let brief = |event: &Value| json!([event["user"], event["action"], event["job"]]);
+    events["events"].as_array().unwrap().iter().skip(1).map(brief).collect()
+}
+
+#[test]
+fn only_the_owner_or_an_admin_changes_a_job_and_it_is_all_recorded() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    let first = cluster.json("user list")["users"][0].take();
+    assert_eq!(first["admin"], true);
+    // The first admin's own connection file is found from the credentials alone.
+    let mut add = cluster.command("user add ann --credentials cluster/credentials --out ann.toml");
+    assert!(add.env_remove("ROTAMAX_CLUSTER").output().unwrap().status.success());
+    add_user(&cluster, "mallory", "");
+    add_user(&cluster, "bob", "--admin");
+
+    let mut submit = cluster.command("submit data/train --epochs 900 --cluster ann.toml");
+    assert!(submit.env("USER", "mallory").output().unwrap().status.success());
+    assert_eq!(cluster.committed(1, 1)["user"], "ann");
+    cluster.text("evaluate 1 data/test.svm --cluster mallory.toml");
+    for line in [
+        "cancel 1",
+        "delete 1",
+        "keep 1",
+        "submit data/train --user ann",
+        "submit data/train --priority high",
+        "user revoke ann",
+        "user quota mallory 1TiB",
+        "user add eve --admin --credentials cluster --out eve.toml",
+        "policy --expire-after 1s",
+        "cluster forget node-9",
+    ] {
+        let error = cluster.error(1, &format!("{line} --cluster mallory.toml"));
+        assert!(error.contains("mallory is not an admin"), "{line}: {error}");
+    }
+    assert!(!cluster.path("eve.toml").exists());
+    cluster.text("cancel 1 --cluster ann.toml");
+    cluster.text("delete 1 --cluster bob.toml");
+    cluster.text("user revoke mallory --cluster bob.toml");
+    assert!(cluster.error(2, "user revoke bob --cluster bob.toml").contains("yourself"));
+
+    cluster.text("cluster down");
+    cluster.up(2);
+    assert!(cluster.error(1, "jobs --cluster mallory.toml").contains("has been revoked"));
+    let added = json!([first["name"], "add_user", null]);
+    let rest = [
+        json!(["ann", "submit", 1]),
+        json!(["ann", "cancel", 1]),
+        json!(["bob", "delete", 1]),
+        json!(["bob", "revoke_user", null]),
+    ];
+    assert_eq!(events(&cluster), [&[added.clone(), added.clone(), added][..], &rest].concat());
+    assert_eq!(cluster.text("events --job 1 --user bob").lines().count(), 2);
+}
+
+#[test]
+fn a_worker_refuses_a_revoked_user_even_on_an_open_connection() {
+    let cluster = Cluster::start(TINY, 3, "--memory 64MiB");
+    add_user(&cluster, "mallory", "");
+    let job = cluster.submit("data/train --epochs 1 --wait");
+    let file = ConnectionFile::load(&cluster.path("mallory.toml")).unwrap();
+    let threads = Blocking::connect_with(&file).unwrap();
+    let dial = async {
+        Ok(Dialer::new(file.network()?, TokioRuntime::current(), PROTOCOL, Duration::from_secs(5)))
+    };
+    let dialer = threads.run(dial).unwrap();
+    let nothing = Request::Read(vec![(Digest::of(b""), 0..0)]);
+    let read = |node: &String| -> Result<()> { threads.run(dialer.call(node, &nothing)) };
+
+    for node in &file.nodes {
+        eventually(|| read(node).map_err(|error| error.message));
+        // A user cannot claim to be passing on someone else's question.
+        let forged =
+            Request::Ask { question: Question::Delete(job), passed_on_for: Some(Caller::Node) };
+        let error = threads.run(dialer.call::<Answer>(node, &forged)).unwrap_err();
+        assert!(error.message.contains("only a node"), "{error}");
+        let direct = Request::Ask { question: Question::Delete(job), passed_on_for: None };
+        let error = threads.run(dialer.call::<Answer>(node, &direct)).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Denied);
+        read(node).unwrap();
+    }
+    cluster.text("user revoke mallory");
+    cluster.text("jobs");
+    for node in &file.nodes {
+        assert_eq!(read(node).unwrap_err().kind, ErrorKind::Denied);
+    }
+}
+
+#[test]
+fn a_certificate_is_refused_if_it_has_expired_or_been_replaced_or_is_not_registered() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    add_user(&cluster, "ann", "");
+    fs::rename(cluster.path("ann.toml"), cluster.path("old.toml")).unwrap();
+    add_user(&cluster, "ann", "--valid-for 4s --as-operator");
+    let open = Blocking::connect(&cluster.path("ann.toml")).unwrap();
+    open.run(open.jobs()).unwrap();
+    assert!(cluster.error(1, "jobs --cluster old.toml").contains("replaced"));
+    let expired = eventually(|| open.run(open.jobs()).err().ok_or("it works".to_owned()));
+    assert!(expired.message.contains("has expired"), "{expired}");
+    assert!(cluster.error(1, "jobs --cluster ann.toml").contains("has expired"));
+
+    let credentials = Credentials::at(cluster.path("cluster/credentials"));
+    let tls = Some(credentials.issue_user("eve", Duration::from_secs(600)).unwrap());
+    let nodes = ConnectionFile::load(&cluster.path("cluster")).unwrap().nodes;
+    ConnectionFile { nodes, tls }.save(&cluster.path("eve.toml")).unwrap();
+    assert!(cluster.error(1, "jobs --cluster eve.toml").contains("not registered"));
+}
+
+#[test]
+fn a_quota_refuses_a_job_and_old_jobs_expire_unless_they_are_kept() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    add_user(&cluster, "ann", "");
+    let submit = "submit data/train --epochs 2 --wait --cluster ann.toml";
+    cluster.text(submit);
+    let ann = cluster.json("user quota ann default");
+    let used = ann["used_bytes"].as_u64().unwrap();
+    assert!(used > 0 && ann["quota_bytes"].is_null());
+
+    cluster.text(&format!("policy --default-quota {}", used + 1));
+    assert!(cluster.error(3, submit).contains("over the quota of ann"));
+    cluster.text(&format!("user quota ann {}", 20 * used));
+    cluster.text(submit);
+    let many_epochs = "submit data/train --epochs 2000 --cluster ann.toml";
+    assert!(cluster.error(3, many_epochs).contains("over the quota of ann"));
+
+    cluster.text("keep 1 --cluster ann.toml");
+    let numbers = || -> Vec<Value> {
+        cluster.json("jobs")["jobs"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|it| it["job"].clone())
+            .collect()
+    };
+    cluster.text("policy --expire-after 1h");
+    cluster.text("cluster down");
+    cluster.up(2);
+    assert_eq!(cluster.json("policy")["expire_after_seconds"], 3600);
+    assert_eq!(numbers(), [1, 2, 3, 4]);
+    cluster.text("policy --expire-after 1s");
+    eventually(|| if numbers() == [1] { Ok(()) } else { Err(format!("{:?}", numbers())) });
+    assert!(events(&cluster).contains(&json!([null, "expire", 3])));
+    cluster.text("keep 1 --undo");
+    eventually(|| if numbers().is_empty() { Ok(()) } else { Err("job 1 is there".to_owned()) });
+}
+
+#[test]
+fn a_job_of_higher_priority_goes_ahead_of_earlier_jobs() {
+    let cluster = Cluster::start(MEDIUM, 2, "--memory 96MiB");
+    // Two nodes can run two jobs at most, so without priorities the last would wait for these.
+    let earlier = ["ann", "bob", "cyd"].map(|user| {
+        cluster.submit(&format!("data/train --epochs 2000 --priority low --user {user}"))
+    });
+    cluster.committed(earlier[0], 1);
+    let last = cluster.submit(&format!("--data-of {} --epochs 2 --user ann", earlier[0]));
+    cluster.committed(last, 2);
+    for job in earlier {
+        let status = cluster.json(&format!("status {job}"));
+        assert!(status["priority"] == "low" && status["state"] != "done", "{status}");
+    }
+}

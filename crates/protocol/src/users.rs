@@ -1,0 +1,195 @@
+//! A cluster's users, the rules that its admins have set, and the record of who did what.
+
+use std::{collections::BTreeMap, fmt, str::FromStr};
+
+use rotamax_base::{ByteSize, Error, Result, UserCertificate};
+use serde::{Deserialize, Serialize};
+
+use crate::JobId;
+
+/// What the cluster knows of one user. A record is never deleted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UserRecord {
+    /// The only certificate that is accepted under its name.
+    pub certificate: UserCertificate,
+    /// An admin may manage users and every job.
+    pub admin: bool,
+    /// The certificate is no longer accepted.
+    pub revoked: bool,
+    /// The disk that the user's jobs may keep, in place of the default of the [`Policy`].
+    pub quota_bytes: Option<u64>,
+}
+
+/// Every user, by name. The leader keeps it in etcd, and gives each node a copy.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Users(BTreeMap<String, UserRecord>);
+
+impl Users {
+    /// Accepts a certificate only if it is the one on record, so that losing the records cannot
+    /// bring a revoked user back. The first admin's needs no record, since nobody could have made one.
+    pub fn admit(&self, certificate: &UserCertificate, unix_seconds: u64) -> Result<()> {
+        let problem = match self.0.get(&certificate.name) {
+            _ if unix_seconds > certificate.expires_at => return Err(certificate.expired()),
+            None if certificate.serial == UserCertificate::FIRST_ADMIN_SERIAL => return Ok(()),
+            None => "is not registered with this cluster",
+            Some(user) if user.certificate != *certificate => "has been replaced by a newer one",
+            Some(user) if user.revoked => "has been revoked",
+            Some(_) => return Ok(()),
+        };
+        Err(Error::denied(format!("the certificate of {} {problem}", certificate.name)))
+    }
+
+    /// The user with this name.
+    pub fn get(&self, name: &str) -> Option<&UserRecord> {
+        self.0.get(name)
+    }
+
+    /// In the order of their names.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &UserRecord> {
+        self.0.values()
+    }
+
+    /// Adds a user, or replaces the one with the same name.
+    pub fn insert(&mut self, user: UserRecord) {
+        self.0.insert(user.certificate.name.clone(), user);
+    }
+}
+
+/// A user, as `rotamax user list` shows them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UserView {
+    /// The name in the certificate.
+    pub name: String,
+    /// Whether the user is an admin.
+    pub admin: bool,
+    /// Whether the certificate has been revoked.
+    pub revoked: bool,
+    /// When the certificate expires, in seconds since 1970.
+    pub expires_at: u64,
+    /// The user's own quota, or else the default.
+    pub quota_bytes: Option<u64>,
+    /// The disk that the user's jobs keep, or have reserved to keep.
+    pub used_bytes: u64,
+}
+
+/// The rules that apply to every user.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Policy {
+    /// The quota of a user who has none of their own.
+    pub default_quota_bytes: Option<u64>,
+    /// A job is deleted this long after it ended, unless it is kept.
+    pub expire_after_seconds: Option<u64>,
+}
+
+/// A change that only an admin may make.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminChange {
+    /// Registers a certificate, in place of any earlier one with its name.
+    AddUser { certificate: UserCertificate, admin: bool },
+    /// Stops accepting this user's certificate. Their jobs stay.
+    RevokeUser(String),
+    /// Sets a user's own quota, or with `None` goes back to the default.
+    SetQuota(String, Option<u64>),
+    /// Sets [`Policy::default_quota_bytes`].
+    SetDefaultQuota(Option<u64>),
+    /// Sets [`Policy::expire_after_seconds`].
+    SetExpiry(Option<u64>),
+}
+
+impl fmt::Display for AdminChange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::AddUser { certificate: UserCertificate { name, serial, .. }, admin } => {
+                let role = if *admin { "admin" } else { "user" };
+                write!(f, "{role} {name}, with certificate {serial:x}")
+            }
+            Self::RevokeUser(name) => write!(f, "{name}"),
+            Self::SetQuota(name, Some(bytes)) => write!(f, "{name} may keep {}", ByteSize(*bytes)),
+            Self::SetQuota(name, None) => write!(f, "{name} has the default quota"),
+            Self::SetDefaultQuota(Some(bytes)) => write!(f, "default quota {}", ByteSize(*bytes)),
+            Self::SetDefaultQuota(None) => write!(f, "no default quota"),
+            Self::SetExpiry(Some(seconds)) => write!(f, "jobs expire after {seconds} s"),
+            Self::SetExpiry(None) => write!(f, "jobs never expire"),
+        }
+    }
+}
+
+/// Which jobs go first. Within one priority, users take turns.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Priority {
+    /// Only an admin may ask for it. The variants are in the order in which jobs are served.
+    High,
+    /// The default.
+    #[default]
+    Normal,
+    /// After every other job.
+    Low,
+}
+
+impl FromStr for Priority {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        match name {
+            "high" => Ok(Self::High),
+            "normal" => Ok(Self::Normal),
+            "low" => Ok(Self::Low),
+            _ => Err(Error::bad_input("the priority must be low, normal or high")),
+        }
+    }
+}
+
+/// One entry in the record of who did what.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditEvent {
+    /// Events are numbered from 1, without gaps.
+    pub number: u64,
+    /// By the leader's clock, in seconds since 1970.
+    pub time: u64,
+    /// Who did it. It is absent if the cluster acted by itself.
+    pub user: Option<String>,
+    /// What they did.
+    pub action: AuditAction,
+    /// The job that they did it to, if any.
+    pub job: Option<JobId>,
+    /// More about it, for a person to read.
+    pub detail: String,
+}
+
+/// The kinds of thing that are recorded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AuditAction {
+    /// A job was submitted.
+    Submit,
+    /// A job was cancelled.
+    Cancel,
+    /// A job was deleted.
+    Delete,
+    /// A job was deleted because of its age.
+    Expire,
+    /// A job was marked never to expire.
+    Keep,
+    /// That mark was taken off.
+    Release,
+    /// A user was added, or given a new certificate.
+    AddUser,
+    /// A user was revoked.
+    RevokeUser,
+    /// A user's quota was changed.
+    SetQuota,
+    /// The [`Policy`] was changed.
+    SetPolicy,
+    /// A node was declared to be gone for good.
+    ForgetNode,
+}
+
+impl fmt::Display for AuditAction {
+    /// The same word as in JSON.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let name = serde_json::to_value(self).map_err(|_| fmt::Error)?;
+        f.pad(name.as_str().unwrap_or_default())
+    }
+}
