@@ -94,9 +94,10 @@ impl Store {
         state.reports = Some(reports);
     }
 
+    /// The newest copy of an object, which is the one that the leader keeps if there are several.
     pub fn find(&self, digest: Digest) -> Option<StoredCopy> {
         let state = self.state.lock().unwrap();
-        state.copies.range((digest, 0)..=(digest, u64::MAX)).next().map(|(_, copy)| *copy)
+        state.copies.range((digest, 0)..=(digest, u64::MAX)).next_back().map(|(_, copy)| *copy)
     }
 
     pub fn reader(self: &Arc<Self>, digest: Digest) -> Result<Reader> {

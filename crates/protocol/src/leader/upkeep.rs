@@ -186,7 +186,12 @@ impl Cluster {
             {
                 return Vec::new();
             }
-            // The oldest copies stay, and so does one in a second zone, unless their disks are crowded.
+            // Of several copies on one node the newest stays. An older one may have been damaged
+            // without anyone noticing, perhaps along with the object that has just been made again.
+            let seniority = |node: &NodeName| copies.iter().position(|(holder, _)| holder == node);
+            surplus.reverse();
+            surplus.sort_by_cached_key(|(node, _)| seniority(node));
+            // The oldest holders stay, and so does one in a second zone, unless their disks are crowded.
             let zone = |node: &NodeName| &self.members[node].spec.zone;
             let durable = |copy: &StoredCopy| copy.durability == Durability::Fsynced;
             let crowded = |node: &NodeName| self.is_crowded(&self.members[node]);
