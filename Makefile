@@ -8,13 +8,17 @@ unexport MAKEFLAGS
 # build, the tests, the wheel and the sabotages share one build of each crate.
 FEATURES := --features rotamax-python/extension
 
-.PHONY: build demo test lint build-tests install-package test-rust test-python test-faults soak build-tools tools
+.PHONY: build demo dist test lint build-tests install-package test-rust test-python test-faults soak build-tools tools
 
 build: build-tools
 	cargo build --release
 
 demo: build
 	scripts/demo
+
+# A stripped program and a manylinux wheel, for machines that have no compiler.
+dist: build-tools
+	scripts/build-dist
 
 # No one build keeps many cores busy, so they run side by side. The tests then run one after
 # another, since those with clusters have time-outs and must have the machine to themselves.
