@@ -1,6 +1,7 @@
 // Draws overview.json every two seconds. Names come from users, so they are only ever set as text.
 
 const REFRESH_MS = 2000;
+const MOST_DOTS = 60;
 const ORDER = ["stalled", "training", "loading", "queued"];
 
 function fill(element, attributes, children) {
@@ -50,24 +51,45 @@ function summary({ cluster, jobs }) {
   );
 }
 
+const percent = (share) => `${(100 * share).toFixed(2)}%`;
+
+function validationCell(validation) {
+  if (!validation) return "";
+  if (validation.done) return percent(validation.done.top1);
+  return validation.failed ? span("failed", "failed") : span("quiet", "pending");
+}
+
+function validationFigures({ done, failed }) {
+  if (failed) return [span("failed", failed.message)];
+  if (!done) return [span("quiet", "The held-out rows are scored when the job is done.")];
+  return [
+    ["Top-1", percent(done.top1)],
+    ["Top-5", percent(done.top5)],
+    ["Macro recall", percent(done.macro_recall)],
+    ["Log-loss", done.log_loss?.toFixed(4) ?? "none"],
+    ["Rows", done.rows.toLocaleString("en")],
+  ].map(([title, value]) => row(span("quiet", title), value));
+}
+
 function jobRow(job) {
   const laps = job.state === "training" ? job.laps_done / Math.max(job.class_blocks, 1) : 0;
   const cells = [
-    html("a", { href: `#${job.job}` }, `${job.job} ${job.name ?? ""}`),
-    job.user,
+    html("a", { class: "name", href: `#${job.job}`, title: job.name ?? "" }, `${job.job} ${job.name ?? ""}`),
+    html("span", { class: "user", title: job.user }, job.user),
     span(job.state, job.state),
     `${job.committed_epoch} of ${job.planned_epochs}`,
     bar([job.state, (job.committed_epoch + laps) / Math.max(job.planned_epochs, 1)]),
     job.epochs.at(-1)?.loss.toFixed(4) ?? "",
+    validationCell(job.validation),
     html("code", { title: job.fingerprint ?? "" }, job.fingerprint?.slice(0, 12) ?? ""),
-    span(job.error ? "failed" : "quiet", job.error?.message ?? job.waiting_for ?? ""),
+    span(job.error ? "note failed" : "note quiet", job.error?.message ?? job.waiting_for ?? ""),
   ];
   return html("tr", {}, cells.map((cell) => html("td", {}, cell)));
 }
 
 function jobTable(jobs) {
   if (!jobs.length) return span("quiet", "None yet. Start one with: rotamax submit DATA");
-  const titles = ["Job", "User", "State", "Epochs saved", "", "Running loss", "Fingerprint", "Note"];
+  const titles = ["Job", "User", "State", "Epochs saved", "", "Running loss", "Validation top-1", "Fingerprint", "Note"];
   return html("table", {}, html("tr", {}, titles.map((title) => html("th", {}, title))), jobs.map(jobRow));
 }
 
@@ -77,18 +99,19 @@ function inOrder(jobs) {
   return [...active, ...jobs.filter((job) => !ORDER.includes(job.state)).sort((a, b) => b.job - a.job)];
 }
 
-function lossCurve({ epochs, planned_epochs }) {
+function lossCurve({ epochs }) {
   if (!epochs.length) return span("quiet", "No epoch is saved yet.");
   const [left, right, top, bottom] = [44, 350, 10, 140];
   const losses = epochs.map((epoch) => epoch.loss);
   const [low, high] = [Math.min(...losses), Math.max(...losses)];
-  const x = (epoch) => left + ((right - left) * (epoch - 1)) / Math.max(planned_epochs - 1, 1);
+  const [first, last] = [epochs[0].epoch, epochs.at(-1).epoch];
+  const x = (epoch) => left + ((right - left) * (epoch - first)) / Math.max(last - first, 1);
   const y = (loss) => bottom - ((bottom - top) * (loss - low)) / (high - low || 1);
   const levels = [...new Set([low, (low + high) / 2, high])].flatMap((loss) => [
     svg("line", { x1: left, x2: right, y1: y(loss), y2: y(loss) }),
     svg("text", { x: left - 6, y: y(loss) + 4, "text-anchor": "end" }, loss.toPrecision(3)),
   ]);
-  const dots = epochs.map(({ epoch, loss }) =>
+  const dots = (epochs.length <= MOST_DOTS ? epochs : epochs.slice(-1)).map(({ epoch, loss }) =>
     svg("circle", { cx: x(epoch), cy: y(loss), r: 2.5 }, svg("title", {}, `epoch ${epoch}: ${loss}`)),
   );
   return svg(
@@ -97,8 +120,8 @@ function lossCurve({ epochs, planned_epochs }) {
     levels,
     svg("polyline", { points: epochs.map(({ epoch, loss }) => `${x(epoch)},${y(loss)}`).join(" ") }),
     dots,
-    svg("text", { x: left, y: 157 }, "epoch 1"),
-    svg("text", { x: right, y: 157, "text-anchor": "end" }, planned_epochs),
+    svg("text", { x: left, y: 157 }, `epoch ${first}`),
+    svg("text", { x: right, y: 157, "text-anchor": "end" }, last > first ? last : ""),
   );
 }
 
@@ -150,6 +173,7 @@ function detail(job, nodes) {
       "div",
       { class: "columns" },
       panel("Running loss", lossCurve(job)),
+      job.validation ? panel("Validation", ...validationFigures(job.validation)) : null,
       panel("The last epoch's time", ...epochTime(job)),
       panel("Rings", ...rings(job, nodes)),
     ),
