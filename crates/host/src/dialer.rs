@@ -102,7 +102,12 @@ impl Dialer {
                 }
                 // The peer closed it while it lay idle. Silence, though, is not worth a second wait.
                 Err(_) if was_idle && self.runtime.now() - started < self.patience => {}
-                Err(error) => return Err(error.at(address)),
+                Err(error) => {
+                    // If the peer's machine lost power, its other idle connections are silent too,
+                    // and each would cost a later request the same wait.
+                    self.idle.lock().unwrap().retain(|idle| idle.address != address);
+                    return Err(error.at(address));
+                }
             }
         }
     }
