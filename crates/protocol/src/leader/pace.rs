@@ -42,8 +42,13 @@ impl Gauge {
         }
     }
 
+    fn lasting_arithmetic(&self) -> Rate {
+        self.0[Horizon::Lasting as usize][0]
+    }
+
     /// The arithmetic's and the link's. A slow neighbour slows one direction; a slow link, both.
-    fn speeds(&self, horizon: Horizon) -> [Option<f64>; 2] {
+    /// The arithmetic's speed is also known once `enough_work` has been done, however quickly.
+    fn speeds(&self, horizon: Horizon, enough_work: f64) -> [Option<f64>; 2] {
         let speed = |horizon: Horizon, kind: usize| {
             let rate = self.0[horizon as usize][kind];
             (rate.seconds > LEAST_EVIDENCE_SECONDS && rate.amount > 0.0)
@@ -52,13 +57,22 @@ impl Gauge {
         // Recent evidence fades in the pause between two epochs.
         let [arithmetic, sending, receiving] =
             [0, 1, 2].map(|kind| speed(horizon, kind).or(speed(Horizon::Lasting, kind)));
+        let Rate { amount, seconds } = self.lasting_arithmetic();
+        let arithmetic =
+            arithmetic.or((amount >= enough_work && seconds > 0.0).then(|| amount / seconds));
         [arithmetic, sending.zip(receiving).map(|(a, b)| a.max(b))]
     }
 }
 
 /// The pace of each of a group of nodes, given with its threads, and whether it is a straggler.
 pub(super) fn paces(nodes: &[(&Gauge, u32)], horizon: Horizon) -> Vec<(Pace, bool)> {
-    let speeds: Vec<_> = nodes.iter().map(|(gauge, _)| gauge.speeds(horizon)).collect();
+    // Otherwise, in a short job, a slow node would be the only one to have worked for long enough
+    // to be measured, and would be compared with itself.
+    let rates = nodes.iter().map(|(gauge, _)| gauge.lasting_arithmetic());
+    let measured = rates.filter(|rate| rate.seconds > LEAST_EVIDENCE_SECONDS && rate.amount > 0.0);
+    let enough_work = measured.map(|rate| rate.amount).fold(f64::INFINITY, f64::min);
+    let speeds: Vec<_> =
+        nodes.iter().map(|(gauge, _)| gauge.speeds(horizon, enough_work)).collect();
     let medians = [0, 1].map(|kind| {
         let mut known: Vec<f64> = speeds.iter().filter_map(|speeds| speeds[kind]).collect();
         known.sort_by(f64::total_cmp);
