@@ -85,24 +85,23 @@ impl Lease {
         attempt: impl Fn(Arc<ModelView>) -> F,
     ) -> Result<T> {
         let runtime = &*self.client().runtime;
-        let (mut backoff, started, mut retried) = (Backoff::new(), runtime.now(), false);
+        let (mut backoff, started, mut has_stalled) = (Backoff::new(), runtime.now(), false);
         loop {
+            let began = runtime.now();
             let error = match attempt(self.view()).await {
                 Err(error) if is_passing(&error) => error,
                 result => return result,
             };
             tracing::debug!("a read failed: {error}");
-            // One stall, even of this process, times every holder out at once. So however long the
-            // first try took, there is a second.
-            if retried && runtime.now() > started + limit {
+            // A pause of this process times every holder out at once, and so do idle connections to
+            // machines that have restarted. So the first slow try is followed by one on new connections.
+            if !has_stalled && runtime.now() > began + limit {
+                has_stalled = true;
+                self.client().dialer.close_idle();
+            } else if runtime.now() > started + limit {
                 let view = self.view();
                 return Err(error.at(ModelName { job: view.job, epoch: Some(view.epoch) }));
             }
-            if !retried {
-                // Connections from before a power loss are silent, and would use up the next try.
-                self.client().dialer.close_idle();
-            }
-            retried = true;
             backoff.pause(runtime).await;
             match self.held.refresh(REFRESH_LIMIT).await {
                 // The job was deleted, or the epoch collected: that is the better explanation.
