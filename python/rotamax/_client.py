@@ -111,19 +111,25 @@ class Client:
 
     def submit(
         self,
-        data: Any,
+        data: Any = None,
         y: ArrayLike | None = None,
         *,
         sample_weight: ArrayLike | None = None,
         feature_names: ArrayLike | None = None,
+        config: StrPath | None = None,
         name: str | None = None,
+        user: str | None = None,
+        key: str | None = None,
         priority: Literal["low", "normal", "high"] = "normal",
         shared: bool = False,
-        warm_start: Job | int | None = None,
+        local_parts: int | None = None,
+        data_of: Job | int | str | None = None,
+        warm_start: Job | int | str | None = None,
         rings: int | None = None,
         replicas: int = 2,
         keep_epochs: bool = False,
         validation: StrPath | Sequence[StrPath] = (),
+        wait: bool = False,
         progress: bool = False,
         **options: Any,
     ) -> Job:
@@ -132,25 +138,44 @@ class Client:
         `data`, `y` and `options` are as for `rotamax.train`, and give the same model. Files are
         streamed in, unless they are `shared`: at paths that every node can read. `validation` names
         labelled files that the cluster scores the finished model on.
+
+        The other keywords are the options of `rotamax submit`. `data_of` is a job whose stored data
+        is used in place of `data`. `warm_start` is a job, its number, its name or `"JOB@EPOCH"`.
+        With `wait`, it returns only when the job is done.
         """
+        if shared + (local_parts is not None) + (data_of is not None) > 1:
+            raise errors.BadInputError("give only one of shared, local_parts and data_of")
+        is_given = any(it is not None for it in (data, y, sample_weight, feature_names))
+        if is_given == (data_of is not None):
+            raise errors.BadInputError("give either the data or data_of")
+        parent, reading = None, None
+        if warm_start is not None:
+            start = self._find(warm_start, None)
+            model = self.model(*start)
+            parent, reading = (start[0], model.epoch), model._reading
         submission = {
+            "user": user,
+            "key": key,
             "priority": priority,
             "name": name,
             "shared": shared,
-            "parent": None if warm_start is None else _id(warm_start),
+            "local_parts": local_parts,
+            "data_of": None if data_of is None else self._find(data_of, None)[0],
+            "parent": parent,
             "rings": rings,
             "replicas": replicas,
             "keep_epochs": keep_epochs,
             "validation": _inputs._paths(validation),
         }
-        parent = None if warm_start is None else self.model(warm_start)._reading
-        given = _inputs.training_data(data, y, sample_weight, feature_names, options, parent)
+        options = _inputs.with_job_file(options, config)
+        data = [] if data is None else data
+        given = _inputs.training_data(data, y, sample_weight, feature_names, options, reading)
         with given as prepared, progress_bar(progress) as show:
-            rows = prepared.shared_paths() if shared else prepared.rows
+            rows = prepared.shared_paths() if shared or local_parts is not None else prepared.rows
             keys = _data.options_json(prepared.options)
             view = json.loads(self._native.submit(rows, keys, _data.to_json(submission), show))
             prepared.warn(view["warnings"])
-        return Job._of(view)
+        return self.wait(view["job"], progress=progress) if wait else Job._of(view)
 
     def wait(self, job: Job | int, *, progress: bool = True) -> Job:
         """Returns the job once it is done. If it fails or is cancelled, raises the reason."""
@@ -185,18 +210,28 @@ class Client:
         """Forgets a job, and frees whatever no other job uses."""
         self._native.delete(_id(job))
 
-    def model(self, job: Job | int, epoch: int | None = None) -> Model:
-        """One committed epoch, by default the latest, to be queried where it lies."""
-        native = self._native.model(_id(job), epoch)
-        opened = json.loads(native.provenance())["epoch"]
-        return Model(
-            native, f"{_id(job)}@{opened}", reopen=lambda: self._native.model(_id(job), opened)
-        )
+    def model(self, job: Job | int | str, epoch: int | None = None) -> Model:
+        """One committed epoch, by default the latest, to be queried where it lies.
 
-    def export(self, job: Job | int, folder: StrPath, epoch: int | None = None) -> Model:
+        A name stands for the newest job of that name that is done.
+        """
+        job, epoch = self._find(job, epoch)
+        native = self._native.model(job, epoch)
+        opened = json.loads(native.provenance())["epoch"]
+        return Model(native, f"{job}@{opened}", reopen=lambda: self._native.model(job, opened))
+
+    def export(self, job: Job | int | str, folder: StrPath, epoch: int | None = None) -> Model:
         """Writes the very files that `train` would have, and opens them."""
         self.model(job, epoch).save(folder)
         return Model.load(folder)
+
+    def _find(self, job: Job | int | str, epoch: int | None) -> tuple[int, int | None]:
+        if not isinstance(job, str):
+            return _id(job), epoch
+        number, named_epoch = self._native.find(job)
+        if epoch is not None and named_epoch is not None:
+            raise errors.BadInputError(f"{job!r} names an epoch already")
+        return number, epoch if named_epoch is None else named_epoch
 
     def _train_and_delete(self, X: Any, y: ArrayLike, *, progress: bool, **options: Any) -> Model:
         job = self.submit(X, y, progress=progress, **options)

@@ -1,5 +1,6 @@
 """Decides what kind of data a user has given, and prepares it for the native module."""
 
+import json
 import os
 import re
 import tempfile
@@ -51,6 +52,14 @@ class Prepared:
         """Shows the warnings about the data."""
         for message in messages:
             warnings.warn(_in_rows(message, self.table_file), UserWarning, stacklevel=3)
+
+
+def with_job_file(options: Mapping[str, Any], config: _data.StrPath | None) -> dict[str, Any]:
+    """The keys of the job file `config`, overridden by the keywords that were given."""
+    in_file = json.loads(_native.read_job_file(Path(config))) if config else {}
+    if "c" in in_file:
+        in_file["C"] = in_file.pop("c")
+    return {**in_file, **{key: value for key, value in options.items() if value is not None}}
 
 
 @contextmanager

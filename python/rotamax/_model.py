@@ -232,6 +232,7 @@ def train(
     *,
     sample_weight: ArrayLike | None = None,
     feature_names: ArrayLike | None = None,
+    config: StrPath | None = None,
     out: StrPath | None = None,
     warm_start: Model | None = None,
     threads: int | None = None,
@@ -244,11 +245,13 @@ def train(
     `data` is the paths of files and folders, a table (pandas, Polars, Arrow or a dictionary of
     columns), a list of strings, or a matrix. The labels are in `y`, unless files or the table have
     them. `feature_names` names a matrix's columns, so that later models are matched by name.
-    `options` are the keys of a job file, such as `C`, `epochs`, `text_column` and `ngrams`.
+    `options` are the keys of a job file, such as `C`, `epochs`, `text_column` and `ngrams`, which
+    override those of the file `config`, and the bounds `rows`, `features` and `classes`.
     Without `out`, the model lives in a temporary folder for as long as it is in use.
     """
     if warm_start is not None and warm_start._folder is None:
         raise BadInputError("the model to start from is on a cluster; export it first")
+    options = _inputs.with_job_file(options, config)
     parent = warm_start._reading if warm_start else None
 
     def write(folder: Path) -> None:

@@ -1,11 +1,14 @@
+import inspect
 import multiprocessing
 import os
+import re
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from conftest import command, eventually, examples, files
+from conftest import COMMAND, command, eventually, examples, files
 from scipy import sparse
 from sklearn.model_selection import cross_val_score
 
@@ -61,6 +64,39 @@ def test_a_warm_start_has_the_same_bits_there(client, catalogue):
     assert (
         there.fingerprint == here.fingerprint != rotamax.train(catalogue.test, epochs=2).fingerprint
     )
+
+
+def test_submit_has_every_option_of_the_command(client, catalogue, tmp_path):
+    usage = subprocess.run([COMMAND, "submit", "--help"], capture_output=True, text=True).stdout
+    flags = {flag.replace("-", "_") for flag in re.findall(r"^ +(?:-\w, )?--([\w-]+)", usage, re.M)}
+    with pytest.raises(rotamax.errors.BadInputError) as refusal:
+        client.submit(catalogue.train, no_such_option=1)
+    keys = {
+        *re.findall(r"`(\w+)`", str(refusal.value)),
+        *inspect.signature(client.submit).parameters,
+    }
+    assert len(flags) > 30
+    assert flags - keys == {"cluster", "help", "json", "label_weight"}
+    assert "label_weights" in keys
+
+    (tmp_path / "job.toml").write_text("epochs = 9\nC = 5.0\n")
+    options = {"config": tmp_path / "job.toml", "epochs": 3, "keep_epochs": True, "wait": True}
+    first = client.submit(catalogue.train, name="monday", key="k", **options)
+    assert first.fingerprint == catalogue.fingerprint
+    assert client.submit(catalogue.train, name="monday", key="k", **options).id == first.id
+    assert client.model("monday@2").fingerprint == first.epochs[1]["fingerprint"]
+    second = client.submit(data_of="monday", warm_start="monday@2", epochs=1, wait=True)
+    assert client.model(second).config["parent"] == first.epochs[1]["fingerprint"]
+    for wrong, complaint in [
+        ({"data": catalogue.train, "classes": 3}, "classes"),
+        ({"data": catalogue.train, "local_parts": 1}, "repeated|data roots"),
+        ({"data": catalogue.train, "data_of": first}, "either the data or data_of"),
+        ({"data_of": first, "min_count": 3}, "cannot apply with --data-of"),
+    ]:
+        with pytest.raises(rotamax.errors.BadInputError, match=complaint):
+            client.submit(**wrong)
+    client.delete(first)
+    client.delete(second)
 
 
 def test_the_estimator_has_the_same_bits_there(client, catalogue):

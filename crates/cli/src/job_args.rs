@@ -39,10 +39,14 @@ pub struct JobArgs {
 }
 
 impl JobArgs {
+    /// The options in the job file, without the flags.
+    pub fn file(&self) -> Result<(Config, ReadOptions)> {
+        Ok(self.config.as_deref().map(job_file::read).transpose()?.unwrap_or_default())
+    }
+
     /// The job's configuration, and the reading options that its file holds.
     pub fn config(&self) -> Result<(Config, ReadOptions)> {
-        let file = self.config.as_deref().map(job_file::read).transpose()?;
-        let (mut file, read) = file.unwrap_or_default();
+        let (mut file, read) = self.file()?;
         file.label_weights.extend(self.label_weight.iter().cloned());
         let config = Config {
             epochs: self.epochs.unwrap_or(file.epochs),

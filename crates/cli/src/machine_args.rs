@@ -21,6 +21,13 @@ pub struct MachineArgs {
     kernel: Option<Kernel>,
 }
 
+impl MachineArgs {
+    /// `--threads` or `--memory`, if either was given. The kernel may come from the environment.
+    pub fn given_flag(&self) -> Option<&'static str> {
+        self.threads.map(|_| "--threads").or(self.memory.map(|_| "--memory"))
+    }
+}
+
 impl From<MachineArgs> for Machine {
     fn from(MachineArgs { threads, memory, kernel }: MachineArgs) -> Self {
         Self { threads, memory_bytes: memory.map(|size| size.0), kernel }

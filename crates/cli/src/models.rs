@@ -5,8 +5,8 @@ use std::{
     path::Path,
 };
 
-use rotamax_base::{ByteSize, Error, Result};
-use rotamax_client::ModelName;
+use rotamax_base::{ByteSize, Error, ErrorKind, Result};
+use rotamax_client::{Blocking, ModelName};
 use rotamax_data::Format;
 use rotamax_model::{CompactModel, LocalModel, Scorer, default_memory};
 
@@ -36,9 +36,8 @@ impl ScoreArgs {
         global: &Global,
         work: impl FnOnce([&dyn Scorer; N]) -> Result<T> + Send,
     ) -> Result<T> {
-        let is_folder = |name: &&&str| {
-            global.job_named(Path::new(name)).is_none() && !Path::new(name).is_file()
-        };
+        let is_folder =
+            |name: &&&str| !global.names_job(Path::new(name)) && !Path::new(name).is_file();
         let folders = names.iter().filter(is_folder).count() as u64;
         if self.memory.is_some() && folders == 0 {
             return Err(Error::bad_input(
@@ -65,13 +64,15 @@ pub fn open(
     global: &Global,
 ) -> Result<Box<dyn Scorer + Send + Sync>> {
     let path = Path::new(name);
-    let Some(job) = global.job_named(path) else {
+    if !global.names_job(path) {
         return Ok(match path.is_file() {
             true => Box::new(CompactModel::map(path)?),
             false => Box::new(LocalModel::open(path, memory)?),
         });
-    };
-    let model = global.connect()?.open_model(job)?;
+    }
+    let cluster = global.connect()?;
+    let job = find_model(&cluster, path)?;
+    let model = cluster.open_model(job)?;
     if job.epoch.is_none() && !global.json {
         let answering = ModelName { epoch: Some(model.provenance().epoch), ..job };
         let _ = writeln!(io::stderr(), "answering from {answering}");
@@ -80,9 +81,26 @@ pub fn open(
 }
 
 impl Global {
-    /// With a cluster, a name like `7` or `7@2` is a job, and a folder of that name is `./7`.
-    pub fn job_named(&self, model: &Path) -> Option<ModelName> {
-        let job = model.to_str()?.parse().ok()?;
-        (self.cluster.is_some() || !model.exists()).then_some(job)
+    /// Whether a MODEL argument is a cluster's job and not a path. With a cluster, `7` and `7@2` are
+    /// jobs, and a folder of that name is `./7`. Any other word is a job's name if no such path exists.
+    pub fn names_job(&self, model: &Path) -> bool {
+        let is_number = model.to_str().is_some_and(|text| text.parse::<ModelName>().is_ok());
+        match self.cluster {
+            Some(_) => {
+                is_number || !(model.exists() || model.is_absolute() || model.starts_with("."))
+            }
+            None => is_number && !model.exists(),
+        }
     }
+}
+
+/// The job's model for an argument that [`Global::names_job`]. It may be a misspelt path, too.
+pub fn find_model(cluster: &Blocking, model: &Path) -> Result<ModelName> {
+    cluster.find_model(&model.to_string_lossy()).map_err(|error| match error.kind {
+        ErrorKind::NotFound => {
+            Error::bad_input(format!("there is no such file or folder, and {error}"))
+                .at(model.display())
+        }
+        _ => error,
+    })
 }

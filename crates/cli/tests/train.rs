@@ -96,6 +96,7 @@ fn bad_input_gets_one_clear_error_and_leaves_nothing() {
     };
     let with_file = "data/train --config data/job.toml";
     refused("job.toml", "epochs = 2\nepoch = 3\n", with_file, "job.toml:2: unknown field `epoch`");
+    refused("job.toml", "epochs = 2\nngrams = \"x\"\n", with_file, "job.toml:2: invalid type");
     refused("job.toml", "C = -1\n", with_file, "C is -1");
     refused("job.toml", "[label_weights]\nshoes = 2\n", with_file, "`shoes` has a weight");
     refused("job.toml", "recipe = 99\n", with_file, "not recipe 99");

@@ -19,6 +19,8 @@ const OUTAGE_NOTICE: Duration = Duration::from_secs(5);
 pub enum Until {
     /// The job is known to fit, or has ended.
     Admitted,
+    /// It has committed an epoch, or has ended.
+    Committed,
     /// It is done and validated, has failed or was cancelled.
     Ended,
 }
@@ -29,6 +31,7 @@ impl Until {
             matches!(job.state, JobState::Done | JobState::Failed | JobState::Cancelled);
         (has_ended && job.validation != Some(Validation::Pending))
             || (self == Self::Admitted && job.admitted)
+            || (self == Self::Committed && job.committed_epoch > 0)
     }
 }
 

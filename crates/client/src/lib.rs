@@ -11,6 +11,7 @@ mod input;
 mod jobs;
 mod lease;
 mod model;
+mod names;
 mod normalizers;
 mod query;
 mod submit;

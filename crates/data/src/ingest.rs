@@ -77,6 +77,12 @@ enum Place {
     Shelf(Item),
 }
 
+impl std::fmt::Debug for Dataset {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Dataset({})", self.hash.short())
+    }
+}
+
 impl Dataset {
     pub fn catalogue(&self) -> &Catalogue {
         &self.catalogue
@@ -151,7 +157,9 @@ pub fn ingest_rows(rows: CsrRows, options: &IngestOptions) -> Result<Dataset> {
     }
     let job = Ingest::new(options);
     let share = rows.rows().div_ceil(job.threads).max(4096);
-    let open = |i: usize| Ok(Parser::new(rows.source(i * share..rows.rows().min((i + 1) * share))));
+    let open = |i: usize| {
+        Ok(Parser::new(rows.source(i * share..rows.rows().min((i + 1) * share)), &options.read))
+    };
     let (chunks, summary) = job.parse(rows.rows().div_ceil(share), open)?;
     if let Some((piece, row, error)) = job.first_excess(&chunks, &summary)? {
         return Err(error.at(format_args!("row {}", (piece * share) as u64 + row)));

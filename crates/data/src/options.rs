@@ -138,6 +138,9 @@ pub struct ReadOptions {
     pub values_column: Option<String>,
     /// Match features with a warm start's parent by index, even if they seem to be renumbered.
     pub same_indices: bool,
+    /// Leave one row in this many out of training, to judge settings on. A row is chosen by a hash
+    /// of its label and features, so copies of a row are all on one side.
+    pub hold_out: Option<u32>,
     /// The columns were taken from a model and not from the user. A file without columns, such as
     /// LIBSVM, is then read without them instead of being refused.
     pub remembered: bool,
@@ -186,6 +189,9 @@ impl ReadOptions {
         }
         if self.ngrams == Some(0) && self.char_ngrams.is_none() {
             return refuse("--ngrams 0 leaves text with no features; add --char-ngrams".into());
+        }
+        if self.hold_out.is_some_and(|one_in| one_in < 2) {
+            return refuse("--hold-out must be at least 2".into());
         }
         self.validate_column_names()?;
         if !self.has_feature_columns() {

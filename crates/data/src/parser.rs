@@ -21,13 +21,15 @@ pub struct Chunk {
 pub struct Parser<'a> {
     source: Box<dyn RowSource + 'a>,
     row: RawRow,
+    /// See [`ReadOptions::hold_out`].
+    hold_out: Option<u32>,
     pub(crate) census: Census,
 }
 
 impl<'a> Parser<'a> {
     /// Reads the piece from where it is stored.
     pub fn open(piece: &Piece, options: &ReadOptions) -> Result<Self> {
-        Ok(Self::new(PieceReader::open(piece, options, Purpose::Training, None)?))
+        Ok(Self::new(PieceReader::open(piece, options, Purpose::Training, None)?, options))
     }
 
     /// Reads what [`Piece::open`] gave on another machine, and never touches the piece's path.
@@ -37,13 +39,10 @@ impl<'a> Parser<'a> {
         bytes: impl Read + Send + 'a,
         options: &ReadOptions,
     ) -> Result<Self> {
-        Ok(Self::new(PieceReader::from_stream(
-            piece,
-            Box::new(bytes),
+        Ok(Self::new(
+            PieceReader::from_stream(piece, Box::new(bytes), options, Purpose::Training, None)?,
             options,
-            Purpose::Training,
-            None,
-        )?))
+        ))
     }
 
     /// Reads `upload`, or else the piece's path, and makes no temporary file.
@@ -53,16 +52,24 @@ impl<'a> Parser<'a> {
         upload: Option<Arc<dyn StoredBytes>>,
         options: &ReadOptions,
     ) -> Result<Self> {
-        Ok(Self::new(match upload {
-            Some(upload) => {
-                PieceReader::from_stored(piece, upload, options, Purpose::Training, allowance)?
-            }
-            None => PieceReader::open(piece, options, Purpose::Training, Some(allowance))?,
-        }))
+        Ok(Self::new(
+            match upload {
+                Some(upload) => {
+                    PieceReader::from_stored(piece, upload, options, Purpose::Training, allowance)?
+                }
+                None => PieceReader::open(piece, options, Purpose::Training, Some(allowance))?,
+            },
+            options,
+        ))
     }
 
-    pub(crate) fn new(source: impl RowSource + 'a) -> Self {
-        Self { source: Box::new(source), row: RawRow::default(), census: Census::default() }
+    pub(crate) fn new(source: impl RowSource + 'a, options: &ReadOptions) -> Self {
+        Self {
+            source: Box::new(source),
+            row: RawRow::default(),
+            hold_out: options.hold_out,
+            census: Census::default(),
+        }
     }
 
     /// Refuses a line longer than this. Parsing one takes up to about eight times its length.
@@ -81,6 +88,9 @@ impl<'a> Parser<'a> {
         while (chunk.rows == 0 || chunk.bytes.len() < max_bytes) && self.source.next_row(row)? {
             if row.label.is_empty() {
                 return Err(self.source.blame(Error::bad_input("the row has no label")));
+            }
+            if row.is_held_out(self.hold_out) {
+                continue;
             }
             self.census.add(row, || self.source.place());
             record::write(
@@ -103,7 +113,9 @@ impl<'a> Parser<'a> {
         mut check: impl FnMut(&RawRow) -> Result<()>,
     ) -> Result<()> {
         while self.source.next_row(&mut self.row)? {
-            check(&self.row).map_err(|error| self.source.blame(error))?;
+            if !self.row.is_held_out(self.hold_out) {
+                check(&self.row).map_err(|error| self.source.blame(error))?;
+            }
         }
         Ok(())
     }

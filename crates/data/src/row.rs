@@ -1,6 +1,8 @@
 //! One row, as a file has it and as a model sees it.
 
+use bytemuck::cast_slice;
 use rotamax_base::{Error, Result};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::features::Terms;
 
@@ -48,6 +50,20 @@ impl RawRow {
     /// Whether the row was made from text or from a table, and not from numbered features.
     pub fn is_text(&self) -> bool {
         self.text.is_some()
+    }
+
+    /// A hash of the label and the features, which is the same whatever file the row came from.
+    pub(crate) fn content_hash(&self) -> u64 {
+        let parts = [cast_slice(&self.keys), cast_slice(&self.values)];
+        parts
+            .iter()
+            .fold(xxh3_64(self.label.as_bytes()), |hash, part| xxh3_64_with_seed(part, hash))
+    }
+
+    /// Whether [`crate::ReadOptions::hold_out`] leaves the row out of training.
+    pub(crate) fn is_held_out(&self, one_in: Option<u32>) -> bool {
+        let is_chosen = |one_in: u32| self.content_hash().is_multiple_of(one_in.into());
+        one_in.is_some_and(is_chosen) && !self.label.is_empty()
     }
 
     pub(crate) fn clear(&mut self) {

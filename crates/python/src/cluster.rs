@@ -37,16 +37,59 @@ const CANCEL_LIMIT: Duration = Duration::from_secs(3);
 #[pyclass(frozen, module = "rotamax._native")]
 pub struct Cluster(ProcessLocal<Blocking>);
 
+/// The options of `rotamax submit` that are not keys of a job file.
 #[derive(Deserialize)]
 struct Submission {
+    user: Option<String>,
+    key: Option<String>,
     priority: String,
     name: Option<String>,
     shared: bool,
-    parent: Option<JobId>,
+    local_parts: Option<u32>,
+    data_of: Option<JobId>,
+    parent: Option<(JobId, u32)>,
     rings: Option<u32>,
     replicas: u8,
     keep_epochs: bool,
     validation: Vec<PathBuf>,
+}
+
+impl Submission {
+    /// `options` is the JSON of the job's other keywords.
+    fn job(&self, options: &str, cluster: &Blocking) -> Result<NewJob> {
+        let (config, options, bounds) = parse_options(options)?;
+        let user = self.user.as_deref().unwrap_or(cluster.user());
+        let mut job = NewJob {
+            key: self.key.as_ref().map(|key| NewJob::key_of(user, key)),
+            priority: self.priority.parse()?,
+            name: self.name.clone(),
+            parent: self.parent.map(|(job, epoch)| ModelName { job, epoch: Some(epoch) }),
+            rings: self.rings,
+            replicas: self.replicas,
+            keep_epochs: self.keep_epochs,
+            options,
+            bounds,
+            ..NewJob::new(user, config)
+        };
+        if self.data_of.is_none() {
+            cluster.run(cluster.inherit_options(&mut job))?;
+        }
+        if !self.validation.is_empty() {
+            job.validation = Input::list(&self.validation, &job.options)?;
+        }
+        Ok(job)
+    }
+
+    /// Where the nodes find the data, unless it is to be streamed to them.
+    fn place(&self, source: Source) -> Option<rotamax_protocol::Source> {
+        let Source::Files(paths) = source else { return None };
+        let paths = paths.iter().map(|path| path.to_string_lossy().into_owned()).collect();
+        match (self.data_of, self.local_parts) {
+            (Some(job), _) => Some(rotamax_protocol::Source::SameAs(job)),
+            (_, Some(parts)) => Some(rotamax_protocol::Source::Local { paths, parts }),
+            _ => self.shared.then_some(rotamax_protocol::Source::Shared(paths)),
+        }
+    }
 }
 
 #[pymethods]
@@ -67,29 +110,19 @@ impl Cluster {
     ) -> PyResult<String> {
         let source = data.source()?;
         Task::run(py, 1, on_progress.as_ref(), |task| {
-            let (config, options) = parse_options(options)?;
-            let Submission {
-                priority,
-                name,
-                shared,
-                parent,
-                rings,
-                replicas,
-                keep_epochs,
-                validation,
-            } = from_json(submission)?;
-            let parent = parent.map(|job| ModelName { job, epoch: None });
-            let cluster = self.0.get()?;
-            let job = NewJob { priority: priority.parse()?, ..NewJob::new(cluster.user(), config) };
-            let mut job = NewJob { name, options, rings, replicas, keep_epochs, parent, ..job };
-            cluster.run(cluster.inherit_options(&mut job))?;
-            if !validation.is_empty() {
-                job.validation = Input::list(&validation, &job.options)?;
-            }
-            let (data, _parts) = prepare(source, shared, &job.options)?;
+            let (submission, cluster) = (from_json::<Submission>(submission)?, self.0.get()?);
+            let job = submission.job(options, cluster)?;
+            let (data, _parts) = match submission.place(source) {
+                Some(place) => (Data::InPlace(place), None),
+                None => {
+                    cluster.run(cluster.check_bounds(&job))?;
+                    stream(source, &job.options)?
+                }
+            };
             let job = self.send(task, &job, &data)?;
             let admitted = self.follow(task, job, Until::Admitted);
-            if task.carry_on().is_err() {
+            // A caller with a key can find the job again, and it may be one that was there before.
+            if task.carry_on().is_err() && submission.key.is_none() {
                 self.abandon(job);
             }
             admitted.map(|view| to_json(&data.locate_in(view))).map_err(|error| data.locate(error))
@@ -104,6 +137,12 @@ impl Cluster {
 
     fn job(&self, py: Python, job: JobId) -> PyResult<String> {
         self.ask(py, |cluster| cluster.job(job))
+    }
+
+    /// The job and the epoch that `JOB` or `JOB@EPOCH` stands for. `JOB` is a number or a name.
+    fn find(&self, py: Python, name: &str) -> PyResult<(JobId, Option<u32>)> {
+        let found = Task::run(py, 1, None, |_| self.0.get()?.find_model(name))?;
+        Ok((found.job, found.epoch))
     }
 
     fn jobs(&self, py: Python) -> PyResult<String> {
@@ -201,19 +240,15 @@ fn stage(view: &JobView) -> String {
 }
 
 /// The folder, if there is one, holds the parts of a matrix until they have been sent.
-fn prepare(source: Source, shared: bool, options: &ReadOptions) -> Result<(Data, Option<TempDir>)> {
-    match (source, shared) {
-        (Source::Files(paths), true) => {
-            let paths = paths.iter().map(|path| path.to_string_lossy().into_owned()).collect();
-            Ok((Data::InPlace(rotamax_protocol::Source::Shared(paths)), None))
-        }
-        (Source::Files(paths), false) => Ok((Data::Streamed(Input::list(paths, options)?), None)),
-        (Source::Rows(_), true) => Err(Error::bad_input("only files can be shared, not a matrix")),
-        (Source::Rows(rows), false) => {
+fn stream(source: Source, options: &ReadOptions) -> Result<(Data, Option<TempDir>)> {
+    match source {
+        Source::Files(paths) => Ok((Data::Streamed(Input::list(paths, options)?), None)),
+        Source::Rows(rows) => {
             let folder = TempDir::with_prefix("rotamax-")?;
             write_parts(rows, folder.path())?;
             Ok((Data::Streamed(Input::list(&[folder.path()], options)?), Some(folder)))
         }
+        Source::Read(_) => unreachable!("Python gives only files and matrices"),
     }
 }
 

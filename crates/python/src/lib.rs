@@ -19,6 +19,7 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_function(wrap_pyfunction!(train::train, module)?)?;
     module.add_function(wrap_pyfunction!(data::write_matrix, module)?)?;
+    module.add_function(wrap_pyfunction!(train::read_job_file, module)?)?;
     module.add_function(wrap_pyfunction!(size_bytes, module)?)?;
     module.add_class::<cluster::Cluster>()?;
     module.add_class::<model::Model>()

@@ -5,25 +5,38 @@ use std::{num::NonZero, path::PathBuf, sync::OnceLock};
 use pyo3::prelude::*;
 use rotamax_algorithm::Config;
 use rotamax_base::{Error, Result};
-use rotamax_data::ReadOptions;
+use rotamax_data::{Bounds, ReadOptions};
 use rotamax_train::{Event, Machine, Options};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
 use crate::{data::TrainingData, from_json, task::Task, to_json};
 
-/// Python gives a job's keys and the read options in one set of keywords.
-pub fn parse_options(json: &str) -> Result<(Config, ReadOptions)> {
+const BOUNDS: [&str; 3] = ["rows", "features", "classes"];
+
+/// The keys of a job file, as JSON. They are checked later, with the keywords that override them.
+#[pyfunction]
+pub fn read_job_file(path: PathBuf) -> PyResult<String> {
+    let text = std::fs::read_to_string(&path).map_err(Error::bad_input);
+    let keys = text.and_then(|text| text.parse::<toml::Table>().map_err(Error::bad_input));
+    keys.map(|keys| to_json(&keys)).map_err(|error| crate::exception(error.at(path.display())))
+}
+
+/// Python gives a job's keys, the read options and the declared bounds in one set of keywords.
+pub fn parse_options(json: &str) -> Result<(Config, ReadOptions, Bounds)> {
     let (read, config): (Map<_, _>, Map<_, _>) = from_json::<Map<String, Value>>(json)?
         .into_iter()
         .partition(|(key, _)| ReadOptions::KEYS.contains(&key.as_str()));
+    let (bounds, config): (Map<_, _>, Map<_, _>) =
+        config.into_iter().partition(|(key, _)| BOUNDS.contains(&key.as_str()));
     let config = from_json(&to_json(&config)).map_err(|error| match &error.message {
-        unknown if unknown.starts_with("unknown field") => {
-            Error::bad_input(format!("{unknown}, `{}`", ReadOptions::KEYS.join("`, `")))
-        }
+        unknown if unknown.starts_with("unknown field") => Error::bad_input(format!(
+            "{unknown}, `{}`",
+            [&ReadOptions::KEYS[..], &BOUNDS].concat().join("`, `")
+        )),
         _ => error,
     })?;
-    Ok((config, from_json(&to_json(&read))?))
+    Ok((config, from_json(&to_json(&read))?, from_json(&to_json(&bounds))?))
 }
 
 #[derive(Deserialize)]
@@ -45,11 +58,12 @@ pub fn train(
 ) -> PyResult<Vec<String>> {
     let source = data.source()?;
     Task::run(py, 1, on_progress.as_ref(), |task| {
-        let (config, read) = parse_options(options)?;
+        let (config, read, bounds) = parse_options(options)?;
         let Place { out, warm_start, threads, memory } = from_json(place)?;
         let memory_bytes = crate::model::parse_size(memory)?.map(|size| size.0);
         let machine = Machine { threads: NonZero::new(threads), memory_bytes, kernel: None };
-        let options = Options { read, machine, out: Some(out), warm_start, ..Options::default() };
+        let options =
+            Options { read, bounds, machine, out: Some(out), warm_start, ..Options::default() };
         let epochs = OnceLock::new();
         let progress = |event: Event| {
             show(task, event, &epochs);

@@ -3,6 +3,7 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Instant,
 };
 
@@ -27,6 +28,8 @@ pub enum Source<'a> {
     /// Files and folders.
     Files(&'a [PathBuf]),
     Rows(CsrRows<'a>),
+    /// What [`read_data`] returned. The options for reading are then not used.
+    Read(&'a Arc<Dataset>),
 }
 
 impl Source<'_> {
@@ -37,17 +40,20 @@ impl Source<'_> {
         budget: &Budget,
         scratch: &Path,
         progress: Progress,
-    ) -> Result<Dataset> {
+    ) -> Result<Arc<Dataset>> {
         let options = IngestOptions {
             read: read.clone(),
             bounds,
             spill: Some(budget.spill(scratch)),
             progress: Some(&|step, share| progress(Event::Ingest(step, share))),
         };
-        match self {
-            Self::Files(paths) => ingest(paths, &options),
-            Self::Rows(rows) => ingest_rows(rows, &options),
-        }
+        let data = match self {
+            Self::Files(paths) => ingest(paths, &options)?,
+            Self::Rows(rows) => ingest_rows(rows, &options)?,
+            Self::Read(data) => return Ok(data.clone()),
+        };
+        data.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
+        Ok(Arc::new(data))
     }
 }
 
@@ -73,7 +79,6 @@ pub fn train(
     options.machine.thread_pool()?.install(|| {
         let started = Instant::now();
         let data = source.ingest(read, options.bounds, &budget, &scratch, progress)?;
-        data.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
         let ingest_seconds = started.elapsed().as_secs_f64();
         let parent = parent.map(|folder| Parent::new(folder, data.catalogue())).transpose()?;
         let schedule = Schedule::new(&config, data.catalogue().stats())?
@@ -91,6 +96,19 @@ pub fn train(
         }
         Ok(job.report(outputs.finish(), resumed_epoch, ingest_seconds))
     })
+}
+
+/// Reads the rows as [`train`] would with these options, so that several jobs can share them
+/// through [`Source::Read`].
+pub fn read_data(source: Source, options: &Options, progress: Progress) -> Result<Arc<Dataset>> {
+    let options = &options.checked()?;
+    let (budget, scratch) = (Budget::new(options.machine.memory_bytes)?, scratch_folder(options)?);
+    let read = match open_parent(options.warm_start.as_deref(), None)? {
+        Some(parent) => options.read.inheriting(parent.catalogue().options()),
+        None => options.read.clone(),
+    };
+    let ingest = || source.ingest(&read, options.bounds, &budget, &scratch, progress);
+    options.machine.thread_pool()?.install(ingest)
 }
 
 /// Beside the model, where there must be room, and not in `/tmp`, which may be memory.

@@ -18,7 +18,7 @@ mod table;
 mod validation;
 
 pub use audit::{AuditOptions, AuditReport, Sample, audit};
-pub use job::{Source, train};
+pub use job::{Source, read_data, train};
 pub use options::{EpochReport, Event, Machine, Options, Progress, Report};
 pub use reference::{State, reference};
 

@@ -68,7 +68,8 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let options = AuditOptions { sample, format, machine, warm_start };
     let mut model = args.model;
     let scratch;
-    if let Some(job) = global.job_named(&model) {
+    if global.names_job(&model) {
+        let job = crate::models::find_model(&global.connect()?, &model)?;
         scratch = tempfile::tempdir()?;
         model = scratch.path().join("model");
         export(global, job, &model)?;

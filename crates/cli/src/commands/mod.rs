@@ -23,6 +23,7 @@ mod status;
 mod submit;
 mod synth;
 mod train;
+mod tune;
 mod user;
 mod wait;
 
@@ -36,6 +37,7 @@ use crate::Global;
 pub enum Command {
     Synth(synth::Args),
     Train(train::Args),
+    Tune(tune::Args),
     Predict(predict::Args),
     Evaluate(evaluate::Args),
     Compare(compare::Args),
@@ -66,6 +68,7 @@ impl Command {
         match self {
             Self::Synth(args) => synth::run(args, global),
             Self::Train(args) => train::run(args, global),
+            Self::Tune(args) => tune::run(args, global),
             Self::Predict(args) => predict::run(args, global),
             Self::Evaluate(args) => evaluate::run(args, global),
             Self::Compare(args) => compare::run(args, global),

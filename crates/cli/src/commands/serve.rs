@@ -53,11 +53,15 @@ fn resolve(address: &str) -> Result<SocketAddr> {
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
-    let source = match global.job_named(&args.model) {
-        None => Source::Path(args.model),
-        Some(job) => {
+    let source = match global.names_job(&args.model) {
+        false => Source::Path(args.model),
+        true => {
             let cluster = global.connect()?;
-            Source::Other(Box::new(move || Ok(Box::new(cluster.open_model(job)?))))
+            // A name is looked up at each reload, and so comes to mean its newest job.
+            Source::Other(Box::new(move || {
+                let job = crate::models::find_model(&cluster, &args.model)?;
+                Ok(Box::new(cluster.open_model(job)?))
+            }))
         }
     };
     let threads = args.threads.or_else(|| thread::available_parallelism().ok());

@@ -2,8 +2,8 @@ use std::path::{Path, PathBuf};
 
 use indicatif::ProgressBar;
 use rotamax_base::{Error, Result};
-use rotamax_client::{Data, Input, ModelName, NewJob, Until, outcome};
-use rotamax_protocol::{JobId, Priority, Source};
+use rotamax_client::{Blocking, Data, Input, NewJob, Until, outcome};
+use rotamax_protocol::{Priority, Source};
 
 use crate::{
     Global,
@@ -33,15 +33,15 @@ pub struct Args {
     local_parts: Option<u32>,
     /// Train on the data set that this job has stored
     #[arg(long, group = "source", value_name = "JOB")]
-    data_of: Option<JobId>,
+    data_of: Option<String>,
     /// Start from this job's weights, matched by label and feature. It adds one epoch, which only scores
     #[arg(long, visible_alias = "parent", value_name = "JOB[@EPOCH]")]
-    warm_start: Option<ModelName>,
+    warm_start: Option<String>,
     /// Held-out rows, which are streamed in. The cluster scores the finished model on them, and
     /// `jobs` shows the result
     #[arg(long, value_name = "DATA")]
     validation: Vec<PathBuf>,
-    /// Shown by `jobs`
+    /// Shown by `jobs`. It can stand for the job's number wherever a model is named
     #[arg(long)]
     name: Option<String>,
     /// For admins: the job's owner [default: the name in your certificate]
@@ -81,13 +81,13 @@ pub struct RoomArgs {
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let (config, read) = args.job.config()?;
     let cluster = global.connect()?;
-    let source = args.source()?;
+    let source = args.source(&cluster)?;
     let user = args.user.as_deref().unwrap_or(cluster.user());
     let mut job = NewJob {
         priority: args.priority,
         key: args.key.map(|key| NewJob::key_of(user, &key)),
         name: args.name,
-        parent: args.warm_start,
+        parent: args.warm_start.map(|name| cluster.find_model(&name)).transpose()?,
         options: args.read.over(read)?,
         bounds: args.bounds.into(),
         rings: args.room.rings,
@@ -125,10 +125,10 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
 
 impl Args {
     /// Where the nodes find the data, unless it is to be streamed to them.
-    fn source(&self) -> Result<Option<Source>> {
+    fn source(&self, cluster: &Blocking) -> Result<Option<Source>> {
         let paths = || self.data.iter().map(|path| for_nodes(path)).collect::<Result<Vec<_>>>();
-        Ok(Some(match (self.data_of, self.local_parts) {
-            (Some(job), _) => Source::SameAs(job),
+        Ok(Some(match (&self.data_of, self.local_parts) {
+            (Some(job), _) => Source::SameAs(cluster.find_job(job)?),
             (_, Some(parts)) => Source::Local { paths: paths()?, parts },
             _ if self.shared => Source::Shared(paths()?),
             _ => return Ok(None),
@@ -137,14 +137,15 @@ impl Args {
 }
 
 /// The nodes do not share this process's working folder.
-fn for_nodes(path: &Path) -> Result<String> {
+pub fn for_nodes(path: &Path) -> Result<String> {
     let is_address = path.to_string_lossy().contains("://");
     let path = if is_address { path.to_owned() } else { std::path::absolute(path)? };
     let not_text = || Error::bad_input("the name is not UTF-8").at(path.display());
     path.to_str().map(str::to_owned).ok_or_else(not_text)
 }
 
-fn upload_bar(data: &Data) -> ProgressBar {
+/// A bar for the bytes that are streamed in. It is hidden if none are.
+pub fn upload_bar(data: &Data) -> ProgressBar {
     let Data::Streamed(inputs) = data else { return ProgressBar::hidden() };
     let template = "sending [{bar:30}] {bytes} of {total_bytes}, {bytes_per_sec} (left: {eta})";
     progress_bar(inputs.iter().map(|input| input.piece.bytes).sum(), template)

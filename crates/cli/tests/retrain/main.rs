@@ -12,5 +12,6 @@ mod room;
 mod sources;
 mod tables;
 mod training;
+mod tune;
 mod users;
 mod watching;

@@ -7,9 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytemuck::cast_slice;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::RawRow;
 
@@ -32,10 +30,7 @@ impl NumberSamples {
         let Some(terms) = row.text.as_ref().filter(|terms| !terms.numbers.is_empty()) else {
             return;
         };
-        let parts = [cast_slice(&row.keys), cast_slice(&row.values)];
-        let hash = parts
-            .iter()
-            .fold(xxh3_64(row.label.as_bytes()), |hash, it| xxh3_64_with_seed(it, hash));
+        let hash = row.content_hash();
         for &(group, number) in &terms.numbers {
             self.insert(group, (hash, number.to_bits()));
         }

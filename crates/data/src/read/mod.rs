@@ -307,6 +307,7 @@ pub struct RowReader<'a> {
     current: Option<PieceReader<'static>>,
     row: RawRow,
     renumbering: Option<Renumbering>,
+    only_held_out: bool,
 }
 
 impl<'a> RowReader<'a> {
@@ -323,6 +324,7 @@ impl<'a> RowReader<'a> {
             current: None,
             row: RawRow::default(),
             renumbering: None,
+            only_held_out: false,
         })
     }
 
@@ -347,6 +349,7 @@ impl<'a> RowReader<'a> {
             current: Some(reader),
             row: RawRow::default(),
             renumbering: None,
+            only_held_out: false,
         })
     }
 
@@ -354,6 +357,12 @@ impl<'a> RowReader<'a> {
     pub fn with_format(mut self, format: Format) -> Self {
         self.options.format = format;
         self
+    }
+
+    /// Gives only the rows that the model's training left out. See [`ReadOptions::hold_out`].
+    #[must_use]
+    pub fn only_held_out(self) -> Self {
+        Self { only_held_out: true, ..self }
     }
 
     /// Reads rows whose indices are those of another model. See [`Catalogue::renumbering_from`].
@@ -368,6 +377,9 @@ impl<'a> RowReader<'a> {
             if let Some(reader) = &mut self.current
                 && reader.next_row(&mut self.row)?
             {
+                if self.only_held_out && !self.row.is_held_out(self.options.hold_out) {
+                    continue;
+                }
                 // `monitor 16:9` is both, and only whoever wrote it knows which.
                 if self.catalogue.is_text() && !self.row.is_text() {
                     return Err(reader.blame(Error::bad_input(
@@ -375,7 +387,10 @@ impl<'a> RowReader<'a> {
                          --format tsv",
                     )));
                 }
-                self.catalogue.check_query_label(&self.row).map_err(|e| reader.blame(e))?;
+                // Training would have taken a held-out row, even if its label is not in the model.
+                if !self.only_held_out {
+                    self.catalogue.check_query_label(&self.row).map_err(|e| reader.blame(e))?;
+                }
                 if let Some(renumbering) = &self.renumbering {
                     renumbering.apply(&mut self.row.keys);
                 }

@@ -1,0 +1,179 @@
+//! A sweep on a cluster. The first trial's job reads the data, and the others train on its copy.
+
+use std::{collections::BTreeSet, num::NonZero};
+
+use rotamax_base::{Error, Result};
+use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
+use rotamax_data::ReadOptions;
+use rotamax_model::Scorer;
+use rotamax_protocol::{JobId, Source};
+
+use super::{
+    Sweep,
+    grid::Trial,
+    held_out::HeldOut,
+    results::{Report, Results},
+};
+use crate::{
+    Global,
+    commands::{
+        export::export,
+        submit::{for_nodes, upload_bar},
+    },
+    job_view::follow,
+};
+
+const USUAL_TRIALS_AT_ONCE: usize = 4;
+/// The settings are cut to this length in a job's name, which has a limit.
+const MOST_SETTING_CHARS: usize = 50;
+const MOST_NAME_CHARS: usize = 40;
+
+/// The options that apply only on a cluster.
+#[derive(clap::Args)]
+#[command(next_help_heading = "On a cluster")]
+pub struct ClusterArgs {
+    /// Every node can read DATA itself, under its data roots
+    #[arg(long)]
+    shared: bool,
+    /// The jobs are called NAME/SETTINGS, and the last one, if there is one, NAME [default: tune]
+    #[arg(long)]
+    name: Option<String>,
+    /// Keep the jobs of all trials, and not only the one that has the best model
+    #[arg(long)]
+    keep_jobs: bool,
+}
+
+impl ClusterArgs {
+    /// One of these flags that was given, if any was.
+    pub fn given_flag(&self) -> Option<&'static str> {
+        let flags = [
+            ("--shared", self.shared),
+            ("--name", self.name.is_some()),
+            ("--keep-jobs", self.keep_jobs),
+        ];
+        flags.into_iter().find(|&(_, is_given)| is_given).map(|(flag, _)| flag)
+    }
+}
+
+pub fn run(sweep: &Sweep, args: &ClusterArgs, global: &Global) -> Result<Report> {
+    if args.name.as_ref().is_some_and(|name| name.chars().count() > MOST_NAME_CHARS) {
+        return Err(Error::bad_input(format!("--name may have {MOST_NAME_CHARS} characters")));
+    }
+    let cluster = global.connect()?;
+    let parent = sweep.warm_start.as_ref().map(|name| pinned_model(&cluster, name)).transpose()?;
+    let mut jobs = Jobs { cluster, sweep, args, parent, disposable: BTreeSet::new() };
+    let report = jobs.run(global);
+    // After a failure this is only tidying up, and the failure is what the user needs to see.
+    let tidied = jobs.disposable.clone().into_iter().try_for_each(|job| jobs.discard(job));
+    report.and_then(|report| tidied.map(|()| report))
+}
+
+/// Names one epoch, so that all trials start from the same model even if its job is still running.
+fn pinned_model(cluster: &Blocking, name: &str) -> Result<ModelName> {
+    let model = cluster.find_model(name)?;
+    let epoch = cluster.run(cluster.model(model))?.provenance().epoch;
+    Ok(ModelName { epoch: Some(epoch), ..model })
+}
+
+struct Jobs<'a> {
+    cluster: Blocking,
+    sweep: &'a Sweep,
+    args: &'a ClusterArgs,
+    parent: Option<ModelName>,
+    /// The jobs that this sweep has submitted, and that should not outlast it.
+    disposable: BTreeSet<JobId>,
+}
+
+impl Jobs<'_> {
+    fn run(&mut self, global: &Global) -> Result<Report> {
+        let sweep = self.sweep;
+        let first_trial = sweep.grid.first();
+        let first = self.submit_files(self.trial_job(&first_trial), &sweep.read)?;
+        // A job that has a model has stored its data and its catalogue.
+        outcome(&follow(&self.cluster, first, Until::Committed)?)?;
+        let model = self.cluster.open_model(ModelName { job: first, epoch: None })?;
+        let trials = sweep.grid.trials(model.catalogue())?;
+        let held_out = HeldOut::read(&sweep.held_out, model.catalogue())?;
+        drop(model);
+
+        let parallel = sweep.parallel.map_or(USUAL_TRIALS_AT_ONCE, NonZero::get);
+        let (mut submitted, mut results) = (vec![first], Results::new(sweep.metric, trials.len()));
+        for (index, trial) in trials.iter().enumerate() {
+            for later in trials.iter().take(index.saturating_add(parallel)).skip(submitted.len()) {
+                let data = Data::InPlace(Source::SameAs(first));
+                submitted.push(self.submit(&self.trial_job(later), &data)?);
+            }
+            let job = submitted[index];
+            outcome(&follow(&self.cluster, job, Until::Ended)?)
+                .map_err(|e| e.at(trial.describe()))?;
+            let model = self.cluster.open_model(ModelName { job, epoch: None })?;
+            let (fingerprint, metrics) =
+                (model.provenance().fingerprint, held_out.evaluate(&model)?);
+            drop(model);
+            // The first job stays to the end, because later jobs name it as their data's source.
+            match results.add(index, trial, fingerprint, metrics) {
+                Some(beaten) if beaten > 0 => self.discard(submitted[beaten])?,
+                _ => {}
+            }
+        }
+
+        let best = results.best().expect("a sweep has a trial");
+        let mut job = submitted[best];
+        if sweep.needs_final_training() {
+            submitted.into_iter().try_for_each(|job| self.discard(job))?;
+            let last = NewJob { name: Some(self.name().into()), ..self.trial_job(&trials[best]) };
+            job = self.submit_files(last, &sweep.options_for_all_rows())?;
+            outcome(&follow(&self.cluster, job, Until::Ended)?)?;
+        }
+        self.disposable.remove(&job);
+        let fingerprint = export(global, ModelName { job, epoch: None }, &sweep.out)?.fingerprint;
+        Ok(results.report(&sweep.out, fingerprint, Some(job)))
+    }
+
+    fn name(&self) -> &str {
+        self.args.name.as_deref().unwrap_or("tune")
+    }
+
+    fn trial_job(&self, trial: &Trial) -> NewJob {
+        let settings = String::from_iter(trial.describe().chars().take(MOST_SETTING_CHARS));
+        NewJob {
+            name: Some(format!("{}/{settings}", self.name())),
+            parent: self.parent,
+            ..NewJob::new(self.cluster.user(), trial.config().clone())
+        }
+    }
+
+    /// Submits a job that reads the files, and waits until it is known to fit.
+    fn submit_files(&mut self, job: NewJob, read: &ReadOptions) -> Result<JobId> {
+        let mut job = NewJob { options: read.clone(), bounds: self.sweep.bounds, ..job };
+        self.cluster.run(self.cluster.inherit_options(&mut job))?;
+        let paths = &self.sweep.data;
+        let data = match self.args.shared {
+            true => Data::InPlace(Source::Shared(
+                paths.iter().map(|it| for_nodes(it)).collect::<Result<_>>()?,
+            )),
+            false => Data::Streamed(Input::list(paths, &job.options)?),
+        };
+        let id = self.submit(&job, &data)?;
+        let view = data.locate_in(follow(&self.cluster, id, Until::Admitted)?);
+        view.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
+        outcome(&view).map(|()| id)
+    }
+
+    fn submit(&mut self, job: &NewJob, data: &Data) -> Result<JobId> {
+        let bar = upload_bar(data);
+        let submitted = self.cluster.run(self.cluster.submit(job, data, &|bytes| bar.inc(bytes)));
+        bar.finish_and_clear();
+        let id = submitted?.job;
+        self.disposable.insert(id);
+        Ok(id)
+    }
+
+    /// Deletes a job that is no longer needed, unless the user keeps them all.
+    fn discard(&mut self, job: JobId) -> Result<()> {
+        if self.disposable.remove(&job) && !self.args.keep_jobs {
+            self.cluster.run(self.cluster.delete(job))?;
+        }
+        Ok(())
+    }
+}

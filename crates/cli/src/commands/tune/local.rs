@@ -1,0 +1,144 @@
+//! A sweep on this machine.
+
+use std::{
+    fs,
+    num::NonZero,
+    path::{Path, PathBuf},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
+};
+
+use rotamax_base::{ByteSize, Error, Result};
+use rotamax_data::Dataset;
+use rotamax_model::{Folder, LocalModel, ModelWriter, default_memory};
+use rotamax_train::{Event, Machine, Options, Source, read_data, train};
+
+use super::{
+    Sweep,
+    grid::Trial,
+    held_out::HeldOut,
+    results::{Report, Results},
+};
+use crate::training_view::TrainingView;
+
+/// One job uses this many threads well, even if it is small.
+const THREADS_PER_TRIAL: usize = 8;
+/// Each trial has only its share of the memory, so by default there are few at once.
+const MOST_TRIALS_AT_ONCE: usize = 4;
+
+pub fn run(sweep: &Sweep, machine: Machine) -> Result<Report> {
+    let options = Options {
+        read: sweep.read.clone(),
+        bounds: sweep.bounds,
+        machine,
+        out: Some(sweep.out.clone()),
+        warm_start: sweep.warm_start.as_ref().map(PathBuf::from),
+        ..Options::default()
+    };
+    let (parallel, machine) = share_machine(machine, sweep.parallel);
+    let trial_options = Options { machine, ..options.clone() };
+    let view = TrainingView::new();
+    let data = read_data(Source::Files(&sweep.data), &trial_options, &|event| view.show(event))?;
+    drop(view);
+
+    // The trials' models go beside the best one, where there must be room for a model.
+    let out = ModelWriter::resolve(&sweep.out)?;
+    let scratch = tempfile::TempDir::with_prefix_in(".tune-", out.parent().unwrap_or(&out))?;
+    let trials = sweep.grid.trials(data.catalogue())?;
+    let runner = Runner {
+        held_out: HeldOut::read(&sweep.held_out, data.catalogue())?,
+        results: Mutex::new(Results::new(sweep.metric, trials.len())),
+        has_failed: AtomicBool::new(false),
+        options: trial_options,
+        scratch: scratch.path(),
+        data,
+    };
+    let results = runner.run_all(&trials, parallel)?;
+    let best = results.best().expect("a sweep has a trial");
+
+    let fingerprint = if sweep.needs_final_training() {
+        drop(scratch);
+        let options = Options { read: sweep.options_for_all_rows(), ..options };
+        let (view, config) = (TrainingView::new(), trials[best].config());
+        train(Source::Files(&sweep.data), config, &options, &|event| view.show(event))?.fingerprint
+    } else {
+        let model = Folder::open(&scratch.path().join(best.to_string()))?;
+        model.copy_to(&sweep.out)?;
+        model.manifest().provenance.fingerprint
+    };
+    Ok(results.report(&sweep.out, fingerprint, None))
+}
+
+/// How many trials run at once, and what each of them may use.
+fn share_machine(machine: Machine, parallel: Option<NonZero<usize>>) -> (usize, Machine) {
+    let threads = machine.threads.or_else(|| thread::available_parallelism().ok());
+    let threads = threads.map_or(1, NonZero::get);
+    // A user who limits the memory has none to spare for a second trial.
+    let most = if machine.memory_bytes.is_some() { 1 } else { MOST_TRIALS_AT_ONCE };
+    let parallel = parallel.map_or((threads / THREADS_PER_TRIAL).clamp(1, most), NonZero::get);
+    if parallel == 1 {
+        return (1, machine);
+    }
+    let memory_bytes = machine.memory_bytes.unwrap_or_else(|| default_memory().0) / parallel as u64;
+    let threads = NonZero::new(threads.div_ceil(parallel));
+    (parallel, Machine { threads, memory_bytes: Some(memory_bytes), ..machine })
+}
+
+/// What the threads that run trials share.
+struct Runner<'a> {
+    data: Arc<Dataset>,
+    options: Options,
+    held_out: HeldOut,
+    /// Holds a folder for each model that is being trained, and for the best one so far.
+    scratch: &'a Path,
+    results: Mutex<Results>,
+    has_failed: AtomicBool,
+}
+
+impl Runner<'_> {
+    /// The first failure stops every trial, and is returned.
+    fn run_all(self, trials: &[Trial], parallel: usize) -> Result<Results> {
+        let (next, failure) = (AtomicUsize::new(0), Mutex::new(None));
+        let work = || {
+            let indices = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
+            for index in indices.take_while(|&index| index < trials.len()) {
+                if let Err(error) = self.run_one(index, &trials[index]) {
+                    let error = error.at(trials[index].describe());
+                    failure.lock().expect("no thread panicked").get_or_insert(error);
+                    return self.has_failed.store(true, Relaxed);
+                }
+            }
+        };
+        thread::scope(|scope| {
+            (0..parallel.min(trials.len())).for_each(|_| drop(scope.spawn(work)))
+        });
+        let results = self.results.into_inner().expect("no thread panicked");
+        failure.into_inner().expect("no thread panicked").map_or(Ok(results), Err)
+    }
+
+    fn run_one(&self, index: usize, trial: &Trial) -> Result<()> {
+        let folder = |index: usize| self.scratch.join(index.to_string());
+        let options = Options { out: Some(folder(index)), ..self.options.clone() };
+        let carry_on = |_: Event| match self.has_failed.load(Relaxed) {
+            true => Err(Error::cancelled("another trial failed")),
+            false => Ok(()),
+        };
+        let report = train(Source::Read(&self.data), trial.config(), &options, &carry_on)?;
+
+        let Machine { threads, memory_bytes, .. } = options.machine;
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.map_or(0, NonZero::get));
+        let metrics = pool.build().map_err(Error::no_room)?.install(|| {
+            // The training rows are still in memory, and may take a quarter of it or more.
+            let memory = memory_bytes.map(|bytes| ByteSize(bytes / 2));
+            self.held_out.evaluate(&LocalModel::open(&folder(index), memory)?)
+        })?;
+        let mut results = self.results.lock().expect("no thread panicked");
+        if let Some(beaten) = results.add(index, trial, report.fingerprint, metrics) {
+            fs::remove_dir_all(folder(beaten))?;
+        }
+        Ok(())
+    }
+}

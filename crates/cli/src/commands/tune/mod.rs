@@ -1,0 +1,153 @@
+//! `rotamax tune`: trains a model for each of several settings, and keeps the best.
+
+mod cluster;
+mod grid;
+mod held_out;
+mod local;
+mod results;
+
+use std::{num::NonZero, path::PathBuf};
+
+use rotamax_algorithm::Config;
+use rotamax_base::{Error, Result};
+use rotamax_data::{ReadOptions, list_parts};
+use rotamax_model::ModelWriter;
+
+use self::{
+    grid::{Axis, Grid},
+    held_out::HeldOutSource,
+    results::{Metric, Report},
+};
+use crate::{
+    Global, bounds_args::BoundsArgs, job_args::JobArgs, machine_args::MachineArgs,
+    read_args::ReadArgs,
+};
+
+/// By default one row in this many is held out, or fewer if they would take over `HELD_OUT_BYTES`.
+const HOLD_OUT: u64 = 10;
+const HELD_OUT_BYTES: u64 = 64 << 20;
+
+/// Try several settings on held-out rows, and keep the best model
+///
+/// All settings are trained from one reading of the data, several at a time. They run on the
+/// cluster if one is named. The same command always prints the same table and keeps the same model.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Files or folders. With --validation, - is stdin
+    #[arg(required = true)]
+    data: Vec<PathBuf>,
+    /// The folder for the best model
+    #[arg(long, value_name = "MODEL")]
+    out: PathBuf,
+    /// A job option and the values to try, such as C=3,30,300. Repeat it to try every combination
+    /// [default: a few values of C, and of step]
+    #[arg(long = "try", value_name = "KEY=VALUES")]
+    axes: Vec<Axis>,
+    /// What makes a model the best
+    #[arg(long, value_enum, default_value = "top1")]
+    metric: Metric,
+    /// Labelled rows to judge the models on. Without them, some rows of DATA are held out, and the
+    /// best settings are then trained again on all of it
+    #[arg(long, value_name = "DATA")]
+    validation: Vec<PathBuf>,
+    /// Hold out one row in N [default: 10, or more for files of over 640 MiB]
+    #[arg(long, value_name = "N", conflicts_with = "validation", value_parser = clap::value_parser!(u32).range(2..))]
+    hold_out: Option<u32>,
+    /// Start every model from this one: a folder or, with a cluster, a job
+    #[arg(long, value_name = "MODEL")]
+    warm_start: Option<String>,
+    /// How many models to train at once [default: 4 on a cluster, or one for each 8 threads]
+    #[arg(long, value_name = "N")]
+    parallel: Option<NonZero<usize>>,
+    /// Train on this machine, even though a cluster is named
+    #[arg(long)]
+    local: bool,
+    #[command(flatten)]
+    on_cluster: cluster::ClusterArgs,
+    #[command(flatten)]
+    job: JobArgs,
+    #[command(flatten)]
+    machine: MachineArgs,
+    #[command(flatten)]
+    read: ReadArgs,
+    #[command(flatten)]
+    bounds: BoundsArgs,
+}
+
+/// What to do, wherever it is done.
+struct Sweep {
+    data: Vec<PathBuf>,
+    /// The options that the trials read the data with, which may hold rows out.
+    read: ReadOptions,
+    bounds: rotamax_data::Bounds,
+    grid: Grid,
+    held_out: HeldOutSource,
+    metric: Metric,
+    warm_start: Option<String>,
+    parallel: Option<NonZero<usize>>,
+    out: PathBuf,
+}
+
+impl Sweep {
+    /// Whether the trials lacked some rows, so that the best of them must be trained again.
+    fn needs_final_training(&self) -> bool {
+        self.read.hold_out.is_some()
+    }
+
+    fn options_for_all_rows(&self) -> ReadOptions {
+        ReadOptions { hold_out: None, ..self.read.clone() }
+    }
+}
+
+pub fn run(args: Args, global: &Global) -> Result<()> {
+    ModelWriter::check_destination(&args.out)?;
+    let (config, read) = args.job.config()?;
+    let in_file: Config = args.job.file()?.0;
+    let mut read = args.read.over(read)?;
+    let held_out = if args.validation.is_empty() {
+        read.hold_out = Some(share_to_hold_out(&args.data, args.hold_out)?);
+        HeldOutSource::PartOf(args.data.clone(), read.format)
+    } else {
+        // A missing file should be found now, and not after the first model has been trained.
+        args.validation.iter().try_for_each(|path| list_parts(&[path]).map(drop))?;
+        HeldOutSource::Files(args.validation, read.format)
+    };
+    let sweep = Sweep {
+        grid: Grid::new(config, &in_file, &args.axes)?,
+        data: args.data,
+        read,
+        bounds: args.bounds.into(),
+        held_out,
+        metric: args.metric,
+        warm_start: args.warm_start,
+        parallel: args.parallel,
+        out: args.out,
+    };
+    let report = if global.cluster.is_some() && !args.local {
+        if let Some(flag) = args.machine.given_flag() {
+            return Err(Error::bad_input(format!(
+                "{flag} applies to this machine, but the cluster is used; add --local, or drop it"
+            )));
+        }
+        cluster::run(&sweep, &args.on_cluster, global)?
+    } else {
+        if let Some(flag) = args.on_cluster.given_flag() {
+            return Err(Error::bad_input(format!("{flag} applies only with a cluster")));
+        }
+        local::run(&sweep, args.machine.into())?
+    };
+    global.report(&report, Report::to_string)
+}
+
+/// The `N` for which one row in `N` is held out.
+fn share_to_hold_out(data: &[PathBuf], chosen: Option<u32>) -> Result<u32> {
+    let is_pipe = |path: &PathBuf| {
+        path.as_os_str() == "-" || (path.exists() && !path.is_file() && !path.is_dir())
+    };
+    if data.iter().any(is_pipe) {
+        return Err(Error::bad_input("rows cannot be held out of a pipe; give --validation"));
+    }
+    let bytes: u64 = list_parts(data)?.iter().map(|part| part.bytes).sum();
+    let usual = (bytes / HELD_OUT_BYTES).clamp(HOLD_OUT, u32::MAX.into()) as u32;
+    Ok(chosen.unwrap_or(usual))
+}

@@ -1,0 +1,108 @@
+//! `rotamax tune`, and models that are named by their jobs' names.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::harness::{Cluster, TINY, assert_same_files};
+
+fn without_job(mut report: Value) -> Value {
+    report["job"].take();
+    report["model"].take();
+    report
+}
+
+#[test]
+fn a_sweep_gives_the_same_table_and_model_here_and_on_a_cluster() {
+    let cluster = Cluster::start(TINY, 3, "--memory 128MiB");
+    let sweep = "tune data/train --validation data/test.svm --try C=0.001,30 --try epochs=2,1";
+    let here = cluster.json(&format!("{sweep} --local --parallel 3 --out here"));
+    assert_eq!(here["trials"].as_array().unwrap().len(), 4);
+    let best = &here["trials"][here["best"].as_u64().unwrap() as usize];
+    assert_eq!(best["settings"]["C"], 30);
+    for trial in here["trials"].as_array().unwrap() {
+        assert!(trial["top1"].as_f64() <= best["top1"].as_f64());
+    }
+
+    let single = format!("train data/train -C 30 --epochs {}", best["settings"]["epochs"]);
+    let single = cluster.json(&format!("{single} --out single"));
+    assert_eq!(here["fingerprint"], single["fingerprint"]);
+    assert_same_files(&cluster.path("here"), &cluster.path("single"));
+    let measured = cluster.json("evaluate single data/test.svm");
+    assert_eq!([&best["top1"], &best["log_loss"]], [&measured["top1"], &measured["log_loss"]]);
+
+    let there = cluster.json(&format!("{sweep} --out there"));
+    assert_same_files(&cluster.path("there"), &cluster.path("single"));
+    let jobs = cluster.json("jobs");
+    let [only] = &jobs["jobs"].as_array().unwrap()[..] else { panic!("{jobs}") };
+    assert_eq!(only["job"], there["job"]);
+    assert_eq!(without_job(there), without_job(here.clone()));
+
+    // A pipe can be read only once, so this shows that the sweep reads its data once.
+    let mut rows = crate::harness::files_under(&cluster.path("data/train"));
+    rows.sort();
+    let rows = rows.iter().map(|part| fs::read(cluster.path("data/train").join(part)).unwrap());
+    fs::write(cluster.path("all.svm"), rows.collect::<Vec<_>>().concat()).unwrap();
+    for place in ["--local", ""] {
+        let line = format!("{} {place} --out piped --json", sweep.replace("data/train", "-"));
+        let stdin = fs::File::open(cluster.path("all.svm")).unwrap();
+        let output = cluster.command(&line).stdin(stdin).output().unwrap();
+        let report = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(without_job(report), without_job(here.clone()));
+    }
+}
+
+#[test]
+fn without_validation_rows_are_held_out_and_the_best_is_trained_on_all() {
+    let cluster = Cluster::start(TINY, 3, "--memory 128MiB");
+    let here = cluster.json("tune data/train --epochs 2 --step 4 --local --out here");
+    let held_out = here["held_out_rows"].as_u64().unwrap();
+    assert!((230..370).contains(&held_out), "{held_out}");
+    let best = &here["trials"][here["best"].as_u64().unwrap() as usize];
+    let c = best["settings"].get("C").map_or(String::new(), |c| format!("-C {c}"));
+    let single = cluster.json(&format!("train data/train --epochs 2 --step 4 {c} --no-save"));
+    assert_eq!(here["fingerprint"], single["fingerprint"]);
+
+    let there = cluster.json("tune data/train --epochs 2 --step 4 --keep-jobs --out there");
+    assert_eq!(without_job(there), without_job(here));
+    assert_eq!(cluster.json("status 1")["shape"]["rows"], 3000 - held_out);
+    assert_eq!(cluster.json("evaluate tune data/test.svm")["fingerprint"], single["fingerprint"]);
+
+    for (options, complaint) in [
+        ("--try epoch=1,2", "--try: unknown field `epoch`"),
+        ("--try C=1,-1", "--try: C is -1"),
+        ("--try ngrams=1,2", "run tune once for each value"),
+        ("--try C=1,2 -C 3", "C is given twice"),
+        ("--threads 2", "--threads applies to this machine"),
+        ("--local --keep-jobs", "--keep-jobs applies only with a cluster"),
+        ("--local --try label_weights={\"shoes\":2}", "`shoes` has a weight"),
+    ] {
+        let message = cluster.error(2, &format!("tune data/train --out bad {options}"));
+        assert!(message.contains(complaint), "{message}");
+    }
+    let entries = fs::read_dir(cluster.path("")).unwrap().map(|entry| entry.unwrap().file_name());
+    let mut entries = Vec::from_iter(entries);
+    entries.sort();
+    assert_eq!(entries, ["cluster", "data", "here", "there"]);
+}
+
+#[test]
+fn a_name_means_the_newest_job_of_that_name_that_is_done() {
+    let cluster = Cluster::start(TINY, 3, "--memory 128MiB");
+    let weekly = |options: &str| cluster.json(&format!("submit --name weekly {options}"));
+    weekly("data/train --epochs 1 --wait");
+    let second = weekly("--data-of weekly --epochs 2 --keep-epochs --wait");
+    let running = weekly("--data-of weekly --epochs 2000");
+    let fingerprint = |model: &str| {
+        cluster.json(&format!("evaluate {model} data/test.svm"))["fingerprint"].clone()
+    };
+    assert_eq!(fingerprint("weekly"), second["fingerprint"]);
+    cluster.text(&format!("cancel {}", running["job"]));
+    assert_eq!(fingerprint("weekly@1"), second["epochs"][0]["fingerprint"]);
+    assert_eq!(cluster.json("export weekly --out copy")["job"], 2);
+    let warm = cluster.json("submit data/train --warm-start weekly --epochs 1 --wait");
+    let expected = cluster.json("train data/train --warm-start copy --epochs 1 --no-save");
+    assert_eq!(warm["fingerprint"], expected["fingerprint"]);
+    let message = cluster.error(2, "evaluate weakly data/test.svm");
+    assert!(message.starts_with("weakly: there is no such file or folder, and"), "{message}");
+}

@@ -1,0 +1,22 @@
+# Tuning
+
+Trying five values of `C` meant five commands that each read the data, and five more to evaluate.
+
+**Trials are ordinary jobs.** On one machine they share one ingested data set. On a cluster the first job
+reads the data and the others use `--data-of`. So a trial has the bits of `train` with the same options,
+and the leader knows nothing of sweeps. The price is that a client which is killed leaves its jobs behind.
+The held-out rows are scored through the same `Scorer` in both places, which is why the two tables are
+equal to the last bit.
+
+**No trial is stopped early.** The step falls to zero over a job, so a job's third epoch says little
+about its tenth, and a rule that depends on which trial is ahead would depend on timing.
+
+**Holding rows out.** The choices, none of them timed, were:
+
+- Mark rows as held out inside the stored example blocks. The data would be read only once, but the learner,
+  the catalogue's counts and the audit would all have to know of it, and the vocabulary would be
+  fitted on the held-out rows.
+- Hold out by row number. A parser does not know the numbers of its rows.
+- **Hold out by a hash of the row, in the parser.** It is one condition, it does not depend on the cuts,
+  and copies of a row stay on one side. It costs a second reading to collect those rows, and a third
+  to train the best settings on everything. `--validation` avoids both.
