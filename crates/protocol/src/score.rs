@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::Object;
 
 /// The most that one request's rows and answers may take, as `rotamax_model::row_bytes` counts
-/// them, unless there is only one row. Every node can spare this beside its seat.
+/// them, unless there is only one row. Every node can spare this beside its slice.
 pub const BATCH_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -114,15 +114,15 @@ impl Leader {
 
     pub(super) fn cluster_view(&self) -> ClusterView {
         let cluster = &self.cluster;
-        let (mut seated, mut stragglers) = (BTreeMap::new(), BTreeSet::new());
+        let (mut holders, mut stragglers) = (BTreeMap::new(), BTreeSet::new());
         for training in self.trainings() {
-            seated.extend(training.nodes().map(|node| (node, training.job())));
+            holders.extend(training.nodes().map(|node| (node, training.job())));
             stragglers.extend(training.stragglers(cluster));
         }
         let nodes = cluster.members.values().map(|member| NodeView {
             spec: member.spec.clone(),
             up: member.up,
-            job: seated.get(member.name()).copied().filter(|_| member.up),
+            job: holders.get(member.name()).copied().filter(|_| member.up),
             straggler: stragglers.contains(member.name()),
             stored_bytes: member.stored_bytes,
             meters: member.meters.map(|(meters, _)| meters).unwrap_or_default(),

@@ -63,7 +63,7 @@ impl Needs {
         };
         Some(format!(
             "{rings} ring(s) must each hold {data} of data and normalizers in memory, and every \
-             member {buffers} of class blocks, but the {} nodes have {usable} to spare in all. It \
+             node {buffers} to work in, but the {} nodes have {usable} to spare in all. It \
              would fit with {remedy}, or with --memory {each} on each node",
             nodes.len()
         ))

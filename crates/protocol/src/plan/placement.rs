@@ -118,11 +118,30 @@ impl<'a> Problem<'a> {
     pub fn place(&self, nodes: &[Candidate]) -> Option<Placement> {
         let fresh = self.best_new_placement(nodes).map(|it| self.keep_what_is_held(it, nodes));
         let Some(held) = self.placement_as_held(nodes) else { return fresh };
+        let has_more_holders = |fresh: &Placement| fewest_holders(fresh) > fewest_holders(&held);
+        if self.holders_each.is_some() && fresh.as_ref().is_some_and(has_more_holders) {
+            return fresh;
+        }
         let bar = (1.0 - WORTH_A_CHANGE) * self.job_seconds(&held);
-        let has_more_holders = |fresh: &Placement| {
-            self.holders_each.is_some() && fewest_holders(fresh) > fewest_holders(&held)
+        let changes = self.adjustments(&held, nodes).into_iter().chain(fresh);
+        let best = changes.min_by(|a, b| self.job_seconds(a).total_cmp(&self.job_seconds(b)));
+        Some(best.filter(|it| self.job_seconds(it) < bar).unwrap_or(held))
+    }
+
+    /// Small changes, which load little: the same sets of holders, with or without their stragglers,
+    /// on slices whose ends have been moved to suit their speeds.
+    fn adjustments(&self, held: &Placement, nodes: &[Candidate]) -> Vec<Placement> {
+        let mut sound = held.slices.clone();
+        for slice in sound.iter_mut().filter(|_| self.holders_each.is_none()) {
+            if slice.holders.iter().any(|&it| !nodes[it].straggler) {
+                slice.holders.retain(|&it| !nodes[it].straggler);
+            }
+        }
+        let recut = |slices: &[SlicePlan]| {
+            self.cut(&Vec::from_iter(slices.iter().map(|slice| slice.holders.clone())), nodes)
         };
-        Some(fresh.filter(|it| self.job_seconds(it) < bar || has_more_holders(it)).unwrap_or(held))
+        let options = [recut(&held.slices), recut(&sound), Some(sound)];
+        options.into_iter().flatten().map(|slices| self.assess(slices, nodes)).collect()
     }
 
     /// From now to the last commit.
