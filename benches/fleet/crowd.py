@@ -75,7 +75,7 @@ def run(rotamax: Rotamax, nodes: int, submit: list[str]) -> dict:
 def describe(record: dict) -> str:
     before, after, job = record["before"], record["after"], record["job"]
     lines = [
-        f"{record['nodes']} nodes, {len(record['rings'])} rings: {record['seconds']:.0f} s, "
+        f"{record['nodes']} nodes, {len(record['slices'])} slices: {record['seconds']:.0f} s, "
         f"epochs {' '.join(format(epoch['seconds'], '.1f') for epoch in job['epochs'])}; "
         f"{after['transactions'] - before['transactions']} transactions, "
         f"{after['reports'] - before['reports']} reports; {'one leader' if after['term'] == before['term'] else 'THE LEADER CHANGED'}"

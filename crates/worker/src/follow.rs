@@ -50,7 +50,9 @@ impl Node {
         let (mut known, mut waiting_since) = (None, self.runtime.now());
         let mut complained_of = 0;
         loop {
-            match self.look_for_leader().await {
+            let look = self.look_for_leader().await;
+            let reaches_etcd = look.is_ok();
+            match look {
                 Ok(found) => {
                     // A new leader has a whole cluster to let in, so its failures start afresh.
                     if found != known {
@@ -85,7 +87,8 @@ impl Node {
                     }
                     Err(error) => {
                         tracing::debug!("cannot join {}: {error}", leader.name);
-                        let is_new = *term > complained_of
+                        // A report that cannot reach etcd would only put off the next try.
+                        let is_new = reaches_etcd && *term > complained_of
                             && self.runtime.now() > waiting_since + 2 * self.timeouts.silence;
                         if is_new && self.complain(*term).await.is_ok() {
                             complained_of = *term;

@@ -23,15 +23,8 @@ impl Node {
         let config = step.config.clone();
         let make = move || -> Result<_> {
             let stats: DataStats = postcard::from_bytes(&stats).map_err(Error::damaged)?;
-            let schedule = Schedule::new(
-                &config,
-                &stats,
-                &{
-                    let _ = order;
-                    ClassOrder::of_blocks(&stats, [])? /* TEMP */
-                },
-                &parent,
-            )?;
+            let schedule =
+                Schedule::new(&config, &stats, &ClassOrder::from_bytes(&order)?, &parent)?;
             Ok((schedule.to_bytes(), Arc::new(schedule.layout().clone())))
         };
         let (bytes, layout) = self.runtime.blocking(make).await?;
