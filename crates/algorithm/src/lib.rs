@@ -32,6 +32,7 @@ mod reference;
 mod row_coding;
 mod schedule;
 mod shape;
+mod shrinkage;
 mod warm_start;
 
 pub use block_stream::{BlockStream, STREAM_PIECE_BYTES};

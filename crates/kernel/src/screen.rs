@@ -20,9 +20,11 @@ use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    IndexedRows, LANES, MAX_ROWS, Normalizer, Normalizers, WeightTable, Work,
+    LANES, MAX_ROWS, Normalizer, Normalizers, WeightTable, Work,
     elementary::fast_ln,
-    mix, set_bits,
+    mix,
+    rows::Rows,
+    set_bits,
     simd::{Simd, Vector},
 };
 
@@ -37,6 +39,9 @@ const LEVEL_ORIGIN: f32 = 48.0;
 
 /// Hints are summed as integers, with this many steps to a unit for a row of typical size.
 const HINT_STEPS: f32 = 32.0;
+
+/// The hint threshold that every class block starts with.
+const FIRST_THRESHOLD: f32 = 0.7;
 
 /// Before a bucket is measured, its estimate counts as much as this many measured rows.
 const PRIOR_ROWS: f32 = 4.0;
@@ -79,12 +84,14 @@ pub struct ScreenState {
     squared_masses: [f32; BUCKETS],
 }
 
-impl ScreenState {
-    /// The state of a block that has measured nothing yet.
-    pub fn new(threshold: f32) -> Self {
-        Self { threshold, ..Self::zeroed() }
+/// The state of a block that has measured nothing yet.
+impl Default for ScreenState {
+    fn default() -> Self {
+        Self { threshold: FIRST_THRESHOLD, ..Self::zeroed() }
     }
+}
 
+impl ScreenState {
     /// The mean of the states in which the parts of a split lap ended.
     pub fn mean(states: &[Self]) -> Self {
         let mut mean = Self::zeroed();
@@ -113,12 +120,26 @@ impl ScreenState {
     fn probabilities<S: Simd>(&self, rule: &ScreenRule) -> [i16; BUCKETS] {
         let log_masses = from_fn(|bucket| (bucket as f32 + 0.5 - BUCKET_OF_FULL_MASS).min(0.0));
         let expected = S::from_array(&log_masses).exp().to_array();
-        let (mut probabilities, mut least) = ([0; BUCKETS], rule.least_probability);
+        // Where a higher bucket has had less mass than a lower one, the two are pooled, and so on
+        // down (isotonic regression). Each pool is its first bucket, its rows and its sum of squares.
+        let (mut pools, mut count) = ([(0, 0.0, 0.0); BUCKETS], 0);
         for bucket in 0..BUCKETS {
             let prior = PRIOR_ROWS * expected[bucket] * expected[bucket];
-            let square = (self.squared_masses[bucket] + prior) / (self.rows[bucket] + PRIOR_ROWS);
-            least = Vector::min((square.sqrt() / rule.certain_mass).max(least), 1.0);
-            probabilities[bucket] = ((least * CERTAIN) as i16).max(1);
+            let mut pool =
+                (bucket, self.rows[bucket] + PRIOR_ROWS, self.squared_masses[bucket] + prior);
+            while count > 0 && pools[count - 1].2 * pool.1 > pool.2 * pools[count - 1].1 {
+                count -= 1;
+                pool = (pools[count].0, pools[count].1 + pool.1, pools[count].2 + pool.2);
+            }
+            pools[count] = pool;
+            count += 1;
+        }
+        let (mut probabilities, mut end) = ([0; BUCKETS], BUCKETS);
+        for &(first, rows, squares) in pools[..count].iter().rev() {
+            let probability =
+                ((squares / rows).sqrt() / rule.certain_mass).max(rule.least_probability);
+            probabilities[first..end].fill(((probability * CERTAIN) as i16).max(1));
+            end = first;
         }
         probabilities
     }
@@ -179,7 +200,7 @@ impl Screen {
     #[inline(always)]
     pub fn add_hints<S: Simd>(
         &mut self,
-        rows: &IndexedRows,
+        rows: &Rows,
         weights: &WeightTable,
         state: &ScreenState,
         work: &mut Work,
@@ -215,6 +236,9 @@ impl Screen {
                 let (relative_value, list) = index.list(list as usize);
                 let term = f32::from(peak) * typical_term * relative_value;
                 if term > state.threshold {
+                    // Small terms mostly come from different classes, and large ones from the class
+                    // that the row resembles. So large terms count for more than their size.
+                    let term = term * 2.5 * term / (term + 1.0);
                     let steps = Vector::min(term * HINT_STEPS, 1023.0) as u16;
                     for &row in list {
                         let hint = &mut self.hints[usize::from(row)];
