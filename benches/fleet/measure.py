@@ -40,14 +40,14 @@ def await_nodes(rotamax: Rotamax, nodes: int, deadline: float) -> dict:
 
 def progress(job: dict) -> dict:
     keys = ["state", "admitted", "committed_epoch", "laps_done", "waiting_for"]
-    return {key: job.get(key) for key in keys} | {"rings": len(job["rings"])}
+    return {key: job.get(key) for key in keys} | {"holders": sum(len(it["holders"]) for it in job["slices"])}
 
 
 def paces(earlier: dict, later: dict) -> dict[str, float]:
-    """The weights a second of each node that worked between two answers of `cluster status`."""
+    """The rows scored in a second by each node that worked between two answers of `cluster status`."""
     was = {node["name"]: node for node in earlier["nodes"]}
     return {
-        node["name"]: (node["weights_read"] - was[node["name"]]["weights_read"]) / seconds
+        node["name"]: (node["rows_scored"] - was[node["name"]]["rows_scored"]) / seconds
         for node in later["nodes"]
         if node["name"] in was and (seconds := node["arithmetic_seconds"] - was[node["name"]]["arithmetic_seconds"]) > 0
     }
@@ -63,13 +63,13 @@ def measure(
     if not job or "job" not in job:
         sys.exit(f"the job was not taken: {job}")
     timeline: list[dict] = []
-    rings, shown, at_commits = [], None, [before]
+    slices, shown, at_commits = [], None, [before]
     while job["state"] not in ENDED and time.monotonic() < deadline:
         time.sleep(1)
         each_second()
         answer = rotamax("status", job["job"])
         job = answer if answer and "job" in answer else job
-        rings = job["rings"] or rings
+        slices = job["slices"] or slices
         if job["committed_epoch"] >= len(at_commits):
             at_commits.append(rotamax("cluster", "status") or at_commits[-1])
         if progress(job) != shown:
@@ -78,7 +78,7 @@ def measure(
             print(*timeline[-1].values(), file=sys.stderr, flush=True)
     seconds = time.monotonic() - began
     after = rotamax("cluster", "status")
-    record = dict(nodes=nodes, seconds=seconds, job=job, rings=rings, timeline=timeline, before=before, after=after)
+    record = dict(nodes=nodes, seconds=seconds, job=job, slices=slices, timeline=timeline, before=before, after=after)
     return record | {"paces": list(map(paces, at_commits, at_commits[1:]))}
 
 
