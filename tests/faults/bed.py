@@ -11,6 +11,7 @@ from pathlib import Path
 
 from . import record
 from .catalogue import DENSE, TABLE, TEXT, Catalogue, Spec
+from .checks.run import job_key
 from .clients import Client, Traffic
 from .disks import DiskWatcher, digest_of
 from .history import History
@@ -33,6 +34,8 @@ SPECS = [
 ]
 # No node has room for this data (25 MB), but half of the nodes together do.
 _MEDIUM = Spec(rows=100_000, features=20_000, classes=256, epochs=8, block_width=8, nnz=40)
+# The leader gives a small job one slice, so its class blocks never travel. This one needs more.
+SPREAD = replace(_MEDIUM, features=3000, epochs=30, block_width=16, part_rows=4000)
 MEDIUM_SPECS = [replace(_MEDIUM, part_rows=2000), replace(_MEDIUM, exact=1)]
 
 
@@ -45,6 +48,7 @@ class Bed:
         logs.mkdir()
         run("mount", "-t", "tmpfs", "scratch", self.scratch)
         self.faults = 0
+        self._has_spread_jobs = False
         self.rollbacks: list[Host] = []
         self.filled: set[Host] = set()
         self.network = Network()
@@ -92,6 +96,8 @@ class Bed:
         self.start()
         lone = [self.client_of(node) for node in self.nodes[:2]]
         self.traffic.start(specs, users=2, observers=[self.client, *lone])
+        self.traffic.add_user("spread", [SPREAD])
+        self._has_spread_jobs = True
         self.expect_progress("at first")
 
     def start_with_replicated_slices(self):
@@ -159,17 +165,25 @@ class Bed:
 
     def replicated_placements(self, job: int | None = None) -> list[list[list[Host]]]:
         """Those with several slices, each of which has several holders."""
-        return [it for it in self.placements(job) if len(it) > 1 and min(map(len, it)) > 1]
+        return [slices for slices in self.rings(job) if min(map(len, slices)) > 1]
 
     def holders(self) -> list[list[Host]]:
         """Each job's holders, slice after slice."""
         return [nodes for slices in self.placements() if (nodes := sum(slices, []))]
 
+    def rings(self, job: int | None = None) -> list[list[list[Host]]]:
+        """The placements with several slices, each of which has a holder."""
+        return [slices for slices in self.placements(job) if len(slices) > 1 and all(slices)]
+
     def worker(self) -> Host:
-        """A node that does not lead, and holds a slice if any does."""
-        leader, holders = self.node(self.history.leader()), sum(self.holders(), [])
+        """A node that does not lead. If possible it holds a slice, and preferably in a ring."""
+        leader = self.node(self.history.leader())
         idle = [node for node in self.nodes if node is not leader]
-        return self.rng.choice([node for node in idle if node in holders] or idle)
+        in_rings = [node for slices in self.rings() for holders in slices for node in holders]
+        for wanted in (in_rings, sum(self.holders(), [])):
+            if busy := [node for node in idle if node in wanted]:
+                return self.rng.choice(busy)
+        return self.rng.choice(idle)
 
     def job_state(self, job: int, key: str):
         return self.history.state().get(f"{STATE}jobs/{job}/{key}")
@@ -203,11 +217,15 @@ class Bed:
         return value
 
     def expect_progress(self, when: str):
-        """Two commits, because one may have been on its way."""
+        """Two commits, because one may have been on its way.
+
+        If one user's jobs always have several slices, only commits of such jobs count.
+        """
         commits = []
 
         def count(key, value):
-            if "/epochs/" in key and value:
+            job, kind, _ = job_key(key.removeprefix(STATE))
+            if kind == "epochs" and value and (self.rings(job) or not self._has_spread_jobs):
                 commits.append(key)
 
         with self.listening(self.history, count):

@@ -165,6 +165,12 @@ class Traffic:
         self._users = [spawn(self._use, f"user-{user}", specs, sets_rings) for user in range(users)]
         self._observers = [spawn(self._observe, *each) for each in enumerate(observers)]
 
+    def add_user(self, name: str, specs: list[Spec]):
+        """One more user, who leaves the number of each slice's holders to the leader."""
+        for spec in specs:
+            self.client.catalogue.data(spec)
+        self._users.append(spawn(self._use, name, specs, False))
+
     def add_heir(self, spec: Spec, shared_files: bool):
         """One more user, whose jobs live on what a job that was then deleted had stored."""
         specs = [replace(spec, form=form) for form in FORMS]

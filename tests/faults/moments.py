@@ -43,8 +43,10 @@ def _submit_one(bed: Bed):
 
 
 def _is_mid_lap(step: dict, epoch: Epoch | None) -> bool:
-    """A result has just been accepted, and at least half of the epoch's are still to come."""
-    return step["step"] == "accept" and len(epoch.accepted) <= epoch.blocks // 2
+    """A job with several slices has a result accepted, and half of the epoch's are yet to come."""
+    return (
+        step["step"] == "accept" and epoch.slices > 1 and len(epoch.accepted) <= epoch.blocks // 2
+    )
 
 
 def during_upload(bed: Bed, choose):
@@ -139,7 +141,7 @@ def _holds_up_a_second_copy(bed: Bed, node) -> bool:
 
 def before_commit(bed: Bed, choose):
     def last_merge(step, epoch):
-        return step["step"] == "merge" and len(epoch.merging) == epoch.slices
+        return step["step"] == "merge" and len(epoch.merging) == epoch.slices > 1
 
     return _when(
         bed, "every lap has run, and its mass is being merged", [bed.logs], last_merge, choose

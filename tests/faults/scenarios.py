@@ -99,11 +99,11 @@ def minority_partitions(bed: Bed):
             time.sleep(4)
             trained(bed, replace(SPECS[2], rows=rows, epochs=3), f"majority/{who}")
         expect_repair(bed)
-    # The holders of a job's slices, cut off together, can still pass its blocks round.
-    holders = bed.expect_soon("a job has holders", bed.holders)[0]
-    with harm.partition(bed, holders):
+    # A ring that is cut off whole still agrees with itself.
+    ring = bed.expect_soon("there is a ring", bed.rings)[0]
+    with harm.partition(bed, sum(ring, [])):
         time.sleep(6)
-    bed.expect_progress("after a job's holders were cut off")
+    bed.expect_progress("after a ring was cut off")
 
 
 @scenario
@@ -117,16 +117,12 @@ def one_way_partitions(bed: Bed):
             bed.expect_all_up()
 
 
-def _rings(bed: Bed) -> list:
-    return [slices for slices in bed.placements() if len(slices) > 1 and all(slices)]
-
-
 @scenario
 def broken_links(bed: Bed):
     """Both ends still reach etcd, so neither looks dead to it."""
     bed.start_with_traffic()
     for ways in ("both", "out"):
-        slices = bed.expect_soon("a job has two slices", lambda: _rings(bed))[0]
+        slices = bed.expect_soon("a ring has links", bed.rings)[0]
         with harm.partition(bed, slices[0][:1], slices[1][:1], ways):
             time.sleep(3)
             bed.expect_progress(f"while a link in a ring is cut, {ways}")
@@ -307,7 +303,7 @@ def results_stay_away(bed: Bed):
     bed.start_with_traffic()
     for seed, kind in ((10, "blocks/{}/0"), (11, "normalizers/{}")):
         job = _frozen_in_training(bed, replace(SPECS[2], seed=seed, epochs=15), f"away/{seed}")
-        digest = bed.job_state(job.number, kind.format(job.epoch))[1]["object"]["digest"]
+        digest = bed.job_state(job.number, kind.format(job.epoch))[-1]["object"]["digest"]
         away, _ = bed.copies_of(digest)[0]
         harm.lose_every_copy(bed, [digest], but_on=away)
         expect_done(bed, job, f"without {away}")
