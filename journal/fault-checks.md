@@ -206,3 +206,44 @@ to be long enough for a trial. The first run formed 95 braids. In 230 s each run
 
 Their nodes logged 162 and 140 rejections, and none panicked. Peaks were again read only at the end, and cover the time
 since each node last started. Litter is not checked there.
+
+## After the new learner
+
+Rings, braids, batches and trials gave way to slices with holders, stages that the leader accepts, and split laps. Weights became
+sparse. The harness was ported by someone who had written none of that, and who this time read the leader, to learn what can be observed.
+
+**Promise 3 had lost its evidence.** It had been checked against the rings and batches in etcd, and now nothing is written there within
+an epoch. The commit's `writer` tickets alone show only that a block is of the right term. Writing acceptances to etcd again would
+slow every epoch for a test's sake. So the leader logs them (`decisions.rs`), and the checker replays that log under the old rules and
+compares it with each commit. The batches had been the leader's own account too.
+
+**The first port passed, and showed too little.** A small job now gets one slice, so its class blocks never travel. Of the 46 jobs that
+were training within 3 s of 14 aimed faults, 6 had more than one slice. A third user now always has a job that needs several, faults are aimed at it, and only
+commits of such jobs count as progress. The median epoch of the small jobs was 0.1 s, and the aimed faults still fell before their epochs' commits.
+
+**The weights fitted on a node.** The job that was meant to have 31 MB of weights stored 1.5 MB, or 9.5 MB with `--exact`. Under the default
+recipe, weights are a small fraction of the data, so no job for six nodes of 64 MiB can have enough. A larger `--exact` job has,
+and the scenarios now measure that and fail if it stops being so.
+
+| The change | Why it is as strict |
+|---|---|
+| `one_writer_and_none_after_its_fence` reads holders and acceptances from the log | The rules are the same: a live holder, no second writer unless the first result was dropped, no ticket twice, and a commit made of exactly what was accepted. They now cover parts too. The log has an order, which a transaction lacked. The rule that a batch is of the next epoch is gone, since rebuilds are logged too; `counter_rises_by_whole_commits` and `commits_are_final` hold what it protected. On real machines, a destroyed leader's commits cannot be compared with its log |
+| `only_the_leader_writes` uses the author in `rotamax/history`, and the blocks' tickets | Stricter: it identifies the author of every transaction, and not only of those with a ring or a batch |
+| Blocks are compared by their objects' digests | That is now the digest in the manifest |
+| `saved_means_two_machines` also demands the schedule, and a parent's | Stricter |
+| Four doctored records are rewritten for the log, and three are new | Each is still filed under one check, and must be caught by it |
+| "Mid-lap" is a logged acceptance with at least half of the epoch to come. "Before the commit" is the start of the last slice's merge | They were an accepted batch with laps to come, and the last batch. Saves and merges now overlap, so the last acceptance can be the very moment of the commit |
+| A worker is chosen among the holders of a job with several slices | It was chosen among the members of any ring |
+| Progress needs two commits of jobs with several slices | Stricter: any two commits had counted |
+| `paused_worker` and `paused_leader` count only rejections that name the woken node, or that it logs itself | Stricter: any node's had counted |
+| The first job of the traffic has `--part-rows`, the second `--exact`, and dense, tabular and text jobs are added. `every_way_in` and the soak's extra user have them too | Sizes, epochs, link rates, time limits and seeds are as before |
+| A cut-off ring is all holders of a job with several slices. A cut link is between holders of its first two | The same faults |
+| `faults_in_a_braid` is `faults_in_replicated_slices`, and `soak --braids` is `soak --replicated` | The same faults on the same data, under both recipes. Added: a cut between two holders of one slice |
+| `faults_in_the_trial` is `faults_before_the_first_lap` | There is no trial. The same four faults come at the same record, and again as slices load. They had to precede the first ring, which can now follow within milliseconds; they must precede the first commit |
+| `results_stay_away` takes the last block and the last span, not the second | The test was wrong for the new system, and raised an IndexError: a job with one slice has one span |
+| `just_over_and_just_under` gives `plan` the size of the upload | **It failed:** a job was refused on 2% more disk than `plan` asked for. The test was wrong. It streams its files but had left out `--upload`, which dense weights had hidden. With it, `plan` gives the refusal's very figures (258.4 MiB needed, 256.2 there). The margin is still 2% each way |
+| `faults_on_tight_disks` has the larger `--exact` job, and its fault at a batch comes in mid-lap | Neither its data nor its weights fit on a node, as was intended |
+| In `memory_under_churn` the largest job has `--exact`, and is also run with split laps | Without `--exact` its weights shrink from 19 MB to 3, and would not fill the nodes' buffers |
+
+New are `parts_of_split_laps_are_lost`, `faults_in_a_job_larger_than_a_node`, `just_over_and_just_under_when_exact`, `owners_and_revocation`,
+`served_model_is_replaced` and the failpoint `part-twice`.
