@@ -1,20 +1,30 @@
-//! A run of shuffled rows. Its bytes are the same in memory, on disk and on the wire:
+//! A run of shuffled rows, as it is kept on disk and sent between nodes:
 //!
 //! ```text
-//! header | a head for each row | values (f32) | feature numbers (u16 if they all fit, else u32)
+//! header | a head for each row | each row's feature numbers and values
 //! ```
+//!
+//! Every holder of a slice fetches its blocks before the first tile, so their size counts. Each row
+//! is stored in the smallest form that loses nothing: see [`RowCoding`].
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 use rotamax_base::{Buffer, Error, FormatVersion, Result};
 
-const MAGIC: [u8; 8] = *b"rmxrows1";
+use crate::RowCoding;
+
+const MAGIC: [u8; 8] = *b"rmxrows2";
 /// The last byte of `MAGIC`.
-const VERSION: FormatVersion = FormatVersion::new("the example block format", 1);
+const VERSION: FormatVersion = FormatVersion::new("the example block format", 2);
 pub(crate) const HEADER_BYTES: usize = size_of::<Header>();
 pub(crate) const ROW_BYTES: usize = size_of::<RowHead>();
 
+/// The most bytes that one feature number takes, in a data set with so many features.
 pub(crate) fn feature_bytes(features: u32) -> usize {
-    if features <= 1 << 16 { 2 } else { 4 }
+    match features {
+        0..=0x1_0000 => 2,
+        0x1_0001..=0x100_0000 => 3,
+        _ => 4,
+    }
 }
 
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
@@ -24,46 +34,28 @@ struct Header {
     features: u32,
     rows: u32,
     nonzeros: u64,
-    stored_values: u64,
+    /// The length of all that follows the heads.
+    body_bytes: u64,
 }
 
 impl Header {
     fn block_bytes(&self) -> u128 {
         HEADER_BYTES as u128
             + u128::from(self.rows) * ROW_BYTES as u128
-            + u128::from(self.stored_values) * 4
-            + u128::from(self.nonzeros) * feature_bytes(self.features) as u128
+            + u128::from(self.body_bytes)
     }
 }
 
 /// All of a row but its features and values.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
-#[repr(C)]
+#[repr(C, packed)]
 struct RowHead {
     class: u32,
     weight: f32,
     /// `‖x‖²`, or infinity if that is too large for an `f32`.
     squared_norm: f32,
-    /// Twice the number of non-zeros, plus one if they all share a single stored value.
-    layout: u32,
-}
-
-impl RowHead {
-    fn new(class: u32, weight: f32, values: &[f32]) -> Self {
-        let squared_norm = values.iter().map(|&v| f64::from(v) * f64::from(v)).sum::<f64>();
-        let shared = values.len() > 1 && values.iter().all(|v| v.to_bits() == values[0].to_bits());
-        let layout = u32::try_from(2 * values.len()).expect("a row has under 2^31 non-zeros");
-        let squared_norm = squared_norm as f32 + 0.0;
-        Self { class, weight, squared_norm, layout: layout | u32::from(shared) }
-    }
-
-    fn nonzeros(&self) -> usize {
-        (self.layout >> 1) as usize
-    }
-
-    fn stored_values(&self) -> usize {
-        if self.layout & 1 == 1 { 1 } else { self.nonzeros() }
-    }
+    nonzeros: u32,
+    coding: [u8; 2],
 }
 
 /// An example block as it is stored. [`crate::Schedule::index`] makes the form that tiles read.
@@ -83,12 +75,7 @@ impl ExampleBlock {
             return Err(damaged());
         }
         let block = Self { header, buffer };
-        let (heads, values, numbers) = block.sections();
-        let sound = match feature_bytes(header.features) {
-            2 => is_sound::<u16>(heads, values, cast_slice(numbers), header.features),
-            _ => is_sound::<u32>(heads, values, cast_slice(numbers), header.features),
-        };
-        if sound { Ok(block) } else { Err(damaged()) }
+        if block.is_sound() { Ok(block) } else { Err(damaged()) }
     }
 
     /// The block's bytes.
@@ -118,43 +105,30 @@ impl ExampleBlock {
 
     /// The rows, in order.
     pub fn iter(&self) -> impl Iterator<Item = Row<'_>> {
-        let (heads, mut values, mut numbers) = self.sections();
-        let width = feature_bytes(self.header.features);
-        heads.iter().map(move |head| {
-            let (own_values, own_numbers);
-            (own_values, values) = values.split_at(head.stored_values());
-            (own_numbers, numbers) = numbers.split_at(head.nonzeros() * width);
-            match width {
-                2 => Row::new(head, cast_slice(own_numbers), &[], own_values),
-                _ => Row::new(head, &[], cast_slice(own_numbers), own_values),
-            }
-        })
+        let (heads, mut body) = self.sections();
+        heads.iter().map(move |head| Row::take(head, &mut body).expect("the block is sound"))
     }
 
-    fn heads(&self) -> &[RowHead] {
-        cast_slice(&self.buffer[HEADER_BYTES..][..self.rows() * ROW_BYTES])
+    fn sections(&self) -> (&[RowHead], &[u8]) {
+        let (heads, body) = self.buffer[HEADER_BYTES..].split_at(self.rows() * ROW_BYTES);
+        (cast_slice(heads), body)
     }
 
-    fn sections(&self) -> (&[RowHead], &[f32], &[u8]) {
-        let heads = self.heads();
-        let (values, numbers) = self.buffer[HEADER_BYTES + size_of_val(heads)..]
-            .split_at(self.header.stored_values as usize * 4);
-        (heads, cast_slice(values), numbers)
+    /// The folds do not stop early, so that they compile to vector code.
+    fn is_sound(&self) -> bool {
+        let (heads, mut body) = self.sections();
+        let (mut features, mut values, mut nonzeros) = (Vec::new(), Vec::new(), 0);
+        let rows_are_sound = heads.iter().all(|head| {
+            let Some(row) = Row::take(head, &mut body) else { return false };
+            row.copy_to(&mut features, &mut values);
+            nonzeros += features.len() as u64;
+            (0.0..=f32::MAX).contains(&row.weight)
+                && row.squared_norm >= 0.0
+                && values.iter().fold(true, |sound, value| sound & value.is_finite())
+                && features.iter().fold(true, |sound, &feature| sound & (feature < self.features()))
+        });
+        rows_are_sound && body.is_empty() && nonzeros == self.nonzeros()
     }
-}
-
-/// The scans do not stop early, so that they compile to vector code.
-fn is_sound<F: Copy + Into<u32>>(
-    heads: &[RowHead],
-    values: &[f32],
-    numbers: &[F],
-    features: u32,
-) -> bool {
-    heads.iter().map(RowHead::nonzeros).sum::<usize>() == numbers.len()
-        && heads.iter().map(RowHead::stored_values).sum::<usize>() == values.len()
-        && heads.iter().all(|h| h.weight.is_finite() && h.weight >= 0.0 && h.squared_norm >= 0.0)
-        && values.iter().fold(true, |sound, value| sound & value.is_finite())
-        && numbers.iter().fold(true, |sound, &number| sound & (number.into() < features))
 }
 
 /// One example.
@@ -165,33 +139,33 @@ pub struct Row<'a> {
     /// Its sample weight.
     pub weight: f32,
     pub(crate) squared_norm: f32,
-    narrow: &'a [u16],
-    wide: &'a [u32],
-    values: &'a [f32],
+    count: usize,
+    coding: RowCoding,
+    bytes: &'a [u8],
 }
 
 impl<'a> Row<'a> {
-    fn new(head: &RowHead, narrow: &'a [u16], wide: &'a [u32], values: &'a [f32]) -> Self {
-        let RowHead { class, weight, squared_norm, .. } = *head;
-        Self { class, weight, squared_norm, narrow, wide, values }
+    /// Takes the row that has this head off the front of `body`.
+    #[inline]
+    fn take(head: &RowHead, body: &mut &'a [u8]) -> Option<Self> {
+        let RowHead { class, weight, squared_norm, nonzeros, coding } = *head;
+        let (count, coding) = (nonzeros as usize, RowCoding::from_bytes(coding)?);
+        let bytes = body.split_off(..coding.stored_bytes(count))?;
+        Some(Self { class, weight, squared_norm, count, coding, bytes })
     }
 
     /// Each feature number with its value, in the order in which they were pushed.
-    pub fn nonzeros(&self) -> impl Iterator<Item = (u32, f32)> + use<'a> {
-        let features = self.narrow.iter().map(|&f| u32::from(f)).chain(self.wide.iter().copied());
-        features.zip(self.values.iter().copied().cycle())
+    pub fn nonzeros(&self) -> impl Iterator<Item = (u32, f32)> + use<> {
+        let (mut features, mut values) = (Vec::new(), Vec::new());
+        self.copy_to(&mut features, &mut values);
+        features.into_iter().zip(values)
     }
 
     /// Overwrites two lists with the feature numbers and the values. In a loop over many rows, this
     /// is faster than [`Self::nonzeros`].
     #[inline]
     pub(crate) fn copy_to(&self, features: &mut Vec<u32>, values: &mut Vec<f32>) {
-        features.clear();
-        features.extend(self.narrow.iter().map(|&feature| u32::from(feature)));
-        features.extend_from_slice(self.wide);
-        values.clear();
-        values.extend_from_slice(self.values);
-        values.resize(features.len(), self.values.first().copied().unwrap_or(0.0));
+        self.coding.read(self.count, self.bytes, features, values);
     }
 }
 
@@ -200,38 +174,33 @@ impl<'a> Row<'a> {
 pub struct ExampleBlockBuilder {
     features: u32,
     heads: Vec<RowHead>,
-    values: Vec<f32>,
-    narrow: Vec<u16>,
-    wide: Vec<u32>,
+    body: Vec<u8>,
 }
 
 impl ExampleBlockBuilder {
     /// `features` is the data set's number of features.
     pub fn new(features: u32) -> Self {
-        Self { features, heads: vec![], values: vec![], narrow: vec![], wide: vec![] }
+        Self { features, heads: Vec::new(), body: Vec::new() }
     }
 
-    /// Makes room for so many more rows and non-zeros.
-    pub fn reserve(&mut self, rows: usize, nonzeros: usize) {
+    /// Makes room for so many more rows, whose non-zeros are expected to take so many bytes.
+    pub fn reserve(&mut self, rows: usize, nonzero_bytes: usize) {
         self.heads.reserve_exact(rows);
-        self.values.reserve_exact(nonzeros);
-        match feature_bytes(self.features) {
-            2 => self.narrow.reserve_exact(nonzeros),
-            _ => self.wide.reserve_exact(nonzeros),
-        }
+        self.body.reserve_exact(nonzero_bytes);
     }
 
     /// Adds a row. Its numbers must be finite, and its weight not negative.
     pub fn push(&mut self, class: u32, weight: f32, features: &[u32], values: &[f32]) -> &mut Self {
-        assert_eq!(features.len(), values.len());
         assert!(features.iter().fold(true, |sound, &feature| sound & (feature < self.features)));
-        let head = RowHead::new(class, weight, values);
-        self.values.extend_from_slice(&values[..head.stored_values()]);
-        match feature_bytes(self.features) {
-            2 => self.narrow.extend(features.iter().map(|&feature| feature as u16)),
-            _ => self.wide.extend_from_slice(features),
-        }
-        self.heads.push(head);
+        let squared_norm = values.iter().map(|&v| f64::from(v) * f64::from(v)).sum::<f64>();
+        self.heads.push(RowHead {
+            class,
+            weight,
+            // The sum of no values is negative zero, and adding zero makes it positive.
+            squared_norm: squared_norm as f32 + 0.0,
+            nonzeros: values.len().try_into().expect("a row has under 2^32 non-zeros"),
+            coding: RowCoding::write(features, values, &mut self.body).to_bytes(),
+        });
         self
     }
 
@@ -241,22 +210,48 @@ impl ExampleBlockBuilder {
             magic: MAGIC,
             features: self.features,
             rows: self.heads.len().try_into().expect("an example block has under 2^32 rows"),
-            nonzeros: (self.narrow.len() + self.wide.len()) as u64,
-            stored_values: self.values.len() as u64,
+            nonzeros: self.heads.iter().map(|head| u64::from(head.nonzeros)).sum(),
+            body_bytes: self.body.len() as u64,
         };
         let mut buffer = Buffer::zeroed(header.block_bytes() as usize);
         let mut end = 0;
-        for section in [
-            bytemuck::bytes_of(&header),
-            cast_slice(&self.heads),
-            cast_slice(&self.values),
-            cast_slice(&self.narrow),
-            cast_slice(&self.wide),
-        ] {
+        for section in [bytemuck::bytes_of(&header), cast_slice(&self.heads), &self.body] {
             buffer[end..][..section.len()].copy_from_slice(section);
             end += section.len();
         }
         *self = Self::new(self.features);
         ExampleBlock { header, buffer }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_come_back_exactly_and_no_damage_gives_an_unsound_block() {
+        let rows: [(&[u32], &[f32]); 5] = [
+            (&[], &[]),
+            (&[3, 69_999], &[0.25, -1.5]),
+            (&[1, 2, 3], &[1.0; 3]),
+            (&[7], &[1e-30]),
+            (&[8, 9], &[0.123_456_79, 3e30]),
+        ];
+        let mut builder = ExampleBlockBuilder::new(70_000);
+        for (class, (features, values)) in (0..).zip(rows) {
+            builder.push(class, 2.0, features, values);
+        }
+        let block = ExampleBlock::from_buffer(builder.finish().into_buffer()).unwrap();
+        assert_eq!((block.rows(), block.nonzeros()), (5, 8));
+        for (row, (features, values)) in block.iter().zip(rows) {
+            assert!(row.nonzeros().eq(features.iter().copied().zip(values.iter().copied())));
+        }
+        for bit in 0..8 * block.as_bytes().len() {
+            let mut bytes = Buffer::copy_of(block.as_bytes());
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            let Ok(changed) = ExampleBlock::from_buffer(bytes) else { continue };
+            let mut nonzeros = changed.iter().flat_map(|row| row.nonzeros());
+            assert!(nonzeros.all(|(feature, x)| feature < changed.features() && x.is_finite()));
+        }
     }
 }

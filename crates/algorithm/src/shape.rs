@@ -51,7 +51,8 @@ impl Shape {
         Self { rows, nonzeros, features, classes, example_blocks }
     }
 
-    /// The size of all example blocks together. It is less where rows have equal values.
+    /// The most that all example blocks together take. They take less where the values of a row
+    /// are equal or are short decimals.
     pub fn data_bytes(&self) -> u64 {
         let nonzero_bytes = (feature_bytes(self.features) + size_of::<f32>()) as u64;
         (u64::from(self.example_blocks) * HEADER_BYTES as u64)
@@ -107,7 +108,7 @@ impl DataStats {
 
 /// How many example blocks new data of this size is dealt into. Stored data records its own number.
 pub fn example_block_count(rows: u64, nonzeros: u64) -> u32 {
-    let bytes = rows.saturating_mul(ROW_BYTES as u64).saturating_add(nonzeros.saturating_mul(8));
+    let bytes = rows.saturating_mul(16).saturating_add(nonzeros.saturating_mul(8));
     let small = (rows / SMALL_BLOCK_ROWS).max(bytes / SMALL_BLOCK_BYTES);
     let at_least = small.clamp(FEWEST_BLOCKS, USUAL_BLOCKS).min(rows / MIN_BLOCK_ROWS).max(1);
     let needed = rows.div_ceil(MAX_MEAN_ROWS).max(bytes.div_ceil(MAX_MEAN_BYTES));

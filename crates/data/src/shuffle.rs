@@ -125,7 +125,7 @@ pub fn assemble<'a>(
     sections: impl IntoIterator<Item = &'a [u8]>,
 ) -> Result<ExampleBlock> {
     let shape = catalogue.shape();
-    let (mut rows, mut nonzeros) = (Vec::new(), 0);
+    let (mut rows, mut nonzeros, mut stored_bytes) = (Vec::new(), 0, 0);
     for mut section in sections {
         section.chunks(256).take(AHEAD_BYTES / 256).for_each(record::prefetch);
         while !section.is_empty() {
@@ -134,6 +134,7 @@ pub fn assemble<'a>(
             let row = Record::take(&mut section)?;
             rows.push((shuffle_key(read_tag(&row)?.0), start));
             nonzeros += row.count;
+            stored_bytes += start.len() - section.len() - record::HEADER_BYTES - TAG_BYTES;
         }
     }
     rows.sort_unstable_by_key(|&(key, _)| key);
@@ -146,7 +147,10 @@ pub fn assemble<'a>(
     }
 
     let mut block = ExampleBlockBuilder::new(shape.features);
-    block.reserve(rows.len(), nonzeros + rows.len() * catalogue.rescaler().filled().len());
+    // Rescaling adds values and lengthens others. Without it, a row is stored as it is in its run.
+    let rescaled_bytes = 8 * (nonzeros + rows.len() * catalogue.rescaler().filled().len());
+    let is_rescaled = !catalogue.stats().columns.is_empty();
+    block.reserve(rows.len(), if is_rescaled { rescaled_bytes } else { stored_bytes });
     let (mut features, mut values) = (Vec::new(), Vec::new());
     for (i, &(_, mut start)) in rows.iter().enumerate() {
         record::prefetch(rows.get(i + AHEAD_ROWS).map_or(&[], |&(_, start)| start));

@@ -99,7 +99,12 @@ impl ShuffleStep {
         let (node, ticket) = (self.node.clone(), self.ticket);
         let catalogue_bytes = catalogue.memory_bytes() as u64;
         let at_once = blocks.len().min(2);
-        let working_bytes = |largest| catalogue_bytes + (1 + at_once as u64) * largest;
+        // A block is held twice while it is built. Rescaling can make it larger than its sections.
+        let (shape, is_rescaled) = (catalogue.shape(), !catalogue.stats().columns.is_empty());
+        let rescaled_bytes =
+            shape.data_bytes() / u64::from(shape.example_blocks) * u64::from(is_rescaled);
+        let working_bytes =
+            |largest: u64| catalogue_bytes + 2 * at_once as u64 * largest.max(rescaled_bytes);
         let gathered = Arc::new(self.gather(blocks, runs, working_bytes).await?);
         let make = |(place, to): (usize, _)| {
             let (node, gathered, catalogue) = (&node, gathered.clone(), catalogue.clone());

@@ -30,7 +30,10 @@ impl Ingest {
     ) -> Result<()> {
         let Catalogued { catalogue, shape, .. } = catalogued;
         let chunks = self.pieces.iter().flat_map(|it| &it.parsed.output).flat_map(|it| &it.chunks);
-        let row_bytes = shape.data_bytes().min(chunks.map(|chunk| chunk.bytes).sum());
+        let row_bytes = match catalogued.scaled_columns {
+            0 => shape.data_bytes().min(chunks.map(|chunk| chunk.bytes).sum()),
+            _ => shape.data_bytes(),
+        };
         let block_bytes = row_bytes / u64::from(shape.example_blocks) * 9 / 8;
         let needs = [
             ("assembling an example block", catalogue.memory_bytes + 3 * block_bytes),
@@ -133,7 +136,7 @@ impl Ingest {
         let run_bytes: u64 = runs().map(|run| run.bytes).sum();
         let row_bytes = run_bytes.saturating_sub(catalogued.order.sample_bytes).max(run_bytes / 4);
         let section_bytes = row_bytes / u64::from(shape.example_blocks) * 9 / 8;
-        let fixed_bytes = catalogue.memory_bytes + catalogue.object.bytes + 3 * section_bytes;
+        let fixed_bytes = catalogue.memory_bytes + catalogue.object.bytes + 2 * section_bytes;
 
         let mut crew: Vec<NodeName> = cluster.circle.clone();
         crew.sort_by_key(|node| std::cmp::Reverse(cluster.members[node].spec.memory_bytes));
@@ -166,9 +169,12 @@ impl Ingest {
                 continue;
             }
             let room = cluster.members[&node].free_memory_bytes().saturating_sub(fixed_bytes) / 2;
-            let most = ((room / section_bytes.max(1)) as usize).min(even(first)).max(1);
+            // A task with several blocks builds two at once, which takes two more sections' worth.
+            let most =
+                ((room / section_bytes.max(1)).saturating_sub(1) as usize).min(even(first)).max(1);
             start = first + wanted[first..].iter().take(most).take_while(|&&wanted| wanted).count();
-            let bytes = section_bytes * (start - first) as u64;
+            let count = (start - first) as u64;
+            let bytes = section_bytes * if count == 1 { 1 } else { count + 2 };
             let destination = |block: usize| {
                 // Every ring loads every block, so all nodes must hold some, not just the crew.
                 let near = match cluster.circle.len() {
