@@ -21,6 +21,7 @@ import sys
 from dataclasses import fields, replace
 from pathlib import Path
 
+from bad_day import bad_day, enter_private_network
 from cluster import Cluster, Size, Workload
 from scenarios import SCENARIOS, Run
 
@@ -34,7 +35,7 @@ WORKLOADS = {
 def options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
-    add("scenarios", nargs="*", default=["calm"], help=f"any of {', '.join(SCENARIOS)}, or all")
+    add("scenarios", nargs="*", default=["calm"], help=f"any of {', '.join(SCENARIOS)}, bad-day (see bad_day.py), or all of the others")
     add("--repeats", type=int, default=1)
     add("--workload", choices=WORKLOADS, default="small")
     add("--exact", action="store_true", help="score every class")
@@ -87,6 +88,7 @@ def main() -> None:
     args = options()
     # Unwind, so that the cluster and any busy loops are ended too.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    enter_private_network()
     builds = workloads(args)
     yardsticks = {build: workload.trained(threads=args.nodes) for build, workload in builds.items()}
     for build, yardstick in yardsticks.items():
@@ -97,7 +99,7 @@ def main() -> None:
     calm: dict[str, list[float]] = {}
     for name, (build, workload) in itertools.product(names * args.repeats, builds.items()):
         with Cluster(workload, args.nodes, shlex.split(args.cluster), shlex.split(args.submit)) as cluster:
-            run = SCENARIOS[name](cluster)
+            run = (SCENARIOS | {"bad-day": bad_day})[name](cluster)
         if any(job["fingerprint"] != yardsticks[build]["fingerprint"] for job in run.jobs):
             sys.exit(f"{build}{name}: the fingerprint is not that of `train`")
         if name == "calm":

@@ -97,3 +97,14 @@ fn each_node_contributes_its_own_parts() {
     give(2, 2);
     assert_eq!(cluster.json(submit)["fingerprint"], reference);
 }
+
+#[test]
+fn the_nodes_of_one_machine_share_its_parts() {
+    let cluster = Cluster::start(TINY, 2, "--memory 96MiB --set node-0:host=a --set node-1:host=a");
+    // The third node is on another machine, and is started where the path shows it nothing.
+    fs::create_dir(cluster.path("elsewhere")).unwrap();
+    let mut up = cluster.command("cluster up --nodes 3");
+    assert!(up.current_dir(cluster.path("elsewhere")).output().unwrap().status.success());
+    let done = cluster.json("submit /proc/self/cwd/data/train --local-parts 5 --epochs 2 --wait");
+    assert_eq!(done["fingerprint"], cluster.reference("data/train --epochs 2", "reference"));
+}

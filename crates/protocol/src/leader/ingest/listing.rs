@@ -1,6 +1,6 @@
 //! From a job's source to its pieces, in the order that numbers the rows.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_data::{Part, compare_names, cut_pieces};
@@ -8,8 +8,8 @@ use rotamax_data::{Part, compare_names, cut_pieces};
 use super::{Cluster, Ingest, Origin, PieceState, Slot};
 use crate::{IngestStep, NodeName, Outcome, Source, Submission};
 
-/// Each part, with the node that has it if only one does.
-type Parts = Vec<(Part, Option<NodeName>)>;
+/// Each part, with the nodes that can read it if they are all on one machine.
+type Parts = Vec<(Part, Option<Arc<[NodeName]>>)>;
 
 #[derive(Default)]
 pub(super) struct Listing {
@@ -44,13 +44,20 @@ impl Ingest {
         // Several pieces for each node, so that a slow one takes fewer.
         let total_bytes: u64 = parts.iter().map(|(part, _)| part.bytes).sum();
         let even_bytes = total_bytes / (4 * cluster.circle.len().max(1) as u64);
-        for (part, node) in parts {
-            // No other node can take over a local part, and each piece costs a summary and a run.
-            let owner = node.as_ref().and_then(|node| cluster.members.get(node));
-            let piece_bytes = owner
-                .map_or(even_bytes, |owner| part.bytes.div_ceil(owner.spec.threads.into()))
-                .clamp(2 << 20, 4 * self.foreman.chunk_bytes);
-            let origin = || node.clone().map_or(Origin::Anywhere, Origin::Node);
+        let mut machine_bytes: BTreeMap<Arc<[NodeName]>, u64> = BTreeMap::new();
+        for (part, nodes) in &parts {
+            nodes.iter().for_each(|it| *machine_bytes.entry(it.clone()).or_default() += part.bytes);
+        }
+        for (part, nodes) in parts {
+            // No other machine can take over a local part, and each piece costs a summary and a run.
+            let share_of_a_thread = |nodes: &Arc<[NodeName]>| {
+                let members = nodes.iter().filter_map(|node| cluster.members.get(node));
+                let threads: u64 = members.map(|member| u64::from(member.spec.threads)).sum();
+                machine_bytes[nodes].div_ceil(threads.max(1))
+            };
+            let piece_bytes = nodes.as_ref().map_or(even_bytes, share_of_a_thread);
+            let piece_bytes = piece_bytes.clamp(2 << 20, 4 * self.foreman.chunk_bytes);
+            let origin = || nodes.clone().map_or(Origin::Anywhere, Origin::Machine);
             let part = part.read_with(&submission.options);
             self.pieces.extend(
                 cut_pieces(&[part], piece_bytes).into_iter().map(|piece| state(piece, origin())),
@@ -120,18 +127,22 @@ impl Ingest {
             .flat_map(|(node, parts)| parts.iter().flatten().map(move |part| (part, node)))
             .collect();
         parts.sort_by(|a, b| compare_names(&a.0.name, &b.0.name));
-        if let Some([(part, first), (_, second)]) =
-            parts.windows(2).find(|pair| pair[0].0.name == pair[1].0.name)
-        {
-            return Err(Error::bad_input(format!(
-                "the part is repeated, on {first} and on {second}"
-            ))
-            .at(&part.name));
+        let host = |node: &NodeName| cluster.members.get(node).map(|member| &member.spec.host);
+        let mut distinct: Parts = Vec::new();
+        for same_name in parts.chunk_by(|a, b| a.0.name == b.0.name) {
+            // The nodes of one machine share its disk, so each of them lists the same file.
+            let (part, first) = same_name[0];
+            let is_another_file = |it: &&(&Part, _)| it.0 != part || host(it.1) != host(first);
+            if let Some((_, second)) = same_name.iter().find(is_another_file) {
+                let problem = format!("the part is repeated, on {first} and on {second}");
+                return Err(Error::bad_input(problem).at(&part.name));
+            }
+            let nodes = same_name.iter().map(|&(_, node)| node.clone()).collect();
+            distinct.push((part.clone(), Some(nodes)));
         }
+        let parts = distinct;
         if parts.len() == expected {
-            return Ok(Some(
-                parts.into_iter().map(|(part, node)| (part.clone(), Some(node.clone()))).collect(),
-            ));
+            return Ok(Some(parts));
         }
         let unheard =
             cluster.members.keys().find(|node| !answers().any(|(heard, _)| heard == *node));

@@ -13,7 +13,7 @@ mod size;
 mod summaries;
 mod validate;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rotamax_algorithm::Shape;
 use rotamax_base::{Error, ErrorKind, Result};
@@ -59,7 +59,8 @@ impl<T> Default for Slot<T> {
 /// Where a piece's bytes can be read.
 enum Origin {
     Anywhere,
-    Node(NodeName),
+    /// On the disk of one machine, which runs these nodes.
+    Machine(Arc<[NodeName]>),
     Upload(Object),
 }
 
@@ -290,13 +291,15 @@ impl Ingest {
             Origin::Anywhere => {
                 (self.foreman.pick(cluster, cluster.circle.iter(), memory_bytes), None)
             }
-            Origin::Node(node) if cluster.is_up(node) => {
-                (self.foreman.pick(cluster, [&*node], memory_bytes), None)
+            Origin::Machine(nodes) if nodes.iter().any(|node| cluster.is_up(node)) => {
+                let up = nodes.iter().filter(|node| cluster.is_up(node));
+                (self.foreman.pick(cluster, up, memory_bytes), None)
             }
             Origin::Upload(object) if cluster.has(object) => {
                 (self.foreman.pick(cluster, cluster.holders(object), memory_bytes), Some(*object))
             }
-            Origin::Node(node) if cluster.members.contains_key(node) => {
+            Origin::Machine(nodes) if nodes.iter().any(|it| cluster.members.contains_key(it)) => {
+                let node = &nodes[0];
                 self.waiting_for = Some(format!("{node}, which has {} and is down", piece.name));
                 return Ok(());
             }

@@ -4,7 +4,7 @@
 //! cannot fit is refused without reading the rest. And if the data passes a declared bound, the
 //! nodes search for the first row that does.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rotamax_base::Result;
 use rotamax_data::{LeastSize, Piece};
@@ -20,8 +20,8 @@ const MOST_SAMPLED_BYTES: u64 = 16 << 20;
 #[derive(Default)]
 pub(super) struct Sampling {
     listed_at: Option<Duration>,
-    /// One for each node that has files of its own, or one under `None` if all nodes share them.
-    samples: BTreeMap<Option<NodeName>, Slot<LeastSize>>,
+    /// One for each machine that has files of its own, by its nodes, or one under `None` if all nodes share them.
+    samples: BTreeMap<Option<Arc<[NodeName]>>, Slot<LeastSize>>,
 }
 
 /// The piece that has the first row to pass a bound, and the summary of the pieces before it.
@@ -46,7 +46,7 @@ impl Ingest {
         }
         let owner_of = |origin: &Origin| match origin {
             Origin::Anywhere => Some(None),
-            Origin::Node(node) => Some(Some(node.clone())),
+            Origin::Machine(nodes) => Some(Some(nodes.clone())),
             Origin::Upload(_) => None,
         };
         if self.sampling.samples.is_empty() {
@@ -61,7 +61,7 @@ impl Ingest {
             if slot.output.is_some() || slot.claim.is_some() {
                 continue;
             }
-            let nodes = owner.as_ref().map_or(&cluster.circle[..], std::slice::from_ref);
+            let nodes = owner.as_deref().unwrap_or(&cluster.circle);
             let nodes = nodes.iter().filter(|node| cluster.is_up(node));
             let Some(node) = self.foreman.pick(cluster, nodes, 4 * sample_bytes) else { continue };
             let owned =
