@@ -27,9 +27,14 @@ CUT_OFF_NODES, PARTITION_SECONDS = 3, 8
 CUT_OFF_GROUP = 47_470
 
 
+def is_in_private_network() -> bool:
+    """A new network namespace has no interface but the loopback."""
+    return [name for _, name in socket.if_nameindex()] == ["lo"] and os.geteuid() == 0
+
+
 def enter_private_network() -> None:
     """Starts the loopback interface if this is a new network namespace."""
-    if [name for _, name in socket.if_nameindex()] == ["lo"] and os.geteuid() == 0:
+    if is_in_private_network():
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
@@ -39,9 +44,10 @@ def firewall(rules: str) -> None:
 
 def start_nodes(cluster: Cluster) -> tuple[list[dict], list[dict]]:
     """Returns the nodes that can be cut off, and the others that do not lead."""
-    if os.readlink("/proc/self/ns/net") == os.readlink("/proc/1/ns/net"):
+    if not is_in_private_network():
         sys.exit("bad-day changes the firewall, so run the benchmark as root under `unshare --net`")
-    firewall(f"""flush ruleset
+    firewall(f"""table ip day
+        delete table ip day
         table ip day {{
             chain marking {{ type filter hook output priority 0; meta skgid {CUT_OFF_GROUP} ct mark set 1; }}
             chain partition {{ type filter hook input priority 0; }}

@@ -79,7 +79,8 @@ class Cluster:
         return self
 
     def __exit__(self, failure: type | None, *_: object) -> None:
-        self.call("cluster", "down")
+        if self.folder.exists():
+            self.call("cluster", "down")
         if failure is None:
             shutil.rmtree(self.folder / "nodes")
 

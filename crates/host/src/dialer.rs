@@ -130,7 +130,8 @@ impl Dialer {
     fn take_idle(&self, address: &str) -> Option<Connection> {
         let now = self.runtime.now();
         let mut idle = self.idle.lock().unwrap();
-        idle.retain(|idle| now - idle.since < MAX_IDLE_TIME);
+        // Another thread may have put a connection here since the clock was read.
+        idle.retain(|idle| now.saturating_sub(idle.since) < MAX_IDLE_TIME);
         let newest = idle.iter().rposition(|idle| idle.address == address)?;
         idle.remove(newest).map(|idle| idle.connection)
     }
@@ -165,5 +166,54 @@ impl Deref for Conversation<'_> {
 impl DerefMut for Conversation<'_> {
     fn deref_mut(&mut self) -> &mut Connection {
         &mut self.connection
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::BoxFuture;
+
+    use super::*;
+
+    /// A clock that was read a moment ago, and no network.
+    struct Earlier;
+
+    impl Runtime for Earlier {
+        fn now(&self) -> Duration {
+            Duration::from_secs(1)
+        }
+
+        fn sleep(&self, _: Duration) -> BoxFuture<'static, ()> {
+            Box::pin(std::future::pending())
+        }
+
+        fn spawn_boxed(&self, _: BoxFuture<'static, ()>) {}
+
+        fn spawn_blocking(&self, _: Box<dyn FnOnce() + Send>) {}
+
+        fn random(&self) -> u64 {
+            0
+        }
+    }
+
+    #[async_trait]
+    impl Network for Earlier {
+        async fn connect(&self, _: &str) -> Result<Stream> {
+            Err(rotamax_base::Error::unavailable("there is no network"))
+        }
+
+        async fn is_refused(&self, _: &str) -> bool {
+            true
+        }
+    }
+
+    #[test]
+    fn a_connection_that_another_thread_has_just_put_back_can_be_taken() {
+        let (host, patience) = (Arc::new(Earlier), Duration::from_secs(3));
+        let dialer = Dialer::new(host.clone(), host.clone(), FormatVersion::new("it", 1), patience);
+        let connection = Connection::new(Box::new(tokio::io::duplex(1).0), host.clone(), patience);
+        let since = host.now() + Duration::from_micros(1);
+        dialer.idle.lock().unwrap().push_back(Idle { address: "peer".into(), connection, since });
+        assert!(dialer.take_idle("peer").is_some());
     }
 }
