@@ -9,7 +9,7 @@ mod sabotage;
 mod size;
 mod version;
 
-pub use allocator::tame_allocator;
+pub use allocator::{HugePageAllocator, tame_allocator};
 pub use buffer::Buffer;
 pub use digest::{Digest, Hasher};
 pub use error::{Error, ErrorKind, Result};

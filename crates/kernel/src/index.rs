@@ -77,8 +77,7 @@ impl IndexArrays {
     /// A counting sort of the entries by `list_of` their feature.
     fn with_lists(count: u32, entries: &impl Entries, list_of: impl Fn(u32) -> usize) -> Self {
         let mut totals = vec![(0_u32, 0.0_f32); count as usize];
-        entries.for_each(|entry| {
-            let (count, sum) = &mut totals[list_of(entry.feature)];
+        for_each_in_batches(entries, &list_of, &mut totals, |(count, sum), entry| {
             (*count, *sum) = (*count + 1, *sum + entry.relative_value);
         });
         let length = totals.iter().map(|&(count, _)| count as usize + 1).sum();
@@ -91,8 +90,7 @@ impl IndexArrays {
             starts.push(start + 1);
             start += count + 1;
         }
-        entries.for_each(|entry| {
-            let free = &mut starts[list_of(entry.feature) + 1];
+        for_each_in_batches(entries, &list_of, &mut starts[1..], |free, entry| {
             lists[*free as usize] = entry.row;
             *free += 1;
         });
@@ -108,6 +106,32 @@ impl IndexArrays {
         let features = u64::from(features).next_multiple_of(32);
         features / 2 + 8 + (nonzeros + 64).min(2 * features) * 6 + nonzeros * 2
     }
+}
+
+/// Calls `visit` with each entry, in order, and the slot of its list. With many features the slots
+/// are not in the cache, so a batch of them is fetched before any is visited.
+#[inline(always)]
+fn for_each_in_batches<T>(
+    entries: &impl Entries,
+    list_of: impl Fn(u32) -> usize,
+    slots: &mut [T],
+    mut visit: impl FnMut(&mut T, Entry),
+) {
+    const BATCH: usize = 256;
+    const CACHED_BYTES: usize = 1 << 20;
+    if size_of_val(slots) <= CACHED_BYTES {
+        return entries.for_each(|entry| visit(&mut slots[list_of(entry.feature)], entry));
+    }
+    let mut batch = Vec::with_capacity(BATCH);
+    entries.for_each(|entry| {
+        let list = list_of(entry.feature);
+        prefetch(slots.as_ptr().wrapping_add(list), 1);
+        batch.push((list, entry));
+        if batch.len() == BATCH {
+            batch.drain(..).for_each(|(list, entry)| visit(&mut slots[list], entry));
+        }
+    });
+    batch.into_iter().for_each(|(list, entry)| visit(&mut slots[list], entry));
 }
 
 /// The number of the feature's list, and whether it has one at all.
