@@ -2,12 +2,12 @@
 
 use std::{fs, path::Path};
 
-use rotamax_algorithm::{ClassBlock, Config, Normalizer};
-use rotamax_base::{Buffer, ErrorKind, Result};
+use rotamax_algorithm::{ClassBlock, Config, Normalizer, Schedule};
+use rotamax_base::{ErrorKind, Result};
 use rotamax_model::{Folder, ModelWriter};
 use rotamax_train::{AuditOptions, AuditReport, Machine, Options, Sample, Source, audit};
 
-use crate::rows::{Bench, epochs};
+use crate::rows::{Bench, class_block, epochs};
 
 pub fn run(
     bench: &Bench,
@@ -36,7 +36,7 @@ fn assert_fails(bench: &Bench, model: &str, sample: Sample, because: &str) {
 
 enum Part<'a> {
     Config(&'a mut Config),
-    Block(&'a mut ClassBlock),
+    Block(u32, &'a mut [u8]),
     Normalizers(u32, &'a mut [Normalizer]),
 }
 
@@ -47,12 +47,14 @@ fn forge(bench: &Bench, change: impl Fn(Part)) {
     let (mut config, data_hash) =
         (manifest.provenance.config.clone(), manifest.provenance.data_hash);
     change(Part::Config(&mut config));
+    let data = rotamax_data::ingest(&bench.data, &Default::default()).unwrap();
+    let schedule = Schedule::new(&config, data.catalogue().stats(), data.class_order(), &[]).unwrap();
     let writer =
-        ModelWriter::create(&bench.path("forged"), &config, folder.catalogue(), data_hash).unwrap();
-    for index in 0..manifest.layout().class_blocks {
-        let mut block = folder.class_block(index, Buffer::zeroed(0)).unwrap();
-        change(Part::Block(&mut block));
-        writer.write_block(&block).unwrap();
+        ModelWriter::create(&bench.path("forged"), &config, &schedule, folder.catalogue(), data_hash).unwrap();
+    for index in 0..schedule.layout().class_blocks() {
+        let mut bytes = class_block(&folder, index).into_buffer();
+        change(Part::Block(index, &mut bytes));
+        writer.write_block(&ClassBlock::from_buffer(bytes).unwrap()).unwrap();
     }
     for epoch in 1..=manifest.provenance.epoch {
         let (saved, mut file) =
@@ -65,10 +67,6 @@ fn forge(bench: &Bench, change: impl Fn(Part)) {
         file.finish().unwrap();
     }
     writer.commit(&manifest.losses).unwrap();
-}
-
-fn flip_last_bit(number: &mut f32) {
-    *number = f32::from_bits(number.to_bits() ^ 1);
 }
 
 #[test]
@@ -88,7 +86,8 @@ fn an_honest_model_passes_at_any_epoch() {
 fn one_changed_bit_fails_if_its_block_is_checked() {
     let bench = trained();
     forge(&bench, |part| match part {
-        Part::Block(block) if block.index() == 4 => flip_last_bit(&mut block.row_mut(9)[2]),
+        // The last byte is part of a weight.
+        Part::Block(4, [.., last]) => *last ^= 1,
         _ => {}
     });
     assert_fails(&bench, "forged", Sample::These(vec![1, 4]), "class block 4");
@@ -99,11 +98,12 @@ fn one_changed_bit_fails_if_its_block_is_checked() {
 #[test]
 fn a_bit_flipped_on_disk_fails_whichever_blocks_are_checked() {
     let bench = trained();
-    let path = bench.path("model/weights/block-00004.safetensors");
+    let files = fs::read_dir(bench.path("model/weights")).unwrap().map(|file| file.unwrap().path());
+    let path = files.max().unwrap();
     let mut bytes = fs::read(&path).unwrap();
-    bytes[1000] ^= 1;
-    fs::write(path, bytes).unwrap();
-    assert_fails(&bench, "model", Sample::These(vec![0]), "block-00004");
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(&path, bytes).unwrap();
+    assert_fails(&bench, "model", Sample::These(vec![0]), path.file_name().unwrap().to_str().unwrap());
 }
 
 #[test]
@@ -132,7 +132,7 @@ fn only_a_whole_audit_checks_the_last_normalizers() {
     let bench = trained();
     forge(&bench, |part| {
         if let Part::Normalizers(3, [first, ..]) = part {
-            flip_last_bit(&mut first.log_rest);
+            bytemuck::bytes_of_mut(first)[4] ^= 1;
         }
     });
     run(&bench, "forged", Sample::These(vec![0]), None).unwrap();

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use rotamax_algorithm::Config;
-use rotamax_base::{Buffer, ErrorKind};
+use rotamax_base::ErrorKind;
 use rotamax_data::ingest;
 use rotamax_kernel::mix;
 use rotamax_model::{Folder, LocalModel, evaluate};
@@ -11,8 +11,9 @@ use rotamax_train::{Options, Sample};
 
 use crate::{
     audit,
-    rows::{Bench, epochs, synth_text},
-    same_bits::{assert_handing_on_changes_nothing, train_every_way},
+    laps::assert_interruptions_change_nothing,
+    rows::{Bench, epochs, exact, synth_text, weights},
+    same_bits::train_every_way,
 };
 
 /// Makes a row's further (index, value) pairs from its class and a draw that is uniform in [0, 1).
@@ -63,7 +64,7 @@ fn a_large_column_does_no_harm() {
     for c in [None, Some(1.0)] {
         let reached = |extra| {
             let bench = beside_words(extra, 700);
-            objective(&bench, &Config { c, ..epochs(10) }, &bench.saving("model"))
+            objective(&bench, &Config { c, ..exact(10) }, &bench.saving("model"))
         };
         let without = reached(NONE);
         for (kind, extra) in [PRICE, HEAVY_TAIL, YEAR, SPARSE, MANY, MIXED].into_iter().enumerate()
@@ -78,35 +79,35 @@ fn a_large_column_does_no_harm() {
 fn a_column_far_from_zero_is_learnt_from() {
     let [without, with] = [NONE, YEAR].map(|extra| {
         let bench = beside_words(extra, 700);
-        objective(&bench, &Config { c: Some(1.0), ..epochs(30) }, &bench.saving("model"))
+        objective(&bench, &Config { c: Some(1.0), ..exact(30) }, &bench.saving("model"))
     });
     assert!(with < 0.85 * without, "{with} against {without}");
 }
 
-/// With few features the faster kernels hold counts, which the smaller `C` makes overflow.
 #[test]
 fn the_bits_are_the_references_and_pinned() {
     let bench = beside_words(MIXED, 100);
     let found = [None, Some(0.1)]
-        .map(|c| train_every_way(&bench, &Config { c, block_width: Some(16), ..epochs(10) }));
+        .map(|c| train_every_way(&bench, &Config { c, part_rows: Some(500), ..epochs(10) }));
     assert_eq!(found, ["474f99aecdf5", "e9f1998bd362"]);
-    assert_handing_on_changes_nothing(&bench);
+    assert_interruptions_change_nothing(&bench, &epochs(3));
 }
 
 #[test]
 fn a_warm_start_keeps_the_parents_units_and_passes_its_audit() {
     // This week's column is wider and elsewhere, so it gets another centre and another factor.
     let (last_week, bench) = (beside_words(YEAR, 700), beside_words(PRICE, 700));
-    last_week.train(&epochs(5), &last_week.saving("model")).unwrap();
+    last_week.train(&exact(5), &last_week.saving("model")).unwrap();
     let parent = last_week.path("model");
     let keep_epochs = Some(bench.path("kept"));
     let warm = Options { warm_start: Some(parent.clone()), keep_epochs, ..bench.saving("model") };
-    bench.train(&epochs(1), &warm).unwrap();
+    bench.train(&exact(1), &warm).unwrap();
 
     let [old, new] = [parent.clone(), bench.path("kept/epoch-1")].map(|path| {
         let folder = Folder::open(&path).unwrap();
-        let feature = folder.catalogue().feature_of(1001).unwrap();
-        let weights = folder.class_block(0, Buffer::zeroed(0)).unwrap().row(feature).to_vec();
+        let (all, labels) = (weights(&path), folder.catalogue().labels());
+        let of_column = |label: &String| all.get(&(label.clone(), 1001)).copied().unwrap_or(0.0);
+        let weights = Vec::from_iter(labels.iter().map(of_column));
         (folder.catalogue().stats().columns[0].factor, weights)
     });
     assert!(old.0 > 4.0 * new.0 && old.1.iter().any(|weight| weight.abs() > 0.1));
@@ -115,19 +116,28 @@ fn a_warm_start_keeps_the_parents_units_and_passes_its_audit() {
 }
 
 #[test]
-fn recipe_1_is_followed_where_its_bits_are_the_same_and_refused_elsewhere() {
-    let (plain, first) = (beside_words(NONE, 700), Config { recipe: 1, ..epochs(2) });
-    let report = plain.train(&first, &plain.saving("model")).unwrap();
-    assert_eq!(
-        report.fingerprint,
-        plain.train(&epochs(2), &Options::default()).unwrap().fingerprint
-    );
-    audit::run(&plain, "model", Sample::All, None).unwrap();
-    // As recipe 1 had it. It covers the catalogue's bytes, so that recipe's models can be read.
-    assert_eq!(ingest(&plain.data, &Default::default()).unwrap().hash().short(), "b6eec3ce7b36");
+fn an_older_recipe_is_refused_with_the_version_that_has_it() {
+    let config = Config { recipe: 2, ..epochs(2) };
+    let refusal = beside_words(NONE, 700).train(&config, &Options::default()).unwrap_err();
+    assert!(refusal.kind == ErrorKind::BadInput && refusal.message.contains("655cc66"));
+}
 
-    let refusal = beside_words(PRICE, 700).train(&first, &Options::default()).unwrap_err();
-    assert!(refusal.kind == ErrorKind::BadInput && refusal.message.contains("recipe 1"));
+/// The default recipe has no objective that a column must lower, so this goes by the log-loss.
+#[test]
+fn the_default_recipe_learns_from_large_columns_and_is_not_harmed_by_them() {
+    let loss = |extra| {
+        let bench = Bench::of(&widened(&synth_text(6000, 700, 40), extra));
+        let text = std::fs::read_to_string(&bench.data[0]).unwrap();
+        let lines = Vec::from_iter(text.lines());
+        let (train, test) = (Bench::of(&lines[..3000].join("\n")), Bench::of(&lines[3000..].join("\n")));
+        let options = Options { validation: test.data.to_vec(), ..Options::default() };
+        train.train(&epochs(10), &options).unwrap().epochs[9].validation.unwrap().log_loss
+    };
+    let without = loss(NONE);
+    for (kind, extra) in [PRICE, HEAVY_TAIL, SPARSE, MANY, MIXED].into_iter().enumerate() {
+        assert!(loss(extra) < 1.05 * without, "kind {kind}: {} against {without}", loss(extra));
+    }
+    assert!(loss(YEAR) < 0.95 * without, "{} against {without}", loss(YEAR));
 }
 
 #[test]

@@ -3,6 +3,8 @@
 mod audit;
 mod columns;
 mod destination;
+mod laps;
+mod quality;
 mod resume;
 mod rows;
 mod same_bits;

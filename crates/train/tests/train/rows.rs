@@ -6,7 +6,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use rotamax_algorithm::Config;
+use rotamax_algorithm::{ClassBlock, Config, FeatureWeights};
+use rotamax_model::{Folder, StoredBlock};
 use rotamax_base::{Digest, Result};
 use rotamax_data::synth::{Spec, Synth};
 use rotamax_train::{Options, Report, Source, train};
@@ -29,6 +30,10 @@ pub fn epochs(epochs: u32) -> Config {
     Config { epochs, ..Config::default() }
 }
 
+pub fn exact(epochs: u32) -> Config {
+    Config { epochs, exact: true, ..Config::default() }
+}
+
 impl Bench {
     pub fn of(text: &str) -> Self {
         let folder = TempDir::new().unwrap();
@@ -37,9 +42,9 @@ impl Bench {
         Self { folder, data }
     }
 
-    /// 2,000 rows in 53 classes, which make seven class blocks.
+    /// 2,000 rows in 200 classes, which make seven class blocks.
     pub fn small() -> Self {
-        Self::of(&synth_text(2000, 700, 53))
+        Self::of(&synth_text(2000, 700, 200))
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -61,6 +66,30 @@ impl Bench {
             entries.map(|e| e.unwrap().file_name().into_string().unwrap()).collect();
         names.sort();
         names
+    }
+}
+
+/// The weights of a saved model that are not zero, by label and by the feature's index in the files.
+pub fn weights(model: &Path) -> BTreeMap<(String, u64), f32> {
+    let (folder, mut found) = (Folder::open(model).unwrap(), BTreeMap::new());
+    let (labels, keys) = (folder.catalogue().labels(), folder.catalogue().feature_keys());
+    for index in 0..folder.manifest().class_blocks.len() as u32 {
+        let block = class_block(&folder, index);
+        let visit = |row: FeatureWeights| {
+            for (lane, weight) in row.nonzeros() {
+                let label = labels[block.classes()[lane] as usize].clone();
+                found.insert((label, keys[row.feature as usize]), weight);
+            }
+        };
+        block.visit_rows(visit).unwrap();
+    }
+    found
+}
+
+pub fn class_block(folder: &Folder, index: u32) -> ClassBlock {
+    match folder.block(index).unwrap() {
+        StoredBlock::Sparse(block) => block,
+        StoredBlock::Dense(_) => panic!("the model has the old format"),
     }
 }
 

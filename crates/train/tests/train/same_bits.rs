@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, fmt::Write, num::NonZero};
 
 use proptest::prelude::*;
-use rotamax_algorithm::{ClassBlock, ClassWeight, Config, Kernel, Schedule, Tally};
-use rotamax_base::{Buffer, Digest, ErrorKind};
+use rotamax_algorithm::{ClassWeight, Config, Kernel};
+use rotamax_base::ErrorKind;
 use rotamax_train::{Machine, Options};
 
-use crate::rows::{Bench, contents, epochs, synth_text};
+use crate::rows::{Bench, contents, epochs, exact, synth_text};
 
 const LEAST_MEMORY_BYTES: u64 = 32 << 20;
 
@@ -21,11 +21,20 @@ fn machines() -> Vec<Machine> {
 
 /// Returns the fingerprint, which every machine must share with the reference, as it must the losses.
 pub fn train_every_way(bench: &Bench, config: &Config) -> String {
+    train_on(machines(), bench, config)
+}
+
+/// As [`train_every_way`], for a job too large for the least memory.
+fn train_every_way_with_room(bench: &Bench, config: &Config) -> String {
+    train_on(machines().into_iter().filter(|machine| machine.memory_bytes.is_none()), bench, config)
+}
+
+fn train_on(machines: impl IntoIterator<Item = Machine>, bench: &Bench, config: &Config) -> String {
     // A model with a NaN or an infinity in it cannot be saved.
     let reference =
         bench.train(config, &Options { reference: true, ..bench.saving("model") }).unwrap();
     assert!(reference.epochs.iter().all(|epoch| epoch.loss.is_finite()));
-    for machine in machines() {
+    for machine in machines {
         let report = bench.train(config, &Options { machine, ..Options::default() }).unwrap();
         assert_eq!(report.fingerprint, reference.fingerprint, "{machine:?}");
         let same_loss = report.epochs.iter().zip(&reference.epochs).all(|(a, b)| a.loss == b.loss);
@@ -46,7 +55,7 @@ fn awkward_text() -> impl Strategy<Value = String> {
     ];
     let classes = prop::sample::select(vec![2_u32, 3, 17, 67, 131]);
     let rows = prop::sample::select(vec![2_usize, 3, 13, 97, 1009]);
-    let features = prop::sample::select(vec![8, 90_u32]);
+    let features = prop::sample::select(vec![8, 90, 90_u32]);
     (values, classes, rows, features).prop_flat_map(|(value, classes, rows, features)| {
         let row = (
             0..classes,
@@ -74,8 +83,10 @@ fn awkward_config() -> impl Strategy<Value = Config> {
     let c = prop::sample::select(vec![None, Some(1.0), Some(1e-300), Some(1e-6), Some(1e300)]);
     let step = prop::sample::select(vec![None, None, Some(1e-300), Some(1000.0)]);
     let first_weight = prop::sample::select(vec![1.0, 1.0, 0.0, 1e-30, 1e12]);
-    (1..4_u32, any::<u64>(), c, step, any::<bool>(), first_weight, 0..7_u32).prop_map(
-        |(epochs, seed, c, step, balanced, first_weight, log_width)| Config {
+    let recipe = prop::sample::select(vec![(true, None), (false, None), (false, Some(5))]);
+    (1..5_u32, any::<u64>(), c, step, any::<bool>(), first_weight, 0..6_u32, recipe).prop_map(
+        |(epochs, seed, c, step, balanced, first_weight, log_width, (exact, part_rows))| Config {
+ exact, part_rows,
             epochs,
             seed,
             c,
@@ -100,71 +111,46 @@ proptest! {
 /// If these change, so must `RECIPE`.
 #[test]
 fn fingerprints_are_pinned() {
-    let narrow = Bench::of(&synth_text(3001, 900, 101));
+    // Enough rows for some to be held out.
+    let narrow = Bench::of(&synth_text(5001, 900, 101));
     let tuned = Config { seed: 7, c: Some(0.5), class_weight: ClassWeight::Balanced, ..epochs(2) };
-    // Over 65,536 features, so feature numbers take four bytes.
-    let wide = Bench::of(&synth_text(30_000, 3_000_000, 2000));
+    // Over 65,536 features, so the exact recipe holds a non-zero in two words.
+    let wide = Bench::of(&synth_text(30_000, 3_000_000, 200));
     let found = [
         train_every_way(&narrow, &epochs(3)),
-        train_every_way(&narrow, &Config { block_width: Some(32), ..tuned }),
-        wide.train(&epochs(1), &Options::default()).unwrap().fingerprint.short(),
+        train_every_way(&narrow, &Config { block_width: Some(16), part_rows: Some(400), ..tuned }),
+        train_every_way(&narrow, &exact(2)),
+        train_every_way_with_room(&wide, &epochs(1)),
+        train_every_way_with_room(&wide, &Config { block_width: Some(32), ..exact(1) }),
     ];
     assert_eq!(found, ["c465c08c972d", "f679c611509d", "d443dd0e5bf0"]);
 }
 
-/// Few features and many rows, so that the faster kernels hold weights as 16-bit counts.
+/// Weights are 16-bit integers, so their unit must be doubled before they overflow.
 #[test]
-fn weights_that_outgrow_their_counts_keep_their_bits() {
+fn weights_that_outgrow_their_unit_keep_their_bits() {
     let bench = Bench::of(&synth_text(3000, 100, 70));
-    // The first job's counts always fit. The others overflow: one has a fine grid, and in the
-    // other the L2 factor falls a long way in each lap.
-    for (epochs, c, width) in
-        [(3, None, 32), (150, None, 16), (10, Some(0.1), 8), (10, Some(0.1), 64)]
-    {
-        train_every_way(
-            &bench,
-            &Config { epochs, c, block_width: Some(width), ..Config::default() },
-        );
-    }
-}
-
-#[test]
-fn handing_a_block_on_after_every_tile_changes_nothing() {
-    assert_handing_on_changes_nothing(&Bench::of(&synth_text(3000, 100, 70)));
-}
-
-pub fn assert_handing_on_changes_nothing(bench: &Bench) {
-    let data = rotamax_data::ingest(&bench.data, &Default::default()).unwrap();
-    for c in [None, Some(0.1)] {
-        let config = Config { c, block_width: Some(32), ..Config::default() };
-        let schedule = Schedule::new(&config, data.catalogue().stats()).unwrap();
-        let lap = |hand_on: fn(ClassBlock) -> ClassBlock| {
-            let mut block = schedule.initial_block(0, Buffer::zeroed(0));
-            for index in schedule.layout().lap(0) {
-                let examples = data.block(index).unwrap();
-                let normalizers = schedule.initial_normalizers(&examples);
-                let mut found = vec![Tally::default(); examples.rows()];
-                schedule.run_tile(1, &mut block, index, &examples, &normalizers, &mut found);
-                block = hand_on(block);
-            }
-            schedule.finish_lap(1, &mut block);
-            Digest::of(&block.pack())
-        };
-        assert_eq!(lap(|block| ClassBlock::unpack(block.pack()).unwrap()), lap(|block| block));
+    // The first job has a fine unit. In the others the penalty shrinks the unit a long way in a lap.
+    for config in [
+        Config { c: Some(1e4), ..exact(80) },
+        Config { c: Some(0.1), ..exact(10) },
+        Config { c: Some(0.1), part_rows: Some(300), ..epochs(10) },
+    ] {
+        train_every_way(&bench, &config);
     }
 }
 
 #[test]
 fn a_job_that_streams_everything_writes_the_references_files() {
-    // 19 MB of example blocks, 5 MB of normalizers and tallies, and 26 MB of weights.
-    let bench = Bench::of(&synth_text(320_000, 100_000, 64));
-    let machine = Machine { memory_bytes: Some(LEAST_MEMORY_BYTES), ..Machine::default() };
+    // 19 MB of example blocks, 5 MB of normalizers and sums of mass, and split laps.
+    let bench = Bench::of(&synth_text(320_000, 20_000, 300));
+    let machine = Machine { memory_bytes: Some(48 << 20), ..Machine::default() };
     bench.train(&epochs(2), &Options { machine, ..bench.saving("capped") }).unwrap();
     bench.train(&epochs(2), &Options { reference: true, ..bench.saving("reference") }).unwrap();
     assert_eq!(contents(&bench.path("capped")), contents(&bench.path("reference")));
 
-    let too_wide = Config { block_width: Some(64), ..epochs(2) };
-    let refusal = bench.train(&too_wide, &Options { machine, ..bench.saving("wide") }).unwrap_err();
+    let machine = Machine { memory_bytes: Some(LEAST_MEMORY_BYTES), ..machine };
+    let refusal = bench.train(&epochs(2), &Options { machine, ..bench.saving("small") }).unwrap_err();
     assert_eq!(refusal.kind, ErrorKind::NoRoom);
     assert_eq!(bench.entries(), ["capped", "reference", "rows.svm"]);
 }

@@ -7,7 +7,7 @@ use rotamax_train::{Options, Sample};
 
 use crate::{
     audit,
-    rows::{Bench, contents, epochs, synth_text},
+    rows::{Bench, class_block, contents, epochs, synth_text, weights},
 };
 
 /// Last week lacks the last quarter of the rows, and every seventh class.
@@ -34,23 +34,20 @@ fn it_starts_from_the_parents_weights_matched_by_name() {
     let child = Folder::open(&bench.path("kept/epoch-1")).unwrap();
     let named = child.manifest().provenance.config.parent;
     assert_eq!(named, Some(parent.manifest().provenance.fingerprint));
-    let [old, new] = [&parent, &child].map(|model| {
-        let blocks = 0..model.manifest().layout().class_blocks;
-        Vec::from_iter(
-            blocks.map(|i| model.class_block(i, rotamax_base::Buffer::zeroed(0)).unwrap()),
-        )
-    });
-    let mut largest = 0.0_f32;
-    for (class, label) in child.catalogue().labels().iter().enumerate() {
-        for (feature, &key) in (0..).zip(child.catalogue().feature_keys()) {
-            let was = parent.catalogue().class_of(label).zip(parent.catalogue().feature_of(key));
-            let expected = was.map_or(0.0, |(k, f)| old[k as usize / 32].row(f)[k as usize % 32]);
-            // Only the rounding to the child's grid comes between them.
-            assert!((new[class / 8].row(feature)[class % 8] - expected).abs() < 0.13);
-            largest = largest.max(expected);
-        }
-    }
-    assert!(largest > 5.0);
+    let (old, new) = (weights(parent.path()), weights(child.path()));
+    // Only the rounding to the child's unit, and the dropping of the smallest, come between them.
+    assert!(new.iter().all(|(name, weight)| (old[name] - weight).abs() < 0.05));
+    assert!(old.iter().all(|(name, weight)| new.contains_key(name) || weight.abs() < 0.4));
+    assert!(new.values().any(|&weight| weight > 5.0));
+
+    // The new classes get blocks of their own, after the parent's.
+    let labels_by_block = |model: &Folder| {
+        let label = |&class: &u32| model.catalogue().labels()[class as usize].clone();
+        let labels = |index| Vec::from_iter(class_block(model, index).classes().iter().map(label));
+        Vec::from_iter((0..model.manifest().class_blocks.len() as u32).map(labels))
+    };
+    let (old, new) = (labels_by_block(&parent), labels_by_block(&child));
+    assert!(new.len() > old.len() && new.starts_with(&old));
 }
 
 #[test]
@@ -59,11 +56,11 @@ fn it_beats_a_cold_start_and_gives_the_references_bits() {
     let (parent, validation) = (last_week.path("model"), bench.data.to_vec());
     let warm = Options { warm_start: Some(parent.clone()), validation, ..bench.saving("warm") };
     let cold = Options { warm_start: None, out: None, ..warm.clone() };
-    let objective = |options| {
+    let loss = |options| {
         let report = bench.train(&epochs(2), options).unwrap();
-        report.epochs.last().unwrap().validation.unwrap().objective
+        report.epochs.last().unwrap().validation.unwrap().log_loss
     };
-    let (from_parent, from_nothing) = (objective(&warm), objective(&cold));
+    let (from_parent, from_nothing) = (loss(&warm), loss(&cold));
     assert!(from_parent < 0.9 * from_nothing, "{from_parent} against {from_nothing}");
 
     let reference = Options { reference: true, out: Some(bench.path("reference")), ..warm.clone() };

@@ -1,0 +1,71 @@
+//! The default recipe against the exact one, on rows that neither has seen.
+
+use rotamax_algorithm::Config;
+use rotamax_kernel::mix;
+use rotamax_model::{Folder, Metrics};
+use rotamax_train::Options;
+
+use crate::rows::{Bench, class_block, epochs, exact, synth_text};
+
+/// Trains on the first two thirds of the lines. Returns the figures on the rest, and the size of
+/// the weights in bytes.
+fn run(text: &str, config: &Config) -> (Metrics, u64) {
+    let lines = Vec::from_iter(text.lines());
+    let (train, test) = lines.split_at(lines.len() * 2 / 3);
+    let (train, test) = (Bench::of(&train.join("\n")), Bench::of(&test.join("\n")));
+    let options = Options { validation: test.data.to_vec(), ..train.saving("model") };
+    let metrics = train.train(config, &options).unwrap().epochs.pop().unwrap().validation.unwrap();
+    let folder = Folder::open(&train.path("model")).unwrap();
+    let blocks = &folder.manifest().class_blocks;
+    let temperature = |index| class_block(&folder, index).temperature();
+    assert!((0..blocks.len() as u32).all(|index| temperature(index) == temperature(0)));
+    (metrics, blocks.iter().map(|block| block.bytes).sum())
+}
+
+#[track_caller]
+fn assert_as_good(default: Metrics, exact: Metrics) {
+    let is_as_good = default.top1 >= exact.top1 - 0.003
+        && default.macro_recall >= exact.macro_recall
+        && default.log_loss <= 1.03 * exact.log_loss;
+    assert!(is_as_good, "{default:?} against {exact:?}");
+}
+
+/// Roughly normal, with a mean of 0 and a variance of 1.
+fn normal(key: u64) -> f64 {
+    (0..4).map(|i| (mix(key) >> (16 * i) & 0xffff) as f64 / 65_536.0 - 0.5).sum::<f64>() * 3_f64.sqrt()
+}
+
+#[test]
+fn sparse_rows_give_a_better_and_smaller_model_even_with_split_laps() {
+    let text = synth_text(45_000, 20_000, 600);
+    let (exact, exact_bytes) = run(&text, &exact(10));
+    for config in [epochs(10), Config { part_rows: Some(3000), ..epochs(10) }] {
+        let (default, bytes) = run(&text, &config);
+        assert_as_good(default, exact);
+        assert!(bytes < exact_bytes / 3, "{bytes} against {exact_bytes}");
+    }
+}
+
+/// Half of the features are negative, so hints need the smallest weights too.
+#[test]
+fn sparse_signed_rows_lose_nothing() {
+    let flip = |pair: &str| match pair.split_once(':') {
+        Some((index, value)) if mix(index.parse().unwrap()) % 2 == 0 => format!("{index}:-{value}"),
+        _ => pair.to_owned(),
+    };
+    let line = |line: &str| Vec::from_iter(line.split(' ').map(flip)).join(" ") + "\n";
+    let text = String::from_iter(synth_text(30_000, 20_000, 400).lines().map(line));
+    assert_as_good(run(&text, &epochs(10)).0, run(&text, &exact(10)).0);
+}
+
+#[test]
+fn dense_signed_rows_with_one_class_in_half_of_them_lose_nothing() {
+    let row = |row: u64| {
+        let class = if row % 2 == 0 { 0 } else { mix(row) % 100 };
+        let value = |column| 0.5 * normal(class << 8 | column) + normal((row + 100) << 8 | column);
+        let pairs = (1..=32).map(|column| format!(" {column}:{:.3}", value(column)));
+        format!("{class}{}\n", String::from_iter(pairs))
+    };
+    let text = String::from_iter((0..30_000).map(row));
+    assert_as_good(run(&text, &epochs(10)).0, run(&text, &exact(10)).0);
+}
