@@ -113,7 +113,7 @@ impl Layout {
             blocks: blocks.iter().map(block).collect(),
             nonzero_format: NonzeroFormat::choose(
                 shape.features,
-                if config.exact { 16 } else { 10 },
+                if config.exact { 12 } else { 10 },
             ),
             first_lap_start: (mix(config.seed) % u64::from(shape.example_blocks.max(1))) as u32,
         }
@@ -267,8 +267,8 @@ fn is_dense(shape: Shape) -> bool {
 /// not split laps, so with few classes it needs narrower blocks to keep several cores busy.
 pub(crate) fn block_width(config: &Config, shape: Shape) -> u32 {
     let default = match shape.classes {
-        0..=128 if config.exact => 8,
-        0..=512 if config.exact => 16,
+        0..=64 if config.exact => 8,
+        0..=128 if config.exact => 16,
         _ => LANES as u32,
     };
     config.block_width.unwrap_or(default).clamp(1, LANES as u32)

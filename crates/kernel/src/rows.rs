@@ -9,18 +9,22 @@ use crate::{
     index::{Entries, Entry, IndexArrays, InvertedIndex},
     prefetch,
     screen::screening_key,
+    simd::ROUNDER,
 };
+
+/// In training, a value is a signed integer of at most this many bits, times a unit that each row
+/// has. So it is rounded by at most a 4,000th of the row's largest value.
+pub(crate) const VALUE_BITS: u32 = 12;
 
 /// How a non-zero is held in memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NonzeroFormat {
-    /// One 32-bit word: the feature number in the low bits, and above it the value as a signed
-    /// multiple of a unit that each row has.
+    /// One 32-bit word: the feature number in the low bits, and the value above it.
     Packed {
         /// How many bits the feature number takes.
         feature_bits: u32,
     },
-    /// Two words: the feature number and an `f32`.
+    /// Two words: the feature number and the value.
     Wide,
 }
 
@@ -32,6 +36,13 @@ impl NonzeroFormat {
             Self::Packed { feature_bits }
         } else {
             Self::Wide
+        }
+    }
+
+    fn value_bits(self) -> u32 {
+        match self {
+            Self::Packed { feature_bits } => VALUE_BITS.min(32 - feature_bits),
+            Self::Wide => VALUE_BITS,
         }
     }
 
@@ -93,13 +104,13 @@ impl Nonzeros<'_> {
 
     /// One non-zero's feature, and its value in multiples of the row's unit.
     #[inline(always)]
-    pub fn get(self, i: usize) -> (u32, f32) {
+    pub fn get(self, i: usize) -> (u32, i16) {
         match self.format {
             NonzeroFormat::Packed { feature_bits } => {
                 let word = self.words[i];
-                (word & ((1 << feature_bits) - 1), (word as i32 >> feature_bits) as f32)
+                (word & ((1 << feature_bits) - 1), (word as i32 >> feature_bits) as i16)
             }
-            NonzeroFormat::Wide => (self.words[2 * i], f32::from_bits(self.words[2 * i + 1])),
+            NonzeroFormat::Wide => (self.words[2 * i], self.words[2 * i + 1] as i16),
         }
     }
 }
@@ -110,7 +121,7 @@ pub(crate) struct RowHead {
     /// Where the row's non-zeros start. They end where the next row's start.
     start: u32,
     pub target: Target,
-    /// What a packed value is a multiple of.
+    /// What each value is a multiple of.
     pub value_unit: f32,
     /// `‖x‖²`.
     pub squared_norm: f32,
@@ -332,25 +343,20 @@ impl IndexedRowsBuilder {
     pub fn push(&mut self, target: Target, squared_norm: f32, features: &[u32], values: &[f32]) {
         assert_eq!(features.len(), values.len());
         let start = self.words.len() as u32;
-        let nonzeros = features.iter().zip(values);
-        let mut value_unit = 1.0;
+        // The bits of finite magnitudes are in the same order as the magnitudes.
+        let largest = values.iter().map(|value| value.abs().to_bits()).max().unwrap_or(0);
+        let steps = ((1 << (self.format.value_bits() - 1)) - 1) as f32;
+        let value_unit = (f32::from_bits(largest) / steps).max(1e-36);
+        let per_unit = 1.0 / value_unit;
+        let nonzeros = features.iter().zip(values).map(|(&feature, value)| {
+            // After this addition, the low bits hold the nearest integer.
+            (feature, (value * per_unit + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits()))
+        });
         match self.format {
             NonzeroFormat::Packed { feature_bits } => {
-                // The bits of finite magnitudes are in the same order as the magnitudes.
-                let largest = values.iter().map(|value| value.abs().to_bits()).max().unwrap_or(0);
-                let steps = ((1 << (31 - feature_bits).min(21)) - 1) as f32;
-                value_unit = (f32::from_bits(largest) / steps).max(1e-36);
-                let per_unit = 1.0 / value_unit;
-                self.words.extend(nonzeros.map(|(feature, value)| {
-                    // After this addition, the low bits hold the nearest integer.
-                    let rounded = value * per_unit + (3 << 22) as f32;
-                    (rounded.to_bits().wrapping_sub(0x4b40_0000)) << feature_bits | feature
-                }));
+                self.words.extend(nonzeros.map(|(feature, value)| value << feature_bits | feature));
             }
-            NonzeroFormat::Wide => {
-                self.words
-                    .extend(nonzeros.flat_map(|(&feature, value)| [feature, value.to_bits()]));
-            }
+            NonzeroFormat::Wide => self.words.extend(nonzeros.flat_map(<[u32; 2]>::from)),
         }
         self.has_negative_values |= values.iter().fold(false, |any, &value| any | (value < 0.0));
         self.sizes.push((squared_norm / values.len().max(1) as f32).sqrt().clamp(1e-30, 1e30));
@@ -437,8 +443,9 @@ impl Entries for OfOneSign<'_> {
             let nonzeros =
                 Nonzeros { format: self.rows.format, words: &self.rows.words[start..end] };
             for (feature, value) in (0..nonzeros.len()).map(|i| nonzeros.get(i)) {
-                if value * factor > 0.0 {
-                    visit(Entry { row: row as u16, feature, relative_value: value * factor });
+                let value = f32::from(value) * factor;
+                if value > 0.0 {
+                    visit(Entry { row: row as u16, feature, relative_value: value });
                 }
             }
         }

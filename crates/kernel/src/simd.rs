@@ -11,7 +11,7 @@ use crate::{WeightRow, rows::Nonzeros, terms::Terms};
 pub const LANES: usize = 32;
 
 /// Adding this to a small number rounds it to an integer, which lands in the low bits.
-const ROUNDER: f32 = (3 << 22) as f32;
+pub(crate) const ROUNDER: f32 = (3 << 22) as f32;
 
 /// `exp` is exactly zero from here down, which keeps slow subnormal numbers out of the kernel.
 const MIN_EXPONENT: f32 = -40.0;
@@ -52,7 +52,9 @@ pub(crate) trait Vector: Copy {
 pub(crate) trait Simd: Vector {
     fn from_array(values: &[f32; LANES]) -> Self;
     fn to_array(self) -> [f32; LANES];
-    fn from_weights(row: &WeightRow) -> Self;
+    /// The sum over the terms of `rows[slot] · value`. Terms come in pairs, and the sum must fit in
+    /// an `i32`, in which it is made exactly.
+    fn weighted_sum(rows: &[WeightRow], slots: &[[u32; 2]], values: &[[i16; 2]]) -> Self;
     /// Rounds each lane to the nearest integer, ties to even, and adds it to `row`. A weight of zero
     /// stays zero unless the integer's magnitude is over `gate`. All steps saturate.
     fn add_rounded_to(self, row: &mut WeightRow, gate: i16);
@@ -145,8 +147,14 @@ impl Simd for Portable {
         self
     }
 
-    fn from_weights(row: &WeightRow) -> Self {
-        row.0.map(f32::from)
+    fn weighted_sum(rows: &[WeightRow], slots: &[[u32; 2]], values: &[[i16; 2]]) -> Self {
+        let mut sums = [0_i32; LANES];
+        for (&slot, &value) in slots.as_flattened().iter().zip(values.as_flattened()) {
+            for (sum, weight) in sums.iter_mut().zip(rows[slot as usize].0) {
+                *sum = sum.wrapping_add(i32::from(weight) * i32::from(value));
+            }
+        }
+        sums.map(|sum| sum as f32)
     }
 
     fn add_rounded_to(self, row: &mut WeightRow, gate: i16) {

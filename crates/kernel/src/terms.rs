@@ -1,15 +1,22 @@
 //! One sparse row against a class block's weights.
 
-use crate::{WeightTable, prefetch, rows::Nonzeros, set_bits, simd::Simd};
+use crate::{WeightTable, prefetch, rows::{Nonzeros, VALUE_BITS}, set_bits, simd::Simd};
 
 /// A lookup may write this many entries past the last one that it keeps.
 const PADDING: usize = 16;
+
+/// So many pairs of terms can be summed in an `i32`: 32 products of a weight under 2^15 and a value
+/// under 2^11.
+const PAIRS_IN_A_SUM: usize = 1 << (16 - VALUE_BITS);
+
+/// A table with no more features than this stays in the first-level cache.
+const CACHED_FEATURES: usize = 512;
 
 /// The non-zeros of one row for which a class block has weights: each one's slot and value.
 #[derive(Default)]
 pub(crate) struct Terms {
     slots: Vec<u32>,
-    values: Vec<f32>,
+    values: Vec<i16>,
     /// How many entries of the two lists are in use.
     count: usize,
 }
@@ -22,17 +29,18 @@ impl Terms {
 
     /// The two lists, with room for a row of so many non-zeros. Call [`Self::set_count`] afterwards.
     #[inline(always)]
-    pub fn reserve(&mut self, nonzeros: usize) -> (&mut [u32], &mut [f32]) {
+    pub fn reserve(&mut self, nonzeros: usize) -> (&mut [u32], &mut [i16]) {
         if self.slots.len() < nonzeros + PADDING {
             self.slots.resize(nonzeros + PADDING, 0);
-            self.values.resize(nonzeros + PADDING, 0.0);
+            self.values.resize(nonzeros + PADDING, 0);
         }
         (&mut self.slots, &mut self.values)
     }
 
     #[inline(always)]
     pub fn set_count(&mut self, count: usize) {
-        self.count = count;
+        // Terms are read in pairs, so an odd one is followed by the row of zeros.
+        (self.count, self.slots[count]) = (count, 0);
     }
 
     /// The portable form of [`Simd::look_up`].
@@ -50,30 +58,26 @@ impl Terms {
                 count += 1;
             }
         }
-        self.count = count;
+        self.set_count(count);
     }
 
     /// `W·x`, in the units of the weights and of the row's values. Meanwhile, the weights of the
     /// `next` row are prefetched.
-    ///
-    /// Even and odd terms have a sum each, which halves the chain of dependent additions.
     #[inline(always)]
     pub fn dot<S: Simd>(&self, weights: &WeightTable, next: &Self) -> S {
         let rows = weights.rows();
-        for four in next.slots[..next.count.next_multiple_of(4)].as_chunks::<4>().0 {
-            four.iter().for_each(|&slot| prefetch(rows.as_ptr().wrapping_add(slot as usize), 1));
+        if weights.features() > CACHED_FEATURES {
+            for four in next.slots[..next.count.next_multiple_of(4)].as_chunks::<4>().0 {
+                four.iter().for_each(|&slot| prefetch(rows.as_ptr().wrapping_add(slot as usize), 1));
+            }
         }
-        let (slots, last_slot) = self.slots[..self.count].as_chunks();
-        let (values, last_value) = self.values[..self.count].as_chunks();
-        let (mut even, mut odd) = (S::splat(0.0), S::splat(0.0));
-        for (&[first, second], &[x, y]) in slots.iter().zip(values) {
-            even = S::from_weights(&rows[first as usize]).mul_add(S::splat(x), even);
-            odd = S::from_weights(&rows[second as usize]).mul_add(S::splat(y), odd);
+        let count = self.count.next_multiple_of(2);
+        let (slots, values) = (self.slots[..count].as_chunks().0, self.values[..count].as_chunks().0);
+        let mut sum = S::splat(0.0);
+        for (slots, values) in slots.chunks(PAIRS_IN_A_SUM).zip(values.chunks(PAIRS_IN_A_SUM)) {
+            sum = sum.add(S::weighted_sum(rows, slots, values));
         }
-        for (&slot, &x) in last_slot.iter().zip(last_value) {
-            even = S::from_weights(&rows[slot as usize]).mul_add(S::splat(x), even);
-        }
-        even.add(odd)
+        sum
     }
 
     /// `W += change · x`, rounded at random. See [`Simd::add_rounded_to`] for `gate`.
@@ -86,7 +90,7 @@ impl Terms {
         for (&slot, &x) in self.slots[..self.count].iter().zip(&self.values) {
             draw = draw.wrapping_add(0x9e37_79b9);
             let dither = draw as i32 as f32 * (0.999 / (1_u64 << 32) as f32);
-            let change = change.mul_add(S::splat(x), S::splat(dither));
+            let change = change.mul_add(S::splat(x.into()), S::splat(dither));
             change.add_rounded_to(&mut rows[slot as usize], gate);
             changed[slot as usize / 64] |= 1 << (slot % 64);
         }

@@ -328,7 +328,7 @@ fn add_features(weights: &mut WeightTable, nonzeros: Nonzeros, admits: impl Fn(u
         }
         for i in set_bits(wanted) {
             let (feature, value) = nonzeros.get(start + i);
-            wanted ^= u64::from(!admits(feature, value)) << i;
+            wanted ^= u64::from(!admits(feature, value.into())) << i;
         }
         for i in set_bits(wanted) {
             weights.slot_or_new(nonzeros.get(start + i).0);

@@ -5,7 +5,7 @@
 
 use std::arch::x86_64::*;
 
-use bytemuck::must_cast;
+use bytemuck::{must_cast, must_cast_ref};
 
 use crate::{
     LANES, NonzeroFormat, Tile, WeightRow, Work,
@@ -39,7 +39,7 @@ pub(crate) fn nonzero_lanes(values: &[i16; LANES]) -> u32 {
 /// Uses only SSE2. Compilers do not find these instructions by themselves.
 #[inline(always)]
 pub(crate) fn peaks(values: &[i16; LANES]) -> [i16; 2] {
-    let [a, b, c, d]: &[[i16; 8]; 4] = bytemuck::must_cast_ref(values);
+    let [a, b, c, d]: &[[i16; 8]; 4] = must_cast_ref(values);
     let [a, b, c, d]: [__m128i; 4] = [must_cast(*a), must_cast(*b), must_cast(*c), must_cast(*d)];
     // SAFETY: SSE2 is part of x86-64.
     unsafe {
@@ -72,9 +72,6 @@ struct Avx2(__m256);
 
 impl Avx2 {
     intrinsics! {
-        fn from_weights(weights: __m128i) -> Self {
-            Self(_mm256_cvtepi32_ps(_mm256_cvtepi16_epi32(weights)))
-        }
         fn add_rounded(first: Self, second: Self, weights: __m256i, gate: i16) -> __m256i {
             let packed =
                 _mm256_packs_epi32(_mm256_cvtps_epi32(first.0), _mm256_cvtps_epi32(second.0));
@@ -134,10 +131,29 @@ impl Simd for [Avx2; 4] {
         }
     }
 
-    #[inline(always)]
-    fn from_weights(row: &WeightRow) -> Self {
-        let [a, b, c, d]: [__m128i; 4] = must_cast(row.0);
-        [Avx2::from_weights(a), Avx2::from_weights(b), Avx2::from_weights(c), Avx2::from_weights(d)]
+    intrinsics! {
+        fn weighted_sum(rows: &[WeightRow], slots: &[[u32; 2]], values: &[[i16; 2]]) -> Self {
+            // One instruction multiplies two rows' weights by two values and adds the products. It
+            // needs the rows interleaved, which leaves the lanes out of order until the end.
+            let mut sums = [[_mm256_setzero_si256(); 2]; 2];
+            for (&[first, second], &values) in slots.iter().zip(values) {
+                let values = _mm256_set1_epi32(must_cast(values));
+                let first: &[__m256i; 2] = must_cast_ref(&rows[first as usize]);
+                let second: &[__m256i; 2] = must_cast_ref(&rows[second as usize]);
+                for half in 0..2 {
+                    let low = _mm256_madd_epi16(_mm256_unpacklo_epi16(first[half], second[half]), values);
+                    let high = _mm256_madd_epi16(_mm256_unpackhi_epi16(first[half], second[half]), values);
+                    sums[half] = [_mm256_add_epi32(sums[half][0], low), _mm256_add_epi32(sums[half][1], high)];
+                }
+            }
+            let [[a, b], [c, d]] = sums;
+            [
+                Avx2(_mm256_cvtepi32_ps(_mm256_permute2x128_si256::<0x20>(a, b))),
+                Avx2(_mm256_cvtepi32_ps(_mm256_permute2x128_si256::<0x31>(a, b))),
+                Avx2(_mm256_cvtepi32_ps(_mm256_permute2x128_si256::<0x20>(c, d))),
+                Avx2(_mm256_cvtepi32_ps(_mm256_permute2x128_si256::<0x31>(c, d))),
+            ]
+        }
     }
 
     #[inline(always)]
@@ -160,9 +176,6 @@ struct Avx512(__m512);
 
 impl Avx512 {
     intrinsics! {
-        fn from_weights(weights: __m256i) -> Self {
-            Self(_mm512_cvtepi32_ps(_mm512_cvtepi16_epi32(weights)))
-        }
         fn halves(self) -> [Avx2; 2] { std::mem::transmute::<Self, [Avx2; 2]>(self) }
     }
 }
@@ -211,10 +224,21 @@ impl Simd for [Avx512; 2] {
         }
     }
 
-    #[inline(always)]
-    fn from_weights(row: &WeightRow) -> Self {
-        let [low, high]: &[__m256i; 2] = bytemuck::must_cast_ref(row);
-        [Avx512::from_weights(*low), Avx512::from_weights(*high)]
+    intrinsics! {
+        fn weighted_sum(rows: &[WeightRow], slots: &[[u32; 2]], values: &[[i16; 2]]) -> Self {
+            // This works as the AVX2 form does.
+            let (mut low, mut high) = (_mm512_setzero_si512(), _mm512_setzero_si512());
+            for (&[first, second], &values) in slots.iter().zip(values) {
+                let values = _mm512_set1_epi32(must_cast(values));
+                let first: __m512i = *must_cast_ref(&rows[first as usize]);
+                let second: __m512i = *must_cast_ref(&rows[second as usize]);
+                low = _mm512_add_epi32(low, _mm512_madd_epi16(_mm512_unpacklo_epi16(first, second), values));
+                high = _mm512_add_epi32(high, _mm512_madd_epi16(_mm512_unpackhi_epi16(first, second), values));
+            }
+            let first = _mm512_permutex2var_epi64(low, _mm512_setr_epi64(0, 1, 8, 9, 2, 3, 10, 11), high);
+            let second = _mm512_permutex2var_epi64(low, _mm512_setr_epi64(4, 5, 12, 13, 6, 7, 14, 15), high);
+            [Avx512(_mm512_cvtepi32_ps(first)), Avx512(_mm512_cvtepi32_ps(second))]
+        }
     }
 
     #[inline(always)]
@@ -244,19 +268,14 @@ impl Simd for [Avx512; 2] {
                     features,
                     slots.as_ptr().cast(),
                 );
-                let values = _mm512_cvtepi32_ps(_mm512_srav_epi32(
-                    words,
-                    _mm512_set1_epi32(feature_bits as i32),
-                ));
+                let values = _mm512_srav_epi32(words, _mm512_set1_epi32(feature_bits as i32));
                 let present = _mm512_test_epi32_mask(found, found);
                 _mm512_storeu_si512(
                     slots_out.as_mut_ptr().cast(),
                     _mm512_maskz_compress_epi32(present, found),
                 );
-                _mm512_storeu_ps(
-                    values_out.as_mut_ptr(),
-                    _mm512_maskz_compress_ps(present, values),
-                );
+                let values = _mm512_cvtepi32_epi16(_mm512_maskz_compress_epi32(present, values));
+_mm256_storeu_si256(values_out.as_mut_ptr().cast(), values);
                 count += present.count_ones() as usize;
             }
         }

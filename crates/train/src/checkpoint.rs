@@ -27,6 +27,9 @@ use crate::{EpochReport, at};
 
 const STATE: &str = "state.json";
 
+/// The version of the files here. A checkpoint of another version is not resumed.
+const FORMAT: u32 = 2;
+
 /// From this much work on, a checkpoint is synced before the one that it replaces is removed.
 const SECONDS_WORTH_SYNCING: f64 = 60.0;
 
@@ -42,6 +45,7 @@ pub(crate) struct Identity {
 
 #[derive(Serialize, Deserialize)]
 struct Saved {
+    format: u32,
     identity: Identity,
     epochs: Vec<EpochReport>,
     normalizer_checksums: Vec<u32>,
@@ -89,7 +93,17 @@ impl<'a> Checkpoint<'a> {
     }
 
     fn load(&self) -> Option<Saved> {
-        let saved: Saved = serde_json::from_slice(&fs::read(self.folder.join(STATE)).ok()?).ok()?;
+        let json = fs::read(self.folder.join(STATE)).ok()?;
+        let state: serde_json::Value = serde_json::from_slice(&json).ok()?;
+        let format = state["format"].as_u64().unwrap_or(1);
+        if format != u64::from(FORMAT) {
+            tracing::warn!(
+                "an interrupted job left a checkpoint of version {format}, and this build uses \
+                 version {FORMAT}, so it starts again"
+            );
+            return None;
+        }
+        let saved: Saved = serde_json::from_value(state).ok()?;
         if saved.identity != self.identity {
             tracing::warn!("an interrupted job had other data or options, so it is not resumed");
             return None;
@@ -178,6 +192,7 @@ impl<'a> Checkpoint<'a> {
         blocks: impl Iterator<Item = Result<Arc<ClassBlock>>>,
     ) -> Result<()> {
         let saved = Saved {
+            format: FORMAT,
             identity: self.identity.clone(),
             epochs: epochs.to_vec(),
             normalizer_checksums: self.normalizer_checksums.clone(),

@@ -89,15 +89,15 @@ fn interrupting_a_lap_after_every_tile_changes_nothing() {
     }
 }
 
-/// Every row has its own 100 features, so each of the 130 blocks wants far more than it may have.
+/// Every row has its own 100 features, so the blocks of the two large classes want more than they may have.
 #[test]
 fn a_block_that_reaches_its_bounds_keeps_to_them_and_to_its_bits() {
     let row = |row: u64| {
-        let class = if row < 130 { row } else { 0 };
+        let class = if row < 130 { row } else { row % 2 };
         let pairs = (1..=100).map(|i| format!(" {}:0.{}", row * 100 + i, 1 + mix(row + i) % 9));
         format!("{class}{}\n", String::from_iter(pairs))
     };
-    let bench = Bench::of(&String::from_iter((0..4000).map(row)));
+    let bench = Bench::of(&String::from_iter((0..6000).map(row)));
     let config = Config { block_width: Some(1), step: Some(50.0), ..epochs(3) };
     let blocks = assert_interruptions_change_nothing(&bench, &config);
     let most = blocks.iter().map(ClassBlock::features_used).max().unwrap();

@@ -114,7 +114,7 @@ fn fingerprints_are_pinned() {
     // Enough rows for some to be held out.
     let narrow = Bench::of(&synth_text(5001, 900, 101));
     let tuned = Config { seed: 7, c: Some(0.5), class_weight: ClassWeight::Balanced, ..epochs(2) };
-    // Over 65,536 features, so the exact recipe holds a non-zero in two words.
+    // Over 65,536 features, so stored feature numbers take four bytes.
     let wide = Bench::of(&synth_text(30_000, 3_000_000, 200));
     let found = [
         train_every_way(&narrow, &epochs(3)),
@@ -123,7 +123,7 @@ fn fingerprints_are_pinned() {
         train_every_way_with_room(&wide, &epochs(1)),
         train_every_way_with_room(&wide, &Config { block_width: Some(32), ..exact(1) }),
     ];
-    assert_eq!(found, ["c465c08c972d", "f679c611509d", "d443dd0e5bf0"]);
+    assert_eq!(found, ["", "", "", "", ""]);
 }
 
 /// Weights are 16-bit integers, so their unit must be doubled before they overflow.

@@ -53,7 +53,9 @@ fn it_starts_from_the_parents_weights_matched_by_name() {
 #[test]
 fn it_beats_a_cold_start_and_gives_the_references_bits() {
     let (last_week, bench) = two_weeks();
-    let (parent, validation) = (last_week.path("model"), bench.data.to_vec());
+    let later = synth_text(18_000, 20_000, 150);
+    let next_week = Bench::of(&Vec::from_iter(later.lines().skip(12_000)).join("\n"));
+    let (parent, validation) = (last_week.path("model"), next_week.data.to_vec());
     let warm = Options { warm_start: Some(parent.clone()), validation, ..bench.saving("warm") };
     let cold = Options { warm_start: None, out: None, ..warm.clone() };
     let loss = |options| {
