@@ -6,7 +6,7 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::{Target, elementary::fast_ln, exp, fast_exp, ln};
+use crate::{Target, elementary::fast_ln, exp, fast_exp, ln, prefetch};
 
 /// A mass of 1 in fixed point. So the next `R` can be from 2^-17 to 2^15 times this epoch's `Z`.
 const MASS_ONE: f32 = (1 << 17) as f32;
@@ -154,7 +154,12 @@ pub struct Tally {
 impl Tally {
     /// Adds what one tile found to the sums of that tile's example block.
     pub fn add_mass(total: &mut [Self], found: &[Mass]) {
-        for &Mass { row, bits } in found {
+        /// How many entries ahead the sums are prefetched.
+        const AHEAD: usize = 16;
+        for (i, &Mass { row, bits }) in found.iter().enumerate() {
+            if let Some(later) = found.get(i + AHEAD) {
+                prefetch(total.as_ptr().wrapping_add((later.row & !SCORE) as usize), 1);
+            }
             let is_score = row & SCORE != 0;
             let (mass, scores) = if is_score { (0, bits) } else { (bits, 0) };
             total[(row & !SCORE) as usize].add(Self { mass, scores });

@@ -1,6 +1,11 @@
 //! One sparse row against a class block's weights.
 
-use crate::{WeightTable, prefetch, rows::{Nonzeros, VALUE_BITS}, set_bits, simd::Simd};
+use crate::{
+    WeightTable, prefetch,
+    rows::{Nonzeros, VALUE_BITS},
+    set_bits,
+    simd::Simd,
+};
 
 /// A lookup may write this many entries past the last one that it keeps.
 const PADDING: usize = 16;
@@ -68,11 +73,13 @@ impl Terms {
         let rows = weights.rows();
         if weights.features() > CACHED_FEATURES {
             for four in next.slots[..next.count.next_multiple_of(4)].as_chunks::<4>().0 {
-                four.iter().for_each(|&slot| prefetch(rows.as_ptr().wrapping_add(slot as usize), 1));
+                four.iter()
+                    .for_each(|&slot| prefetch(rows.as_ptr().wrapping_add(slot as usize), 1));
             }
         }
         let count = self.count.next_multiple_of(2);
-        let (slots, values) = (self.slots[..count].as_chunks().0, self.values[..count].as_chunks().0);
+        let (slots, values) =
+            (self.slots[..count].as_chunks().0, self.values[..count].as_chunks().0);
         let mut sum = S::splat(0.0);
         for (slots, values) in slots.chunks(PAIRS_IN_A_SUM).zip(values.chunks(PAIRS_IN_A_SUM)) {
             sum = sum.add(S::weighted_sum(rows, slots, values));

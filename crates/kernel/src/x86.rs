@@ -275,7 +275,7 @@ impl Simd for [Avx512; 2] {
                     _mm512_maskz_compress_epi32(present, found),
                 );
                 let values = _mm512_cvtepi32_epi16(_mm512_maskz_compress_epi32(present, values));
-_mm256_storeu_si256(values_out.as_mut_ptr().cast(), values);
+                _mm256_storeu_si256(values_out.as_mut_ptr().cast(), values);
                 count += present.count_ones() as usize;
             }
         }

@@ -48,9 +48,16 @@ fn forge(bench: &Bench, change: impl Fn(Part)) {
         (manifest.provenance.config.clone(), manifest.provenance.data_hash);
     change(Part::Config(&mut config));
     let data = rotamax_data::ingest(&bench.data, &Default::default()).unwrap();
-    let schedule = Schedule::new(&config, data.catalogue().stats(), data.class_order(), &[]).unwrap();
-    let writer =
-        ModelWriter::create(&bench.path("forged"), &config, &schedule, folder.catalogue(), data_hash).unwrap();
+    let schedule =
+        Schedule::new(&config, data.catalogue().stats(), data.class_order(), &[]).unwrap();
+    let writer = ModelWriter::create(
+        &bench.path("forged"),
+        &config,
+        &schedule,
+        folder.catalogue(),
+        data_hash,
+    )
+    .unwrap();
     for index in 0..schedule.layout().class_blocks() {
         let mut bytes = class_block(&folder, index).into_buffer();
         change(Part::Block(index, &mut bytes));
@@ -103,7 +110,12 @@ fn a_bit_flipped_on_disk_fails_whichever_blocks_are_checked() {
     let mut bytes = fs::read(&path).unwrap();
     *bytes.last_mut().unwrap() ^= 1;
     fs::write(&path, bytes).unwrap();
-    assert_fails(&bench, "model", Sample::These(vec![0]), path.file_name().unwrap().to_str().unwrap());
+    assert_fails(
+        &bench,
+        "model",
+        Sample::These(vec![0]),
+        path.file_name().unwrap().to_str().unwrap(),
+    );
 }
 
 #[test]

@@ -129,7 +129,8 @@ fn the_default_recipe_learns_from_large_columns_and_is_not_harmed_by_them() {
         let bench = Bench::of(&widened(&synth_text(6000, 700, 40), extra));
         let text = std::fs::read_to_string(&bench.data[0]).unwrap();
         let lines = Vec::from_iter(text.lines());
-        let (train, test) = (Bench::of(&lines[..3000].join("\n")), Bench::of(&lines[3000..].join("\n")));
+        let (train, test) =
+            (Bench::of(&lines[..3000].join("\n")), Bench::of(&lines[3000..].join("\n")));
         let options = Options { validation: test.data.to_vec(), ..Options::default() };
         train.train(&epochs(10), &options).unwrap().epochs[9].validation.unwrap().log_loss
     };

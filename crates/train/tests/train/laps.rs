@@ -48,7 +48,11 @@ impl Job {
         let (mut runner, mut mass) = (LapRunner::new(self.schedule.clone()), MassList::default());
         runner.open(lap, &self.blocks[class_block as usize]).unwrap();
         while let Some(next) = runner.next_example_block() {
-            runner.run_tile(&self.examples[next as usize], &self.normalizers[next as usize], &mut mass);
+            runner.run_tile(
+                &self.examples[next as usize],
+                &self.normalizers[next as usize],
+                &mut mass,
+            );
             if interrupted && runner.next_example_block().is_some() {
                 let bytes = Buffer::copy_of(runner.close().as_bytes());
                 assert!(bytes.len() as u64 <= layout.max_transfer_bytes(class_block));
@@ -56,7 +60,8 @@ impl Job {
                 runner.open(lap, &ClassBlock::from_buffer(bytes).unwrap()).unwrap();
             }
         }
-        let mut totals = Vec::from_iter(self.examples.iter().map(|e| vec![Tally::default(); e.rows()]));
+        let mut totals =
+            Vec::from_iter(self.examples.iter().map(|e| vec![Tally::default(); e.rows()]));
         mass.tiles().for_each(|(index, found)| Tally::add_mass(&mut totals[index as usize], found));
         (runner.close(), totals)
     }
@@ -106,7 +111,10 @@ fn a_block_that_reaches_its_bounds_keeps_to_them_and_to_its_bits() {
 
 #[test]
 fn a_split_lap_takes_each_part_exactly_once_and_in_order() {
-    let job = Job::new(&Bench::of(&synth_text(3000, 900, 30)), &Config { part_rows: Some(1000), ..epochs(3) });
+    let job = Job::new(
+        &Bench::of(&synth_text(3000, 900, 30)),
+        &Config { part_rows: Some(1000), ..epochs(3) },
+    );
     let parts = [0, 1, 2].map(|part| job.run(0, part, false).0);
     let combine = |numbers: &[usize]| {
         let mut combiner = Combiner::new(&*job.schedule, &job.blocks[0])?;

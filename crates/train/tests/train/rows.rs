@@ -7,9 +7,9 @@ use std::{
 };
 
 use rotamax_algorithm::{ClassBlock, Config, FeatureWeights};
-use rotamax_model::{Folder, StoredBlock};
 use rotamax_base::{Digest, Result};
 use rotamax_data::synth::{Spec, Synth};
+use rotamax_model::{Folder, StoredBlock};
 use rotamax_train::{Options, Report, Source, train};
 use tempfile::TempDir;
 

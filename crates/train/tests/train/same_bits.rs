@@ -86,7 +86,8 @@ fn awkward_config() -> impl Strategy<Value = Config> {
     let recipe = prop::sample::select(vec![(true, None), (false, None), (false, Some(5))]);
     (1..5_u32, any::<u64>(), c, step, any::<bool>(), first_weight, 0..6_u32, recipe).prop_map(
         |(epochs, seed, c, step, balanced, first_weight, log_width, (exact, part_rows))| Config {
- exact, part_rows,
+            exact,
+            part_rows,
             epochs,
             seed,
             c,
@@ -123,7 +124,10 @@ fn fingerprints_are_pinned() {
         train_every_way_with_room(&wide, &epochs(1)),
         train_every_way_with_room(&wide, &Config { block_width: Some(32), ..exact(1) }),
     ];
-    assert_eq!(found, ["", "", "", "", ""]);
+    assert_eq!(
+        found,
+        ["35c8a0dab92a", "c10a13da2bed", "1dee3c035bc3", "51cf4698ff52", "4fb307b3a086"]
+    );
 }
 
 /// Weights are 16-bit integers, so their unit must be doubled before they overflow.
@@ -150,7 +154,8 @@ fn a_job_that_streams_everything_writes_the_references_files() {
     assert_eq!(contents(&bench.path("capped")), contents(&bench.path("reference")));
 
     let machine = Machine { memory_bytes: Some(LEAST_MEMORY_BYTES), ..machine };
-    let refusal = bench.train(&epochs(2), &Options { machine, ..bench.saving("small") }).unwrap_err();
+    let refusal =
+        bench.train(&epochs(2), &Options { machine, ..bench.saving("small") }).unwrap_err();
     assert_eq!(refusal.kind, ErrorKind::NoRoom);
     assert_eq!(bench.entries(), ["capped", "reference", "rows.svm"]);
 }

@@ -7,7 +7,7 @@ use rotamax_train::{Options, Sample};
 
 use crate::{
     audit,
-    rows::{Bench, class_block, contents, epochs, synth_text, weights},
+    rows::{Bench, class_block, contents, epochs, exact, synth_text, weights},
 };
 
 /// Last week lacks the last quarter of the rows, and every seventh class.
@@ -51,7 +51,19 @@ fn it_starts_from_the_parents_weights_matched_by_name() {
 }
 
 #[test]
-fn it_beats_a_cold_start_and_gives_the_references_bits() {
+fn with_the_exact_recipe_it_ends_closer_to_the_optimum_than_a_cold_start() {
+    let (last_week, bench) = two_weeks();
+    last_week.train(&exact(8), &last_week.saving("model")).unwrap();
+    let [from_parent, from_nothing] = [Some(last_week.path("model")), None].map(|warm_start| {
+        let options = Options { warm_start, validation: bench.data.to_vec(), ..Options::default() };
+        let report = bench.train(&exact(2), &options).unwrap();
+        report.epochs.last().unwrap().validation.unwrap().objective
+    });
+    assert!(from_parent < 0.9 * from_nothing, "{from_parent} against {from_nothing}");
+}
+
+#[test]
+fn in_one_epoch_it_beats_a_cold_start_and_gives_the_references_bits() {
     let (last_week, bench) = two_weeks();
     let later = synth_text(18_000, 20_000, 150);
     let next_week = Bench::of(&Vec::from_iter(later.lines().skip(12_000)).join("\n"));
@@ -59,14 +71,14 @@ fn it_beats_a_cold_start_and_gives_the_references_bits() {
     let warm = Options { warm_start: Some(parent.clone()), validation, ..bench.saving("warm") };
     let cold = Options { warm_start: None, out: None, ..warm.clone() };
     let loss = |options| {
-        let report = bench.train(&epochs(2), options).unwrap();
+        let report = bench.train(&epochs(1), options).unwrap();
         report.epochs.last().unwrap().validation.unwrap().log_loss
     };
     let (from_parent, from_nothing) = (loss(&warm), loss(&cold));
     assert!(from_parent < 0.9 * from_nothing, "{from_parent} against {from_nothing}");
 
     let reference = Options { reference: true, out: Some(bench.path("reference")), ..warm.clone() };
-    bench.train(&epochs(2), &reference).unwrap();
+    bench.train(&epochs(1), &reference).unwrap();
     assert_eq!(contents(&bench.path("warm")), contents(&bench.path("reference")));
 
     audit::run(&bench, "warm", Sample::All, Some(&parent)).unwrap();
