@@ -10,16 +10,21 @@ mod credentials;
 mod delete;
 mod etcd;
 mod evaluate;
+mod events;
 mod export;
 mod jobs;
+mod keep;
 mod node;
 mod plan;
+mod policy;
 mod predict;
 mod serve;
 mod status;
 mod submit;
 mod synth;
 mod train;
+mod tune;
+mod user;
 mod wait;
 
 use rotamax_base::Result;
@@ -32,6 +37,7 @@ use crate::Global;
 pub enum Command {
     Synth(synth::Args),
     Train(train::Args),
+    Tune(tune::Args),
     Predict(predict::Args),
     Evaluate(evaluate::Args),
     Compare(compare::Args),
@@ -45,7 +51,11 @@ pub enum Command {
     Wait(wait::Args),
     Cancel(cancel::Args),
     Delete(delete::Args),
+    Keep(keep::Args),
     Export(export::Args),
+    Events(events::Args),
+    User(user::Args),
+    Policy(policy::Args),
     Cluster(cluster::Args),
     Node(node::Args),
     Etcd(etcd::Args),
@@ -58,6 +68,7 @@ impl Command {
         match self {
             Self::Synth(args) => synth::run(args, global),
             Self::Train(args) => train::run(args, global),
+            Self::Tune(args) => tune::run(args, global),
             Self::Predict(args) => predict::run(args, global),
             Self::Evaluate(args) => evaluate::run(args, global),
             Self::Compare(args) => compare::run(args, global),
@@ -71,6 +82,10 @@ impl Command {
             Self::Wait(args) => wait::run(args, global),
             Self::Cancel(args) => cancel::run(args, global),
             Self::Delete(args) => delete::run(args, global),
+            Self::Keep(args) => keep::run(args, global),
+            Self::Events(args) => events::run(args, global),
+            Self::User(args) => user::run(args, global),
+            Self::Policy(args) => policy::run(args, global),
             Self::Export(args) => export::run(args, global),
             Self::Cluster(args) => cluster::run(args, global),
             Self::Node(args) => node::run(args, global),
