@@ -89,17 +89,47 @@ impl Target {
     }
 }
 
+/// Zeros after a block's last non-zero, so that any row can be read in chunks of 8 words.
+const PADDING_WORDS: usize = 7;
+
 /// One row's non-zeros.
 #[derive(Clone, Copy)]
 pub(crate) struct Nonzeros<'a> {
     pub format: NonzeroFormat,
     pub words: &'a [u32],
+    /// `words` and at least [`PADDING_WORDS`] more.
+    padded: &'a [u32],
 }
 
-impl Nonzeros<'_> {
+impl<'a> Nonzeros<'a> {
+    #[inline(always)]
+    fn of_row(format: NonzeroFormat, heads: &[RowHead], words: &'a [u32], row: usize) -> Self {
+        let (start, end) = (heads[row].start as usize, heads[row + 1].start as usize);
+        Self { format, words: &words[start..end], padded: &words[start..] }
+    }
+
     #[inline(always)]
     pub fn len(self) -> usize {
         if self.format == NonzeroFormat::Wide { self.words.len() / 2 } else { self.words.len() }
+    }
+
+    /// Writes the features and the values to the start of two lists.
+    #[inline(always)]
+    pub fn unpack(self, features: &mut [u32], values: &mut [i16]) {
+        let NonzeroFormat::Packed { feature_bits } = self.format else {
+            return (0..self.len()).for_each(|i| (features[i], values[i]) = self.get(i));
+        };
+        // Whole chunks of 8 make short vector code. They may run on into the next row.
+        let count = self.words.len().div_ceil(8);
+        let outputs = features.as_chunks_mut::<8>().0.iter_mut().zip(values.as_chunks_mut::<8>().0);
+        for (words, (features, values)) in
+            self.padded.as_chunks::<8>().0[..count].iter().zip(outputs)
+        {
+            for i in 0..8 {
+                features[i] = words[i] & ((1 << feature_bits) - 1);
+                values[i] = (words[i] as i32 >> feature_bits) as i16;
+            }
+        }
     }
 
     /// One non-zero's feature, and its value in multiples of the row's unit.
@@ -189,7 +219,7 @@ impl IndexedRows {
         (rows, nonzeros): (u64, u64),
         screened: bool,
     ) -> u64 {
-        (size_of::<Header>() + 64 * ARRAYS) as u64
+        (size_of::<Header>() + 64 * ARRAYS + 4 * PADDING_WORDS) as u64
             + (rows + 1) * (size_of::<RowHead>() as u64 + 3)
             + nonzeros * 4 * format.words() as u64
             + (u64::from(class_blocks) + 1) * 4
@@ -278,8 +308,7 @@ impl<'a> Rows<'a> {
 
     #[inline(always)]
     pub(crate) fn nonzeros(&self, row: usize) -> Nonzeros<'a> {
-        let words = &self.words[self.heads[row].start as usize..self.heads[row + 1].start as usize];
-        Nonzeros { format: self.format, words }
+        Nonzeros::of_row(self.format, self.heads, self.words, row)
     }
 
     #[inline(always)]
@@ -332,7 +361,7 @@ impl IndexedRowsBuilder {
             features,
             format,
             heads: Vec::with_capacity(rows + 1),
-            words: Vec::with_capacity(nonzeros * format.words()),
+            words: Vec::with_capacity(nonzeros * format.words() + PADDING_WORDS),
             sizes: Vec::with_capacity(rows),
             has_negative_values: false,
         }
@@ -367,6 +396,7 @@ impl IndexedRowsBuilder {
     pub fn finish(mut self, number: u32, class_blocks: u32, screened: bool) -> IndexedRows {
         let (rows_by_block, block_starts) = group_by_class_block(&self.heads, class_blocks);
         self.heads.push(RowHead { start: self.words.len() as u32, ..RowHead::default() });
+        self.words.extend([0; PADDING_WORDS]);
         let typical_value = median_of_nonempty(&self.sizes);
         let relative_size =
             |size: &f32| (32.0 * size / typical_value + 0.5).clamp(1.0, 255.0) as u8;
@@ -439,9 +469,8 @@ impl Entries for OfOneSign<'_> {
     fn for_each(&self, mut visit: impl FnMut(Entry)) {
         for (row, size) in self.rows.sizes.iter().enumerate() {
             let factor = self.sign * self.rows.heads[row].value_unit / size;
-            let [start, end] = [row, row + 1].map(|row| self.rows.heads[row].start as usize);
             let nonzeros =
-                Nonzeros { format: self.rows.format, words: &self.rows.words[start..end] };
+                Nonzeros::of_row(self.rows.format, &self.rows.heads, &self.rows.words, row);
             for (feature, value) in (0..nonzeros.len()).map(|i| nonzeros.get(i)) {
                 let value = f32::from(value) * factor;
                 if value > 0.0 {

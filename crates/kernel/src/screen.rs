@@ -123,8 +123,8 @@ impl ScreenState {
         // Where a higher bucket has had less mass than a lower one, the two are pooled, and so on
         // down (isotonic regression). Each pool is its first bucket, its rows and its sum of squares.
         let (mut pools, mut count) = ([(0, 0.0, 0.0); BUCKETS], 0);
-        for bucket in 0..BUCKETS {
-            let prior = PRIOR_ROWS * expected[bucket] * expected[bucket];
+        for (bucket, expected) in expected.into_iter().enumerate() {
+            let prior = PRIOR_ROWS * expected * expected;
             let mut pool =
                 (bucket, self.rows[bucket] + PRIOR_ROWS, self.squared_masses[bucket] + prior);
             while count > 0 && pools[count - 1].2 * pool.1 > pool.2 * pools[count - 1].1 {

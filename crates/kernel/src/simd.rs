@@ -5,7 +5,11 @@
 
 use std::array::from_fn;
 
-use crate::{WeightRow, rows::Nonzeros, terms::Terms};
+use crate::{
+    WeightRow,
+    rows::Nonzeros,
+    terms::{Pairs, Terms},
+};
 
 /// The most classes that a class block can hold.
 pub const LANES: usize = 32;
@@ -54,7 +58,7 @@ pub(crate) trait Simd: Vector {
     fn to_array(self) -> [f32; LANES];
     /// The sum over the terms of `rows[slot] · value`. Terms come in pairs, and the sum must fit in
     /// an `i32`, in which it is made exactly.
-    fn weighted_sum(rows: &[WeightRow], slots: &[[u32; 2]], values: &[[i16; 2]]) -> Self;
+    fn weighted_sum(rows: &[WeightRow], pairs: Pairs) -> Self;
     /// Rounds each lane to the nearest integer, ties to even, and adds it to `row`. A weight of zero
     /// stays zero unless the integer's magnitude is over `gate`. All steps saturate.
     fn add_rounded_to(self, row: &mut WeightRow, gate: i16);
@@ -147,7 +151,7 @@ impl Simd for Portable {
         self
     }
 
-    fn weighted_sum(rows: &[WeightRow], slots: &[[u32; 2]], values: &[[i16; 2]]) -> Self {
+    fn weighted_sum(rows: &[WeightRow], Pairs { slots, values, .. }: Pairs) -> Self {
         let mut sums = [0_i32; LANES];
         for (&slot, &value) in slots.as_flattened().iter().zip(values.as_flattened()) {
             for (sum, weight) in sums.iter_mut().zip(rows[slot as usize].0) {

@@ -1,9 +1,8 @@
 //! One sparse row against a class block's weights.
 
 use crate::{
-    WeightTable, prefetch,
+    WeightRow, WeightTable, prefetch,
     rows::{Nonzeros, VALUE_BITS},
-    set_bits,
     simd::Simd,
 };
 
@@ -14,8 +13,18 @@ const PADDING: usize = 16;
 /// under 2^11.
 const PAIRS_IN_A_SUM: usize = 1 << (16 - VALUE_BITS);
 
-/// A table with no more features than this stays in the first-level cache.
-const CACHED_FEATURES: usize = 512;
+/// Some terms, two at a time.
+pub(crate) struct Pairs<'a> {
+    pub slots: &'a [[u32; 2]],
+    pub values: &'a [[i16; 2]],
+    /// As many slots of a later row, whose weights should be prefetched.
+    pub ahead: &'a [[u32; 2]],
+}
+
+#[inline(always)]
+pub(crate) fn prefetch_rows(rows: &[WeightRow], slots: &[u32; 2]) {
+    slots.iter().for_each(|&slot| prefetch(rows.as_ptr().wrapping_add(slot as usize), 1));
+}
 
 /// The non-zeros of one row for which a class block has weights: each one's slot and value.
 #[derive(Default)]
@@ -48,41 +57,58 @@ impl Terms {
         (self.count, self.slots[count]) = (count, 0);
     }
 
+    /// Overwrites the terms with all non-zeros of a row. Those whose feature is absent get slot 0.
+    #[inline(always)]
+    pub fn look_up_all(&mut self, row: Nonzeros, slots: &[u32]) {
+        let (slots_out, values_out) = self.reserve(row.len());
+        row.unpack(slots_out, values_out);
+        for feature in &mut slots_out[..row.len()] {
+            *feature = slots[*feature as usize];
+        }
+        self.set_count(row.len());
+    }
+
     /// The portable form of [`Simd::look_up`].
     #[inline(always)]
     pub fn look_up_one_by_one(&mut self, row: Nonzeros, slots: &[u32]) {
-        let ((slots_out, values_out), mut count) = (self.reserve(row.len()), 0);
-        for start in (0..row.len()).step_by(64) {
-            // The processor could not predict a branch for each feature, so they are marked first.
-            let mut present = 0_u64;
-            for i in start..row.len().min(start + 64) {
-                present |= u64::from(slots[row.get(i).0 as usize] != 0) << (i - start);
-            }
-            for (feature, value) in set_bits(present).map(|i| row.get(start + i)) {
-                (slots_out[count], values_out[count]) = (slots[feature as usize], value);
-                count += 1;
-            }
+        self.look_up_all(row, slots);
+        let mut count = 0;
+        for i in 0..self.count {
+            (self.slots[count], self.values[count]) = (self.slots[i], self.values[i]);
+            count += usize::from(self.slots[count] != 0);
         }
         self.set_count(count);
     }
 
-    /// `W·x`, in the units of the weights and of the row's values. Meanwhile, the weights of the
-    /// `next` row are prefetched.
+    /// Whether every one of a row's non-zeros has a term with a slot of its own.
     #[inline(always)]
-    pub fn dot<S: Simd>(&self, weights: &WeightTable, next: &Self) -> S {
-        let rows = weights.rows();
-        if weights.features() > CACHED_FEATURES {
-            for four in next.slots[..next.count.next_multiple_of(4)].as_chunks::<4>().0 {
-                four.iter()
-                    .for_each(|&slot| prefetch(rows.as_ptr().wrapping_add(slot as usize), 1));
-            }
-        }
-        let count = self.count.next_multiple_of(2);
+    pub fn covers(&self, row: Nonzeros) -> bool {
+        self.count == row.len()
+            && self.slots[..self.count].iter().fold(true, |all, &slot| all & (slot != 0))
+    }
+
+    /// `W·x`, in the units of the weights and of the row's values. Meanwhile, the weights of a
+    /// `later` row are prefetched.
+    #[inline(always)]
+    pub fn dot<S: Simd>(&self, weights: &WeightTable, later: &Self) -> S {
+        let (rows, pairs) = (weights.rows(), self.count.div_ceil(2));
         let (slots, values) =
-            (self.slots[..count].as_chunks().0, self.values[..count].as_chunks().0);
+            (&self.slots.as_chunks().0[..pairs], &self.values.as_chunks().0[..pairs]);
+        // If the later row is shorter, this reads old slots beyond its end, which does no harm.
+        let later_slots = later.slots.as_chunks().0;
+        let ahead = later_slots.get(..pairs).unwrap_or(slots);
         let mut sum = S::splat(0.0);
-        for (slots, values) in slots.chunks(PAIRS_IN_A_SUM).zip(values.chunks(PAIRS_IN_A_SUM)) {
-            sum = sum.add(S::weighted_sum(rows, slots, values));
+        for start in (0..pairs).step_by(PAIRS_IN_A_SUM) {
+            let end = pairs.min(start + PAIRS_IN_A_SUM);
+            let pairs = Pairs {
+                slots: &slots[start..end],
+                values: &values[start..end],
+                ahead: &ahead[start..end],
+            };
+            sum = sum.add(S::weighted_sum(rows, pairs));
+        }
+        for pair in later_slots.get(pairs..later.count.div_ceil(2)).unwrap_or_default() {
+            prefetch_rows(rows, pair);
         }
         sum
     }
@@ -101,5 +127,7 @@ impl Terms {
             change.add_rounded_to(&mut rows[slot as usize], gate);
             changed[slot as usize / 64] |= 1 << (slot % 64);
         }
+        // Terms from `look_up_all` may have changed the row that stands for absent features.
+        rows[0] = WeightRow::default();
     }
 }

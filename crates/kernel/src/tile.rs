@@ -29,10 +29,10 @@ use crate::{
 /// A row's features are looked up this many chosen rows before it is
 /// scored. So a row does not see the features that those few rows have just added to the block, and
 /// changing this number changes the bits.
-const LOOKUP_AHEAD: usize = 2;
+const LOOKUP_AHEAD: usize = 3;
 
 /// How many chosen rows ahead the non-zeros are prefetched, and before them the rows' heads.
-const NONZEROS_AHEAD: usize = 7;
+const NONZEROS_AHEAD: usize = 8;
 const HEADS_AHEAD: usize = 14;
 
 /// The intercept of a lane that has no class. Its `exp` is zero, so the lane has no mass.
@@ -204,7 +204,13 @@ impl Tile<'_> {
     fn look_up<S: Simd>(&mut self, rows: &Rows, chosen: &[Choice], turn: usize) {
         let Some(choice) = chosen.get(turn) else { return };
         let terms = &mut self.scratch.terms[turn % (LOOKUP_AHEAD + 1)];
-        S::look_up(rows.nonzeros(choice.row.into()), self.weights.slots(), terms);
+        let (nonzeros, slots) = (rows.nonzeros(choice.row.into()), self.weights.slots());
+        // A block to which any row adds features has most of them, so it does not pay to leave out
+        // the absent ones.
+        match self.rule.any_row_adds_features {
+            true => terms.look_up_all(nonzeros, slots),
+            false => S::look_up(nonzeros, slots, terms),
+        }
     }
 
     /// Scores one row, and perhaps learns from it. `boost` is `1/π`.
@@ -222,7 +228,7 @@ impl Tile<'_> {
         let (target, log_total) = (head.target, normalizer.log_total());
         let (draw, dither) = uniform_pair(self.key.wrapping_add(row as u64));
         let terms = |turn: usize| &self.scratch.terms[turn % (LOOKUP_AHEAD + 1)];
-        let dot: S = terms(turn).dot(self.weights, terms(turn + 1));
+        let dot: S = terms(turn).dot(self.weights, terms(turn + LOOKUP_AHEAD - 1));
         let unit = S::splat(self.weights.unit as f32 * head.value_unit);
         let mut scores = dot.mul_add(unit, S::from_array(self.intercepts));
 
@@ -286,10 +292,10 @@ impl Tile<'_> {
         let factor = -step * head.value_unit;
         let (nonzeros, key) = (rows.nonzeros(row), mix(!self.key.wrapping_add(row as u64)));
         let terms = &mut self.scratch.terms[turn % (LOOKUP_AHEAD + 1)];
-        if terms.len() < nonzeros.len() {
+        if !terms.covers(nonzeros) {
             if rule.any_row_adds_features {
                 add_features(self.weights, nonzeros, |_, _| true);
-                S::look_up(nonzeros, self.weights.slots(), terms);
+                terms.look_up_all(nonzeros, self.weights.slots());
             } else if head.target.class_block() == self.classes.index {
                 let lane = head.target.lane();
                 let least_value = rule.least_first_change / (shared[lane] * factor).abs();

@@ -11,7 +11,7 @@ use crate::{
     LANES, NonzeroFormat, Tile, WeightRow, Work,
     rows::Nonzeros,
     simd::{Simd, Vector},
-    terms::Terms,
+    terms::{Pairs, Terms, prefetch_rows},
 };
 
 #[target_feature(enable = "avx2,fma,bmi1,bmi2,popcnt")]
@@ -53,6 +53,16 @@ pub(crate) fn peaks(values: &[i16; LANES]) -> [i16; 2] {
         must_cast(_mm_cvtsi128_si32(_mm_max_epi16(both, zero)))
     }
 }
+
+/// For each 8-bit mask, the positions of its set bits, one in each byte from the lowest.
+static SET_BITS: [i64; 256] = {
+    let (mut table, mut mask) = ([0; 256], 1_usize);
+    while mask < 256 {
+        table[mask] = table[mask & (mask - 1)] << 8 | mask.trailing_zeros() as i64;
+        mask += 1;
+    }
+    table
+};
 
 /// Makes each method inline, with the unsafe block that its intrinsics need.
 macro_rules! intrinsics {
@@ -132,11 +142,12 @@ impl Simd for [Avx2; 4] {
     }
 
     intrinsics! {
-        fn weighted_sum(rows: &[WeightRow], slots: &[[u32; 2]], values: &[[i16; 2]]) -> Self {
+        fn weighted_sum(rows: &[WeightRow], pairs: Pairs) -> Self {
             // One instruction multiplies two rows' weights by two values and adds the products. It
             // needs the rows interleaved, which leaves the lanes out of order until the end.
             let mut sums = [[_mm256_setzero_si256(); 2]; 2];
-            for (&[first, second], &values) in slots.iter().zip(values) {
+            for ((&[first, second], &values), ahead) in pairs.slots.iter().zip(pairs.values).zip(pairs.ahead) {
+                prefetch_rows(rows, ahead);
                 let values = _mm256_set1_epi32(must_cast(values));
                 let first: &[__m256i; 2] = must_cast_ref(&rows[first as usize]);
                 let second: &[__m256i; 2] = must_cast_ref(&rows[second as usize]);
@@ -154,6 +165,38 @@ impl Simd for [Avx2; 4] {
                 Avx2(_mm256_cvtepi32_ps(_mm256_permute2x128_si256::<0x31>(c, d))),
             ]
         }
+    }
+
+    #[inline(always)]
+    fn look_up(row: Nonzeros, slots: &[u32], terms: &mut Terms) {
+        terms.look_up_all(row, slots);
+        let (length, mut count) = (terms.len(), 0);
+        let (slots, values) = terms.reserve(length);
+        for start in (0..length).step_by(8) {
+            let found: [u32; 8] = slots[start..][..8].try_into().expect("it has 8");
+            let their_values: [i16; 8] = values[start..][..8].try_into().expect("it has 8");
+            // SAFETY: the processor has the instructions (see the top of this file).
+            unsafe {
+                let absent = _mm256_cmpeq_epi32(must_cast(found), _mm256_setzero_si256());
+                let in_row = (1_u32 << (length - start).min(8)) - 1;
+                let present = !_mm256_movemask_ps(_mm256_castsi256_ps(absent)) as u32 & in_row;
+                let order = _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(SET_BITS[present as usize]));
+                let found: [u32; 8] =
+                    must_cast(_mm256_permutevar8x32_epi32(must_cast(found), order));
+                let wide = _mm256_permutevar8x32_epi32(
+                    _mm256_cvtepi16_epi32(must_cast(their_values)),
+                    order,
+                );
+                let narrow: [i16; 8] = must_cast(_mm_packs_epi32(
+                    _mm256_castsi256_si128(wide),
+                    _mm256_extracti128_si256::<1>(wide),
+                ));
+                slots[count..][..8].copy_from_slice(&found);
+                values[count..][..8].copy_from_slice(&narrow);
+                count += present.count_ones() as usize;
+            }
+        }
+        terms.set_count(count);
     }
 
     #[inline(always)]
@@ -225,10 +268,11 @@ impl Simd for [Avx512; 2] {
     }
 
     intrinsics! {
-        fn weighted_sum(rows: &[WeightRow], slots: &[[u32; 2]], values: &[[i16; 2]]) -> Self {
+        fn weighted_sum(rows: &[WeightRow], pairs: Pairs) -> Self {
             // This works as the AVX2 form does.
             let (mut low, mut high) = (_mm512_setzero_si512(), _mm512_setzero_si512());
-            for (&[first, second], &values) in slots.iter().zip(values) {
+            for ((&[first, second], &values), ahead) in pairs.slots.iter().zip(pairs.values).zip(pairs.ahead) {
+                prefetch_rows(rows, ahead);
                 let values = _mm512_set1_epi32(must_cast(values));
                 let first: __m512i = *must_cast_ref(&rows[first as usize]);
                 let second: __m512i = *must_cast_ref(&rows[second as usize]);

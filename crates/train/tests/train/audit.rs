@@ -92,10 +92,11 @@ fn an_honest_model_passes_at_any_epoch() {
 #[test]
 fn one_changed_bit_fails_if_its_block_is_checked() {
     let bench = trained();
-    forge(&bench, |part| match part {
+    forge(&bench, |part| {
         // The last byte is part of a weight.
-        Part::Block(4, [.., last]) => *last ^= 1,
-        _ => {}
+        if let Part::Block(4, [.., last]) = part {
+            *last ^= 1;
+        }
     });
     assert_fails(&bench, "forged", Sample::These(vec![1, 4]), "class block 4");
     assert_fails(&bench, "forged", Sample::All, "class block 4");

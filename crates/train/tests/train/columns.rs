@@ -89,7 +89,7 @@ fn the_bits_are_the_references_and_pinned() {
     let bench = beside_words(MIXED, 100);
     let found = [None, Some(0.1)]
         .map(|c| train_every_way(&bench, &Config { c, part_rows: Some(500), ..epochs(10) }));
-    assert_eq!(found, ["76f1d5d6d1fb", "1876b8d2faa1"]);
+    assert_eq!(found, ["b2840f6a0908", "77e3336df867"]);
     assert_interruptions_change_nothing(&bench, &epochs(3));
 }
 

@@ -51,7 +51,7 @@ fn sparse_rows_give_a_better_and_smaller_model_even_with_split_laps() {
 #[test]
 fn sparse_signed_rows_lose_nothing() {
     let flip = |pair: &str| match pair.split_once(':') {
-        Some((index, value)) if mix(index.parse().unwrap()) % 2 == 0 => format!("{index}:-{value}"),
+        Some((index, value)) if mix(index.parse().unwrap()) & 1 == 0 => format!("{index}:-{value}"),
         _ => pair.to_owned(),
     };
     let line = |line: &str| Vec::from_iter(line.split(' ').map(flip)).join(" ") + "\n";
@@ -62,7 +62,7 @@ fn sparse_signed_rows_lose_nothing() {
 #[test]
 fn dense_signed_rows_with_one_class_in_half_of_them_lose_nothing() {
     let row = |row: u64| {
-        let class = if row % 2 == 0 { 0 } else { mix(row) % 100 };
+        let class = if row.is_multiple_of(2) { 0 } else { mix(row) % 100 };
         let value = |column| 0.5 * normal(class << 8 | column) + normal((row + 100) << 8 | column);
         let pairs = (1..=32).map(|column| format!(" {column}:{:.3}", value(column)));
         format!("{class}{}\n", String::from_iter(pairs))

@@ -126,7 +126,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["35c8a0dab92a", "c10a13da2bed", "1dee3c035bc3", "51cf4698ff52", "4fb307b3a086"]
+        ["2260b6208222", "45e7fb48ad52", "8d0d86e8797b", "8cb26146ac25", "81dd4fe5630a"]
     );
 }
 
