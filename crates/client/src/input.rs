@@ -10,7 +10,8 @@ use std::{
 use rotamax_base::{Error, Hasher, Result};
 use rotamax_data::{Format, Piece, ReadOptions, cut_pieces, list_parts};
 use rotamax_host::PIECE_BYTES;
-use rotamax_protocol::Object;
+use rotamax_model::{Folder, StoredBlock};
+use rotamax_protocol::{Object, record::ParentRecord};
 use tempfile::NamedTempFile;
 
 /// A submission lists its pieces, and must fit in one request to etcd.
@@ -34,6 +35,8 @@ enum Content {
     Memory(Arc<Vec<u8>>),
     /// What came from a pipe, which cannot be read twice.
     Spooled(Arc<NamedTempFile>),
+    /// One class block of a model.
+    ClassBlock(Arc<Folder>, u32),
 }
 
 #[derive(Clone)]
@@ -78,6 +81,25 @@ impl Input {
             }
         }
         Ok(inputs)
+    }
+
+    /// A model's catalogue, its schedule and then each of its class blocks, as a cluster stores them.
+    pub(crate) fn of_model(folder: &Arc<Folder>) -> Result<Vec<Self>> {
+        let (name, blocks) = (folder.path().display().to_string(), &folder.manifest().class_blocks);
+        if folder.manifest().provenance.config.recipe != rotamax_algorithm::RECIPE {
+            return Err(Error::bad_input(
+                "an older version of rotamax trained it, so a cluster cannot start from it; \
+                 `train --warm-start` can",
+            )
+            .at(name));
+        }
+        ParentRecord::check_class_blocks(blocks.len())?;
+        let tables = [folder.catalogue().to_bytes(), folder.schedule()?.to_bytes()];
+        let blocks = (0..).zip(blocks).map(|(index, entry)| Self {
+            piece: Piece::whole(&name, entry.bytes),
+            content: Content::ClassBlock(folder.clone(), index),
+        });
+        Ok(tables.into_iter().map(|bytes| Self::from_bytes(&name, bytes)).chain(blocks).collect())
     }
 
     fn of_piece(mut piece: Piece, is_text: bool) -> Result<Self> {
@@ -127,6 +149,10 @@ impl Input {
         Ok(match &self.content {
             Content::Stored | Content::Text => self.piece.open()?,
             Content::Memory(bytes) => Box::new(Cursor::new(Shared(bytes.clone()))),
+            Content::ClassBlock(folder, index) => match folder.block(*index)? {
+                StoredBlock::Sparse(block) => Box::new(Cursor::new(block.as_bytes().to_vec())),
+                _ => return Err(Error::bad_input("the model is in an older format")),
+            },
             Content::Spooled(spool) => Box::new(File::open(spool.path())?),
         })
     }

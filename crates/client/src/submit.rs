@@ -1,13 +1,18 @@
 //! Submitting a job, with its data if the nodes cannot read that themselves.
 
-use std::{sync::Mutex, time::Duration};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rotamax_algorithm::Config;
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
 use rotamax_data::{Bounds, LeastSize, Piece, ReadOptions, locate_error, locate_warning};
+use rotamax_model::Folder;
 use rotamax_protocol::{
     Answer, Destination, JobView, Object, Peer, Pin, Question, Request, Source, Submission,
+    record::ParentRecord,
 };
 
 use crate::{
@@ -82,6 +87,8 @@ pub struct NewJob {
     pub keep_epochs: bool,
     /// The model to start from. `config.parent`, if it is set, must be its fingerprint.
     pub parent: Option<ModelName>,
+    /// In place of `parent`, a model on this machine to start from. It is uploaded with the job.
+    pub parent_folder: Option<Arc<Folder>>,
     /// Held-out rows, which the cluster scores the finished model on. They are always streamed in.
     pub validation: Vec<Input>,
 }
@@ -99,6 +106,7 @@ impl NewJob {
             replicas: 2,
             keep_epochs: false,
             parent: None,
+            parent_folder: None,
             validation: Vec::new(),
         }
     }
@@ -106,6 +114,15 @@ impl NewJob {
     /// The key that a user's own words stand for. Another user's same words give another key.
     pub fn key_of(user: &str, words: &str) -> u64 {
         bytemuck::pod_read_unaligned(&Digest::of(format!("{user}\0{words}").as_bytes()).0[..8])
+    }
+
+    /// Records the fingerprint of the parent, which must be the one that the configuration names.
+    fn start_from(&mut self, found: Digest, parent: impl std::fmt::Display) -> Result<()> {
+        let Some(named) = self.config.parent.replace(found).filter(|&named| named != found) else {
+            return Ok(());
+        };
+        let (named, found) = (named.short(), found.short());
+        Err(Error::bad_input(format!("the job starts from model {named}, but {parent} is {found}")))
     }
 
     fn question(&self, key: u64, nonce: u64, source: Source) -> Question {
@@ -124,6 +141,7 @@ impl NewJob {
             keep_epochs,
             parent,
             key: _,
+            parent_folder: _,
             validation: _,
         } = self.clone();
         Box::new(Submission {
@@ -139,6 +157,7 @@ impl NewJob {
             replicas,
             keep_epochs,
             parent: parent.map(|parent| parent.job),
+            uploaded_parent: None,
             validation: Vec::new(),
         })
     }
@@ -159,6 +178,8 @@ impl Client {
     pub async fn inherit_options(&self, job: &mut NewJob) -> Result<()> {
         if let Some(parent) = job.parent {
             job.options = job.options.inheriting(self.model(parent).await?.catalogue().options());
+        } else if let Some(folder) = &job.parent_folder {
+            job.options = job.options.inheriting(folder.catalogue().options());
         }
         Ok(())
     }
@@ -195,18 +216,20 @@ impl Client {
         // The nodes check it too, but only after the data has been sent.
         job.submission(0, 0, Source::Uploaded(Vec::new())).check()?;
         // The lease keeps the parent's weights until the submission does.
-        let (mut job, mut _lease) = (job.clone(), None);
+        let (mut job, mut _lease, mut parent_inputs) = (job.clone(), None, Vec::new());
         if let Some(parent) = job.parent {
-            let found = _lease.insert(Lease::take(self, parent).await?).view().fingerprint;
-            if let Some(named) = job.config.parent.replace(found).filter(|&named| named != found) {
-                let (named, found) = (named.short(), found.short());
-                let problem = format!("the job starts from model {named}, but {parent} is {found}");
-                return Err(Error::bad_input(problem));
-            }
+            job.start_from(
+                _lease.insert(Lease::take(self, parent).await?).view().fingerprint,
+                parent,
+            )?;
+        }
+        if let Some(folder) = job.parent_folder.clone() {
+            job.start_from(folder.manifest().provenance.fingerprint, folder.path().display())?;
+            parent_inputs = self.runtime.blocking(move || Input::of_model(&folder)).await?;
         }
         let key = job.key.unwrap_or_else(|| self.runtime.random());
         match data {
-            Data::InPlace(source) if job.validation.is_empty() => {
+            Data::InPlace(source) if job.validation.is_empty() && parent_inputs.is_empty() => {
                 let question = job.question(key, self.runtime.random(), source.clone());
                 let Answer::Job(view) = self.ask(question).await? else { return unexpected() };
                 return Ok(*view);
@@ -217,7 +240,7 @@ impl Client {
         let upload = Upload { client: self, job: &job, key };
         let submitted = tokio::select! {
             biased;
-            submitted = upload.submit(data, sent) => submitted,
+            submitted = upload.submit(data, &parent_inputs, sent) => submitted,
             never = upload.keep_pinned() => match never {},
         };
         if submitted.is_err() {
@@ -235,8 +258,14 @@ struct Upload<'a> {
 }
 
 impl Upload<'_> {
-    async fn submit(&self, data: &Data, sent: &(dyn Fn(u64) + Sync)) -> Result<JobView> {
-        let inputs = &[data.inputs(), &self.job.validation].concat();
+    /// `parent` is empty, or comes from [`Input::of_model`].
+    async fn submit(
+        &self,
+        data: &Data,
+        parent: &[Input],
+        sent: &(dyn Fn(u64) + Sync),
+    ) -> Result<JobView> {
+        let inputs = &[data.inputs(), &self.job.validation, parent].concat();
         let objects = self.store_all(inputs.clone(), sent).await;
         let objects = objects.map_err(|error| self.explain(error, inputs))?;
         let mut pieces =
@@ -246,7 +275,11 @@ impl Upload<'_> {
             Data::InPlace(source) => source.clone(),
         };
         let mut submission = self.job.submission(self.key, self.client.runtime.random(), source);
-        submission.validation = pieces.collect();
+        submission.validation = pieces.take(self.job.validation.len()).collect();
+        if let [catalogue, schedule, ref blocks @ ..] = objects[objects.len() - parent.len()..] {
+            submission.uploaded_parent =
+                Some(ParentRecord { catalogue, schedule, blocks: blocks.into() });
+        }
         let question = Question::Submit(submission);
         for round in 0..MOST_ROUNDS {
             let missing = match self.client.ask(question.clone()).await? {

@@ -92,6 +92,10 @@ pub struct Submission {
     pub keep_epochs: bool,
     /// For a warm start, the job that has the model whose fingerprint is `config.parent`.
     pub parent: Option<JobId>,
+    /// For a warm start from a folder, in place of `parent`: that model's objects, which the client
+    /// has uploaded. The leader moves it to the job's parent record.
+    #[serde(default)]
+    pub uploaded_parent: Option<crate::record::ParentRecord>,
     /// Held-out rows to score the finished model on, uploaded as those of [`Source::Uploaded`] are.
     #[serde(default)]
     pub validation: Vec<(Piece, Object)>,

@@ -50,7 +50,8 @@ impl<'de> Deserialize<'de> for OptionValue {
 impl Submission {
     /// Every object that the client must have uploaded.
     pub fn uploads(&self) -> impl Iterator<Item = &Object> {
-        self.pieces().map(|(_, object)| object)
+        let parent = self.uploaded_parent.iter().flat_map(|parent| parent.objects());
+        self.pieces().map(|(_, object)| object).chain(parent)
     }
 
     /// The uploaded pieces of the data and of the held-out rows.

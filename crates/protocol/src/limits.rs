@@ -213,6 +213,7 @@ mod tests {
             replicas: 2,
             keep_epochs: false,
             parent: None,
+            uploaded_parent: None,
             validation: Vec::new(),
         }
     }

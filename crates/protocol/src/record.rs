@@ -115,6 +115,15 @@ pub struct ParentRecord {
 }
 
 impl ParentRecord {
+    /// Refuses a parent whose record would not fit in the same etcd request as the submission.
+    pub fn check_class_blocks(count: usize) -> Result<(), Error> {
+        const MOST: usize = 4096;
+        match count {
+            ..=MOST => Ok(()),
+            _ => Err(Error::bad_input(format!("a parent may have at most {MOST} class blocks"))),
+        }
+    }
+
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         [&self.catalogue, &self.schedule].into_iter().chain(&self.blocks)
     }

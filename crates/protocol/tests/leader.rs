@@ -36,6 +36,7 @@ fn submission(epochs: u32) -> Submission {
         replicas: 2,
         keep_epochs: false,
         parent: None,
+        uploaded_parent: None,
         validation: Vec::new(),
     }
 }

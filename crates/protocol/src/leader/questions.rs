@@ -8,8 +8,6 @@ use crate::{
     record::{DataRecord, JobKey, Key, ParentRecord, Progress},
 };
 
-/// Their list goes in one etcd request with the submission.
-const MAX_PARENT_BLOCKS: usize = 4096;
 /// A copy of a submission may lie in a paused node for as long as it is paused.
 const DELETIONS_REMEMBERED: usize = 256;
 const MAX_PLACES: u32 = 4096;
@@ -143,9 +141,6 @@ impl Leader {
             self.check_size(&submission, Default::default(), 0)?;
         }
         self.check_number_of_jobs(&submission)?;
-        let parent = submission.parent.zip(submission.config.parent);
-        let parent =
-            parent.map(|(id, fingerprint)| self.parent_model(id, fingerprint)).transpose()?;
         let unsaved =
             submission.uploads().filter(|it| !self.cluster.is_saved(it, submission.replicas));
         let missing: Vec<_> = unsaved.map(|object| object.digest).collect();
@@ -158,6 +153,10 @@ impl Leader {
         if let Some((piece, _)) = submission.pieces().find(|(_, object)| is_misstated(object)) {
             return Err(Error::bad_input("its size is not that of the upload").at(&piece.name));
         }
+        if submission.uploads().any(is_misstated) {
+            return Err(Error::bad_input("the parent's sizes are not those of its uploads"));
+        }
+        let parent = self.take_parent(&mut submission)?;
         let progress = Progress {
             turn: self.next_turn(&submission.user),
             submitted_at: Some(self.cluster.unix_seconds()),
@@ -183,6 +182,21 @@ impl Leader {
         Ok(Answer::Job(Box::new(view)))
     }
 
+    /// The model that a warm start begins from: another job's, or one that the client has uploaded.
+    fn take_parent(&self, submission: &mut Submission) -> Result<Option<ParentRecord>> {
+        let Some(fingerprint) = submission.config.parent else { return Ok(None) };
+        let parent = match (submission.parent, submission.uploaded_parent.take()) {
+            (Some(job), None) => self.parent_model(job, fingerprint)?,
+            (None, Some(uploaded)) => uploaded,
+            _ => return Err(Error::bad_input("a warm start needs exactly one parent model")),
+        };
+        let digests = Vec::from_iter(parent.blocks.iter().map(|block| block.digest));
+        if rotamax_algorithm::fingerprint(&digests) != fingerprint {
+            return Err(Error::bad_input("the parent's class blocks do not give its fingerprint"));
+        }
+        ParentRecord::check_class_blocks(parent.blocks.len()).map(|()| Some(parent))
+    }
+
     fn parent_model(&self, id: JobId, fingerprint: Digest) -> Result<ParentRecord> {
         let job = self.jobs.get(&id).ok_or_else(|| no_such_job(id))?;
         let is_there = |model: &&Committed| {
@@ -194,10 +208,6 @@ impl Leader {
         let Some(((model, data), schedule)) = found else {
             return Err(Error::not_found(format!("job {id} has no model {}", fingerprint.short())));
         };
-        if model.blocks.len() > MAX_PARENT_BLOCKS {
-            let problem = format!("a parent may have at most {MAX_PARENT_BLOCKS} class blocks");
-            return Err(Error::bad_input(problem));
-        }
         Ok(ParentRecord {
             schedule,
             catalogue: data.catalogue,
@@ -207,10 +217,11 @@ impl Leader {
 
     /// Returns the stored data set, if the submission names one.
     fn check(&self, submission: &Submission) -> Result<Option<DataRecord>> {
-        submission.options.check_warm_start(submission.parent.is_some())?;
+        let has_parent = submission.parent.is_some() || submission.uploaded_parent.is_some();
+        submission.options.check_warm_start(has_parent)?;
         let problem = match submission {
-            _ if submission.parent.is_some() != submission.config.parent.is_some() => {
-                "a warm start needs the job that has the parent model; give --warm-start JOB"
+            _ if has_parent != submission.config.parent.is_some() => {
+                "a warm start needs the parent model; give --warm-start with its job or folder"
             }
             Submission { source: Source::SameAs(_), bounds, .. } if !bounds.is_empty() => {
                 "--rows, --features and --classes cannot apply to data that is stored already"
