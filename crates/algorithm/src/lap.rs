@@ -149,19 +149,20 @@ impl LapRunner {
         let work = self.kernel.run(Tile {
             rows: examples.as_ref(),
             normalizers,
-            class_block: header.index,
-            classes: header.class_count as usize,
+            classes: &schedule.block_classes(header.index),
             weights: &mut self.weights,
             intercepts: &mut header.intercepts,
             screen_state: &mut header.screen,
             screen_rule: schedule.recipe.screen.as_ref(),
             rule: &schedule.recipe.update,
             step: step as f32,
+            trains_held_out_rows: header.epoch == schedule.epochs(),
             key,
             scratch: &mut self.scratch,
             mass: &mut mass.entries,
         });
         mass.tiles.push((examples.index(), mass.entries.len()));
+        header.calibration.add(normalizers.calibration());
         header.tiles_done += 1;
         work
     }
@@ -192,7 +193,7 @@ impl LapRunner {
             return ClassBlock::assemble(header, &[], &self.bytes);
         }
         if self.schedule.layout().block(header.index).parts == 1 {
-            (header.part, header.tiles_done) = (FINISHED, 0);
+            self.schedule.finish_header(&mut header);
         }
         let least = self.schedule.least_kept_weight(header.unit);
         let block = self.schedule.finish_block(header, least, &mut self.bytes, |out| {

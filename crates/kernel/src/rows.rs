@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    LANES, MAX_ROWS, Normalizer,
+    Calibration, LANES, MAX_ROWS, Normalizer,
     index::{Entries, Entry, InvertedIndex},
     prefetch,
     screen::screening_key,
@@ -38,14 +38,74 @@ impl NonzeroFormat {
     }
 }
 
+/// A row's true class, and how the row is trained.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Target {
+    /// The class block times [`LANES`], plus the lane, plus perhaps [`Self::HELD_OUT`].
+    position: u32,
+    /// The sample weight times the class's weight.
+    pub weight: f32,
+}
+
+impl Target {
+    const HELD_OUT: u32 = 1 << 31;
+
+    /// `position` is the true class's block times [`LANES`], plus its lane.
+    pub fn new(position: u32, weight: f32, is_held_out: bool) -> Self {
+        assert!(position < Self::HELD_OUT);
+        Self { position: position | if is_held_out { Self::HELD_OUT } else { 0 }, weight }
+    }
+
+    /// The true class's block.
+    #[inline(always)]
+    pub fn class_block(self) -> u32 {
+        (self.position & !Self::HELD_OUT) / LANES as u32
+    }
+
+    /// The true class's lane in its block.
+    #[inline(always)]
+    pub fn lane(self) -> usize {
+        self.position as usize % LANES
+    }
+
+    /// Whether the row is kept for calibration. See [`Calibration`].
+    #[inline(always)]
+    pub fn is_held_out(self) -> bool {
+        self.position & Self::HELD_OUT != 0
+    }
+}
+
+/// One row's non-zeros.
+#[derive(Clone, Copy)]
+pub(crate) struct Nonzeros<'a> {
+    pub format: NonzeroFormat,
+    pub words: &'a [u32],
+}
+
+impl Nonzeros<'_> {
+    #[inline(always)]
+    pub fn len(self) -> usize {
+        if self.format == NonzeroFormat::Wide { self.words.len() / 2 } else { self.words.len() }
+    }
+
+    /// One non-zero's feature, and its value in multiples of the row's unit.
+    #[inline(always)]
+    pub fn get(self, i: usize) -> (u32, f32) {
+        match self.format {
+            NonzeroFormat::Packed { feature_bits } => {
+                let word = self.words[i];
+                (word & ((1 << feature_bits) - 1), (word as i32 >> feature_bits) as f32)
+            }
+            NonzeroFormat::Wide => (self.words[2 * i], f32::from_bits(self.words[2 * i + 1])),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RowHead {
     /// Where the row's non-zeros start. They end where the next row's start.
     start: u32,
-    /// The true class's block times [`LANES`], plus its lane.
-    pub position: u32,
-    /// The sample weight times the class's weight.
-    pub weight: f32,
+    pub target: Target,
     /// What a packed value is a multiple of.
     pub value_unit: f32,
     /// `‖x‖²`.
@@ -101,10 +161,9 @@ impl IndexedRows {
         self.heads.len() - 1
     }
 
-    /// For each row, the position of its true class (its block times [`LANES`], plus its lane) and
-    /// the row's weight.
-    pub fn targets(&self) -> impl Iterator<Item = (u32, f32)> {
-        self.heads[..self.rows()].iter().map(|head| (head.position, head.weight))
+    /// Each row's target.
+    pub fn targets(&self) -> impl Iterator<Item = Target> {
+        self.heads[..self.rows()].iter().map(|head| head.target)
     }
 
     #[inline(always)]
@@ -113,30 +172,9 @@ impl IndexedRows {
     }
 
     #[inline(always)]
-    pub(crate) fn nonzeros(&self, row: usize) -> usize {
-        self.words_of(row).len() / self.format.words()
-    }
-
-    /// Calls `visit` with each feature of the row and its value in multiples of the row's unit.
-    #[inline(always)]
-    pub(crate) fn for_each_nonzero(&self, row: usize, mut visit: impl FnMut(u32, f32)) {
-        match self.format {
-            NonzeroFormat::Packed { feature_bits } => {
-                for &word in self.words_of(row) {
-                    visit(word & ((1 << feature_bits) - 1), (word as i32 >> feature_bits) as f32);
-                }
-            }
-            NonzeroFormat::Wide => {
-                for &[feature, value] in self.words_of(row).as_chunks().0 {
-                    visit(feature, f32::from_bits(value));
-                }
-            }
-        }
-    }
-
-    #[inline(always)]
-    fn words_of(&self, row: usize) -> &[u32] {
-        &self.words[self.heads[row].start as usize..self.heads[row + 1].start as usize]
+    pub(crate) fn nonzeros(&self, row: usize) -> Nonzeros<'_> {
+        let words = &self.words[self.heads[row].start as usize..self.heads[row + 1].start as usize];
+        Nonzeros { format: self.format, words }
     }
 
     #[inline(always)]
@@ -147,7 +185,7 @@ impl IndexedRows {
 
     #[inline(always)]
     pub(crate) fn prefetch_nonzeros(&self, row: usize) {
-        let words = self.words_of(row);
+        let words = self.nonzeros(row).words;
         // The row need not start on a cache line, so it may reach into one more.
         prefetch(words.as_ptr(), words.len().min(256) + 15);
     }
@@ -195,15 +233,9 @@ impl IndexedRowsBuilder {
         }
     }
 
-    /// Adds a row. `position` is as in [`IndexedRows::targets`], and the values must be finite.
+    /// Adds a row. Its values must be finite.
     #[inline]
-    pub fn push(
-        &mut self,
-        (position, weight): (u32, f32),
-        squared_norm: f32,
-        features: &[u32],
-        values: &[f32],
-    ) {
+    pub fn push(&mut self, target: Target, squared_norm: f32, features: &[u32], values: &[f32]) {
         assert_eq!(features.len(), values.len());
         let start = self.words.len() as u32;
         let nonzeros = features.iter().zip(values);
@@ -228,7 +260,7 @@ impl IndexedRowsBuilder {
         }
         self.has_negative_values |= values.iter().fold(false, |any, &value| any | (value < 0.0));
         self.sizes.push((squared_norm / values.len().max(1) as f32).sqrt().clamp(1e-30, 1e30));
-        self.heads.push(RowHead { start, position, weight, value_unit, squared_norm });
+        self.heads.push(RowHead { start, target, value_unit, squared_norm });
     }
 
     /// Builds the indexes. The inverted ones are left out unless the rows will be `screened`.
@@ -266,11 +298,11 @@ fn median_of_nonempty(sizes: &[f32]) -> f32 {
 /// A counting sort of the rows by the class block of their true class.
 fn group_by_class_block(heads: &[RowHead], class_blocks: u32) -> (Vec<u16>, Vec<u32>) {
     let mut starts = vec![0_u32; class_blocks as usize + 1];
-    heads.iter().for_each(|head| starts[head.position as usize / LANES] += 1);
+    heads.iter().for_each(|head| starts[head.target.class_block() as usize] += 1);
     (1..starts.len()).for_each(|block| starts[block] += starts[block - 1]);
     let mut rows = vec![0; heads.len()];
     for (row, head) in heads.iter().enumerate().rev() {
-        let start = &mut starts[head.position as usize / LANES];
+        let start = &mut starts[head.target.class_block() as usize];
         *start -= 1;
         rows[*start as usize] = row as u16;
     }
@@ -288,11 +320,12 @@ impl Entries for OfOneSign<'_> {
     fn for_each(&self, mut visit: impl FnMut(Entry)) {
         for (row, size) in self.sizes.iter().enumerate() {
             let factor = self.sign * self.rows.heads[row].value_unit / size;
-            self.rows.for_each_nonzero(row, |feature, value| {
+            let nonzeros = self.rows.nonzeros(row);
+            for (feature, value) in (0..nonzeros.len()).map(|i| nonzeros.get(i)) {
                 if value * factor > 0.0 {
                     visit(Entry { row: row as u16, feature, relative_value: value * factor });
                 }
-            });
+            }
         }
     }
 }
@@ -303,6 +336,7 @@ pub struct Normalizers {
     values: Vec<Normalizer>,
     /// Each row's [`screening_key`], padded to whole vectors.
     keys: Vec<[u16; LANES]>,
+    calibration: Calibration,
 }
 
 impl Normalizers {
@@ -313,11 +347,21 @@ impl Normalizers {
     pub fn new(rows: &impl AsRef<IndexedRows>, values: Vec<Normalizer>) -> Self {
         let rows = rows.as_ref();
         assert_eq!(rows.rows(), values.len(), "normalizers of another example block");
+        let mut calibration = Calibration::default();
         let mut keys = vec![[0; LANES]; values.len().div_ceil(LANES)];
         for (row, key) in keys.as_flattened_mut()[..values.len()].iter_mut().enumerate() {
-            *key = screening_key(rows.relative_sizes[row], values[row], rows.heads[row].weight);
+            let target = rows.heads[row].target;
+            *key = screening_key(rows.relative_sizes[row], values[row], target.weight);
+            if target.is_held_out() {
+                calibration.add_row(values[row], target.weight);
+            }
         }
-        Self { values, keys }
+        Self { values, keys, calibration }
+    }
+
+    /// What the last epoch measured on this example block's held-out rows.
+    pub fn calibration(&self) -> &Calibration {
+        &self.calibration
     }
 
     /// One for each row.
