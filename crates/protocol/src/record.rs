@@ -85,6 +85,9 @@ pub struct Progress {
     /// Set once the submission's held-out rows have been scored, or cannot be.
     #[serde(default)]
     pub validation: Option<crate::Validation>,
+    /// When each step of ingest ended, in seconds from submission.
+    #[serde(default)]
+    pub ingest_steps: Vec<(crate::IngestPhase, f64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,7 +9,6 @@ mod checkpoint;
 mod engine;
 mod job;
 mod options;
-mod order;
 mod outputs;
 mod parent;
 mod store;

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeSet, fs, path::PathBuf, thread, time::Duration};
 
-use rotamax_algorithm::PackedHeader;
+use rotamax_algorithm::ClassBlock;
+use rotamax_base::Buffer;
 use serde_json::Value;
 
 use crate::harness::{Cluster, MEDIUM, TINY, assert_same_files, eventually, files_under};
@@ -43,6 +44,21 @@ fn twenty_four_nodes() {
 }
 
 #[test]
+fn split_laps_and_the_exact_recipe() {
+    let cluster = Cluster::start(MEDIUM, 3, "--memory 96MiB");
+    let plain = cluster.reference("data/train --epochs 2", "reference");
+    for options in ["--part-rows 800", "--exact"] {
+        let job = format!("data/train --epochs 2 {options}");
+        assert_ne!(cluster.reference(&job, "reference"), plain);
+        let done = cluster.json(&format!("submit {job} --wait"));
+        cluster.text(&format!("export {} --out exported", done["job"]));
+        assert_same_files(&cluster.path("exported"), &cluster.path("reference"));
+        let evaluate = |model: &str| cluster.json(&format!("evaluate {model} data/test.svm"));
+        assert_eq!(evaluate(&done["job"].to_string()), evaluate("reference"));
+    }
+}
+
+#[test]
 fn more_nodes_than_blocks_and_three_copies() {
     let cluster = Cluster::start("--rows 20 --features 9 --classes 3", 5, "--memory 96MiB");
     let job = "data/train --epochs 4 --class-weight balanced";
@@ -62,9 +78,9 @@ fn unequal_nodes() {
 }
 
 fn members(status: &Value) -> BTreeSet<&str> {
-    let rings = status["rings"].as_array().unwrap().iter();
-    let seats = rings.flat_map(|ring| ring["members"].as_array().unwrap());
-    seats.map(|seat| seat[0].as_str().unwrap()).collect()
+    let slices = status["slices"].as_array().unwrap().iter();
+    let holders = slices.flat_map(|slice| slice["holders"].as_array().unwrap());
+    holders.map(|holder| holder.as_str().unwrap()).collect()
 }
 
 #[test]
@@ -75,7 +91,10 @@ fn nodes_come_and_go_during_a_job() {
     let number = cluster.submit(job);
     cluster.committed(number, 1);
     cluster.up(5);
-    cluster.status_when(number, |status| members(status).is_superset(&["node-0", "node-4"].into()));
+    // Every slice has equally many holders, so the planner may leave one of five nodes out.
+    cluster.status_when(number, |status| {
+        members(status).len() > 3 && members(status).contains("node-0")
+    });
     cluster.signal("KILL", 0);
     cluster.status_when(number, |status| {
         !members(status).is_empty() && !members(status).contains("node-0")
@@ -123,7 +142,8 @@ fn a_warm_start_outlives_its_parents_job_a_restart_and_the_loss_of_its_own_weigh
     // With no weights of its own left, a rebuild has to begin from the parent's again.
     cluster.text("cluster down");
     let is_own_block = |file: &PathBuf| {
-        PackedHeader::parse(&fs::read(file).unwrap()).is_ok_and(|header| header.width() == 4)
+        let block = ClassBlock::from_buffer(Buffer::copy_of(&fs::read(file).unwrap()));
+        block.is_ok_and(|block| block.classes().len() <= 4)
     };
     let own: Vec<_> =
         files_under(&cluster.path("cluster/nodes")).into_iter().filter(is_own_block).collect();

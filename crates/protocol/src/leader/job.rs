@@ -316,6 +316,9 @@ impl Job {
         if self.progress.started || ingest.shape().is_none() {
             self.waiting_for = ingest.waiting_for.clone();
         }
+        if let Some(submitted) = self.submitted_at {
+            self.progress.ingest_steps = ingest.steps_since(submitted);
+        }
         let Some(data) = data else { return Ok(()) };
         if self.data.as_ref().is_some_and(|stored| stored.example_blocks != data.example_blocks) {
             return Err(Error::not_found(
@@ -463,7 +466,7 @@ impl Job {
         self.begin_training();
         if let Some(training) = &mut self.training {
             training.rebuild(rebuild);
-            training.want(wanted, &self.history);
+            training.review(cluster, wanted, &self.history);
         }
         if let Err(error) = self.recover_data(cluster) {
             self.fail(cluster, error);
