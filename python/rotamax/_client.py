@@ -117,7 +117,7 @@ class Client:
         feature_names: ArrayLike | None = None,
         name: str | None = None,
         shared: bool = False,
-        warm_start: Job | int | None = None,
+        warm_start: Job | int | Model | None = None,
         rings: int | None = None,
         replicas: int = 2,
         keep_epochs: bool = False,
@@ -131,6 +131,13 @@ class Client:
         streamed in, unless they are `shared`: at paths that every node can read. `validation` names
         labelled files that the cluster scores the finished model on.
         """
+        local_parent = None
+        if isinstance(warm_start, Model):
+            if warm_start._folder is None:
+                raise errors.BadInputError("to start from a cluster's model, name its job")
+            local_parent, warm_start = warm_start, None
+            # The folder may have been replaced since it was opened, which this makes an error.
+            options = {"parent": local_parent.fingerprint} | options
         submission = {
             "user": _user(),
             "name": name,
@@ -140,8 +147,10 @@ class Client:
             "replicas": replicas,
             "keep_epochs": keep_epochs,
             "validation": _inputs._paths(validation),
+            "parent_folder": local_parent and local_parent._folder,
         }
         parent = None if warm_start is None else self.model(warm_start)._reading
+        parent = local_parent._reading if local_parent else parent
         given = _inputs.training_data(data, y, sample_weight, feature_names, options, parent)
         with given as prepared, progress_bar(progress) as show:
             rows = prepared.shared_paths() if shared else prepared.rows

@@ -63,6 +63,16 @@ def test_a_warm_start_has_the_same_bits_there(client, catalogue):
     )
 
 
+def test_a_warm_start_from_a_folder_has_the_same_bits_there(client, catalogue, tmp_path):
+    parent = Model.load(catalogue.model)
+    here = rotamax.train(catalogue.test, warm_start=parent, epochs=2)
+    there = client.submit(catalogue.test, warm_start=parent, validation=catalogue.test, epochs=2)
+    there = client.wait(there, progress=False)
+    assert (there.fingerprint, there.validation) == (here.fingerprint, here.evaluate(catalogue.test))
+    with pytest.raises(errors.BadInputError, match="not a model"):
+        client.submit(catalogue.test, warm_start=parent.compact(tmp_path / "small"))
+
+
 def test_the_estimator_has_the_same_bits_there(client, catalogue):
     # Enough non-zeros to be sent in several parts.
     X, y = sparse.vstack([catalogue.X] * 20), np.tile(catalogue.y, 20).astype(str)

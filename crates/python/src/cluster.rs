@@ -11,6 +11,7 @@ use pyo3::prelude::*;
 use rotamax_base::{Error, Result};
 use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
 use rotamax_data::{CsrRows, RawRow, ReadOptions};
+use rotamax_model::Folder;
 use rotamax_protocol::{JobId, JobState, JobView};
 use rotamax_train::Source;
 use serde::{Deserialize, Serialize};
@@ -47,6 +48,7 @@ struct Submission {
     replicas: u8,
     keep_epochs: bool,
     validation: Vec<PathBuf>,
+    parent_folder: Option<PathBuf>,
 }
 
 #[pymethods]
@@ -68,12 +70,23 @@ impl Cluster {
         let source = data.source()?;
         Task::run(py, 1, on_progress.as_ref(), |task| {
             let (config, options) = parse_options(options)?;
-            let Submission { user, name, shared, parent, rings, replicas, keep_epochs, validation } =
-                from_json(submission)?;
+            let Submission {
+                user,
+                name,
+                shared,
+                parent,
+                rings,
+                replicas,
+                keep_epochs,
+                validation,
+                parent_folder,
+            } = from_json(submission)?;
             let parent = parent.map(|job| ModelName { job, epoch: None });
             let job = NewJob::new(&user, config);
             let mut job = NewJob { name, options, rings, replicas, keep_epochs, parent, ..job };
             let cluster = self.0.get()?;
+            job.parent_folder =
+                parent_folder.as_deref().map(Folder::open).transpose()?.map(Into::into);
             cluster.run(cluster.inherit_options(&mut job))?;
             if !validation.is_empty() {
                 job.validation = Input::list(&validation, &job.options)?;

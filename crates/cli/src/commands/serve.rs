@@ -17,7 +17,7 @@ use crate::{Global, output};
 /// and Triton. When MODEL is replaced, it switches to the new model without failing a request.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A compact file, which is by far the fastest, a model's folder or, with a cluster, JOB or
+    /// A compact file, which is the fastest, a model's folder or, with a cluster, JOB or
     /// JOB@EPOCH
     model: PathBuf,
     /// An address that is not loopback needs --token-file, --tls-cert and --tls-key. Port 0 picks a

@@ -1,8 +1,12 @@
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use indicatif::ProgressBar;
 use rotamax_base::{Error, Result};
-use rotamax_client::{Data, Input, ModelName, NewJob, Until, outcome};
+use rotamax_client::{Data, Input, NewJob, Until, outcome};
+use rotamax_model::Folder;
 use rotamax_protocol::{JobId, Source};
 
 use crate::{
@@ -34,9 +38,10 @@ pub struct Args {
     /// Train on the data set that this job has stored
     #[arg(long, group = "source", value_name = "JOB")]
     data_of: Option<JobId>,
-    /// Start from this job's weights, matched by label and feature. It adds one epoch, which only scores
-    #[arg(long, visible_alias = "parent", value_name = "JOB[@EPOCH]")]
-    warm_start: Option<ModelName>,
+    /// Start from this model's weights, matched by label and feature: JOB, JOB@EPOCH, or a folder,
+    /// which is uploaded. It adds one epoch, which only scores
+    #[arg(long, visible_alias = "parent", value_name = "MODEL")]
+    warm_start: Option<String>,
     /// Held-out rows, which are streamed in. The cluster scores the finished model on them, and
     /// `jobs` shows the result
     #[arg(long, value_name = "DATA")]
@@ -79,10 +84,17 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let (config, read) = args.job.config()?;
     let cluster = global.connect()?;
     let source = args.source()?;
+    let (parent_job, parent_folder) = match args.warm_start {
+        Some(name) if global.job_named(Path::new(&name)).is_none() => {
+            (None, Some(Folder::open(Path::new(&name))?))
+        }
+        name => (name, None),
+    };
     let mut job = NewJob {
         key: args.key.map(|key| NewJob::key_of(&args.user, &key)),
         name: args.name,
-        parent: args.warm_start,
+        parent: parent_job.map(|name| name.parse()).transpose()?,
+        parent_folder: parent_folder.map(Arc::new),
         options: args.read.over(read)?,
         bounds: args.bounds.into(),
         rings: args.room.rings,

@@ -114,3 +114,19 @@ fn a_sweep_is_validated_with_no_client_there_and_survives_a_restart() {
     assert!(error.contains("could not be validated: broken.svm:2"), "{error}");
     cluster.text(&format!("evaluate {} data/test.svm", second + 1));
 }
+
+#[test]
+fn a_job_starts_from_a_folder_that_it_no_longer_needs() {
+    let cluster = Cluster::start(TINY, 3, "--memory 96MiB");
+    cluster.text("train data/train --epochs 2 --out parent");
+    let expected = cluster.json("train data/train --epochs 30 --warm-start parent --no-save");
+    let first = cluster.submit("data/train --epochs 30 --warm-start parent");
+    cluster.committed(first, 1);
+    let second = cluster.submit(&format!("--data-of {first} --epochs 30 --warm-start parent"));
+    std::fs::remove_dir_all(cluster.path("parent")).unwrap();
+    cluster.text("cluster down");
+    cluster.up(3);
+    for job in [first, second] {
+        assert_eq!(cluster.json(&format!("wait {job}"))["fingerprint"], expected["fingerprint"]);
+    }
+}
