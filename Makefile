@@ -8,13 +8,17 @@ unexport MAKEFLAGS
 # build, the tests, the wheel and the sabotages share one build of each crate.
 FEATURES := --features rotamax-python/extension
 
-.PHONY: build demo test lint build-tests install-package test-rust test-python test-faults soak build-tools tools
+.PHONY: build demo dist test lint build-tests install-package test-rust test-python test-faults soak build-tools tools
 
 build: build-tools
 	cargo build --release
 
 demo: build
 	scripts/demo
+
+# A stripped program and a manylinux wheel, for machines that have no compiler.
+dist: build-tools
+	scripts/build-dist
 
 # No one build keeps many cores busy, so they run side by side. The tests then run one after
 # another, since those with clusters have time-outs and must have the machine to themselves.
@@ -52,8 +56,8 @@ test-faults: build .venv/ready
 
 soak: build .venv/ready
 	cd tests && ../.venv/bin/python -m faults soak --faults 200
-	cd tests && ../.venv/bin/python -m faults soak --faults 60 --braids
-	cd tests && ../.venv/bin/python -m faults aimed faults_in_the_trial faults_on_tight_disks
+	cd tests && ../.venv/bin/python -m faults soak --faults 60 --replicated
+	cd tests && ../.venv/bin/python -m faults aimed faults_before_the_first_lap faults_on_tight_disks
 
 build-tools:
 	@scripts/install-tools

@@ -1,6 +1,5 @@
 """A connection to a cluster."""
 
-import getpass
 import json
 import os
 from collections.abc import Sequence
@@ -26,6 +25,7 @@ class Job:
     name: str | None
     user: str
     state: Literal["queued", "loading", "training", "stalled", "done", "failed", "cancelled"]
+    kept: bool
     waiting_for: str | None
     committed_epoch: int
     fingerprint: str | None
@@ -56,6 +56,7 @@ class Job:
         return cls(
             id=view["job"],
             error=error,
+            kept=view["kept"],
             submitted_at=_time(view["submitted_at"]),
             ended_at=_time(view["ended_at"]),
             options=view["options"],
@@ -110,18 +111,25 @@ class Client:
 
     def submit(
         self,
-        data: Any,
+        data: Any = None,
         y: ArrayLike | None = None,
         *,
         sample_weight: ArrayLike | None = None,
         feature_names: ArrayLike | None = None,
+        config: StrPath | None = None,
         name: str | None = None,
+        user: str | None = None,
+        key: str | None = None,
+        priority: Literal["low", "normal", "high"] = "normal",
         shared: bool = False,
-        warm_start: Job | int | Model | None = None,
+        local_parts: int | None = None,
+        data_of: Job | int | str | None = None,
+        warm_start: Job | int | str | Model | None = None,
         rings: int | None = None,
         replicas: int = 2,
         keep_epochs: bool = False,
         validation: StrPath | Sequence[StrPath] = (),
+        wait: bool = False,
         progress: bool = False,
         **options: Any,
     ) -> Job:
@@ -130,34 +138,51 @@ class Client:
         `data`, `y` and `options` are as for `rotamax.train`, and give the same model. Files are
         streamed in, unless they are `shared`: at paths that every node can read. `validation` names
         labelled files that the cluster scores the finished model on.
+
+        The other keywords are the options of `rotamax submit`. `data_of` is a job whose stored data
+        is used in place of `data`. `warm_start` is a job, its number, its name or `"JOB@EPOCH"`,
+        or a `Model` in a folder, which is uploaded. With `wait`, it returns once the job is done.
         """
-        local_parent = None
+        if shared + (local_parts is not None) + (data_of is not None) > 1:
+            raise errors.BadInputError("give only one of shared, local_parts and data_of")
+        is_given = any(it is not None for it in (data, y, sample_weight, feature_names))
+        if is_given == (data_of is not None):
+            raise errors.BadInputError("give either the data or data_of")
+        parent, parent_folder, reading = None, None, None
         if isinstance(warm_start, Model):
             if warm_start._folder is None:
                 raise errors.BadInputError("to start from a cluster's model, name its job")
-            local_parent, warm_start = warm_start, None
-            # The folder may have been replaced since it was opened, which this makes an error.
-            options = {"parent": local_parent.fingerprint} | options
+            parent_folder, reading = warm_start._folder, warm_start._reading
+            # With its fingerprint named, a folder that has been replaced since is an error.
+            options = {"parent": warm_start.fingerprint} | options
+        elif warm_start is not None:
+            start = self._find(warm_start, None)
+            model = self.model(*start)
+            parent, reading = (start[0], model.epoch), model._reading
         submission = {
-            "user": _user(),
+            "user": user,
+            "key": key,
+            "priority": priority,
             "name": name,
             "shared": shared,
-            "parent": None if warm_start is None else _id(warm_start),
+            "local_parts": local_parts,
+            "data_of": None if data_of is None else self._find(data_of, None)[0],
+            "parent": parent,
             "rings": rings,
             "replicas": replicas,
             "keep_epochs": keep_epochs,
             "validation": _inputs._paths(validation),
-            "parent_folder": local_parent and local_parent._folder,
+            "parent_folder": parent_folder,
         }
-        parent = None if warm_start is None else self.model(warm_start)._reading
-        parent = local_parent._reading if local_parent else parent
-        given = _inputs.training_data(data, y, sample_weight, feature_names, options, parent)
+        options = _inputs.with_job_file(options, config)
+        data = [] if data is None else data
+        given = _inputs.training_data(data, y, sample_weight, feature_names, options, reading)
         with given as prepared, progress_bar(progress) as show:
-            rows = prepared.shared_paths() if shared else prepared.rows
+            rows = prepared.shared_paths() if shared or local_parts is not None else prepared.rows
             keys = _data.options_json(prepared.options)
             view = json.loads(self._native.submit(rows, keys, _data.to_json(submission), show))
             prepared.warn(view["warnings"])
-        return Job._of(view)
+        return self.wait(view["job"], progress=progress) if wait else Job._of(view)
 
     def wait(self, job: Job | int, *, progress: bool = True) -> Job:
         """Returns the job once it is done. If it fails or is cancelled, raises the reason."""
@@ -184,22 +209,36 @@ class Client:
         """Stops a job. What it has committed stays."""
         return Job._of(json.loads(self._native.cancel(_id(job))))
 
+    def keep(self, job: Job | int, kept: bool = True) -> Job:
+        """Marks a job never to expire or, with `kept=False`, lets it expire again."""
+        return Job._of(json.loads(self._native.keep(_id(job), kept)))
+
     def delete(self, job: Job | int) -> None:
         """Forgets a job, and frees whatever no other job uses."""
         self._native.delete(_id(job))
 
-    def model(self, job: Job | int, epoch: int | None = None) -> Model:
-        """One committed epoch, by default the latest, to be queried where it lies."""
-        native = self._native.model(_id(job), epoch)
-        opened = json.loads(native.provenance())["epoch"]
-        return Model(
-            native, f"{_id(job)}@{opened}", reopen=lambda: self._native.model(_id(job), opened)
-        )
+    def model(self, job: Job | int | str, epoch: int | None = None) -> Model:
+        """One committed epoch, by default the latest, to be queried where it lies.
 
-    def export(self, job: Job | int, folder: StrPath, epoch: int | None = None) -> Model:
+        A name stands for the newest job of that name that is done.
+        """
+        job, epoch = self._find(job, epoch)
+        native = self._native.model(job, epoch)
+        opened = json.loads(native.provenance())["epoch"]
+        return Model(native, f"{job}@{opened}", reopen=lambda: self._native.model(job, opened))
+
+    def export(self, job: Job | int | str, folder: StrPath, epoch: int | None = None) -> Model:
         """Writes the very files that `train` would have, and opens them."""
         self.model(job, epoch).save(folder)
         return Model.load(folder)
+
+    def _find(self, job: Job | int | str, epoch: int | None) -> tuple[int, int | None]:
+        if not isinstance(job, str):
+            return _id(job), epoch
+        number, named_epoch = self._native.find(job)
+        if epoch is not None and named_epoch is not None:
+            raise errors.BadInputError(f"{job!r} names an epoch already")
+        return number, epoch if named_epoch is None else named_epoch
 
     def _train_and_delete(self, X: Any, y: ArrayLike, *, progress: bool, **options: Any) -> Model:
         job = self.submit(X, y, progress=progress, **options)
@@ -223,10 +262,3 @@ def _id(job: Job | int) -> int:
 
 def _time(unix_seconds: int | None) -> datetime | None:
     return None if unix_seconds is None else datetime.fromtimestamp(unix_seconds, timezone.utc)
-
-
-def _user() -> str:
-    try:
-        return getpass.getuser()
-    except (KeyError, OSError):
-        return f"uid-{os.getuid()}"
