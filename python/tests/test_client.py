@@ -71,7 +71,10 @@ def test_a_warm_start_from_a_folder_has_the_same_bits_there(client, catalogue, t
     here = rotamax.train(catalogue.test, warm_start=parent, epochs=2)
     there = client.submit(catalogue.test, warm_start=parent, validation=catalogue.test, epochs=2)
     there = client.wait(there, progress=False)
-    assert (there.fingerprint, there.validation) == (here.fingerprint, here.evaluate(catalogue.test))
+    assert (there.fingerprint, there.validation) == (
+        here.fingerprint,
+        here.evaluate(catalogue.test),
+    )
     with pytest.raises(errors.BadInputError, match="not a model"):
         client.submit(catalogue.test, warm_start=parent.compact(tmp_path / "small"))
 

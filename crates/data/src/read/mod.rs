@@ -154,7 +154,11 @@ fn decoder<'a>(
 ) -> Result<Box<dyn Decoder + 'a>> {
     let (stream, seen) = match piece.range {
         Some(_) => (stream, piece.format),
-        None if purpose != Purpose::Training && store::is_pipe(&piece.name) => {
+        // Only nodes have an allowance, and a name that a client sent means nothing on their disks.
+        None if purpose != Purpose::Training
+            && allowance.is_none()
+            && store::is_pipe(&piece.name) =>
+        {
             sniff::unwrap_pipe(&piece.name, stream).map_err(read_error)?
         }
         None => sniff::unwrap(&piece.name, stream).map_err(read_error)?,
