@@ -124,7 +124,7 @@ class Client:
         shared: bool = False,
         local_parts: int | None = None,
         data_of: Job | int | str | None = None,
-        warm_start: Job | int | str | None = None,
+        warm_start: Job | int | str | Model | None = None,
         rings: int | None = None,
         replicas: int = 2,
         keep_epochs: bool = False,
@@ -140,16 +140,22 @@ class Client:
         labelled files that the cluster scores the finished model on.
 
         The other keywords are the options of `rotamax submit`. `data_of` is a job whose stored data
-        is used in place of `data`. `warm_start` is a job, its number, its name or `"JOB@EPOCH"`.
-        With `wait`, it returns only when the job is done.
+        is used in place of `data`. `warm_start` is a job, its number, its name or `"JOB@EPOCH"`,
+        or a `Model` in a folder, which is uploaded. With `wait`, it returns once the job is done.
         """
         if shared + (local_parts is not None) + (data_of is not None) > 1:
             raise errors.BadInputError("give only one of shared, local_parts and data_of")
         is_given = any(it is not None for it in (data, y, sample_weight, feature_names))
         if is_given == (data_of is not None):
             raise errors.BadInputError("give either the data or data_of")
-        parent, reading = None, None
-        if warm_start is not None:
+        parent, parent_folder, reading = None, None, None
+        if isinstance(warm_start, Model):
+            if warm_start._folder is None:
+                raise errors.BadInputError("to start from a cluster's model, name its job")
+            parent_folder, reading = warm_start._folder, warm_start._reading
+            # With its fingerprint named, a folder that has been replaced since is an error.
+            options = {"parent": warm_start.fingerprint} | options
+        elif warm_start is not None:
             start = self._find(warm_start, None)
             model = self.model(*start)
             parent, reading = (start[0], model.epoch), model._reading
@@ -166,6 +172,7 @@ class Client:
             "replicas": replicas,
             "keep_epochs": keep_epochs,
             "validation": _inputs._paths(validation),
+            "parent_folder": parent_folder,
         }
         options = _inputs.with_job_file(options, config)
         data = [] if data is None else data
