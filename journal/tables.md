@@ -33,6 +33,9 @@ weight cannot say so. Bins win by 3 to 25 points there. They lose 1 to 2 points 
 nearly linear, and a column of pure noise costs 1.0 points where one standardised feature costs 0.3. We
 are built for many classes, so bins it is. A numeric matrix still gives the linear model.
 
+With recipe 3, at aa2cd95, the first four rows are 82.1 against 59.1, 36.1 against 27.9, 60.2 against 56.7,
+and 52.0 against 52.9 (53.3 without the price).
+
 A value is shared between two bins, so the function is continuous, values lie between 0 and 1, and an
 outlier can do no harm. The centres are quantiles of the 1,024 rows with the smallest hashes, a sample
 that can be merged in any order. Fixed logarithmic bins would need no sample, but would put all years, or
@@ -48,7 +51,10 @@ bins than the square root of the rows in a class, kept between 4 and 32.
 | `--char-ngrams 2-4`, which keeps the words | 43.52 | 52.91 |
 | Words alone | | 52.83 |
 
-Words stay on by default, because they cost a tenth more features on places and did no harm.
+With recipe 3, at aa2cd95, places gives 46.30 from the `.svm` files, 46.31 from characters alone and 46.47 with
+words too. WordNet gives 54.95 from words alone and 54.69 with characters.
+
+Words stay on by default, because they cost only a tenth more features on places and add a little.
 
 ## Cutting a CSV file
 

@@ -20,3 +20,9 @@ about its tenth, and a rule that depends on which trial is ahead would depend on
 - **Hold out by a hash of the row, in the parser.** It is one condition, it does not depend on the cuts,
   and copies of a row stay on one side. It costs a second reading to collect those rows, and a third
   to train the best settings on everything. `--validation` avoids both.
+
+**The default settings to try** change `C` alone and `step` alone, which makes 8 trials and not 20. The first
+guess was `C` from 3 to 300 and steps of 2, 8 and 32. At aa2cd95, on rows held out of WordNet and of the
+catalogue, `C = 3` lost 4.7 and 2.5 points of top-1 to the defaults, a step of 8 lost 0.8 and 0.5, and 32 lost 1.8
+and 2.1. So the values now start at `C = 10`, and the steps are 1, 2 and 4. The best trial beat the defaults by
+0.2 points on WordNet and by nothing on the catalogue, so expect little where the defaults were made to fit.

@@ -9,8 +9,8 @@ use serde_json::{Map, Value};
 
 const MOST_TRIALS: usize = 256;
 /// The values of `C` that are tried by default, for rows of unit length.
-const USUAL_C: [f64; 4] = [3.0, 10.0, 100.0, 300.0];
-const USUAL_STEPS: [f64; 3] = [2.0, 8.0, 32.0];
+const USUAL_C: [f64; 4] = [10.0, 20.0, 100.0, 300.0];
+const USUAL_STEPS: [f64; 3] = [1.0, 2.0, 4.0];
 
 /// One job option, and the values to try for it.
 #[derive(Clone)]
