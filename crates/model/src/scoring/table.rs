@@ -212,8 +212,14 @@ impl ScoreTable {
 /// Works out [`ScoreTable::starts`] from each block's count of weights for each of its features.
 fn lay_out(features: &FeatureSet, counts: Vec<(u32, u32)>, classes: usize) -> Result<Vec<u32>> {
     let mut starts = vec![0; features.len() as usize + 1];
+    let mut nonzeros = 0;
     for (feature, count) in counts {
         starts[features.rank(feature).expect("it is a member")] += count;
+        nonzeros += count as usize;
+    }
+    // A narrow table is fastest if all its features are dense, so there their mean decides.
+    if classes <= LANES && nonzeros * DENSE_FROM >= features.len() as usize * classes {
+        starts[..features.len() as usize].fill(classes as u32);
     }
     let mut end = 0_u32;
     for start in &mut starts {
@@ -235,10 +241,52 @@ struct EachScore<'a, F> {
 impl<F: FnMut(usize, &[f32])> WithSimd for EachScore<'_, F> {
     type Output = ();
 
+    #[inline(always)]
+    fn with_simd<S: Simd>(self, simd: S) {
+        let width = self.table.classes.len();
+        let is_dense = self.table.words.len() == 4 * width * self.table.features.len() as usize;
+        match width {
+            8 if is_dense => self.run_dense::<8>(simd),
+            16 if is_dense => self.run_dense::<16>(simd),
+            32 if is_dense => self.run_dense::<32>(simd),
+            _ => self.run(simd),
+        }
+    }
+}
+
+impl<F: FnMut(usize, &[f32])> EachScore<'_, F> {
+    /// As [`Self::run`], for a table whose features are all dense. A feature's rank then says where
+    /// its weights are, and a width that is known when compiling keeps the scores in registers.
+    #[inline(always)]
+    fn run_dense<const WIDTH: usize>(mut self, simd: impl Simd) {
+        let ScoreTable { intercepts, features, words, .. } = self.table;
+        let rows: &[[f32; WIDTH]] = cast_slice::<_, f32>(words).as_chunks().0;
+        let (mut terms, mut next_terms) = (Vec::<(&[f32; WIDTH], f32)>::new(), Vec::new());
+        for round in 0..=self.queries.len() {
+            next_terms.clear();
+            for &(feature, value) in self.queries.get(round).map_or(&[][..], |q| &q.nonzeros) {
+                if let Some(rank) = features.rank(feature).filter(|_| value.is_finite()) {
+                    prefetch(&raw const rows[rank], 1);
+                    next_terms.push((&rows[rank], value));
+                }
+            }
+            if let Some(row) = round.checked_sub(1) {
+                let mut scores = [0.0; 2 * LANES];
+                scores[..WIDTH].copy_from_slice(intercepts);
+                for &(weights, value) in &terms {
+                    add_dense(simd, weights, value, &mut scores[..WIDTH]);
+                }
+                clamp(&mut scores[..WIDTH]);
+                (self.found)(row, &scores);
+            }
+            std::mem::swap(&mut terms, &mut next_terms);
+        }
+    }
+
     /// Much of the time goes on waiting for memory. So each query takes three rounds of the loop: the
     /// first fetches where its weights are, the second fetches the weights, and the third adds them.
     #[inline(always)]
-    fn with_simd<S: Simd>(mut self, simd: S) {
+    fn run(mut self, simd: impl Simd) {
         let ScoreTable { intercepts, features, starts, words, .. } = self.table;
         let words: &[f32] = cast_slice(words);
         let mut scores = vec![0.0; intercepts.len() + LANES];
@@ -274,14 +322,7 @@ fn add_up<S: Simd>(simd: S, intercepts: &[f32], terms: &[(&[f32], f32)], scores:
     scores.copy_from_slice(intercepts);
     for &(weights, value) in terms {
         if weights.len() == scores.len() {
-            let (vectors, rest) = S::as_mut_simd_f32s(scores);
-            let (weight_vectors, other_weights) = S::as_simd_f32s(weights);
-            for (sum, &weight) in vectors.iter_mut().zip(weight_vectors) {
-                *sum = simd.mul_add_f32s(weight, simd.splat_f32s(value), *sum);
-            }
-            for (sum, weight) in rest.iter_mut().zip(other_weights) {
-                *sum = weight.mul_add(value, *sum);
-            }
+            add_dense(simd, weights, value, scores);
         } else {
             for &[column, weight] in weights.as_chunks().0 {
                 let sum = &mut scores[column.to_bits() as usize];
@@ -289,6 +330,23 @@ fn add_up<S: Simd>(simd: S, intercepts: &[f32], terms: &[(&[f32], f32)], scores:
             }
         }
     }
+    clamp(scores);
+}
+
+#[inline(always)]
+fn add_dense<S: Simd>(simd: S, weights: &[f32], value: f32, scores: &mut [f32]) {
+    let (vectors, rest) = S::as_mut_simd_f32s(scores);
+    let (weight_vectors, other_weights) = S::as_simd_f32s(weights);
+    for (sum, &weight) in vectors.iter_mut().zip(weight_vectors) {
+        *sum = simd.mul_add_f32s(weight, simd.splat_f32s(value), *sum);
+    }
+    for (sum, weight) in rest.iter_mut().zip(other_weights) {
+        *sum = weight.mul_add(value, *sum);
+    }
+}
+
+#[inline(always)]
+fn clamp(scores: &mut [f32]) {
     for score in scores {
         let floored = if *score > -MAX_SCORE { *score } else { -MAX_SCORE };
         // Adding zero turns −0 into +0, so it does not matter whether zeros are stored.
