@@ -74,6 +74,14 @@ def test_it_says_what_the_command_says(catalogue, tmp_path):
     assert str(comparison).startswith("The models differ, because of a change of seed.")
 
 
+def test_one_row_at_a_time_gives_the_same_bits(catalogue):
+    model, X = Model.load(catalogue.model), catalogue.X_test[:20]
+    together = model.predict(X)
+    for row in range(20):
+        for alone, expected in zip(model.predict(X[row]), together, strict=True):
+            np.testing.assert_array_equal(alone[0], expected[row])
+
+
 def test_a_text_model_takes_strings(tmp_path):
     (tmp_path / "titles.tsv").write_text("food\tHot dog\n" * 20 + "pets\tdog, hot\n" * 20)
     model = rotamax.train(tmp_path / "titles.tsv", ngrams=2)

@@ -75,6 +75,18 @@ impl LocalModel {
         &self.folder
     }
 
+    /// Whether the weights are in memory, as they are after the first use if they fit.
+    pub fn is_loaded(&self) -> bool {
+        self.resident.get().is_some()
+    }
+
+    /// Like [`Scorer::score`], but on the calling thread alone if the model [is loaded](Self::is_loaded).
+    pub fn score_on_this_thread(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
+        let mut partials = vec![Partial::new(top); queries.len()];
+        self.each_group(|tables| tables.iter().for_each(|it| it.score(queries, &mut partials)))?;
+        Ok(partials)
+    }
+
     /// Writes every class's score for each query into `table`, row by row.
     pub fn fill_scores(&self, queries: &[Query], table: &mut [f32]) -> Result<()> {
         let (classes, rows) = (self.catalogue().labels().len(), rows_per_task(queries));

@@ -108,16 +108,26 @@ impl Model {
     ) -> PyResult<(Array<'py, u32>, Array<'py, f64>)> {
         let rows = rows.view()?;
         let (mut classes, mut probabilities) = (Vec::new(), Vec::new());
-        Task::run(py, self.threads_for(rows, threads), None, |_| {
-            self.each_batch(rows, top, |_, queries| {
-                for partial in self.score(queries, top)? {
-                    classes.extend(partial.best().iter().map(|best| best.class));
-                    probabilities
-                        .extend(partial.best().iter().map(|&best| partial.probability(best)));
-                }
-                Ok(())
-            })
-        })?;
+        let mut keep = |partials: Vec<Partial>| {
+            for partial in partials {
+                classes.extend(partial.best().iter().map(|best| best.class));
+                probabilities.extend(partial.best().iter().map(|&best| partial.probability(best)));
+            }
+        };
+        let is_small = rows.len() * self.labels().len() <= SCORES_PER_THREAD;
+        match &self.0 {
+            // Starting a thread would take many times longer than the scoring.
+            Home::Folder(model) if is_small && model.is_loaded() => {
+                let score = || {
+                    let queries = (0..rows.len()).map(|row| rows.query(row, self.catalogue()));
+                    model.score_on_this_thread(&queries.collect::<Result<Vec<_>>>()?, top)
+                };
+                keep(py.detach(score).map_err(exception)?);
+            }
+            _ => Task::run(py, self.threads_for(rows, threads), None, |_| {
+                self.each_batch(rows, top, |_, queries| self.score(queries, top).map(&mut keep))
+            })?,
+        }
         Ok((classes.into_pyarray(py), probabilities.into_pyarray(py)))
     }
 
