@@ -18,6 +18,14 @@ belong to training. The answer must be one machine's, bit for bit, and must not 
 
 Only this design was built.
 
+Since class blocks became sparse they have no index, so **a node now streams each block from front to back**,
+128 KiB at a time, and skips the rows of other features (3de525b). Memory still does not depend on the block's size,
+but one row's time grows with the model. On 4 nodes and a very busy machine (load 90), one row took a median of 5.6 ms
+on WordNet (4 MB of model) and 15 ms on places (21 MB). On one thread it took 0.34 s for a 187 MB model. An index in each
+block, or score tables cached on the nodes, would mend that. Neither was built: an index would add to every transfer in
+training, a cache would compete with training for memory, and `rotamax serve` is meant for single rows.
+The figures below are from before this change.
+
 ## Figures
 
 `python3 benches/retrain queries-kill queries-pause queries-leader`, reduced to `--rows 1000000 --classes 2688
