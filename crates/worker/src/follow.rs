@@ -4,7 +4,7 @@ use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_host::{Connection, Receiver, Sender};
-use rotamax_protocol::{Hello, JobId, Peer, Report, Request, Term, Welcome};
+use rotamax_protocol::{Hello, JobId, Peer, Report, Request, Term, Users, Welcome};
 use tokio::sync::mpsc;
 
 use crate::{Node, election::Revision};
@@ -22,6 +22,8 @@ pub(crate) struct Allegiance {
     pub slice: Option<(Digest, Range<u32>)>,
     /// The epoch that it last worked on, and when it began to. A new leader times it from then.
     epoch: Option<(JobId, u32, Duration)>,
+    /// The users that its latest leader told it of.
+    pub users: Option<Arc<Users>>,
     /// It stands in no election before this.
     pub abstain_until: Duration,
     /// Why it cannot lead, if that needs an operator. Clients are told this while there is no leader.
@@ -50,7 +52,9 @@ impl Node {
         let (mut known, mut waiting_since) = (None, self.runtime.now());
         let mut complained_of = 0;
         loop {
-            match self.look_for_leader().await {
+            let look = self.look_for_leader().await;
+            let reaches_etcd = look.is_ok();
+            match look {
                 Ok(found) => {
                     // A new leader has a whole cluster to let in, so its failures start afresh.
                     if found != known {
@@ -85,7 +89,8 @@ impl Node {
                     }
                     Err(error) => {
                         tracing::debug!("cannot join {}: {error}", leader.name);
-                        let is_new = *term > complained_of
+                        // A report that cannot reach etcd would only put off the next try.
+                        let is_new = reaches_etcd && *term > complained_of
                             && self.runtime.now() > waiting_since + 2 * self.timeouts.silence;
                         if is_new && self.complain(*term).await.is_ok() {
                             complained_of = *term;
