@@ -9,18 +9,22 @@ use crate::{
     index::{Entries, Entry, IndexArrays, InvertedIndex},
     prefetch,
     screen::screening_key,
+    simd::ROUNDER,
 };
+
+/// In training, a value is a signed integer of at most this many bits, times a unit that each row
+/// has. So it is rounded by at most a 4,000th of the row's largest value.
+pub(crate) const VALUE_BITS: u32 = 12;
 
 /// How a non-zero is held in memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NonzeroFormat {
-    /// One 32-bit word: the feature number in the low bits, and above it the value as a signed
-    /// multiple of a unit that each row has.
+    /// One 32-bit word: the feature number in the low bits, and the value above it.
     Packed {
         /// How many bits the feature number takes.
         feature_bits: u32,
     },
-    /// Two words: the feature number and an `f32`.
+    /// Two words: the feature number and the value.
     Wide,
 }
 
@@ -32,6 +36,13 @@ impl NonzeroFormat {
             Self::Packed { feature_bits }
         } else {
             Self::Wide
+        }
+    }
+
+    fn value_bits(self) -> u32 {
+        match self {
+            Self::Packed { feature_bits } => VALUE_BITS.min(32 - feature_bits),
+            Self::Wide => VALUE_BITS,
         }
     }
 
@@ -78,28 +89,58 @@ impl Target {
     }
 }
 
+/// Zeros after a block's last non-zero, so that any row can be read in chunks of 8 words.
+const PADDING_WORDS: usize = 7;
+
 /// One row's non-zeros.
 #[derive(Clone, Copy)]
 pub(crate) struct Nonzeros<'a> {
     pub format: NonzeroFormat,
     pub words: &'a [u32],
+    /// `words` and at least [`PADDING_WORDS`] more.
+    padded: &'a [u32],
 }
 
-impl Nonzeros<'_> {
+impl<'a> Nonzeros<'a> {
+    #[inline(always)]
+    fn of_row(format: NonzeroFormat, heads: &[RowHead], words: &'a [u32], row: usize) -> Self {
+        let (start, end) = (heads[row].start as usize, heads[row + 1].start as usize);
+        Self { format, words: &words[start..end], padded: &words[start..] }
+    }
+
     #[inline(always)]
     pub fn len(self) -> usize {
         if self.format == NonzeroFormat::Wide { self.words.len() / 2 } else { self.words.len() }
     }
 
+    /// Writes the features and the values to the start of two lists.
+    #[inline(always)]
+    pub fn unpack(self, features: &mut [u32], values: &mut [i16]) {
+        let NonzeroFormat::Packed { feature_bits } = self.format else {
+            return (0..self.len()).for_each(|i| (features[i], values[i]) = self.get(i));
+        };
+        // Whole chunks of 8 make short vector code. They may run on into the next row.
+        let count = self.words.len().div_ceil(8);
+        let outputs = features.as_chunks_mut::<8>().0.iter_mut().zip(values.as_chunks_mut::<8>().0);
+        for (words, (features, values)) in
+            self.padded.as_chunks::<8>().0[..count].iter().zip(outputs)
+        {
+            for i in 0..8 {
+                features[i] = words[i] & ((1 << feature_bits) - 1);
+                values[i] = (words[i] as i32 >> feature_bits) as i16;
+            }
+        }
+    }
+
     /// One non-zero's feature, and its value in multiples of the row's unit.
     #[inline(always)]
-    pub fn get(self, i: usize) -> (u32, f32) {
+    pub fn get(self, i: usize) -> (u32, i16) {
         match self.format {
             NonzeroFormat::Packed { feature_bits } => {
                 let word = self.words[i];
-                (word & ((1 << feature_bits) - 1), (word as i32 >> feature_bits) as f32)
+                (word & ((1 << feature_bits) - 1), (word as i32 >> feature_bits) as i16)
             }
-            NonzeroFormat::Wide => (self.words[2 * i], f32::from_bits(self.words[2 * i + 1])),
+            NonzeroFormat::Wide => (self.words[2 * i], self.words[2 * i + 1] as i16),
         }
     }
 }
@@ -110,7 +151,7 @@ pub(crate) struct RowHead {
     /// Where the row's non-zeros start. They end where the next row's start.
     start: u32,
     pub target: Target,
-    /// What a packed value is a multiple of.
+    /// What each value is a multiple of.
     pub value_unit: f32,
     /// `‖x‖²`.
     pub squared_norm: f32,
@@ -178,7 +219,7 @@ impl IndexedRows {
         (rows, nonzeros): (u64, u64),
         screened: bool,
     ) -> u64 {
-        (size_of::<Header>() + 64 * ARRAYS) as u64
+        (size_of::<Header>() + 64 * ARRAYS + 4 * PADDING_WORDS) as u64
             + (rows + 1) * (size_of::<RowHead>() as u64 + 3)
             + nonzeros * 4 * format.words() as u64
             + (u64::from(class_blocks) + 1) * 4
@@ -267,8 +308,7 @@ impl<'a> Rows<'a> {
 
     #[inline(always)]
     pub(crate) fn nonzeros(&self, row: usize) -> Nonzeros<'a> {
-        let words = &self.words[self.heads[row].start as usize..self.heads[row + 1].start as usize];
-        Nonzeros { format: self.format, words }
+        Nonzeros::of_row(self.format, self.heads, self.words, row)
     }
 
     #[inline(always)]
@@ -321,7 +361,7 @@ impl IndexedRowsBuilder {
             features,
             format,
             heads: Vec::with_capacity(rows + 1),
-            words: Vec::with_capacity(nonzeros * format.words()),
+            words: Vec::with_capacity(nonzeros * format.words() + PADDING_WORDS),
             sizes: Vec::with_capacity(rows),
             has_negative_values: false,
         }
@@ -332,25 +372,20 @@ impl IndexedRowsBuilder {
     pub fn push(&mut self, target: Target, squared_norm: f32, features: &[u32], values: &[f32]) {
         assert_eq!(features.len(), values.len());
         let start = self.words.len() as u32;
-        let nonzeros = features.iter().zip(values);
-        let mut value_unit = 1.0;
+        // The bits of finite magnitudes are in the same order as the magnitudes.
+        let largest = values.iter().map(|value| value.abs().to_bits()).max().unwrap_or(0);
+        let steps = ((1 << (self.format.value_bits() - 1)) - 1) as f32;
+        let value_unit = (f32::from_bits(largest) / steps).max(1e-36);
+        let per_unit = 1.0 / value_unit;
+        let nonzeros = features.iter().zip(values).map(|(&feature, value)| {
+            // After this addition, the low bits hold the nearest integer.
+            (feature, (value * per_unit + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits()))
+        });
         match self.format {
             NonzeroFormat::Packed { feature_bits } => {
-                // The bits of finite magnitudes are in the same order as the magnitudes.
-                let largest = values.iter().map(|value| value.abs().to_bits()).max().unwrap_or(0);
-                let steps = ((1 << (31 - feature_bits).min(21)) - 1) as f32;
-                value_unit = (f32::from_bits(largest) / steps).max(1e-36);
-                let per_unit = 1.0 / value_unit;
-                self.words.extend(nonzeros.map(|(feature, value)| {
-                    // After this addition, the low bits hold the nearest integer.
-                    let rounded = value * per_unit + (3 << 22) as f32;
-                    (rounded.to_bits().wrapping_sub(0x4b40_0000)) << feature_bits | feature
-                }));
+                self.words.extend(nonzeros.map(|(feature, value)| value << feature_bits | feature));
             }
-            NonzeroFormat::Wide => {
-                self.words
-                    .extend(nonzeros.flat_map(|(&feature, value)| [feature, value.to_bits()]));
-            }
+            NonzeroFormat::Wide => self.words.extend(nonzeros.flat_map(<[u32; 2]>::from)),
         }
         self.has_negative_values |= values.iter().fold(false, |any, &value| any | (value < 0.0));
         self.sizes.push((squared_norm / values.len().max(1) as f32).sqrt().clamp(1e-30, 1e30));
@@ -361,6 +396,7 @@ impl IndexedRowsBuilder {
     pub fn finish(mut self, number: u32, class_blocks: u32, screened: bool) -> IndexedRows {
         let (rows_by_block, block_starts) = group_by_class_block(&self.heads, class_blocks);
         self.heads.push(RowHead { start: self.words.len() as u32, ..RowHead::default() });
+        self.words.extend([0; PADDING_WORDS]);
         let typical_value = median_of_nonempty(&self.sizes);
         let relative_size =
             |size: &f32| (32.0 * size / typical_value + 0.5).clamp(1.0, 255.0) as u8;
@@ -433,12 +469,12 @@ impl Entries for OfOneSign<'_> {
     fn for_each(&self, mut visit: impl FnMut(Entry)) {
         for (row, size) in self.rows.sizes.iter().enumerate() {
             let factor = self.sign * self.rows.heads[row].value_unit / size;
-            let [start, end] = [row, row + 1].map(|row| self.rows.heads[row].start as usize);
             let nonzeros =
-                Nonzeros { format: self.rows.format, words: &self.rows.words[start..end] };
+                Nonzeros::of_row(self.rows.format, &self.rows.heads, &self.rows.words, row);
             for (feature, value) in (0..nonzeros.len()).map(|i| nonzeros.get(i)) {
-                if value * factor > 0.0 {
-                    visit(Entry { row: row as u16, feature, relative_value: value * factor });
+                let value = f32::from(value) * factor;
+                if value > 0.0 {
+                    visit(Entry { row: row as u16, feature, relative_value: value });
                 }
             }
         }

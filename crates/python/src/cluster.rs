@@ -11,6 +11,7 @@ use pyo3::prelude::*;
 use rotamax_base::{Error, Result};
 use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
 use rotamax_data::{CsrRows, RawRow, ReadOptions};
+use rotamax_model::Folder;
 use rotamax_protocol::{JobId, JobState, JobView};
 use rotamax_train::Source;
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,7 @@ struct Submission {
     replicas: u8,
     keep_epochs: bool,
     validation: Vec<PathBuf>,
+    parent_folder: Option<PathBuf>,
 }
 
 impl Submission {
@@ -64,6 +66,12 @@ impl Submission {
             priority: self.priority.parse()?,
             name: self.name.clone(),
             parent: self.parent.map(|(job, epoch)| ModelName { job, epoch: Some(epoch) }),
+            parent_folder: self
+                .parent_folder
+                .as_deref()
+                .map(Folder::open)
+                .transpose()?
+                .map(Into::into),
             rings: self.rings,
             replicas: self.replicas,
             keep_epochs: self.keep_epochs,

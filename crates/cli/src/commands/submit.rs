@@ -1,8 +1,12 @@
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use indicatif::ProgressBar;
 use rotamax_base::{Error, Result};
 use rotamax_client::{Blocking, Data, Input, NewJob, Until, outcome};
+use rotamax_model::Folder;
 use rotamax_protocol::{Priority, Source};
 
 use crate::{
@@ -34,8 +38,9 @@ pub struct Args {
     /// Train on the data set that this job has stored
     #[arg(long, group = "source", value_name = "JOB")]
     data_of: Option<String>,
-    /// Start from this job's weights, matched by label and feature. It adds one epoch, which only scores
-    #[arg(long, visible_alias = "parent", value_name = "JOB[@EPOCH]")]
+    /// Start from this model's weights, matched by label and feature: JOB, JOB@EPOCH, or a folder,
+    /// which is uploaded. It adds one epoch, which only scores
+    #[arg(long, visible_alias = "parent", value_name = "MODEL")]
     warm_start: Option<String>,
     /// Held-out rows, which are streamed in. The cluster scores the finished model on them, and
     /// `jobs` shows the result
@@ -83,11 +88,18 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let cluster = global.connect()?;
     let source = args.source(&cluster)?;
     let user = args.user.as_deref().unwrap_or(cluster.user());
+    let (parent_job, parent_folder) = match args.warm_start {
+        Some(name) if !global.names_job(Path::new(&name)) => {
+            (None, Some(Folder::open(Path::new(&name))?))
+        }
+        name => (name, None),
+    };
     let mut job = NewJob {
         priority: args.priority,
         key: args.key.map(|key| NewJob::key_of(user, &key)),
         name: args.name,
-        parent: args.warm_start.map(|name| cluster.find_model(&name)).transpose()?,
+        parent: parent_job.map(|name| cluster.find_model(&name)).transpose()?,
+        parent_folder: parent_folder.map(Arc::new),
         options: args.read.over(read)?,
         bounds: args.bounds.into(),
         rings: args.room.rings,
