@@ -110,7 +110,10 @@ impl Node {
     ) -> Result<(), Failure> {
         let (mut place, mut counts) = (0, None);
         let take = |bytes| match counts.take() {
-            None => Ok(counts = Some(bytes)),
+            None => {
+                counts = Some(bytes);
+                Ok(())
+            }
             Some(counts) => {
                 place += 1;
                 total.lock().unwrap().add(place - 1, [counts, bytes])

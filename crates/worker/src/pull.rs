@@ -36,7 +36,11 @@ impl Node {
 
     pub(crate) async fn pull_all(&self, peer: &Peer, what: Pull) -> Result<Vec<Buffer>, Failure> {
         let mut all = Vec::new();
-        self.pull(peer, what, |bytes| Ok(all.push(bytes))).await?;
+        let keep = |bytes| {
+            all.push(bytes);
+            Ok(())
+        };
+        self.pull(peer, what, keep).await?;
         Ok(all)
     }
 

@@ -162,7 +162,6 @@ impl TimeoutArgs {
             lease: self.lease.unwrap_or(usual.lease),
             silence: self.silence.unwrap_or(usual.silence),
             forget: self.forget_after.unwrap_or(usual.forget),
-            ..usual
         }
     }
 }

@@ -415,7 +415,13 @@ mod tests {
         let shape = Shape { example_blocks: 7, ..Shape::new(10_000, 0, 0, 1) };
         assert_ne!(shape, Shape::new(10_000, 0, 0, 1));
         let classes = vec![ClassStats::new("a", 10_000, 10_000.0)];
-        let stats = DataStats { shape, typical_norm: 1.0, classes, columns: Vec::new() };
+        let stats = DataStats {
+            shape,
+            typical_norm: 1.0,
+            classes,
+            columns: Vec::new(),
+            frequency_steps: Default::default(),
+        };
         let contents =
             Contents { stats, labels: vec!["a".into()], keys: Vec::new(), vocabulary: None };
         let bytes =
