@@ -24,7 +24,7 @@ use super::{
 use crate::{Scorer, Weight};
 
 /// The default for [`compact`]'s `prune`. `journal/serving.md` has the measurements behind it.
-pub const DEFAULT_PRUNE: f64 = 0.01;
+pub const DEFAULT_PRUNE: f64 = 0.002;
 
 /// A list is dense once it would have an entry for one class in this many. From there a dense list
 /// is much faster to add up, at up to twice the bytes.
