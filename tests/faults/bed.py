@@ -11,6 +11,7 @@ from pathlib import Path
 
 from . import record
 from .catalogue import DENSE, TABLE, TEXT, Catalogue, Spec
+from .checks.run import job_key
 from .clients import Client, Traffic
 from .disks import DiskWatcher, digest_of
 from .history import History
@@ -33,6 +34,8 @@ SPECS = [
 ]
 # No node has room for this data (25 MB), but half of the nodes together do.
 _MEDIUM = Spec(rows=100_000, features=20_000, classes=256, epochs=8, block_width=8, nnz=40)
+# The leader gives a small job one slice, so its class blocks never travel. This one needs more.
+SPREAD = replace(_MEDIUM, features=3000, epochs=30, block_width=16, part_rows=4000)
 MEDIUM_SPECS = [replace(_MEDIUM, part_rows=2000), replace(_MEDIUM, exact=1)]
 
 
@@ -40,19 +43,20 @@ class Bed:
     def __init__(self, binary: Path, folder: Path, seed: int):
         self.binary, self.folder, self.rng = binary, folder, random.Random(seed)
         self.recorder = Recorder(folder, "record")
-        self._scratch, logs = folder / "scratch", folder / "logs"
-        self._scratch.mkdir()
+        self.scratch, logs = folder / "scratch", folder / "logs"
+        self.scratch.mkdir()
         logs.mkdir()
-        run("mount", "-t", "tmpfs", "scratch", self._scratch)
+        run("mount", "-t", "tmpfs", "scratch", self.scratch)
         self.faults = 0
+        self._has_spread_jobs = False
         self.rollbacks: list[Host] = []
         self.filled: set[Host] = set()
         self.network = Network()
-        where = (self.network, self._scratch, logs, self.recorder)
+        where = (self.network, self.scratch, logs, self.recorder)
         self.nodes = [Host(f"node-{n}", *where) for n in range(6)]
         self.members = [Host(f"etcd-{n}", *where) for n in range(3)]
         self.hosts = self.nodes + self.members
-        self._credentials = self._scratch / "credentials"
+        self._credentials = self.scratch / "credentials"
         self._etcd = ",".join(f"{member.address}:2379" for member in self.members)
         self._addresses = [f"{node.address}:7470" for node in self.nodes]
         contacts = ["--etcd", self._etcd, "--nodes", ",".join(self._addresses)]
@@ -62,7 +66,7 @@ class Bed:
         }
         self.logs = LogWatcher([node.log for node in self.nodes])
         self.history = History(self.recorder, self._etcd.split(","), self._credentials)
-        self.catalogue = Catalogue(binary, self._scratch, seed)
+        self.catalogue = Catalogue(binary, self.scratch, seed)
         connection = self._credentials / "connection.toml"
         self.client = Client(binary, connection, self.catalogue, self.recorder)
         self.traffic = Traffic(self.client, seed)
@@ -82,7 +86,7 @@ class Bed:
                 host.command += ["--listen", f"{host.address}:7470", "--link-rate", link_rate]
                 host.command += ["--name", host.name, "--host", host.name, "--threads", 1]
                 host.command += ["--memory", memory_bytes, "--disk", disk_bytes]
-                host.command += ["--data-root", self._scratch]
+                host.command += ["--data-root", self.scratch]
                 about = {"node": host.name, "host": host.name, "memory_bytes": memory_bytes}
                 self.recorder.add("machine", **about)
             host.start()
@@ -92,6 +96,8 @@ class Bed:
         self.start()
         lone = [self.client_of(node) for node in self.nodes[:2]]
         self.traffic.start(specs, users=2, observers=[self.client, *lone])
+        self.traffic.add_user("spread", [SPREAD])
+        self._has_spread_jobs = True
         self.expect_progress("at first")
 
     def start_with_replicated_slices(self):
@@ -137,8 +143,8 @@ class Bed:
     def objects(self, node: Host) -> Path:
         return node.disk.path / "dir/objects"
 
-    def client_of(self, node: Host) -> Client:
-        return self.client.through(f"{node.address}:7470", self._scratch)
+    def client_of(self, node: Host, user: Client | None = None) -> Client:
+        return (user or self.client).through(f"{node.address}:7470", self.scratch)
 
     def node(self, name: str | None) -> Host | None:
         return next((node for node in self.nodes if node.name == name), None)
@@ -159,17 +165,25 @@ class Bed:
 
     def replicated_placements(self, job: int | None = None) -> list[list[list[Host]]]:
         """Those with several slices, each of which has several holders."""
-        return [it for it in self.placements(job) if len(it) > 1 and min(map(len, it)) > 1]
+        return [slices for slices in self.rings(job) if min(map(len, slices)) > 1]
 
     def holders(self) -> list[list[Host]]:
         """Each job's holders, slice after slice."""
         return [nodes for slices in self.placements() if (nodes := sum(slices, []))]
 
+    def rings(self, job: int | None = None) -> list[list[list[Host]]]:
+        """The placements with several slices, each of which has a holder."""
+        return [slices for slices in self.placements(job) if len(slices) > 1 and all(slices)]
+
     def worker(self) -> Host:
-        """A node that does not lead, and holds a slice if any does."""
-        leader, holders = self.node(self.history.leader()), sum(self.holders(), [])
+        """A node that does not lead. If possible it holds a slice, and preferably in a ring."""
+        leader = self.node(self.history.leader())
         idle = [node for node in self.nodes if node is not leader]
-        return self.rng.choice([node for node in idle if node in holders] or idle)
+        in_rings = [node for slices in self.rings() for holders in slices for node in holders]
+        for wanted in (in_rings, sum(self.holders(), [])):
+            if busy := [node for node in idle if node in wanted]:
+                return self.rng.choice(busy)
+        return self.rng.choice(idle)
 
     def job_state(self, job: int, key: str):
         return self.history.state().get(f"{STATE}jobs/{job}/{key}")
@@ -203,11 +217,15 @@ class Bed:
         return value
 
     def expect_progress(self, when: str):
-        """Two commits, because one may have been on its way."""
+        """Two commits, because one may have been on its way.
+
+        If one user's jobs always have several slices, only commits of such jobs count.
+        """
         commits = []
 
         def count(key, value):
-            if "/epochs/" in key and value:
+            job, kind, _ = job_key(key.removeprefix(STATE))
+            if kind == "epochs" and value and (self.rings(job) or not self._has_spread_jobs):
                 commits.append(key)
 
         with self.listening(self.history, count):
