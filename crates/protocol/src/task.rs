@@ -15,7 +15,7 @@ use crate::{Destination, Durability, JobId, Located, NodeName, Object, Peer, Tic
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Task {
     /// One step of ingest. It fails with `NoRoom` if it needs more memory than this and finds none.
-    Ingest { step: IngestStep, memory_bytes: u64 },
+    Ingest { step: Box<IngestStep>, memory_bytes: u64 },
     /// Load a slice, and hold it in memory until this task is released.
     Hold(Box<Hold>),
     /// Load an epoch's normalizers for a slice, and keep an accumulator of mass until released.

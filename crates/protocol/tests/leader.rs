@@ -135,7 +135,9 @@ fn tell(leader: &mut Leader, events: impl IntoIterator<Item = Event>) -> Option<
                     is_writing = true;
                 }
                 Action::Order(session, Order::Start(ticket, _, task)) => {
-                    if let Task::Ingest { step: IngestStep::ReadSchedule(_), .. } = *task {
+                    if let Task::Ingest { step, .. } = &*task
+                        && let IngestStep::ReadSchedule(_) = **step
+                    {
                         let layout = Layout::estimate(&submission(1).config, shape(4)).into();
                         let outcome = Ok(Outcome::Scheduled { schedule: object(), layout });
                         let report = Report::Finished(ticket, outcome);

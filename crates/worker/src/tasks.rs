@@ -122,7 +122,7 @@ impl Node {
         let finish = |outcome| reports.send(Report::Finished(ticket, Ok(outcome)));
         match task {
             Task::Ingest { step, memory_bytes } => {
-                finish(Box::pin(self.ingest(ticket, step, memory_bytes)).await?)
+                finish(Box::pin(self.ingest(ticket, *step, memory_bytes)).await?)
             }
             Task::Hold(hold) => {
                 let slice = Arc::new(Box::pin(self.load_slice(ticket, *hold)).await?);

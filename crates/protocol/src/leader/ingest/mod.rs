@@ -406,7 +406,7 @@ impl Foreman {
     ) -> Claim {
         let memory_bytes = self.grant_bytes(cluster, memory_bytes);
         cluster.next_turn();
-        cluster.start(node, Task::Ingest { step, memory_bytes }, memory_bytes)
+        cluster.start(node, Task::Ingest { step: Box::new(step), memory_bytes }, memory_bytes)
     }
 
     /// Empties the slot if its step has ended. An error means that no retry can help.
