@@ -55,6 +55,7 @@ impl Buffer {
         self.len = len;
     }
 
+    #[inline]
     fn all(&self) -> &[u8] {
         match &self.storage {
             Storage::Heap(lines) => bytemuck::cast_slice(lines),
@@ -66,12 +67,14 @@ impl Buffer {
 impl Deref for Buffer {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
         &self.all()[..self.len]
     }
 }
 
 impl DerefMut for Buffer {
+    #[inline]
     fn deref_mut(&mut self) -> &mut [u8] {
         let all: &mut [u8] = match &mut self.storage {
             Storage::Heap(lines) => bytemuck::cast_slice_mut(lines),

@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use bytemuck::cast_slice;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use rotamax_algorithm::{Mass, Normalizer, Normalizers, Tally};
 use rotamax_base::{Buffer, Sabotage};
 use rotamax_protocol::{Failure, Open, Ticket};
@@ -57,19 +57,6 @@ pub(crate) struct Accumulator {
 }
 
 impl Accumulator {
-    /// With no `stored` normalizers, it has those that every job starts from.
-    fn new(epoch: u32, slice: Arc<HeldSlice>, stored: Vec<Vec<Normalizer>>) -> Self {
-        let (schedule, mut stored) = (slice.schedule(), stored.into_iter());
-        let (mut normalizers, mut sums) = (Vec::new(), Vec::new());
-        for examples in slice.blocks().map(|block| slice.examples(block)) {
-            let values = stored.next().unwrap_or_else(|| schedule.initial_normalizers(examples));
-            normalizers.push(Normalizers::new(examples, values));
-            let counts = Counts::new(schedule.layout().class_blocks());
-            sums.push(Mutex::new(Sum { counts, tallies: vec![Tally::default(); examples.rows()] }));
-        }
-        Self { epoch, slice, normalizers, sums, is_released: AtomicBool::new(false) }
-    }
-
     pub fn epoch(&self) -> u32 {
         self.epoch
     }
@@ -136,6 +123,28 @@ impl Node {
             spans.is_empty() || stored.len() == slice.blocks().len(),
             "the spans cover the slice"
         );
-        Ok(self.runtime.blocking(move || Accumulator::new(epoch, slice, stored)).await)
+        let (blocks, mut stored) = (Vec::from_iter(slice.blocks()), stored.into_iter());
+        let prepare_run = |run: &[u32]| {
+            let run = Vec::from_iter(run.iter().map(|&block| (block, stored.next())));
+            let slice = slice.clone();
+            self.runtime
+                .blocking(move || Vec::from_iter(run.into_iter().map(|it| prepare(&slice, it))))
+        };
+        let runs = blocks.chunks(blocks.len().div_ceil(self.spec.threads as usize));
+        let prepared = join_all(Vec::from_iter(runs.map(prepare_run))).await;
+        let (normalizers, sums) = prepared.into_iter().flatten().unzip();
+        Ok(Accumulator { epoch, slice, normalizers, sums, is_released: AtomicBool::new(false) })
     }
+}
+
+/// With no `stored` normalizers, an example block has those that every job starts from.
+fn prepare(
+    slice: &HeldSlice,
+    (block, stored): (u32, Option<Vec<Normalizer>>),
+) -> (Normalizers, Mutex<Sum>) {
+    let (schedule, examples) = (slice.schedule(), slice.examples(block));
+    let values = stored.unwrap_or_else(|| schedule.initial_normalizers(examples));
+    let counts = Counts::new(schedule.layout().class_blocks());
+    let sum = Sum { counts, tallies: vec![Tally::default(); examples.rows()] };
+    (Normalizers::new(examples, values), Mutex::new(sum))
 }

@@ -90,7 +90,8 @@ impl Node {
                     Err(error) => {
                         tracing::debug!("cannot join {}: {error}", leader.name);
                         // A report that cannot reach etcd would only put off the next try.
-                        let is_new = reaches_etcd && *term > complained_of
+                        let is_new = reaches_etcd
+                            && *term > complained_of
                             && self.runtime.now() > waiting_since + 2 * self.timeouts.silence;
                         if is_new && self.complain(*term).await.is_ok() {
                             complained_of = *term;

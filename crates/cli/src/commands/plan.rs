@@ -123,9 +123,8 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     if let Verdict::Never(refusal) = admit(&needs, &nodes, Taken::default()) {
         return Err(refusal);
     }
-    // Admission must allow for any classes. The times are for classes of equal size.
-    let footprint = Footprint::estimated(Arc::new(Layout::estimate(&config, shape)));
-    let mut problem = Problem::new(&footprint, replicas, needs.epochs, rings);
+    let footprint = &needs.footprint;
+    let mut problem = Problem::new(footprint, replicas, needs.epochs, rings);
     if let Some(size) = args.model_size {
         let workload = Workload { model_bytes: size.0 as f64, ..problem.workload() };
         problem = problem.with_workload(workload);
@@ -133,7 +132,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let placement = problem.place(&vec![args.cluster.candidate()?; nodes.len()]);
     let placement =
         placement.ok_or_else(|| Error::no_room("the job fits, but on no set of nodes"))?;
-    global.report(&Report::new(&needs, &nodes, &footprint, &problem, &placement), Report::to_string)
+    global.report(&Report::new(&needs, &nodes, &problem, &placement), Report::to_string)
 }
 
 impl ClusterArgs {
@@ -167,13 +166,8 @@ impl ClusterArgs {
 }
 
 impl Report {
-    fn new(
-        needs: &Needs,
-        nodes: &[&NodeSpec],
-        footprint: &Footprint,
-        problem: &Problem,
-        placement: &Placement,
-    ) -> Self {
+    fn new(needs: &Needs, nodes: &[&NodeSpec], problem: &Problem, placement: &Placement) -> Self {
+        let footprint = &needs.footprint;
         let (layout, slices, node) = (footprint.layout(), &placement.slices, nodes[0]);
         let ranges = slices.iter().map(|slice| &slice.example_blocks);
         let largest = ranges.max_by_key(|it| footprint.slice_bytes(it)).expect("there is a slice");

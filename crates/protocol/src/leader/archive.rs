@@ -3,7 +3,7 @@
 
 use rotamax_base::{ByteSize, Error, Result};
 
-use super::{Leader, job::Job};
+use super::{Leader, job::Job, training::MAX_MERGES_PER_HOLDER};
 use crate::Submission;
 
 const MAX_RECORD_BYTES: u64 = 128 << 20;
@@ -62,15 +62,17 @@ impl Leader {
 }
 
 impl Job {
-    /// Once it has ended. Each node merges one span of an epoch's normalizers.
+    /// Once it has ended. Each node merges one span of an epoch's normalizers, or a few if it has
+    /// millions of rows.
     fn record_bytes(&self, nodes: u64) -> u64 {
         let Some(shape) = self.shape() else { return 0 };
         let class_blocks = u64::from(self.class_blocks());
         let example_blocks = u64::from(shape.example_blocks);
         let epochs =
             if self.is_active() { self.planned_epochs() } else { self.progress.committed_epoch };
+        let spans = (shape.rows >> 19).clamp(nodes, nodes * MAX_MERGES_PER_HOLDER);
         let each =
-            EPOCH_BYTES + class_blocks * SAVED_BLOCK_BYTES + example_blocks.min(nodes) * SPAN_BYTES;
+            EPOCH_BYTES + class_blocks * SAVED_BLOCK_BYTES + example_blocks.min(spans) * SPAN_BYTES;
         u64::from(epochs) * each + example_blocks * OBJECT_BYTES
     }
 }

@@ -12,15 +12,15 @@ use super::{Candidate, Problem, SlicePlan};
 pub(crate) const GROUPS_PER_THREAD: u64 = 12;
 
 /// What it costs a core to encrypt, check and copy a byte, in and then out, on a virtual machine.
-const CORE_SECONDS_PER_TRANSFERRED_BYTE: f64 = 4e-9;
+const CORE_SECONDS_PER_TRANSFERRED_BYTE: f64 = 2.5e-9;
 /// What it costs to open a class block and close it again, for each of its bytes.
-const CORE_SECONDS_PER_OPENED_BYTE: f64 = 4e-9;
+const CORE_SECONDS_PER_OPENED_BYTE: f64 = 10e-9;
 /// Deciding whether to score one row against one class block.
-const CORE_SECONDS_PER_SCREENING: f64 = 0.6e-9;
+const CORE_SECONDS_PER_SCREENING: f64 = 2.7e-9;
 /// Scoring one non-zero against one class block, and learning from it if need be.
 const CORE_SECONDS_PER_SCORED_NONZERO: f64 = 8e-9;
 /// The same where every row is scored, so that few are learnt from.
-const CORE_SECONDS_PER_EXACT_NONZERO: f64 = 3.2e-9;
+const CORE_SECONDS_PER_EXACT_NONZERO: f64 = 5e-9;
 /// The messages and wake-ups of one stage, on its holder and on the leader.
 const HOLDER_SECONDS_PER_STAGE: f64 = 200e-6;
 const LEADER_SECONDS_PER_STAGE: f64 = 20e-6;
@@ -33,9 +33,12 @@ const BARRIER_SECONDS_PER_HOLDER: f64 = 2e-3;
 /// Getting the schedule to a new holder, and its first example block.
 const LOAD_SETUP_SECONDS: f64 = 0.1;
 /// Reading, checking and indexing one byte of a slice.
-const CORE_SECONDS_PER_LOADED_BYTE: f64 = 5e-9;
-/// What is usually left of a weight for each non-zero of the data, once small weights are dropped.
-const MODEL_BYTES_PER_NONZERO: f64 = 0.6;
+const CORE_SECONDS_PER_LOADED_BYTE: f64 = 12e-9;
+/// Merging a row's mass, saving its normalizer, and preparing that for the next epoch.
+const CORE_SECONDS_PER_MERGED_ROW: f64 = 100e-9;
+/// A class block with `n` non-zeros in its own rows usually has about `FACTOR · n^POWER` bytes.
+const BLOCK_BYTES_FACTOR: f64 = 2900.0;
+const BLOCK_BYTES_POWER: f64 = 0.3;
 
 /// How fast a node is.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -74,12 +77,18 @@ impl Workload {
         }
         let core_seconds = rows * blocks * CORE_SECONDS_PER_SCREENING
             + scored_blocks(blocks) * (nonzeros + rows) * CORE_SECONDS_PER_SCORED_NONZERO;
-        Self { core_seconds, model_bytes: bound.min(nonzeros * MODEL_BYTES_PER_NONZERO) }
+        let block_bytes = BLOCK_BYTES_FACTOR * (nonzeros / blocks).powf(BLOCK_BYTES_POWER);
+        Self { core_seconds, model_bytes: bound.min(blocks * block_bytes) }
     }
 
     /// From the time of an epoch's stages, which includes opening and closing their class blocks.
-    pub(crate) fn measured(stage_seconds: f64, model_bytes: f64, stages_in_a_lap: usize) -> Self {
-        let opening = model_bytes * stages_in_a_lap as f64 * CORE_SECONDS_PER_OPENED_BYTE;
+    pub(crate) fn measured(
+        layout: &Layout,
+        stage_seconds: f64,
+        model_bytes: f64,
+        stages_in_a_lap: usize,
+    ) -> Self {
+        let opening = model_bytes * stages_in_a_lap as f64 * seconds_per_opened_byte(layout);
         Self { core_seconds: (stage_seconds - opening).max(stage_seconds / 2.0), model_bytes }
     }
 
@@ -90,6 +99,11 @@ impl Workload {
         let mean_rows = layout.shape.rows.div_ceil(layout.class_blocks().into());
         if layout.screened { mean_rows + layout.block(class_block).own_rows } else { mean_rows }
     }
+}
+
+/// The rows of a dense block are long, so it has far fewer of them to each byte.
+fn seconds_per_opened_byte(layout: &Layout) -> f64 {
+    CORE_SECONDS_PER_OPENED_BYTE / if layout.exact { 4.0 } else { 1.0 }
 }
 
 /// How many class blocks a row is usually scored against.
@@ -105,6 +119,7 @@ impl Problem<'_> {
         let holders = || slices.iter().flat_map(|slice| &slice.holders).map(|&it| &nodes[it]);
         let threads: u64 = holders().map(|node| u64::from(node.threads)).sum();
         let groups = (GROUPS_PER_THREAD * threads).min(self.laps) as f64;
+        let opening = seconds_per_opened_byte(footprint.layout());
         let hops = if slices.len() > 1 { 1.0 } else { 0.0 };
 
         let (mut slowest, mut usual_lap, mut longest_lap, mut barrier) = (0.0, 0.0, 0.0, 0.0);
@@ -113,7 +128,7 @@ impl Problem<'_> {
             // Laps that start in this slice also read their blocks, and end by saving them.
             let link_bytes = model_bytes * (hops + share * f64::from(self.replicas - 1));
             let work = core_seconds * share
-                + model_bytes * (1.0 + hops * share) * CORE_SECONDS_PER_OPENED_BYTE
+                + model_bytes * (1.0 + hops * share) * opening
                 + link_bytes * CORE_SECONDS_PER_TRANSFERRED_BYTE
                 + groups * HOLDER_SECONDS_PER_STAGE;
             let (mut per_second, mut alone, mut least_link) = (0.0, 0.0, f64::INFINITY);
@@ -132,7 +147,9 @@ impl Problem<'_> {
                 + size_of::<Normalizer>() as f64 * (others + f64::from(self.replicas - 1)))
                 / (others + 1.0);
             let exchange = shape.rows as f64 * share * row_bytes / least_link;
-            barrier = f64::max(barrier, exchange + others * BARRIER_SECONDS_PER_HOLDER);
+            let speed: f64 = slice.holders.iter().map(|&index| nodes[index].speed()).sum();
+            let merging = shape.rows as f64 * share * CORE_SECONDS_PER_MERGED_ROW / speed;
+            barrier = f64::max(barrier, exchange + merging + others * BARRIER_SECONDS_PER_HOLDER);
         }
         let leader = groups * (slices.len() + 2) as f64 * LEADER_SECONDS_PER_STAGE;
         // Holders are partly idle while the first laps set out and the last ones come in.
@@ -157,10 +174,12 @@ impl Problem<'_> {
         let block_bytes = shape.data_bytes() as f64 / f64::from(shape.example_blocks);
         let seconds = |slice: &SlicePlan, node: &Candidate| {
             let missing = slice.example_blocks.len() - node.blocks_held(&slice.example_blocks);
-            let indexing = CORE_SECONDS_PER_LOADED_BYTE / f64::from(node.threads);
+            let indexing = CORE_SECONDS_PER_LOADED_BYTE / node.speed();
             let bytes = missing as f64 * block_bytes;
             let setup = if missing > 0 { LOAD_SETUP_SECONDS } else { 0.0 };
-            setup + bytes * indexing.max(1.0 / node.pace.link_bytes_per_second)
+            // Fetching and indexing overlap only in part, because both wait for other nodes' disks.
+            let fetching = 1.0 / node.pace.link_bytes_per_second;
+            setup + bytes * (indexing.max(fetching) + indexing.min(fetching) / 2.0)
         };
         let all = slices.iter().flat_map(|it| it.holders.iter().map(|&at| seconds(it, &nodes[at])));
         all.fold(0.0, f64::max)

@@ -9,6 +9,10 @@ const WORTH_MORE_NODES: f64 = 0.04;
 /// Slices that are loaded already stay as they are unless a change saves over this share.
 const WORTH_A_CHANGE: f64 = 0.1;
 
+/// When a slice's only holder is slow or lost, every other node waits for it. So two holders are
+/// preferred unless one saves over this share of the time.
+const RISK_OF_ONE_HOLDER: f64 = 0.3;
+
 /// A job that is to be placed.
 pub struct Problem<'a> {
     pub(super) footprint: &'a Footprint,
@@ -37,7 +41,7 @@ pub struct Candidate {
 }
 
 impl Candidate {
-    fn speed(&self) -> f64 {
+    pub(super) fn speed(&self) -> f64 {
         self.pace.speed * f64::from(self.threads)
     }
 
@@ -122,10 +126,10 @@ impl<'a> Problem<'a> {
         if self.holders_each.is_some() && fresh.as_ref().is_some_and(has_more_holders) {
             return fresh;
         }
-        let bar = (1.0 - WORTH_A_CHANGE) * self.job_seconds(&held);
+        let bar = (1.0 - WORTH_A_CHANGE) * self.score(&held);
         let changes = self.adjustments(&held, nodes).into_iter().chain(fresh);
-        let best = changes.min_by(|a, b| self.job_seconds(a).total_cmp(&self.job_seconds(b)));
-        Some(best.filter(|it| self.job_seconds(it) < bar).unwrap_or(held))
+        let best = changes.min_by(|a, b| self.score(a).total_cmp(&self.score(b)));
+        Some(best.filter(|it| self.score(it) < bar).unwrap_or(held))
     }
 
     /// Small changes, which load little: the same sets of holders, with or without their stragglers,
@@ -147,6 +151,14 @@ impl<'a> Problem<'a> {
     /// From now to the last commit.
     pub fn job_seconds(&self, placement: &Placement) -> f64 {
         placement.load_seconds + f64::from(self.epochs_left) * placement.epoch_seconds
+    }
+
+    /// What placements are compared by: their time, and more for each slice that has one holder.
+    fn score(&self, placement: &Placement) -> f64 {
+        let slices = &placement.slices;
+        let alone = slices.iter().filter(|slice| slice.holders.len() == 1).count();
+        let share = if slices.len() > 1 { alone as f64 / slices.len() as f64 } else { 0.0 };
+        self.job_seconds(placement) * (1.0 + RISK_OF_ONE_HOLDER * share)
     }
 
     fn assess(&self, slices: Vec<SlicePlan>, nodes: &[Candidate]) -> Placement {
@@ -180,13 +192,10 @@ impl<'a> Problem<'a> {
             }
             None => holder_counts(usable.len(), sound).flat_map(options_with).collect(),
         };
-        let best = options.iter().map(|it| self.job_seconds(it)).min_by(f64::total_cmp)?;
-        let good = options
-            .into_iter()
-            .filter(|it| self.job_seconds(it) <= best / (1.0 - WORTH_MORE_NODES));
-        good.min_by(|a, b| {
-            a.nodes().cmp(&b.nodes()).then(self.job_seconds(a).total_cmp(&self.job_seconds(b)))
-        })
+        let best = options.iter().map(|it| self.score(it)).min_by(f64::total_cmp)?;
+        let good =
+            options.into_iter().filter(|it| self.score(it) <= best / (1.0 - WORTH_MORE_NODES));
+        good.min_by(|a, b| a.nodes().cmp(&b.nodes()).then(self.score(a).total_cmp(&self.score(b))))
     }
 
     /// Some ways to give the first nodes of `crew` slices with `holders` holders each: as few
@@ -283,9 +292,7 @@ impl<'a> Problem<'a> {
         }
         let options = self.cut(&sets, nodes).into_iter().chain([plain.slices]);
         let options = options.map(|slices| self.assess(slices, nodes));
-        options
-            .min_by(|a, b| self.job_seconds(a).total_cmp(&self.job_seconds(b)))
-            .expect("there is one")
+        options.min_by(|a, b| self.score(a).total_cmp(&self.score(b))).expect("there is one")
     }
 
     /// The placement in which nothing need be loaded, if what the nodes hold covers the data.

@@ -36,6 +36,11 @@ use crate::{
 /// So many groups of the largest size fit in the smallest buffer, unless a single lap is larger.
 const GROUPS_PER_BUFFER: u64 = 8;
 
+/// A holder with many rows merges them in several tasks, so that its threads, its link and its disk
+/// all work at once. Each task makes a span of at least this size.
+const LEAST_MERGED_BYTES: u64 = 4 << 20;
+pub(in crate::leader) const MAX_MERGES_PER_HOLDER: u64 = 8;
+
 /// One holder's normalizers and mass for this epoch. Dropping `claim` frees them.
 struct Accumulator {
     peer: Peer,
@@ -454,7 +459,9 @@ impl EpochDriver {
             let sources = Vec::from_iter(holders.map(|it| (it.peer.clone(), it.claim.ticket)));
             self.log.merging(slice);
             let mut turn = cluster.next_turn();
-            self.merges.start(slice, sources.len(), |blocks| {
+            let bytes = block_bytes * self.cut[slice].len() as u64 / sources.len() as u64;
+            let merges_each = (bytes / LEAST_MERGED_BYTES).clamp(1, MAX_MERGES_PER_HOLDER) as usize;
+            self.merges.start(slice, merges_each * sources.len(), |blocks| {
                 turn += 1;
                 let (peer, accumulator) = &sources[turn % sources.len()];
                 let bytes = block_bytes * blocks.len() as u64;

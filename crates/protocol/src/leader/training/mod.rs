@@ -18,7 +18,7 @@ use std::{collections::BTreeSet, time::Duration};
 use rotamax_algorithm::{Config, fingerprint};
 use rotamax_base::{Error, ErrorKind, Result};
 
-pub(super) use self::choice::Offer;
+pub(super) use self::{choice::Offer, epoch::MAX_MERGES_PER_HOLDER};
 use self::{
     epoch::{EpochDriver, EpochResult},
     placement::{Contents, SlicePlacement},
@@ -297,7 +297,7 @@ impl Training {
         assert_eq!(epoch, progress.committed_epoch + 1, "the counter moves by one");
         let (slices, threads) = (self.placement.cut().len(), self.placement.threads());
         let (seconds, time) = self.stopwatch.lap(cluster.now, driver.spent(), threads);
-        self.measured = Some(driver.spent().workload(slices));
+        self.measured = Some(driver.spent().workload(self.footprint.layout(), slices));
         let fingerprint = fingerprint(&Vec::from_iter(blocks.iter().map(|it| it.object.digest)));
         let view =
             EpochView { epoch, seconds, loss: loss.mean(self.data.shape.rows), fingerprint, time };

@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use rotamax_algorithm::Layout;
+
 use crate::{EpochTime, NodeName, plan::Workload};
 
 /// What an epoch's stages have cost so far.
@@ -21,10 +23,10 @@ impl Spent {
     }
 
     /// What another epoch would cost, going by this one, which ran on this many slices.
-    pub fn workload(&self, slices: usize) -> Workload {
+    pub fn workload(&self, layout: &Layout, slices: usize) -> Workload {
         let stages_in_a_lap = if slices == 1 { 1 } else { slices + 1 };
         let model_bytes = self.output_bytes.values().sum::<u64>() as f64 / stages_in_a_lap as f64;
-        Workload::measured(self.arithmetic_seconds, model_bytes, stages_in_a_lap)
+        Workload::measured(layout, self.arithmetic_seconds, model_bytes, stages_in_a_lap)
     }
 }
 
