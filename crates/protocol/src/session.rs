@@ -10,8 +10,8 @@ use rotamax_base::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DiskPositions, Failure, JobId, NodeSpec, Outcome, Position, StoredCopy, Task, Term, Ticket,
-    Users,
+    DiskPositions, Failure, JobId, NodeName, NodeSpec, Outcome, Position, StoredCopy, Task, Term,
+    Ticket, Users,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,8 +47,8 @@ pub enum Order {
     Start(Ticket, Option<JobId>, Box<Task>),
     /// Stop the task if it is running, and free what it holds.
     Release(Ticket),
-    /// If this stage is still waiting for its input, report that it was not started.
-    Abandon(Ticket),
+    /// This peer's heartbeats have stopped. Give up the transfers with it that are under way.
+    PeerIsLate(NodeName),
     /// Delete the copies with these numbers.
     Remove(Vec<u64>),
     /// The records have reached this position. The node saves it, to notice if etcd goes back.

@@ -8,6 +8,7 @@ mod election;
 mod follow;
 mod ingest;
 mod inherit;
+mod late_peers;
 mod lead;
 mod memory;
 mod merge;

@@ -13,8 +13,9 @@ use rotamax_protocol::{
 use tokio::sync::Semaphore;
 
 use crate::{
-    cores::Cores, follow::Allegiance, lead::Office, memory::Memory, meters::Counters,
-    records::RecordFiles, shuffle::SharedCatalogue, store::Store, tasks::Tasks, watchdog::Watchdog,
+    cores::Cores, follow::Allegiance, late_peers::LatePeers, lead::Office, memory::Memory,
+    meters::Counters, records::RecordFiles, shuffle::SharedCatalogue, store::Store, tasks::Tasks,
+    watchdog::Watchdog,
 };
 
 /// Longer than a dialer keeps an idle connection, so that it is the dialer that hangs up.
@@ -77,6 +78,7 @@ pub struct Node {
     pub(crate) uploads: Semaphore,
     pub(crate) counters: Counters,
     pub(crate) tasks: Tasks,
+    pub(crate) late_peers: LatePeers,
     pub(crate) catalogue: SharedCatalogue,
     pub(crate) allegiance: Mutex<Allegiance>,
     /// Present while this node leads.
@@ -109,6 +111,7 @@ impl Node {
             uploads: Semaphore::new(UPLOADS_AT_ONCE),
             counters: Counters::default(),
             tasks: Tasks::default(),
+            late_peers: LatePeers::default(),
             catalogue: SharedCatalogue::default(),
             allegiance: Mutex::default(),
             office: Mutex::default(),

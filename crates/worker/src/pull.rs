@@ -31,7 +31,7 @@ impl Node {
             conversation.end();
             Ok(())
         };
-        transfer.await.map_err(|error| blame(peer, error))
+        self.unless_late(peer, transfer).await.map_err(|error| blame(peer, error))
     }
 
     pub(crate) async fn pull_all(&self, peer: &Peer, what: Pull) -> Result<Vec<Buffer>, Failure> {

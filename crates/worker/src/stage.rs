@@ -8,7 +8,6 @@ use rotamax_base::{Buffer, Error, Result};
 use rotamax_protocol::{
     Combine, Destination, Failure, LapTiles, Object, Outcome, Pull, Stage, StageInput, Ticket,
 };
-use tokio::sync::Notify;
 
 use crate::{Node, accumulator::Accumulator, meters};
 
@@ -31,19 +30,13 @@ struct Made {
 }
 
 impl Node {
-    /// Until `abandon` is notified it waits for its input. From its first tile on, it runs to its end.
+    /// An error, unlike [`Outcome::NotStarted`], may leave some of its mass in the accumulator.
     pub(crate) async fn run_stage(
         self: &Arc<Self>,
         stage: Stage,
-        abandon: &Notify,
     ) -> Result<(Outcome, Output), Failure> {
         let accumulator = self.tasks.accumulators.get(stage.accumulator)?;
-        let inputs = tokio::select! {
-            biased;
-            inputs = self.fetch_inputs(&stage.input) => inputs,
-            () = abandon.notified() => Err(Error::cancelled("its input is gone").into()),
-        };
-        let inputs = match inputs {
+        let inputs = match self.fetch_inputs(&stage.input).await {
             Ok(inputs) => inputs,
             Err(failure) => return Ok((Outcome::NotStarted(failure), Output::new())),
         };

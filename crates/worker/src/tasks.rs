@@ -9,23 +9,16 @@ use rotamax_base::Error;
 use rotamax_host::Spawned;
 use rotamax_protocol::{Failure, Order, Outcome, Report, Task, Ticket};
 
-use tokio::sync::Notify;
-
 use crate::{Node, accumulator::Accumulator, follow::Reports, slice::HeldSlice, stage::Output};
 
 /// What tasks hold in memory is found by their tickets, and only until they are released. So
 /// nothing can be added to, or read from, work that the leader has fenced off.
 #[derive(Default)]
 pub(crate) struct Tasks {
-    running: Mutex<BTreeMap<Ticket, Running>>,
+    running: Mutex<BTreeMap<Ticket, Spawned>>,
     pub slices: Register<HeldSlice>,
     pub accumulators: Register<Accumulator>,
     pub outputs: Register<Output>,
-}
-
-struct Running {
-    _task: Spawned,
-    abandon: Arc<Notify>,
 }
 
 pub(crate) struct Register<T>(Mutex<BTreeMap<Ticket, Arc<T>>>);
@@ -83,25 +76,15 @@ impl Node {
             Order::Users(users) => self.allegiance.lock().unwrap().users = Some(users),
             Order::Start(ticket, job, task) => {
                 let (node, reports) = (self.clone(), reports.clone());
-                let abandon = Arc::new(Notify::new());
-                let abandoned = abandon.clone();
                 let run = async move {
-                    let ended = node
-                        .runtime
-                        .isolate(job, node.run(ticket, *task, &reports, &abandoned))
-                        .await;
+                    let ended = node.runtime.isolate(job, node.run(ticket, *task, &reports)).await;
                     if let Err(failure) = ended.unwrap_or_else(|panic| Err(panic.into())) {
                         reports.send(Report::Finished(ticket, Err(failure)));
                     }
                 };
-                let running = Running { _task: self.runtime.spawn(run), abandon };
-                self.tasks.running.lock().unwrap().insert(ticket, running);
+                self.tasks.running.lock().unwrap().insert(ticket, self.runtime.spawn(run));
             }
-            Order::Abandon(ticket) => {
-                if let Some(running) = self.tasks.running.lock().unwrap().get(&ticket) {
-                    running.abandon.notify_one();
-                }
-            }
+            Order::PeerIsLate(peer) => self.note_late_peer(peer),
             Order::Release(ticket) => drop(self.tasks.running.lock().unwrap().remove(&ticket)),
             Order::Remove(numbers) => {
                 let (store, copies) = (self.store.clone(), self.store.withdraw(numbers));
@@ -117,7 +100,6 @@ impl Node {
         ticket: Ticket,
         task: Task,
         reports: &Reports,
-        abandon: &Notify,
     ) -> Result<(), Failure> {
         let finish = |outcome| reports.send(Report::Finished(ticket, Ok(outcome)));
         match task {
@@ -137,7 +119,7 @@ impl Node {
                     .await;
             }
             Task::Stage(stage) => {
-                let (outcome, output) = Box::pin(self.run_stage(stage, abandon)).await?;
+                let (outcome, output) = Box::pin(self.run_stage(stage)).await?;
                 self.tasks.outputs.hold(ticket, Arc::new(output), |_| {}, || finish(outcome)).await;
             }
             Task::Save { stage, to } => {

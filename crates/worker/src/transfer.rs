@@ -64,7 +64,8 @@ impl Node {
             };
             self.runtime.blocking(read).await
         } else {
-            let result = self.read_from_peer(holder, ranges, &mut into[..]).await;
+            let result =
+                self.unless_late(holder, self.read_from_peer(holder, ranges, &mut into[..])).await;
             (into, result)
         };
         (into, result.map_err(|error| blame(holder, error)))
@@ -152,7 +153,7 @@ impl Node {
                 conversation.end();
                 Ok(writer)
             };
-            match copy.await {
+            match self.unless_late(holder, copy).await {
                 Ok(writer) => return Ok(self.runtime.blocking(move || writer.finish()).await?),
                 Err(error) => failure = blame(holder, error),
             }
@@ -224,7 +225,7 @@ impl Node {
             conversation.end();
             Ok(())
         };
-        send.await.map_err(|error| blame(peer, error))
+        self.unless_late(peer, send).await.map_err(|error| blame(peer, error))
     }
 
     pub(crate) async fn serve_read(

@@ -12,6 +12,8 @@ use super::{
 };
 use crate::{NodeName, Order, Pin, StoredCopy, Task, Term, Timeouts, plan::task_budget_bytes};
 
+const LATE_AFTER_BEATS: u32 = 3;
+
 pub(super) struct Cluster {
     pub now: Duration,
     /// The time since 1970 at which `now` was zero.
@@ -80,7 +82,7 @@ impl Cluster {
     }
 
     pub fn is_benched(&self, member: &Member) -> bool {
-        member.benched_until > self.now
+        member.benched_until > self.now || member.is_late
     }
 
     /// It is benched, and has failed to reach a peer or to be reached by one.
@@ -123,11 +125,27 @@ impl Cluster {
         claim
     }
 
-    /// Tells a stage's holder to give up, unless it has its input already. It reports either way.
-    pub fn abandon(&mut self, stage: &Claim) {
-        if let Some(session) = self.tickets.session_of(stage) {
-            self.actions.push(Action::Order(session, Order::Abandon(stage.ticket)));
+    /// Marks the nodes that have missed several heartbeats, and warns the others of them. They are
+    /// worked round from then on, well before they are taken to be down. True if any is new.
+    pub fn find_late_nodes(&mut self) -> bool {
+        let (now, limit) = (self.now, LATE_AFTER_BEATS * self.timeouts.beat());
+        let is_silent = |it: &&Member| it.meters.is_some_and(|(_, at)| now > at + limit);
+        let late = Vec::from_iter(
+            self.up().filter(is_silent).filter(|it| !it.is_late).map(Member::name).cloned(),
+        );
+        // If most seem late, it is more likely the leader that has been held up.
+        if 2 * self.up().filter(is_silent).count() > self.circle.len() {
+            return false;
         }
+        for node in &late {
+            tracing::warn!("{node} has missed its heartbeats");
+            self.member_mut(node).is_late = true;
+            let sessions =
+                self.members.values().filter(|it| !it.is_late).filter_map(|it| it.session);
+            self.actions
+                .extend(sessions.map(|it| Action::Order(it, Order::PeerIsLate(node.clone()))));
+        }
+        !late.is_empty()
     }
 
     pub fn release_retired(&mut self) {
@@ -208,11 +226,14 @@ impl Cluster {
         let suspect = match &failure.peer {
             Some(peer) if peer != node && self.is_up(peer) => {
                 // Transfers that were under way together fail together, and count as one. A peer that
-                // is silent towards the leader too has no bad link: it is about to be found down.
+                // is silent towards the leader too, or has just been, has no bad link.
                 let is_repeat =
                     self.members[node].quarrels.get(peer).is_some_and(|it| now < it.last + beat);
-                let is_silent =
-                    |name| self.members[name].meters.is_some_and(|(_, at)| now > at + 4 * beat);
+                let is_silent = |name| {
+                    let (member, limit) = (&self.members[name], LATE_AFTER_BEATS * beat);
+                    member.meters.is_some_and(|(_, at)| now > at + limit)
+                        || member.caught_up_at.is_some_and(|at| now < at + limit)
+                };
                 if is_repeat || is_silent(peer) || is_silent(node) {
                     return None;
                 }

@@ -12,6 +12,10 @@ pub(super) struct Member {
     pub session: Option<SessionId>,
     /// In a session, with its whole inventory reported.
     pub up: bool,
+    /// It has missed several heartbeats, but is not yet taken to be down.
+    pub is_late: bool,
+    /// When it was last heard from again after being late.
+    pub caught_up_at: Option<Duration>,
     pub down_since: Duration,
     /// The latest totals, and when they came.
     pub meters: Option<(Meters, Duration)>,
@@ -41,6 +45,8 @@ impl Member {
             spec,
             session: None,
             up: false,
+            is_late: false,
+            caught_up_at: None,
             down_since: now,
             meters: None,
             gauge: Gauge::default(),
@@ -73,6 +79,9 @@ impl Member {
     pub fn beat(&mut self, meters: Meters, now: Duration) {
         if let Some((before, then)) = self.meters {
             self.gauge.observe(&before, &meters, (now - then).as_secs_f64());
+        }
+        if std::mem::take(&mut self.is_late) {
+            self.caught_up_at = Some(now);
         }
         self.meters = Some((meters, now));
     }

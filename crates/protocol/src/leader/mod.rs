@@ -94,6 +94,7 @@ pub struct Leader {
     /// Something has happened since jobs were last advanced.
     stirred: bool,
     next_review: Duration,
+    next_heartbeat_check: Duration,
     rejections: u64,
     reports: u64,
 }
@@ -123,6 +124,7 @@ impl Leader {
             shortage: None,
             stirred: true,
             next_review: now,
+            next_heartbeat_check: now,
             rejections: 0,
             reports: 0,
         };
@@ -183,6 +185,10 @@ impl Leader {
     pub fn advance(&mut self, now: Duration) -> Vec<Action> {
         self.cluster.now = now;
         self.settle();
+        if now >= self.next_heartbeat_check {
+            self.next_heartbeat_check = now + self.cluster.timeouts.beat() / 4;
+            self.stirred |= self.cluster.find_late_nodes();
+        }
         let review_is_due = now >= self.next_review;
         let rested = self
             .trainings()

@@ -73,11 +73,6 @@ impl Tickets {
         self.live.contains_key(&ticket)
     }
 
-    /// The session in which a task was given.
-    pub fn session_of(&self, claim: &Claim) -> Option<SessionId> {
-        self.live[&claim.ticket].post.as_ref().map(|post| post.session)
-    }
-
     /// The job that a live ticket was issued for.
     pub fn job_of(&self, ticket: Ticket) -> Option<JobId> {
         self.live.get(&ticket)?.job

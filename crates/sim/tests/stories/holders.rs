@@ -123,3 +123,20 @@ fn a_brief_outage_of_both_copies_of_old_normalizers_starts_no_rebuild() {
         assert_eq!(count_of("recovered: rebuilds begun"), 0);
     });
 }
+
+#[test]
+fn a_paused_holder_is_worked_round_before_it_is_taken_to_be_down() {
+    tell(|| async {
+        let (cluster, job, members) = replicated_job(2).await;
+        cluster.eventually("every slice has been loaded", async || counter(job) > 0).await;
+        let leader = cluster.leader().await;
+        let paused = *members.iter().find(|&&it| it != leader).unwrap();
+        let wait = async {
+            sleep(seconds(2)).await;
+            assert!(!holders(job).contains(&paused) && holders(job).len() == 15);
+        };
+        cluster.pause(paused, wait).await;
+        assert_finishes(&cluster, job).await;
+        assert_eq!(count_of("recovered: nodes worked round"), 0, "no link was at fault");
+    });
+}

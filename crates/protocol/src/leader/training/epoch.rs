@@ -203,7 +203,7 @@ impl EpochDriver {
         placement: &SlicePlacement,
         faults: &mut Vec<Fault>,
     ) -> Result<()> {
-        self.follow(cluster, placement);
+        self.follow(placement);
         self.poll_opens(cluster, faults);
         self.poll_stages(cluster, faults);
         self.poll_saves(cluster, faults);
@@ -218,17 +218,16 @@ impl EpochDriver {
     }
 
     /// Drops the accumulators of nodes that are holders no longer.
-    fn follow(&mut self, cluster: &mut Cluster, placement: &SlicePlacement) {
+    fn follow(&mut self, placement: &SlicePlacement) {
         let gone =
             self.accumulators.iter().filter(|(_, it)| !placement.holds(&it.peer.name, it.hold));
         for id in Vec::from_iter(gone.map(|(&id, _)| id)) {
-            self.drop_accumulator(cluster, id);
+            self.drop_accumulator(id);
         }
     }
 
-    fn drop_accumulator(&mut self, cluster: &mut Cluster, id: HolderId) {
+    fn drop_accumulator(&mut self, id: HolderId) {
         let Some(accumulator) = self.accumulators.remove(&id) else { return };
-        self.stages.readers_of(id).for_each(|claim| cluster.abandon(claim));
         self.saves.retain(|_, (holder, _)| *holder != id);
         self.combining.retain(|_, combining| combining.holder != id);
         self.merges.cancel(accumulator.capacity.slice);
@@ -259,7 +258,7 @@ impl EpochDriver {
         });
     }
 
-    fn poll_stages(&mut self, cluster: &mut Cluster, faults: &mut Vec<Fault>) {
+    fn poll_stages(&mut self, cluster: &Cluster, faults: &mut Vec<Fault>) {
         let polls = self
             .stages
             .running()
@@ -287,7 +286,7 @@ impl EpochDriver {
                 }
             }
         }
-        spoilt.into_iter().for_each(|holder| self.drop_accumulator(cluster, holder));
+        spoilt.into_iter().for_each(|holder| self.drop_accumulator(holder));
     }
 
     fn poll_saves(&mut self, cluster: &Cluster, faults: &mut Vec<Fault>) {
@@ -331,7 +330,7 @@ impl EpochDriver {
 
     /// Gives the holders all the work that they should have now.
     pub fn dispatch(&mut self, cluster: &mut Cluster, placement: &SlicePlacement, inputs: Inputs) {
-        self.follow(cluster, placement);
+        self.follow(placement);
         self.open_accumulators(cluster, placement, inputs);
         self.start_saves(cluster, inputs);
         self.start_combining(cluster, inputs);
@@ -343,7 +342,7 @@ impl EpochDriver {
 
     /// Like [`Self::dispatch`], but only finishes what is under way, so that it becomes idle.
     pub fn wind_down(&mut self, cluster: &mut Cluster, placement: &SlicePlacement, inputs: Inputs) {
-        self.follow(cluster, placement);
+        self.follow(placement);
         self.start_saves(cluster, inputs);
     }
 

@@ -16,7 +16,7 @@ mod stopwatch;
 use std::{collections::BTreeSet, time::Duration};
 
 use rotamax_algorithm::{Config, fingerprint};
-use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_base::{Error, Result};
 
 pub(super) use self::{choice::Offer, epoch::MAX_MERGES_PER_HOLDER};
 use self::{
@@ -235,10 +235,6 @@ impl Training {
     /// A node that is suspected of a bad link loses its slice, or the same transfer would fail again.
     fn note_fault(&mut self, cluster: &mut Cluster, fault: &Fault) {
         let Fault { node, failure } = fault;
-        // The leader itself has stopped a stage whose input is gone.
-        if failure.error.kind == ErrorKind::Cancelled {
-            return;
-        }
         let why = format!("{node}: {}", failure.error);
         tracing::debug!("job {}: a task failed on {why}", self.job);
         if let Some(suspect) = cluster.blame(fault).filter(|_| failure.peer.is_some()) {

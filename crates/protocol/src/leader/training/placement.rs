@@ -271,7 +271,19 @@ impl SlicePlacement {
             }
         }
         faults.iter().for_each(|it| self.remove(&it.node, &it.failure.error.to_string()));
+        self.remove_late_holders(cluster);
         faults
+    }
+
+    /// A slice's last holder is waited for until it is down, since losing it costs far more.
+    fn remove_late_holders(&mut self, cluster: &Cluster) {
+        let is_late = |node: &NodeName| cluster.members[node].is_late;
+        let has_stand_in =
+            |slice| self.loaded().any(|it| it.slice == slice && !is_late(&it.peer.name));
+        let late = self.holders.iter().filter(|(node, it)| is_late(node) && has_stand_in(it.slice));
+        for node in Vec::from_iter(late.map(|(node, _)| node.clone())) {
+            self.remove(&node, "it has missed its heartbeats");
+        }
     }
 
     /// Tells each new holder to load its slice.

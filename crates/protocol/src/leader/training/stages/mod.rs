@@ -229,14 +229,6 @@ impl<T> StageQueue<T> {
         })
     }
 
-    /// The running stages that read their input from this holder.
-    pub fn readers_of(&self, source: HolderId) -> impl Iterator<Item = &T> {
-        self.in_flight.iter().filter_map(move |&group| match &self.progress[group].state {
-            State::Running { task, input: Some(input), .. } if input.holder == source => Some(task),
-            _ => None,
-        })
-    }
-
     pub fn add_holder(&mut self, id: HolderId, capacity: Capacity) {
         self.slices[capacity.slice].holders.push(id);
         self.holders.insert(id, Holder { capacity, tasks: 0, used_bytes: 0, last_given: 0 });

@@ -1,0 +1,53 @@
+//! Peers whose heartbeats the leader has stopped hearing.
+//!
+//! A transfer to or from such a peer would otherwise wait for the whole failure timeout, counted
+//! from its own start. It fails at once instead, and its task tries the next copy or reports back.
+
+use std::{collections::BTreeMap, pin::pin, sync::Mutex, time::Duration};
+
+use rotamax_base::{Error, Result};
+use rotamax_protocol::{NodeName, Peer};
+use tokio::sync::Notify;
+
+use crate::Node;
+
+/// The leader names no late peer in new tasks, so its warning need only outlast the old ones.
+const WARNING_BEATS: u32 = 2;
+
+/// The peers that the leader has lately warned of.
+#[derive(Default)]
+pub(crate) struct LatePeers {
+    until: Mutex<BTreeMap<NodeName, Duration>>,
+    changed: Notify,
+}
+
+impl Node {
+    /// Takes in the leader's warning.
+    pub(crate) fn note_late_peer(&self, peer: NodeName) {
+        let (now, mut until) = (self.runtime.now(), self.late_peers.until.lock().unwrap());
+        until.retain(|_, &mut until| now < until);
+        until.insert(peer, now + WARNING_BEATS * self.timeouts.beat());
+        self.late_peers.changed.notify_waiters();
+    }
+
+    /// Runs a transfer with `peer`, and gives it up if the leader warns of that peer.
+    pub(crate) async fn unless_late<T>(
+        &self,
+        peer: &Peer,
+        transfer: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let mut transfer = pin!(transfer);
+        loop {
+            let changed = self.late_peers.changed.notified();
+            let until = self.late_peers.until.lock().unwrap().get(&peer.name).copied();
+            if until.is_some_and(|until| self.runtime.now() < until) {
+                return Err(Error::unavailable("its heartbeats have stopped"));
+            }
+            tokio::select! {
+                biased;
+                result = &mut transfer => return result,
+                () = changed => {}
+            }
+        }
+    }
+}
