@@ -10,7 +10,7 @@ mod sabotage;
 mod size;
 mod version;
 
-pub use allocator::tame_allocator;
+pub use allocator::{HugePageAllocator, tame_allocator};
 pub use buffer::Buffer;
 pub use caller::{Caller, UserCertificate};
 pub use digest::{Digest, Hasher};
