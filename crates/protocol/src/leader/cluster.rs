@@ -10,7 +10,9 @@ use super::{
     members::Member,
     tickets::{Claim, Fault, Post, Tickets},
 };
-use crate::{NodeName, Order, Pin, StoredCopy, Task, Term, Timeouts, plan::task_budget_bytes};
+use crate::{
+    NodeName, Order, Pin, StoredCopy, Task, Term, Ticket, Timeouts, plan::task_budget_bytes,
+};
 
 const LATE_AFTER_BEATS: u32 = 3;
 
@@ -113,6 +115,7 @@ impl Cluster {
     pub fn start(&mut self, node: &NodeName, task: Task, memory_bytes: u64) -> Claim {
         // Releases go first, so that the node has freed their memory when it reads this.
         self.release_retired();
+        self.release_held_back(node);
         let is_ingest = matches!(task, Task::Ingest { .. });
         let member = self.member_mut(node);
         let session = member.session.expect("the node is up");
@@ -154,9 +157,21 @@ impl Cluster {
             if let Some(member) = member.filter(|member| member.session == Some(post.session)) {
                 member.claimed_bytes -= post.memory_bytes;
                 member.ingest_tasks -= u32::from(post.is_ingest);
-                self.actions.push(Action::Order(post.session, Order::Release(ticket)));
+                match member.is_late {
+                    true => member.unreleased.push(ticket),
+                    false => self.actions.push(Action::Order(post.session, Order::Release(ticket))),
+                }
             }
         }
+    }
+
+    /// Releases, and returns, the tickets of a node that were retired while it was late.
+    pub fn release_held_back(&mut self, node: &NodeName) -> Vec<Ticket> {
+        let member = self.member_mut(node);
+        let (tickets, session) = (std::mem::take(&mut member.unreleased), member.session);
+        let release = |&ticket: &Ticket| Some(Action::Order(session?, Order::Release(ticket)));
+        self.actions.extend(tickets.iter().filter_map(release));
+        tickets
     }
 
     pub fn mark_up(&mut self, node: &NodeName) {

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use rotamax_base::Digest;
 
 use super::{SessionId, pace::Gauge};
-use crate::{Meters, NodeName, NodeSpec, Object, plan::task_budget_bytes};
+use crate::{Meters, NodeName, NodeSpec, Object, Ticket, plan::task_budget_bytes};
 
 pub(super) struct Member {
     pub spec: NodeSpec,
@@ -16,6 +16,8 @@ pub(super) struct Member {
     pub is_late: bool,
     /// When it was last heard from again after being late.
     pub caught_up_at: Option<Duration>,
+    /// Its tickets that were retired while it was late. It is told when it is next heard from.
+    pub unreleased: Vec<Ticket>,
     pub down_since: Duration,
     /// The latest totals, and when they came.
     pub meters: Option<(Meters, Duration)>,
@@ -46,6 +48,7 @@ impl Member {
             session: None,
             up: false,
             is_late: false,
+            unreleased: Vec::new(),
             caught_up_at: None,
             down_since: now,
             meters: None,

@@ -326,7 +326,9 @@ impl Leader {
         let (ticket, result) = match report {
             Report::Beat(meters) => {
                 let now = cluster.now;
-                return cluster.member_mut(&node).beat(meters, now);
+                cluster.member_mut(&node).beat(meters, now);
+                let fenced = cluster.release_held_back(&node);
+                return fenced.into_iter().for_each(|ticket| self.reject(&node, ticket));
             }
             Report::Stored(copies) => {
                 return copies.into_iter().for_each(|copy| cluster.add_copy(&node, copy));

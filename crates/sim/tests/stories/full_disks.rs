@@ -82,7 +82,7 @@ fn a_rebuild_fits_beside_a_half_written_epoch() {
 #[test]
 fn a_finished_job_is_rebuilt_though_later_jobs_have_taken_all_that_they_could() {
     tell_briefly(|| async {
-        let job = JobPlan { rows: 600, classes: 600, own_features: 6, ..heavy_job() }.prepare();
+        let job = JobPlan { rows: 900, classes: 900, own_features: 6, ..heavy_job() }.prepare();
         let (cluster, first) = start_tightly(&job, 2, 0).await;
         assert_finishes(&cluster, first).await;
         fill_with_small_jobs(&cluster).await;
