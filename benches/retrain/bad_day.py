@@ -46,9 +46,9 @@ def start_nodes(cluster: Cluster) -> tuple[list[dict], list[dict]]:
     """Returns the nodes that can be cut off, and the others that do not lead."""
     if not is_in_private_network():
         sys.exit("bad-day changes the firewall, so run the benchmark as root under `unshare --net`")
-    firewall(f"""table ip day
-        delete table ip day
-        table ip day {{
+    firewall(f"""table ip bad_day
+        delete table ip bad_day
+        table ip bad_day {{
             chain marking {{ type filter hook output priority 0; meta skgid {CUT_OFF_GROUP} ct mark set 1; }}
             chain partition {{ type filter hook input priority 0; }}
         }}""")
@@ -116,10 +116,10 @@ def bad_day(cluster: Cluster) -> Run:
 
         assert watch.until(0.6 * epochs), "the job ended before the partition"
         remarks += "; the partition took every holder of a slice" * holds_a_whole_slice(watch, cut_off)
-        firewall("add rule ip day partition ct mark 1 counter drop")
+        firewall("add rule ip bad_day partition ct mark 1 counter drop")
         time.sleep(PARTITION_SECONDS)
         states = {node["state"] for node in cluster.status()["nodes"] if node["name"] in {each["name"] for each in cut_off}}
-        firewall("flush chain ip day partition")
+        firewall("flush chain ip bad_day partition")
         assert states == {"unreachable"}, f"the partition did not cut the nodes off: {states}"
         return remarks
 

@@ -68,6 +68,7 @@ pub struct JobPlan {
     pub seed: u64,
     pub epochs: u32,
     pub block_width: u32,
+    pub exact: bool,
     /// Splits the laps of class blocks that have at least twice this many rows.
     pub part_rows: Option<u64>,
     pub rings: Option<u32>,
@@ -88,6 +89,7 @@ impl Default for JobPlan {
             seed: 0,
             epochs: 3,
             block_width: 2,
+            exact: false,
             part_rows: None,
             rings: None,
             replicas: 2,
@@ -140,7 +142,7 @@ impl JobPlan {
         let Self { seed, epochs, block_width, rings, replicas, keep_epochs, .. } = self;
         let mut config =
             Config { seed, epochs, block_width: Some(block_width), ..Config::default() };
-        config.part_rows = self.part_rows;
+        (config.exact, config.part_rows) = (self.exact, self.part_rows.filter(|_| !self.exact));
         config.parent = parent.and_then(|parent| Some(parent.truths.last()?.fingerprint));
         let parts = self.write_parts();
         let (catalogue, stored, order) =

@@ -44,6 +44,7 @@ fn draw_and_adjust(
         seed: random::bits(),
         epochs: if nodes > 100 { 2 } else { within(1..=4) },
         block_width: pick(&[1, 2, 4]),
+        exact: false,
         part_rows: chance(0.3).then(|| within(1..=8).into()),
         rings: chance(0.5).then(|| within(1..=nodes.min(3))),
         replicas: if hosts > 2 && chance(0.15) { 3 } else { 2 },
@@ -52,7 +53,11 @@ fn draw_and_adjust(
     };
     let draw = || {
         let plan = draw();
-        adjust(JobPlan { values: Values::of_seed(plan.data_seed), ..plan })
+        adjust(JobPlan {
+            values: Values::of_seed(plan.data_seed),
+            exact: plan.seed % 5 == 0,
+            ..plan
+        })
     };
     let mut plans = vec![draw()];
     for _ in 0..pick(&[0, 0, 0, 1, 1, 2]) {

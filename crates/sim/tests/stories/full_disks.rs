@@ -47,8 +47,8 @@ async fn until_committed(cluster: &Cluster, job: JobId, epoch: u32) {
 
 /// Of each size in turn, until one is refused.
 async fn fill_with_small_jobs(cluster: &Cluster) {
-    let mut data_seeds = 1..100;
-    for rows in [20_000, 2000, 200, 16] {
+    let mut data_seeds = 1..400;
+    for rows in [2000, 200, 16] {
         let mut was_refused = false;
         while !was_refused {
             let data_seed = data_seeds.next().expect("the disks fill");
@@ -82,7 +82,9 @@ fn a_rebuild_fits_beside_a_half_written_epoch() {
 #[test]
 fn a_finished_job_is_rebuilt_though_later_jobs_have_taken_all_that_they_could() {
     tell_briefly(|| async {
-        let job = JobPlan { rows: 900, classes: 900, own_features: 6, ..heavy_job() }.prepare();
+        // A dense model comes near to its booking, so that few jobs are needed to fill the rest.
+        let job = JobPlan { rows: 300, classes: 300, own_features: 6, exact: true, ..heavy_job() }
+            .prepare();
         let (cluster, first) = start_tightly(&job, 2, 0).await;
         assert_finishes(&cluster, first).await;
         fill_with_small_jobs(&cluster).await;
