@@ -72,7 +72,10 @@ impl LapRunner {
     pub fn new(schedule: Arc<Schedule>) -> Self {
         let layout = schedule.layout();
         Self {
-            weights: WeightTable::new(layout.shape.features, layout.max_features()),
+            weights: match layout.screened {
+                true => WeightTable::new(layout.shape.features, layout.max_features()),
+                false => WeightTable::full(layout.shape.features),
+            },
             schedule,
             kernel: Kernel::fastest(),
             header: None,

@@ -83,12 +83,15 @@ impl Layout {
         let most_features =
             FEATURES_OF_ONE_BLOCK.max(FEATURES_OF_ALL_BLOCKS / blocks.len().max(1) as u64);
         let rows_in_a_part = rows_in_a_part(config, shape);
+        let screened = !config.exact && !is_dense(shape);
         let block = |contents: &BlockContents| {
             let (mut parts, mut max_features) = (1, features);
             let mut weight_bytes = features * row_bytes;
             if !config.exact {
                 let most_parts = MAX_PARTS.min(shape.example_blocks.into()).max(1);
                 parts = (contents.rows / rows_in_a_part).clamp(1, most_parts);
+            }
+            if screened {
                 let nonzeros = contents.nonzeros.max(LEAST_ALLOWED_NONZEROS).min(most_features);
                 // A row of weights takes at least three bytes.
                 let wanted = (2 * nonzeros + contents.inherited_bytes / 3).min(most_features);
@@ -109,7 +112,7 @@ impl Layout {
             shape,
             block_width,
             exact: config.exact,
-            screened: !config.exact && !is_dense(shape),
+            screened,
             blocks: blocks.iter().map(block).collect(),
             nonzero_format: NonzeroFormat::choose(
                 shape.features,

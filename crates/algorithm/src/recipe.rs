@@ -106,7 +106,6 @@ impl Recipe {
                 least_first_change: 0.0,
                 admission_steps: [0; 32],
                 neighbour_share: 0.0,
-                any_row_adds_features: true,
                 least_unit: 0.0,
             },
             screen: None,
@@ -176,7 +175,6 @@ impl Recipe {
         self.drop_below = (DROP_BELOW * scale).min(2.0 * largest_change);
         self.update.least_first_change =
             (LEAST_FIRST_CHANGE * scale).min(largest_change / 4.0) as f32;
-        self.update.any_row_adds_features = false;
         let steps = self.frequency_steps.iter().skip(ALWAYS_ADMITTED_LOG_ROWS + 1);
         self.update.admission_steps.iter_mut().zip(steps).for_each(|(to, &from)| *to = from);
     }

@@ -53,19 +53,25 @@ impl Terms {
 
     #[inline(always)]
     pub fn set_count(&mut self, count: usize) {
-        // Terms are read in pairs, so an odd one is followed by the row of zeros.
-        (self.count, self.slots[count]) = (count, 0);
+        // Terms are read in pairs, so an odd one is followed by a value of zero.
+        (self.count, self.slots[count], self.values[count]) = (count, 0, 0);
+    }
+
+    /// Overwrites the terms with all non-zeros of a row, for a full [`WeightTable`].
+    #[inline(always)]
+    pub fn copy(&mut self, row: Nonzeros) {
+        let (features, values) = self.reserve(row.len());
+        row.unpack(features, values);
+        self.set_count(row.len());
     }
 
     /// Overwrites the terms with all non-zeros of a row. Those whose feature is absent get slot 0.
     #[inline(always)]
     pub fn look_up_all(&mut self, row: Nonzeros, slots: &[u32]) {
-        let (slots_out, values_out) = self.reserve(row.len());
-        row.unpack(slots_out, values_out);
-        for feature in &mut slots_out[..row.len()] {
+        self.copy(row);
+        for feature in &mut self.slots[..self.count] {
             *feature = slots[*feature as usize];
         }
-        self.set_count(row.len());
     }
 
     /// The portable form of [`Simd::look_up`].
@@ -78,13 +84,6 @@ impl Terms {
             count += usize::from(self.slots[count] != 0);
         }
         self.set_count(count);
-    }
-
-    /// Whether every one of a row's non-zeros has a term with a slot of its own.
-    #[inline(always)]
-    pub fn covers(&self, row: Nonzeros) -> bool {
-        self.count == row.len()
-            && self.slots[..self.count].iter().fold(true, |all, &slot| all & (slot != 0))
     }
 
     /// `W·x`, in the units of the weights and of the row's values. Meanwhile, the weights of a
@@ -127,7 +126,5 @@ impl Terms {
             change.add_rounded_to(&mut rows[slot as usize], gate);
             changed[slot as usize / 64] |= 1 << (slot % 64);
         }
-        // Terms from `look_up_all` may have changed the row that stands for absent features.
-        rows[0] = WeightRow::default();
     }
 }

@@ -56,8 +56,6 @@ pub struct UpdateRule {
     pub admission_steps: [u32; 32],
     /// Each class also gets this share of the summed gradients of its groups of 4, of 8 and of 32.
     pub neighbour_share: f32,
-    /// Whether any row can add features to the block. If not, only rows of its own classes can.
-    pub any_row_adds_features: bool,
     /// The weights' unit is doubled when the penalty has shrunk it under this.
     pub least_unit: f64,
 }
@@ -71,7 +69,7 @@ pub struct Work {
     pub list_entries: u64,
     /// Other rows that were scored.
     pub other_rows: u64,
-    /// The non-zeros of those rows.
+    /// The non-zeros of those rows, if they were screened.
     pub other_nonzeros: u64,
     /// Rows that changed the weights.
     pub updates: u64,
@@ -204,12 +202,10 @@ impl Tile<'_> {
     fn look_up<S: Simd>(&mut self, rows: &Rows, chosen: &[Choice], turn: usize) {
         let Some(choice) = chosen.get(turn) else { return };
         let terms = &mut self.scratch.terms[turn % (LOOKUP_AHEAD + 1)];
-        let (nonzeros, slots) = (rows.nonzeros(choice.row.into()), self.weights.slots());
-        // A block to which any row adds features has most of them, so it does not pay to leave out
-        // the absent ones.
-        match self.rule.any_row_adds_features {
-            true => terms.look_up_all(nonzeros, slots),
-            false => S::look_up(nonzeros, slots, terms),
+        let nonzeros = rows.nonzeros(choice.row.into());
+        match self.weights.is_full() {
+            true => terms.copy(nonzeros),
+            false => S::look_up(nonzeros, self.weights.slots(), terms),
         }
     }
 
@@ -246,9 +242,11 @@ impl Tile<'_> {
         let boosted_mass = Vector::min(mass * boost, 1.0).max(mass);
         self.mass.push(Mass::of_wrong_classes(row, boosted_mass, dither));
         if !is_own {
-            self.screen_state.record(choice.bucket, mass * target.weight.max(1.0));
             work.other_rows += 1;
-            work.other_nonzeros += rows.nonzeros(row).len() as u64;
+            if self.screen_rule.is_some() {
+                self.screen_state.record(choice.bucket, mass * target.weight.max(1.0));
+                work.other_nonzeros += rows.nonzeros(row).len() as u64;
+            }
         }
         if target.is_held_out() {
             let weighted = masses.mul(scores).sum() * (boosted_mass / mass.max(1e-30));
@@ -260,6 +258,10 @@ impl Tile<'_> {
             self.mass.push(Mass::of_true_class(row, true_score));
         }
 
+        // Most rows end here: no gradient is larger than their sum, and even that loses the draw.
+        if !is_own && mass * boost * target.weight <= draw * self.rule.sample_other_rows_below {
+            return;
+        }
         let mut gradient = masses.mul(S::splat(boost)).min(S::splat(1.0));
         let (mut largest, mut sample_below) =
             (gradient.largest(), self.rule.sample_other_rows_below);
@@ -292,25 +294,22 @@ impl Tile<'_> {
         let factor = -step * head.value_unit;
         let (nonzeros, key) = (rows.nonzeros(row), mix(!self.key.wrapping_add(row as u64)));
         let terms = &mut self.scratch.terms[turn % (LOOKUP_AHEAD + 1)];
-        if !terms.covers(nonzeros) {
-            if rule.any_row_adds_features {
-                add_features(self.weights, nonzeros, |_, _| true);
-                terms.look_up_all(nonzeros, self.weights.slots());
-            } else if head.target.class_block() == self.classes.index {
-                let lane = head.target.lane();
-                let least_value = rule.least_first_change / (shared[lane] * factor).abs();
-                let least_probability = self.classes.admission[lane];
-                add_features(self.weights, nonzeros, |feature, value| {
-                    // A common feature in a large class is probably there by chance. If it is not,
-                    // it will soon come again.
-                    let draw = uniform_pair(key ^ u64::from(feature)).0;
-                    let halvings = (126 - (draw.to_bits() >> 23)) as usize;
-                    let is_drawn =
-                        draw < least_probability || feature >= rule.admission_steps[halvings % 32];
-                    value.abs() >= least_value && is_drawn
-                });
-                S::look_up(nonzeros, self.weights.slots(), terms);
-            }
+        // Only rows of the block's own classes add features to it.
+        if terms.len() < nonzeros.len() && head.target.class_block() == self.classes.index {
+            let lane = head.target.lane();
+            let least_value = rule.least_first_change / (shared[lane] * factor).abs();
+            let least_probability = self.classes.admission[lane];
+            add_features(self.weights, nonzeros, |feature, value| {
+                // A common feature in a large class is probably there by chance. If it is not, it
+                // will soon come again.
+                let draw = uniform_pair(key ^ u64::from(feature)).0;
+                // The draw is under 2^−halvings.
+                let halvings = (126 - (draw.to_bits() >> 23)) as usize % 32;
+                let is_drawn =
+                    (draw < least_probability) | (feature >= rule.admission_steps[halvings]);
+                (value.abs() >= least_value) & is_drawn
+            });
+            S::look_up(nonzeros, self.weights.slots(), terms);
         }
         let unit = self.weights.unit as f32;
         let gate = (rule.least_first_change / unit - 0.5) as i16;

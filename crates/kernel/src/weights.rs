@@ -3,7 +3,7 @@
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use rotamax_base::Buffer;
 
-use crate::{LANES, mix, set_bits};
+use crate::{LANES, mix, nonzero_lanes, set_bits};
 
 /// When a weight passes this, all are halved, which leaves room for the next tile's updates.
 const LARGEST_SAFE_WEIGHT: i16 = 1 << 14;
@@ -37,12 +37,17 @@ impl WeightRow {
 /// A feature's row is found through its *slot*. Slot 0 is a row of zeros that stands for every
 /// absent feature. The numbering of slots depends on where a lap was last interrupted, so no result
 /// may depend on it.
+///
+/// A *full* table has a row for every feature instead, and a feature's slot is its own number. That
+/// saves the lookup when every row is scored and can change any weight.
 pub struct WeightTable {
+    is_full: bool,
     /// The value of a weight of 1 in a [`WeightRow`]. The L2 penalty shrinks this, not the rows.
     pub unit: f64,
-    /// A `u32` for each feature of the data set.
+    /// A `u32` for each feature of the data set. It is empty in a full table.
     slot_by_feature: Buffer,
-    /// A bit for each feature that has a slot, by which rows are listed in feature order.
+    /// A bit for each feature that has a slot, by which rows are listed in feature order. In a full
+    /// table, this and `changed` together mark the rows that may not be zero.
     present: Vec<u64>,
     /// A [`WeightRow`] for each slot. Pages that are never written take no memory.
     rows: Buffer,
@@ -61,6 +66,7 @@ impl WeightTable {
         let mut feature_by_slot = Vec::with_capacity(slots);
         feature_by_slot.push(0);
         Self {
+            is_full: false,
             unit: 1.0,
             slot_by_feature: Buffer::zeroed(features * size_of::<u32>()),
             present: vec![0; features.div_ceil(64)],
@@ -72,7 +78,17 @@ impl WeightTable {
         }
     }
 
-    /// The most memory that [`Self::new`] can come to use.
+    /// A full table of zeros for a data set with `features` features.
+    pub fn full(features: u32) -> Self {
+        Self {
+            is_full: true,
+            present: vec![0; (features as usize + 1).div_ceil(64)],
+            feature_by_slot: (0..=features).collect(),
+            ..Self::new(0, features)
+        }
+    }
+
+    /// The most memory that [`Self::new`] or [`Self::full`] can come to use.
     pub fn memory_bytes(features: u32, capacity: u32) -> u64 {
         u64::from(features) * 33 / 8 + (u64::from(capacity) + 64) * 73
     }
@@ -80,13 +96,24 @@ impl WeightTable {
     /// Empties the table for a class block that may use at most `max_features` features.
     pub fn reset(&mut self, unit: f64, max_features: u32) {
         assert!((max_features as usize) < self.rows.len() / size_of::<WeightRow>());
+        (self.unit, self.max_features) = (unit, max_features as usize);
+        if self.is_full {
+            let rows: &mut [WeightRow] = cast_slice_mut(&mut self.rows);
+            for (word, (present, changed)) in
+                self.present.iter_mut().zip(&mut self.changed).enumerate()
+            {
+                for bit in set_bits(std::mem::take(present) | std::mem::take(changed)) {
+                    rows[word * 64 + bit] = WeightRow::default();
+                }
+            }
+            return;
+        }
         let slots: &mut [u32] = cast_slice_mut(&mut self.slot_by_feature);
         for &feature in &self.feature_by_slot[1..] {
             slots[feature as usize] = 0;
             self.present[feature as usize / 64] = 0;
         }
         self.truncate(1);
-        (self.unit, self.max_features) = (unit, max_features as usize);
     }
 
     /// How many features have a row.
@@ -94,32 +121,44 @@ impl WeightTable {
         self.feature_by_slot.len() - 1
     }
 
-    /// Gives `feature` this row. Returns false if the feature is new and the table is full.
+    /// Gives `feature` this row. Returns false if the feature is new and there is no room.
     #[inline]
     pub fn insert(&mut self, feature: u32, row: &WeightRow) -> bool {
-        let slot = self.slot_or_new(feature);
-        if slot != 0 {
+        let slot = if self.is_full { feature } else { self.slot_or_new(feature) };
+        let has_room = self.is_full || slot != 0;
+        if has_room {
             *self.row_in_slot_mut(slot) = *row;
         }
-        slot != 0
+        has_room
     }
 
     /// The feature's row, if it has one.
     pub fn row_mut(&mut self, feature: u32) -> Option<&mut WeightRow> {
-        let slot = self.slots()[feature as usize];
-        (slot != 0).then(|| self.row_in_slot_mut(slot))
+        let slot = self.slot_of(feature as usize);
+        (self.is_full || slot != 0).then(|| self.row_in_slot_mut(slot))
     }
 
     /// Each feature that has a row, with the row, in feature order.
     pub fn iter(&self) -> impl Iterator<Item = (u32, &WeightRow)> {
-        let (slots, rows) = (self.slots(), self.rows());
-        let words = self.present.iter().enumerate();
-        let features = words.flat_map(|(word, &bits)| set_bits(bits).map(move |i| word * 64 + i));
-        features.map(|feature| (feature as u32, &rows[slots[feature] as usize]))
+        let bits = |word| self.present[word] | if self.is_full { self.changed[word] } else { 0 };
+        let features_in = move |word| set_bits(bits(word)).map(move |bit| word * 64 + bit);
+        let (features, rows) = ((0..self.present.len()).flat_map(features_in), self.rows());
+        features.map(|feature| (feature as u32, &rows[self.slot_of(feature) as usize]))
+    }
+
+    #[inline(always)]
+    fn slot_of(&self, feature: usize) -> u32 {
+        if self.is_full { feature as u32 } else { self.slots()[feature] }
+    }
+
+    #[inline(always)]
+    pub(crate) fn is_full(&self) -> bool {
+        self.is_full
     }
 
     /// Removes the rows in which every weight's magnitude is under `least`.
-    pub fn remove_weak_rows(&mut self, least: i16) {
+    fn remove_weak_rows(&mut self, least: i16) {
+        assert!(!self.is_full);
         let slots: &mut [u32] = cast_slice_mut(&mut self.slot_by_feature);
         let rows: &mut [WeightRow] = cast_slice_mut(&mut self.rows);
         let mut kept = 1;
@@ -159,14 +198,18 @@ impl WeightTable {
             return;
         }
         let rows: &mut [WeightRow] = cast_slice_mut(&mut self.rows);
-        for (row, &feature) in rows.iter_mut().zip(&self.feature_by_slot) {
+        for (slot, (row, &feature)) in rows.iter_mut().zip(&self.feature_by_slot).enumerate() {
+            // Rows of zeros are not written, so that their pages need never exist.
+            if nonzero_lanes(&row.0) == 0 {
+                continue;
+            }
             let dither = (mix(key ^ u64::from(feature)) >> (64 - doublings)) as i32;
             for weight in &mut row.0 {
                 *weight = ((i32::from(*weight) + dither) >> doublings) as i16;
             }
+            self.changed[slot / 64] |= 1 << (slot % 64);
         }
         self.unit *= f64::from(1 << doublings);
-        self.mark_all_changed();
         self.refresh_peaks();
     }
 
@@ -177,6 +220,9 @@ impl WeightTable {
         let [ups, downs] = self.peaks.each_mut().map(|peaks| peaks.as_flattened_mut());
         let mut largest = 0;
         for word in 0..self.feature_by_slot.len().div_ceil(64) {
+            if self.is_full {
+                self.present[word] |= self.changed[word];
+            }
             for bit in set_bits(std::mem::take(&mut self.changed[word])) {
                 let slot = word * 64 + bit;
                 [ups[slot], downs[slot]] = rows[slot].peaks();
@@ -234,7 +280,7 @@ impl WeightTable {
         &mut rows[slot as usize]
     }
 
-    /// The feature's slot. An absent feature gets a row of zeros, or slot 0 if the table is full.
+    /// The feature's slot. An absent feature gets a row of zeros, or slot 0 if there is no room.
     #[inline(always)]
     pub(crate) fn slot_or_new(&mut self, feature: u32) -> u32 {
         let slots: &mut [u32] = cast_slice_mut(&mut self.slot_by_feature);
