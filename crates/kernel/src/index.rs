@@ -150,9 +150,22 @@ impl<'a> InvertedIndex<'a> {
     /// The number of the feature's list, and whether it has one at all.
     #[inline(always)]
     pub fn find(&self, feature: u32) -> (usize, bool) {
-        // An index with a list for every feature needs no directory.
-        let is_full = self.starts.len() > self.directory.len() * 32;
-        if is_full { (feature as usize, true) } else { find(self.directory, feature) }
+        if self.is_full() { (feature as usize, true) } else { find(self.directory, feature) }
+    }
+
+    /// Prefetches what [`Self::find`] or, in a full index, [`Self::prefetch_list`] reads first.
+    #[inline(always)]
+    pub fn prefetch_feature(&self, feature: u32) {
+        match self.is_full() {
+            true => self.prefetch_start(feature as usize),
+            false => prefetch(self.directory.as_ptr().wrapping_add(feature as usize / 32), 1),
+        }
+    }
+
+    /// An index with a list for every feature needs no directory.
+    #[inline(always)]
+    fn is_full(&self) -> bool {
+        self.starts.len() > self.directory.len() * 32
     }
 
     #[inline(always)]

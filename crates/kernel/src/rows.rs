@@ -302,6 +302,11 @@ impl<'a> Rows<'a> {
     }
 
     #[inline(always)]
+    pub(crate) fn mean_nonzeros(&self) -> usize {
+        self.words.len() / self.format.words() / self.heads.len()
+    }
+
+    #[inline(always)]
     pub(crate) fn head(&self, row: usize) -> &'a RowHead {
         &self.heads[row]
     }

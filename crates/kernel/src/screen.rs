@@ -215,7 +215,9 @@ impl Screen {
             self.lists.clear();
             for (chunk, peaks) in weights.peaks(sign).iter().enumerate() {
                 for lane in set_bits(S::lanes_above(peaks, least_peak)) {
-                    self.lists.push((weights.feature_in_slot(chunk * LANES + lane), peaks[lane]));
+                    let feature = weights.feature_in_slot(chunk * LANES + lane);
+                    index.prefetch_feature(feature);
+                    self.lists.push((feature, peaks[lane]));
                 }
             }
             work.lists += self.lists.len() as u64;

@@ -9,6 +9,7 @@ use crate::{
     WeightRow,
     rows::Nonzeros,
     terms::{Pairs, Terms},
+    weights::SlotFinder,
 };
 
 /// The most classes that a class block can hold.
@@ -71,7 +72,7 @@ pub(crate) trait Simd: Vector {
 
     /// Overwrites `terms` with those non-zeros of a row whose feature has a slot other than 0.
     #[inline(always)]
-    fn look_up(row: Nonzeros, slots: &[u32], terms: &mut Terms) {
+    fn look_up(row: Nonzeros, slots: SlotFinder, terms: &mut Terms) {
         terms.look_up_one_by_one(row, slots);
     }
 }

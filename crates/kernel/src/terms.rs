@@ -4,6 +4,7 @@ use crate::{
     WeightRow, WeightTable, prefetch,
     rows::{Nonzeros, VALUE_BITS},
     simd::Simd,
+    weights::SlotFinder,
 };
 
 /// A lookup may write this many entries past the last one that it keeps.
@@ -67,16 +68,16 @@ impl Terms {
 
     /// Overwrites the terms with all non-zeros of a row. Those whose feature is absent get slot 0.
     #[inline(always)]
-    pub fn look_up_all(&mut self, row: Nonzeros, slots: &[u32]) {
+    pub fn look_up_all(&mut self, row: Nonzeros, slots: SlotFinder) {
         self.copy(row);
         for feature in &mut self.slots[..self.count] {
-            *feature = slots[*feature as usize];
+            *feature = slots.find(*feature);
         }
     }
 
     /// The portable form of [`Simd::look_up`].
     #[inline(always)]
-    pub fn look_up_one_by_one(&mut self, row: Nonzeros, slots: &[u32]) {
+    pub fn look_up_one_by_one(&mut self, row: Nonzeros, slots: SlotFinder) {
         self.look_up_all(row, slots);
         let mut count = 0;
         for i in 0..self.count {

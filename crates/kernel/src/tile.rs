@@ -29,11 +29,14 @@ use crate::{
 /// A row's features are looked up this many chosen rows before it is
 /// scored. So a row does not see the features that those few rows have just added to the block, and
 /// changing this number changes the bits.
-const LOOKUP_AHEAD: usize = 3;
+const LOOKUP_AHEAD: usize = 7;
 
 /// How many chosen rows ahead the non-zeros are prefetched, and before them the rows' heads.
-const NONZEROS_AHEAD: usize = 8;
-const HEADS_AHEAD: usize = 14;
+const NONZEROS_AHEAD: usize = 12;
+const HEADS_AHEAD: usize = 18;
+
+/// Weights are prefetched about this many non-zeros before they are read.
+const WEIGHTS_AHEAD: usize = 128;
 
 /// The intercept of a lane that has no class. Its `exp` is zero, so the lane has no mass.
 pub const UNUSED_LANE: f32 = -1e30;
@@ -156,20 +159,42 @@ impl Tile<'_> {
         let mut chosen = std::mem::take(&mut self.scratch.chosen);
         let inverse_probabilities = self.choose_rows::<S>(rows, &mut chosen, &mut work);
 
+        // Each chosen row goes through several steps, some rows apart, so that its memory arrives
+        // while earlier rows are being scored.
+        let prefetch_head = |normalizers: &Normalizers, choice: &Choice| {
+            rows.prefetch_head(choice.row.into());
+            prefetch(normalizers.values().as_ptr().wrapping_add(choice.row.into()), 1);
+        };
+        chosen.iter().take(HEADS_AHEAD).for_each(|first| prefetch_head(self.normalizers, first));
+        chosen
+            .iter()
+            .take(NONZEROS_AHEAD)
+            .for_each(|first| rows.prefetch_nonzeros(first.row.into()));
         for turn in 0..LOOKUP_AHEAD {
             self.look_up::<S>(rows, &chosen, turn);
         }
+        let weights_ahead =
+            WEIGHTS_AHEAD.div_ceil(rows.mean_nonzeros().max(1)).min(LOOKUP_AHEAD - 1);
+        // If every row is scored, the processor prefetches the rows by itself.
+        let is_screened = self.screen_rule.is_some();
         for (turn, choice) in chosen.iter().enumerate() {
-            if let Some(later) = chosen.get(turn + HEADS_AHEAD) {
-                rows.prefetch_head(later.row.into());
-                prefetch(self.normalizers.values().as_ptr().wrapping_add(later.row.into()), 1);
-            }
-            if let Some(later) = chosen.get(turn + NONZEROS_AHEAD) {
-                rows.prefetch_nonzeros(later.row.into());
+            if is_screened {
+                if let Some(later) = chosen.get(turn + HEADS_AHEAD) {
+                    prefetch_head(self.normalizers, later);
+                }
+                if let Some(later) = chosen.get(turn + NONZEROS_AHEAD) {
+                    rows.prefetch_nonzeros(later.row.into());
+                }
             }
             self.look_up::<S>(rows, &chosen, turn + LOOKUP_AHEAD);
             let inverse_probability = inverse_probabilities[usize::from(choice.bucket)];
-            self.train_row::<S>(rows, *choice, inverse_probability, turn, &mut work);
+            self.train_row::<S>(
+                rows,
+                *choice,
+                inverse_probability,
+                (turn, weights_ahead),
+                &mut work,
+            );
         }
 
         if let Some(rule) = self.screen_rule {
@@ -216,7 +241,7 @@ impl Tile<'_> {
         rows: &Rows,
         choice: Choice,
         boost: f32,
-        turn: usize,
+        (turn, weights_ahead): (usize, usize),
         work: &mut Work,
     ) {
         let row = usize::from(choice.row);
@@ -224,7 +249,7 @@ impl Tile<'_> {
         let (target, log_total) = (head.target, normalizer.log_total());
         let (draw, dither) = uniform_pair(self.key.wrapping_add(row as u64));
         let terms = |turn: usize| &self.scratch.terms[turn % (LOOKUP_AHEAD + 1)];
-        let dot: S = terms(turn).dot(self.weights, terms(turn + LOOKUP_AHEAD - 1));
+        let dot: S = terms(turn).dot(self.weights, terms(turn + weights_ahead));
         let unit = S::splat(self.weights.unit as f32 * head.value_unit);
         let mut scores = dot.mul_add(unit, S::from_array(self.intercepts));
 
@@ -326,10 +351,11 @@ impl Tile<'_> {
 #[inline(always)]
 fn add_features(weights: &mut WeightTable, nonzeros: Nonzeros, admits: impl Fn(u32, f32) -> bool) {
     for start in (0..nonzeros.len()).step_by(64) {
+        let slots = weights.slots();
         // The processor could not predict a branch for each feature, so they are marked first.
         let mut wanted = 0_u64;
         for i in start..nonzeros.len().min(start + 64) {
-            wanted |= u64::from(weights.slots()[nonzeros.get(i).0 as usize] == 0) << (i - start);
+            wanted |= u64::from(slots.find(nonzeros.get(i).0) == 0) << (i - start);
         }
         for i in set_bits(wanted) {
             let (feature, value) = nonzeros.get(start + i);

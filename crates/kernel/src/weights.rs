@@ -32,6 +32,27 @@ impl WeightRow {
     }
 }
 
+/// With more features than this, the table of slots does not stay in a core's cache.
+const CACHED_FEATURES: usize = 1 << 17;
+
+/// Finds features' slots in a [`WeightTable`].
+#[derive(Clone, Copy)]
+pub(crate) struct SlotFinder<'a> {
+    pub slots: &'a [u32],
+    /// A bit for each feature that has a slot, if `slots` is so large that it pays to look here first.
+    pub present: Option<&'a [u32]>,
+}
+
+impl SlotFinder<'_> {
+    #[inline(always)]
+    pub fn find(self, feature: u32) -> u32 {
+        let Some(present) = self.present else { return self.slots[feature as usize] };
+        // An absent feature reads the first slot and discards it, which needs no branch.
+        let mask = (present[feature as usize / 32] >> (feature % 32) & 1).wrapping_neg();
+        self.slots[(feature & mask) as usize] & mask
+    }
+}
+
 /// The rows of weights of the features that one class block uses.
 ///
 /// A feature's row is found through its *slot*. Slot 0 is a row of zeros that stands for every
@@ -148,7 +169,7 @@ impl WeightTable {
 
     #[inline(always)]
     fn slot_of(&self, feature: usize) -> u32 {
-        if self.is_full { feature as u32 } else { self.slots()[feature] }
+        if self.is_full { feature as u32 } else { self.slots().slots[feature] }
     }
 
     #[inline(always)]
@@ -247,8 +268,12 @@ impl WeightTable {
     }
 
     #[inline(always)]
-    pub(crate) fn slots(&self) -> &[u32] {
-        cast_slice(&self.slot_by_feature)
+    pub(crate) fn slots(&self) -> SlotFinder<'_> {
+        let slots: &[u32] = cast_slice(&self.slot_by_feature);
+        SlotFinder {
+            slots,
+            present: (slots.len() > CACHED_FEATURES).then(|| cast_slice(&self.present)),
+        }
     }
 
     #[inline(always)]

@@ -12,6 +12,7 @@ use crate::{
     rows::Nonzeros,
     simd::{Simd, Vector},
     terms::{Pairs, Terms, prefetch_rows},
+    weights::SlotFinder,
 };
 
 #[target_feature(enable = "avx2,fma,bmi1,bmi2,popcnt")]
@@ -168,7 +169,7 @@ impl Simd for [Avx2; 4] {
     }
 
     #[inline(always)]
-    fn look_up(row: Nonzeros, slots: &[u32], terms: &mut Terms) {
+    fn look_up(row: Nonzeros, slots: SlotFinder, terms: &mut Terms) {
         terms.look_up_all(row, slots);
         let (length, mut count) = (terms.len(), 0);
         let (slots, values) = terms.reserve(length);
@@ -286,7 +287,7 @@ impl Simd for [Avx512; 2] {
     }
 
     #[inline(always)]
-    fn look_up(row: Nonzeros, slots: &[u32], terms: &mut Terms) {
+    fn look_up(row: Nonzeros, slots: SlotFinder, terms: &mut Terms) {
         let NonzeroFormat::Packed { feature_bits } = row.format else {
             return terms.look_up_one_by_one(row, slots);
         };
@@ -295,22 +296,35 @@ impl Simd for [Avx512; 2] {
             let (slots_out, values_out) =
                 (&mut slots_out[count..][..16], &mut values_out[count..][..16]);
             // SAFETY: the processor has the instructions (see the top of this file). The load reads
-            // only the chunk's own words, the gather reads only features that `slots` has, and the
+            // only the chunk's own words, the gathers read only features that `slots` has, and the
             // stores go to slices that have just been cut to 16 elements.
             unsafe {
                 let in_chunk = ((1_u32 << chunk.len()) - 1) as u16;
                 let words = _mm512_maskz_loadu_epi32(in_chunk, chunk.as_ptr().cast());
                 let features = _mm512_and_si512(words, _mm512_set1_epi32((1 << feature_bits) - 1));
-                let known = _mm512_mask_cmplt_epu32_mask(
+                let mut known = _mm512_mask_cmplt_epu32_mask(
                     in_chunk,
                     features,
-                    _mm512_set1_epi32(slots.len() as i32),
+                    _mm512_set1_epi32(slots.slots.len() as i32),
                 );
+                if let Some(present) = slots.present {
+                    let places = _mm512_srli_epi32::<5>(features);
+                    let words = _mm512_mask_i32gather_epi32::<4>(
+                        _mm512_setzero_si512(),
+                        known,
+                        places,
+                        present.as_ptr().cast(),
+                    );
+                    known = _mm512_test_epi32_mask(
+                        words,
+                        _mm512_rolv_epi32(_mm512_set1_epi32(1), features),
+                    );
+                }
                 let found = _mm512_mask_i32gather_epi32::<4>(
                     _mm512_setzero_si512(),
                     known,
                     features,
-                    slots.as_ptr().cast(),
+                    slots.slots.as_ptr().cast(),
                 );
                 let values = _mm512_srav_epi32(words, _mm512_set1_epi32(feature_bits as i32));
                 let present = _mm512_test_epi32_mask(found, found);

@@ -126,7 +126,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["2260b6208222", "45e7fb48ad52", "04d5ae743304", "8cb26146ac25", "c5d5ea79a2d2"]
+        ["05c53d945a34", "47cb381f9150", "04d5ae743304", "14f520959250", "c5d5ea79a2d2"]
     );
 }
 

@@ -1,0 +1,126 @@
+# The default recipe
+
+The defaults must suit data that we have never seen. So we tried each change on the data sets of `benches/learner`, and kept
+those that helped, or cost little, on nearly all of them.
+
+The figures come from a C++ prototype of the learner, which is not in the repository, and not from the product. Each is one run.
+Another seed moves top-1 by up to 0.2, and by 0.3 on a third of `long-rows`. The settings were chosen on the same test rows that are reported.
+Top-1 uses at most 50,000 test rows, and log-loss at least the first 4,000. "A third" of a data set is a third of its classes.
+The machine was busy, so we report counts of work and no times.
+
+## The result
+
+Each cell has top-1, macro recall and log-loss. Plain softmax has C = 30 and a first step of 4. The recipe has its fitted temperature, here from one row in 256.
+
+| Data | Plain softmax | The recipe | Class blocks scored for a row |
+|---|---|---|---|
+| `wordnet` | 52.8, 46.9, 2.58 | 54.8, 52.0, 2.35 | 7.9 of 76 |
+| `places` | 43.5, 41.2, 4.75 | 46.5, 45.7, 4.20 | 10.3 of 494 |
+| `catalogue` | 73.4, 54.4, 1.40 | 77.4, 65.1, 1.05 | 2.8 of 125 |
+| `short-rows` | 71.9, 61.5, 1.54 | 72.8, 64.8, 1.48 | 5.3 of 89 |
+| `many-classes`, a quarter | 60.8, 54.6, 2.57 | 62.9, 58.2, 2.50 | 15.6 of 239 |
+| `long-rows` | 74.8, 47.6, 1.70 | 81.3, 62.3, 1.02 | 4.4 of 69 |
+| `three-rows` | 29.9, 29.9, 6.49 | 30.6, 30.6, 6.09 | 9.5 of 400 |
+| `lopsided` | 63.5, 29.1, 1.70 | 65.4, 46.6, 1.64 | 4.6 of 37 |
+| `next-word` | 15.3, 5.4, 6.23 | 15.4, 5.7, 6.13 | 12.1 of 305 |
+| `dense` | 23.9, 15.7, 4.41 | 23.8, 16.0, 4.44 | all |
+| `gaussian` | 78.5, 63.6, 0.82 | 79.9, 67.7, 0.75 | all |
+| `digits` | 94.5, 94.5, 0.176 | 94.3, 94.3, 0.157 at its best temperature | all |
+| `overfit` | 94.5, 94.4, 0.42 | 95.5, 95.2, 0.40 | 1.5 of 16 |
+| `uneven` | 57.0, 44.9, 2.11 | 60.9, 52.5, 1.90 | 3.6 of 16 |
+| `uneven-scaled` | 57.5, 47.8, 2.00 | 62.0, 56.4, 1.77 | 3.3 of 16 |
+
+Two problems are not fully mended. `uneven` is now far above what plain softmax reaches on scaled rows, but scaling the rows still gains 1.1 points.
+On `overfit`, ten epochs now give 95.5, but two give 95.7 and twenty give 95.4.
+
+## Each part alone
+
+Each row adds one part to the first row. Cells have top-1, and log-loss at the best temperature.
+
+| | `wordnet` | `places` | `catalogue`, a third | `short-rows`, a quarter | `long-rows`, a third | `overfit` | `places`: blocks scored, weights |
+|---|---|---|---|---|---|---|---|
+| Screening and sparse blocks only | 53.08, 2.42 | 43.43, 4.57 | 73.87, 1.16 | 79.95, 0.99 | 81.51, 0.95 | 94.43, 0.40 | 9.2, 50.5M |
+| A margin of 4 | 53.80, 2.40 | 44.54, 4.50 | 75.26, 1.20 | 80.81, 0.96 | 84.35, 0.80 | 94.77, 0.43 | 14.9, 50.5M |
+| A margin by class size | 54.24, 2.39 | 44.15, 4.50 | 76.00, 1.12 | 80.92, 0.96 | 87.79, 0.66 | 94.63, 0.40 | 19.0, 50.5M |
+| Shared updates | 53.50, 2.33 | 44.61, 4.21 | 74.14, 1.11 | 79.96, 0.98 | 81.87, 0.93 | 94.44, 0.40 | 8.4, 50.5M |
+| Dropping | 53.14, 2.41 | 43.18, 4.58 | 73.99, 1.16 | 79.90, 0.99 | 81.35, 0.95 | 94.52, 0.40 | 9.2, 2.4M |
+| The step by rows per class | 53.03, 2.41 | 43.37, 4.58 | 74.53, 1.12 | 79.69, 0.99 | 81.51, 0.95 | 94.54, 0.39 | 9.0, 50.5M |
+
+## Each part taken away
+
+Each row changes one thing in the first row.
+
+| | `wordnet` | `places` | `catalogue`, a third | `short-rows`, a quarter | `long-rows`, a third | `overfit` | `places`: blocks scored, weights |
+|---|---|---|---|---|---|---|---|
+| **The whole recipe** | 54.78, 2.32 | 46.50, 4.18 | 77.65, 0.96 | 80.91, 0.94 | 87.63, 0.64 | 95.50, 0.37 | 10.3, 10.1M |
+| No margin | 53.76, 2.33 | 44.35, 4.28 | 75.99, 0.99 | 79.99, 0.99 | 82.93, 0.84 | 94.92, 0.37 | 4.1, 8.4M |
+| A margin of 4 for every class | 54.44, 2.33 | 45.60, 4.24 | 76.98, 1.02 | 80.83, 0.96 | 86.12, 0.71 | 95.48, 0.39 | 7.1, 9.3M |
+| No shared updates | 54.44, 2.39 | 44.78, 4.48 | 77.23, 1.01 | 80.86, 0.96 | 85.80, 0.78 | 95.54, 0.38 | 11.1, 2.6M |
+| A first step of 4 | 54.15, 2.37 | 46.42, 4.17 | 77.40, 1.00 | 80.69, 0.97 | 87.79, 0.65 | 95.35, 0.37 | 10.2, 8.4M |
+| C = 20 | 55.00, 2.32 | 46.21, 4.15 | 77.64, 0.96 | 80.83, 0.95 | 86.76, 0.70 | 95.59, 0.37 | 10.3, 9.2M |
+| No penalty on common features | 54.74, 2.32 | 46.49, 4.18 | 77.10, 1.02 | 80.99, 0.95 | 87.92, 0.64 | 95.10, 0.39 | 10.3, 10.1M |
+| No dropping | 54.80, 2.32 | 46.47, 4.15 | 77.52, 0.97 | 81.03, 0.94 | 88.02, 0.64 | 95.42, 0.37 | 10.4, 44.6M |
+| No gate | 54.78, 2.32 | 46.55, 4.18 | 77.57, 0.97 | 81.01, 0.94 | 87.86, 0.63 | 95.43, 0.37 | 10.5, 10.8M |
+| Every feature admitted | 54.80, 2.32 | 46.47, 4.18 | 77.64, 0.97 | 81.00, 0.94 | 87.86, 0.64 | 95.47, 0.37 | 10.3, 10.2M |
+| No gate, and weights as floats | 54.97, 2.31 | 46.50, 4.18 | 77.60, 0.97 | 80.98, 0.94 | 88.08, 0.64 | 95.49, 0.37 | 10.5, 10.4M |
+| Rows certain to be scored from a mass of 0.1, not 0.2 | 54.92, 2.33 | 46.41, 4.19 | 77.63, 0.97 | 81.01, 0.94 | 87.67, 0.65 | 95.48, 0.37 | 18.1, 9.4M |
+| One row in 128 held out | 54.80, 2.33 | 46.30, 4.20 | 77.57, 0.97 | 81.03, 0.95 | 88.02, 0.65 | 95.53, 0.37 | 10.4, 9.9M |
+| Features fixed by a survey beforehand | 54.91, 2.32 | 46.51, 4.18 | 77.62, 0.97 | 81.06, 0.94 | 87.86, 0.64 | 95.53, 0.37 | 10.3, 10.3M |
+
+## Small class blocks
+
+A class block crosses the network in the middle of its lap, when it is far larger than at the end. Most of the extra weights are one or two units of rounding.
+The *gate* keeps a weight at zero unless one row changes it by 0.06. *Admission* lets a row add a missing feature to its block only with a probability, which is
+low when both the feature and the row's class are common. The data here is `synth` with 800,000 rows, 3M features, 256 classes and 60 non-zeros a row.
+Features were counted as 500 times as frequent as they are, as they would be in `full`. We did not run `full` itself.
+
+| Mean over the blocks | Rows of weights in mid-lap | Weights in mid-lap | Rows at the end | Weights at the end | Top-1 |
+|---|---|---|---|---|---|
+| Floats, dropped at the end of a lap | 369,000 | 11,394,000 | 62,000 | 128,000 | 96.54 |
+| Multiples of 1/32, and the gate | 126,000 | 302,000 | 68,000 | 123,000 | 96.50 |
+| Admission too | 16,000 | 81,000 | 11,000 | 44,000 | 96.53 |
+
+On real text the gate cuts the weights in mid-lap 1.6 to 5.6 times, and admission changes little. Rounding to 1/32, 1/16 and 1/8 costs about 0.05, 0.1 and 0.3 points.
+Sampling own rows' updates under 0.1 costs nothing. Dropping four times in each lap costs up to 0.5 points and saves less than the gate.
+
+## The temperature
+
+The best multiplier of the scores runs from 0.6 (`three-rows`) to 1.4 (`long-rows`). The slope of the held-out log-loss `L` in that multiplier is `L − H`, where `H` is the
+mean entropy of the predictions. Both are sums over class blocks, so a block can keep them in its header. The table shows how far each method's log-loss is above
+that of the best multiplier, over 16 data sets.
+
+| Method | Mean | Worst |
+|---|---|---|
+| A constant | 5.1% | 37% |
+| The best formula in statistics of the training rows | 3.5% | 22% |
+| The best formula in the true score and `ln R` of held-out rows | 2.1% | 14% |
+| **√(H / L) on held-out rows** | 0.4% | 2.4% |
+
+The exponent ½ was chosen on those data sets. With the final recipe and one row in 256, the worst case was about 6%, on `overfit`.
+
+## Other numbers of epochs
+
+The first step is multiplied by 10 / epochs, and at most by 4. With 3 epochs that raises `wordnet` from 51.1 to 54.0 and `places` from 40.4 to 45.1.
+A longer job also scales down the rounding unit, the gate and the dropping threshold. Twenty epochs then give 55.0 and 46.7.
+
+## Split laps
+
+On a million real lines of code, parts of 100,000, 50,000, 25,000 and 10,000 own rows lost 0.03, 0.09, 0.07 and 0.28 points. `catalogue` and `lopsided` lost nothing.
+
+## What failed
+
+| Idea | Gain | Loss |
+|---|---|---|
+| Smaller steps for large classes | `lopsided` about 1 | `short-rows` 0.9 to 3.8 |
+| A first step of 1 for large data | `overfit` 0.5 | `short-rows` 0.8 |
+| Larger steps for rare features | `catalogue` 0.8 | `places` 2.4 |
+| Larger steps for common features | `places` 1.0 | `catalogue` 1.2 |
+| L1 shrinkage, by a feature's frequency | `catalogue` 0.3, `overfit` 0.4 | Real text 0.2 to 0.5 |
+| The penalty on common features, with few rows a class | | `wordnet` 0.5 |
+| Shrinking the weights that a row updates, as dropout would | `places` 0.2, `catalogue` 0.3 | `wordnet` 0.4 |
+| Admission by a feature's frequency alone | `catalogue` 1.0 | `wordnet` 1.2, `places` 1.3 |
+| A step divided by the row's length, or by its square | | `uneven` 0.6, or 2.7 |
+| A margin in proportion to the row's length | `uneven` 0.3 | None, but it closes only a third of the gap |
+| Five epochs at twice the step | Half the epochs | `places` 0.4, and 1.6 to 2 times the weights |
+| Screening dense data | | `dense` 0.6, with 70 of 76 blocks still scored |
+| Hints from the smallest weight for negative values | | `gaussian` still scored 31 of 32 blocks |
