@@ -20,20 +20,22 @@ HERE = Path(__file__).parent
 
 
 class Trial(NamedTuple):
+    series: str
     dataset: str
     learner: str
     options: str
     repeat: int
 
 
-def read_grid(path: Path) -> list[Trial]:
-    """Options that are listed twice are run twice."""
-    return [
-        Trial(dataset, learner, options, listed[:at].count(options))
+def read_grid(path: Path, series: str) -> list[Trial]:
+    """Options that are listed twice are run twice. Every first run comes before any second one."""
+    trials = [
+        Trial(series, dataset, learner, options, listed[:at].count(options))
         for dataset, learners in tomllib.loads(path.read_text()).items()
         for learner, listed in learners.items()
         for at, options in enumerate(listed)
     ]
+    return sorted(trials, key=lambda trial: trial.repeat)
 
 
 def run_trial(trial: Trial, cores: list[int], args: argparse.Namespace) -> dict:
@@ -76,6 +78,7 @@ def arguments() -> argparse.Namespace:
     add("--dataset", action="append", help="only this one; may be repeated")
     add("--learner", action="append", choices=LEARNERS, help="only this one; may be repeated")
     add("--grid", type=Path, default=HERE / "grid.toml")
+    add("--series", default="This machine", help="a heading that says where these runs were made")
     add("--seconds", type=float, default=300, help="the cap on one training")
     add("--memory-gib", type=int, default=24, help="the cap on one run")
     add("--side-by-side", type=int, default=1, help=f"runs at a time, on {CORES} cores each")
@@ -90,7 +93,7 @@ def main() -> None:
     done = {Trial(*map(run.get, Trial._fields)) for run in report.read_results(args.out)}
     trials = [
         trial
-        for trial in read_grid(args.grid)
+        for trial in read_grid(args.grid, args.series)
         if trial not in done
         and (not args.dataset or trial.dataset in args.dataset)
         and (not args.learner or trial.learner in args.learner)

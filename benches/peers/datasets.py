@@ -12,11 +12,10 @@ ROOT = Path(__file__).resolve().parents[2]
 ROTAMAX = ROOT / "target/release/rotamax"
 
 # Log-loss needs every class's probability, which some peers are slow to give.
-LOSS_ROWS = {"wordnet": 2000, "catalogue": 2000, "long-tail": 500}
+LOSS_ROWS = {"wordnet": 2000, "places": 500, "catalogue": 2000}
 
 SYNTH_OPTIONS = {
     "catalogue": "--rows 1000000 --features 100000 --classes 4000 --nnz 13",
-    "long-tail": "--rows 300000 --features 50000 --classes 30000 --nnz 13",
 }
 
 
@@ -46,8 +45,8 @@ def prepare(name: str, folder: Path) -> None:
     if (folder / "shape.json").exists():
         return
     shutil.rmtree(folder, ignore_errors=True)
-    if name == "wordnet":
-        subprocess.run([sys.executable, ROOT / "benches/wordnet.py", folder], check=True)
+    if name not in SYNTH_OPTIONS:
+        subprocess.run([sys.executable, ROOT / f"benches/{name}.py", folder], check=True)
     else:
         options = [*SYNTH_OPTIONS[name].split(), "--parts", "1", "--out", folder]
         subprocess.run([ROTAMAX, "synth", *options], check=True, stdout=sys.stderr)
@@ -55,7 +54,24 @@ def prepare(name: str, folder: Path) -> None:
     with open(folder / "test.svm") as test:
         (folder / "loss.svm").write_text("".join(islice(test, LOSS_ROWS[name])))
     shapes = {split: convert(folder / f"{split}.svm") for split in ("train", "test", "loss")}
+    convert_for_label_trees(folder / "train.svm", **shapes["train"])
     (folder / "shape.json").write_text(json.dumps(shapes["train"]))
+
+
+def convert_for_label_trees(svm: Path, classes: int, features: int) -> None:
+    """Writes the rows for Omikuji, which wants a header, and for PECOS, which reads matrices."""
+    import numpy as np
+    from scipy import sparse
+    from sklearn.datasets import load_svmlight_file
+
+    rows, labels = load_svmlight_file(svm, dtype=np.float32, n_features=features, zero_based=False)
+    count = len(labels)
+    # Omikuji counts features from 0, so it is given a feature 0 that no row has.
+    text = svm.read_text().replace(" \n", "\n")  # it refuses a space at the end of an empty row
+    svm.with_suffix(".xmc").write_text(f"{count} {features + 1} {classes}\n{text}")
+    ones = (np.ones(count, np.float32), (np.arange(count), labels.astype(np.int32)))
+    sparse.save_npz(svm.with_suffix(".x.npz"), rows, compressed=False)
+    sparse.save_npz(svm.with_suffix(".y.npz"), sparse.csr_matrix(ones), compressed=False)
 
 
 def convert(svm: Path) -> dict[str, int]:

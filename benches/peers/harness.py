@@ -27,9 +27,8 @@ def run(learner: str, options: str, data: Path, cores: list[int], caps: Caps) ->
         pinned = ["taskset", "--cpu-list", ",".join(map(str, cores))]
         trial = [sys.executable, Path(__file__).with_name("trial.py"), learner, options]
         with open(scratch / "log", "w") as log:
-            child = subprocess.Popen(
-                [*pinned, *trial, data, scratch], stdout=log, stderr=log, start_new_session=True
-            )
+            command = [*pinned, *trial, data, scratch, str(time.monotonic())]
+            child = subprocess.Popen(command, stdout=log, stderr=log, process_group=0)
         try:
             result = watch(child, scratch, caps)
         finally:

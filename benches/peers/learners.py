@@ -1,20 +1,22 @@
 """Each learner behind one interface. Options are written as its own documentation writes them.
 
-`__init__` imports and starts up, and is not timed. `train` is timed, from opening the training
-file until there is a model. Only rotamax, napkinXC and Vowpal Wabbit save theirs in that time.
+`__init__` imports the learner and starts it. `train` reads the training file, trains, and saves the
+model. Both are timed.
 """
 
 import ast
 import os
+import pickle
 import subprocess
 import sys
 from abc import ABC, abstractmethod
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 from datasets import ROTAMAX, Dataset
 
-CORES = 4
+CORES = 8
 SEED = 1
 
 
@@ -93,8 +95,78 @@ class NapkinXC(Learner):
         return np.array(self.tree.predict_for_file(self.data.path("test"), top_k=1))[:, 0]
 
     def scores(self):
-        rows = self.tree.predict_proba_for_file(self.data.path("loss"), top_k=self.data.classes)
-        return self.table(rows), self.keywords.get("loss", "log") == "log"
+        logistic = self.keywords.get("loss", "log") == "log"
+        top = self.data.classes if logistic else 1
+        rows = self.tree.predict_proba_for_file(self.data.path("loss"), top_k=top)
+        return self.table(rows), logistic
+
+
+class Pecos(Learner):
+    """XR-Linear. The options are `XLinearModel.train`'s, and `nr_splits` of the tree's builder."""
+
+    def __init__(self, *args):
+        # Threads that spin while they wait make it several times slower on a shared machine.
+        os.environ["OMP_WAIT_POLICY"] = "passive"
+        from pecos import xmc
+        from pecos.utils import smat_util
+        from pecos.xmc.xlinear.model import XLinearModel
+
+        super().__init__(*args)
+        self.xmc, self.load, self.library = xmc, smat_util.load_matrix, XLinearModel
+
+    def train(self):
+        keywords = parse_call(self.options)[1]
+        rows, labels = (self.load(self.data.path("train", f"{name}.npz")) for name in "xy")
+        embedding = self.xmc.LabelEmbeddingFactory.create(
+            labels, rows, method="pifa", threads=CORES
+        )
+        splits = keywords.pop("nr_splits", 16)
+        tree = self.xmc.Indexer.gen(embedding, nr_splits=splits, seed=SEED, threads=CORES)
+        self.library.train(rows, labels, C=tree, threads=CORES, **keywords).save(str(self.model))
+
+    def likeliest(self, split: str) -> np.ndarray:
+        fitted = self.library.load(str(self.model), is_predict_only=True)
+        rows = self.matrix(split)[0].astype(np.float32)
+        return fitted.predict(rows, only_topk=1, threads=CORES).indices
+
+    def predict(self):
+        return self.likeliest("test")
+
+    def scores(self):
+        return self.likeliest("loss")[:, None], False
+
+
+class Omikuji(Learner):
+    """The options are fields of its `HyperParam`."""
+
+    def __init__(self, *args):
+        import omikuji
+
+        super().__init__(*args)
+        self.library = omikuji.Model
+
+    def train(self):
+        settings = self.library.default_hyper_param()
+        for name, value in parse_call(self.options)[1].items():
+            setattr(settings, name, value)
+        path = self.data.path("train", "xmc")
+        self.fitted = self.library.train_on_data(path, settings, n_threads=CORES)
+        self.fitted.save(str(self.model))
+
+    def likeliest(self, split: str) -> np.ndarray:
+        def of_line(line: str) -> int:
+            pairs = (pair.split(":") for pair in line.split()[1:])
+            return self.fitted.predict([(int(i), float(x)) for i, x in pairs], top_k=1)[0][0]
+
+        self.fitted.densify_weights(0.05, n_threads=CORES)
+        with ThreadPoolExecutor(CORES) as pool:  # it predicts one row in each call
+            return np.array(list(pool.map(of_line, self.data.lines(split))))
+
+    def predict(self):
+        return self.likeliest("test")
+
+    def scores(self):
+        return self.likeliest("loss")[:, None], False
 
 
 class Liblinear(Learner):
@@ -108,6 +180,7 @@ class Liblinear(Learner):
     def train(self):
         rows, labels = self.matrix("train")
         self.fitted = self.library.train(labels, rows, f"-q {self.options}")
+        self.library.save_model(str(self.model), self.fitted)
 
     def margins(self, rows) -> np.ndarray:
         shape = (self.fitted.nr_feature + (self.fitted.bias >= 0), self.fitted.nr_class)
@@ -142,6 +215,7 @@ class FastText(Learner):
         self.fitted = self.library.train_supervised(
             path, thread=CORES, seed=SEED, verbose=0, **keywords
         )
+        self.fitted.save_model(str(self.model))
 
     def likeliest(self, split: str, count: int):
         texts = [line.partition(" ")[2] for line in self.data.lines(split, "words")]
@@ -204,6 +278,8 @@ class ScikitLearn(Learner):
     def train(self):
         rows, labels = self.matrix("train")
         self.estimator.fit(rows.astype(np.float32), labels)
+        with open(self.model, "wb") as file:
+            pickle.dump(self.estimator, file)
 
     def predict(self):
         # Otherwise every batch would transpose the weights.
@@ -243,6 +319,7 @@ class Spark(Learner):
 
     def train(self):
         self.fitted = self.estimator.fit(self.frame("train"))
+        self.fitted.save(str(self.model))
 
     def column(self, split: str, name: str) -> list:
         return [row[0] for row in self.fitted.transform(self.frame(split)).select(name).collect()]
@@ -258,6 +335,8 @@ class Spark(Learner):
 LEARNERS = {
     "rotamax": (Rotamax, None),
     "napkinXC": (NapkinXC, "napkinxc"),
+    "PECOS": (Pecos, "libpecos"),
+    "Omikuji": (Omikuji, "omikuji"),
     "LIBLINEAR": (Liblinear, "liblinear-multicore"),
     "fastText": (FastText, "fasttext"),
     "Vowpal Wabbit": (VowpalWabbit, "vowpalwabbit"),
