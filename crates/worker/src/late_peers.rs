@@ -28,6 +28,8 @@ impl Node {
         until.retain(|_, &mut until| now < until);
         until.insert(peer, now + WARNING_BEATS * self.timeouts.beat());
         self.late_peers.changed.notify_waiters();
+        // When the peer is back, TCP may take seconds to revive an old connection to it.
+        self.dialer.close_idle();
     }
 
     /// Runs a transfer with `peer`, and gives it up if the leader warns of that peer.

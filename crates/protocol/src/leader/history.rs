@@ -64,8 +64,6 @@ pub(super) struct History {
     pub read_leases: BTreeMap<u32, Duration>,
     pub replicas: u8,
     pub keep_epochs: bool,
-    /// The disks are full, so a rebuild keeps one copy of two old epochs, and no more.
-    pub is_frugal: bool,
 }
 
 impl History {
@@ -82,9 +80,10 @@ impl History {
         self.keep_epochs || epoch == self.last_epoch()
     }
 
-    /// How many copies to make of the class blocks that this epoch's laps give.
+    /// How many copies to make of the class blocks that this epoch's laps give. A rebuild makes one,
+    /// which is all that it has booked disk for. Repair adds the others if the epoch is kept.
     pub fn copies_for(&self, epoch: u32) -> u8 {
-        if self.is_frugal && epoch <= self.last_epoch() { 1 } else { self.replicas }
+        if epoch <= self.last_epoch() { 1 } else { self.replicas }
     }
 
     pub fn largest_epoch_bytes(&self) -> u64 {
@@ -150,9 +149,7 @@ impl History {
             }
         }
         for (epoch, block) in old_blocks {
-            if !self.is_frugal {
-                wanted.add([block], Want::KEPT);
-            } else if cluster.has(block) && goal.as_ref().is_some_and(|goal| epoch <= goal.epoch) {
+            if cluster.has(block) && goal.as_ref().is_some_and(|goal| epoch <= goal.epoch) {
                 wanted.add([block], Want::saved(1));
             }
         }

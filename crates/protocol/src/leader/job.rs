@@ -77,7 +77,6 @@ impl Job {
                 read_leases: BTreeMap::new(),
                 replicas,
                 keep_epochs,
-                is_frugal: false,
             },
             ingest: None,
             inheriting: None,

@@ -156,7 +156,6 @@ impl Leader {
         let first = self.shortage.as_ref().filter(|it| it.has_right_of_way).map(|it| it.job);
         let reason = first.filter(|_| is_full).map(|job| self.why_full(job));
         for job in self.jobs.values_mut() {
-            job.history.is_frugal &= first == Some(job.id);
             job.give_way_to(&mut self.cluster, first.filter(|&first| first != job.id));
             if first != Some(job.id) || reason.is_some() {
                 job.short_of_room = reason.clone().filter(|_| first == Some(job.id));
@@ -208,7 +207,6 @@ impl Leader {
             }
             self.cluster.log.announce(format!("job {id}: starts its step again, in less room"));
             job.stop(&mut self.cluster);
-            job.history.is_frugal = true;
         }
         true
     }

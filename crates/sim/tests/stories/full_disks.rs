@@ -89,9 +89,12 @@ fn a_finished_job_is_rebuilt_though_later_jobs_have_taken_all_that_they_could() 
         assert_finishes(&cluster, first).await;
         fill_with_small_jobs(&cluster).await;
         // That takes all of epochs 2 and 3 at once, beside the model.
+        let nodes = cluster.client.cluster().await.unwrap().nodes;
+        let free: u64 = nodes.iter().map(|it| it.spec.disk_bytes - it.stored_bytes).sum();
+        assert!(free < 4 * job.model_bytes, "it has room for two copies of both");
         damage_every_copy(records(first).unwrap().normalizers[&3][0].object.digest);
         cluster.come_to_rest().await;
-        assert!(count_of("recovered: full disks, by starting over") > 0, "it had room to spare");
+        assert!(count_of("recovered: rebuilds begun") >= 3);
     });
 }
 

@@ -1,0 +1,79 @@
+# Training in stages
+
+## The problem
+
+Up to 655cc66, the last commit with rings, braids, batches and timing trials, the ring was the unit of
+failure. On 52 machines a few ordinary troubles made a job take 2.9 times as long. One slow link or one
+lost node fenced a whole braid and threw its epoch away. A brief outage began a rebuild of every class
+block, and a partition stopped training although the data was in memory.
+
+The new learner made this worse. An epoch now takes a tenth of the time, and laps differ a hundredfold in
+cost. Timing trials, a dense array of mass for each batch and a transaction for each batch no longer paid.
+
+## The design
+
+A slice has several holders, and the leader gives out one stage at a time.
+[ARCHITECTURE.md](../ARCHITECTURE.md) describes it. These were the choices.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How is a stage's mass counted once? | The order says whether to count it, and the holder adds it tile by tile. The merge checks a count for every tile. | Keeping each stage's mass until the leader accepts it. That allows backup copies of late stages, but the list is dense in the worst case, and the epoch would still need the late node's accumulator. |
+| How much memory does a stage get? | The size that its group is expected to have. An output that is larger is dropped, and the stage is run again. | The hard bound. On `many` it is 7 MB for a block whose real size is 80 KB, so no two laps could have shared a task. |
+| Where do the parts of a split lap wait? | On their holder's disk, without an fsync. | In memory, where up to 64 of them would have been part of the argument about deadlock. |
+| What is in etcd during an epoch? | Nothing. A new leader starts the epoch again. | Accepted batches, which saved at most one short epoch. |
+| Where is the layout? | In the schedule's object. A new leader has a node read it. | In a record, which would pass etcd's limit at about 12,000 class blocks. |
+| How is a job admitted before its classes are ordered? | By `Layout::worst_case`, which no order can exceed. | By an estimate, and again later. A job could then be refused after it had been admitted. |
+
+Neither overlapping the commit with the next epoch nor packing blocks into fewer files was built. On `many` the
+commit takes 0.04 s of a 3.2 s epoch, and moving the nodes' folders to memory changed 39.1 s to 37.4 s.
+
+## Measurements
+
+At 94ea590, on an idle machine of 32 cores: 24 one-thread nodes of 256 MiB with links of 625 Mbit/s. One run each,
+and every fingerprint is that of `rotamax train`. The learner was still being tuned.
+
+| Run | Slices × holders | Seconds | An epoch | `train`'s epoch on 24 threads |
+|---|---|---|---|---|
+| `small` | 8 × 3 | 9.7 | 0.7 | 0.4 |
+| `many` | 12 × 2 | 39.1 and 37.9 | 3.3 | 1.7 |
+| `many --rings 1` | 24 × 1 | 48.9 | 4.4 | |
+| `many`, links not capped | 12 × 2 | 34.4 | 3.0 | |
+
+| `many`, against 37.9 s | Seconds | |
+|---|---|---|
+| One node three times slower | 43.9 | 1.16×. Half of the loss is in ingest |
+| One link three times slower | 43.2 | 1.14× |
+| A worker killed | 41.7 | An epoch and 0.3 s |
+| The leader killed | 44.1 | An epoch and 2.7 s |
+| Two kills in every epoch | 64.6 | 1.70×, which misses the target of 1.5× |
+
+Under constant kills, a slice with two holders must do half of its work so far again, with one holder until the
+other has restarted and loaded. Three holders would help, and do not fit: 50 MB of each node is set aside for
+combining a split lap.
+
+The cost of a hop is the processor's, not the link's. Opening and closing class blocks took 18% of all processor time on
+`many`, against 40% in tiles. The two placements of `many` give 10 ns for each byte and stage, and with
+`small` they give the other constants in `plan/cost.rs`. The first guesses were wrong by a factor of 2.5 for this cost and
+4.5 for screening, so `plan` first said 1.3 s for an epoch of 3.3 s.
+
+## What the first faults showed
+
+- **One holder is a bad bargain.** On 8 machines with an eighth of `full`, the planner left out a slow machine by
+  cutting 7 slices with one holder each. When a machine was then destroyed, every other waited while the slow one loaded
+  its slice, and that epoch took 33 s against 11. The planner now charges 30% for a single holder. It also tries moving only the
+  ends of the slices, which loads little.
+- **The failure timeout is longer than an epoch.** A transfer that began just before a silent peer was declared
+  down waited a further 3 s. The leader now warns the others after three missed heartbeats, and fences that
+  holder if its slice has another. On a busy machine, pausing 3 of 24 nodes for 5 s then made one epoch of `small` take 2.8 s
+  against 2.1.
+- **Several transfers fail together.** They were counted as repeated failures of one link, and a healthy node could
+  be suspected. Failures within one heartbeat now count once.
+- **A rebuild made two copies of old epochs** until the disks filled, and then started again with one. It now always makes one.
+- **Rejoining was slow** in part because a node that was cut off tried to report that to etcd, which it could not reach either.
+  It no longer does. After a partition of 8 s, all three nodes that had been cut off held their slices again within a second.
+
+## What is left
+
+- Both copies of a class block are on neighbours in the hash ring. When three such nodes were cut off for 8 s, 10 of 250 blocks
+  were out of reach, and the epoch waited. Rebuilding them means running their laps again from epoch 1.
+- Memory limits how far the slices' ends can move, so on a tight cluster a slice with a slow holder sets the pace.
