@@ -25,6 +25,7 @@ pub(super) struct Shortage {
     /// In all since the last remedy. Each failed step frees a little, so it comes and goes.
     full_for: Duration,
     has_right_of_way: bool,
+    has_started_over: bool,
 }
 
 impl Job {
@@ -172,6 +173,7 @@ impl Leader {
             looked_at: self.cluster.now,
             full_for: Duration::ZERO,
             has_right_of_way: false,
+            has_started_over: false,
         })
     }
 
@@ -196,7 +198,9 @@ impl Leader {
         if self.refuse_overdrafts(id) == 0 && had_right_of_way && self.jobs[&id].is_working() {
             let job = self.jobs.get_mut(&id).expect("it is working");
             let all_up = self.cluster.members.values().all(|member| member.up);
-            if job.is_unadmitted() && job.history.is_frugal && all_up {
+            let shortage = self.shortage.as_mut().expect("it is being answered");
+            let is_again = std::mem::replace(&mut shortage.has_started_over, true);
+            if job.is_unadmitted() && is_again && all_up {
                 // It has started again once already, and nothing else that could be dropped is left.
                 let error = Error::no_room(
                     "the job cannot fit: the disks have no room even for the summaries of its \

@@ -28,7 +28,7 @@ impl Training {
     /// `memories` are those of all the nodes, smallest first.
     pub fn squeeze_into(&mut self, memories: &[u64]) {
         let fits = |it: &Footprint| it.ring_length(memories.iter().rev().copied()).is_some();
-        if self.nodes().len() == 0
+        if !self.is_placed()
             && !fits(&self.footprint)
             && let Some(even) = self.footprint.evened().filter(fits)
         {
