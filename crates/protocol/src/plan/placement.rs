@@ -296,7 +296,7 @@ impl<'a> Problem<'a> {
     }
 
     /// The placement in which nothing need be loaded, if what the nodes hold covers the data.
-    fn placement_as_held(&self, nodes: &[Candidate]) -> Option<Placement> {
+    pub(crate) fn placement_as_held(&self, nodes: &[Candidate]) -> Option<Placement> {
         let mut holders: BTreeMap<(u32, u32), Vec<usize>> = BTreeMap::new();
         for (index, node) in nodes.iter().enumerate() {
             let fits = |it: &&Range<u32>| {

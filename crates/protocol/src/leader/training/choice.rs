@@ -154,7 +154,11 @@ impl Training {
             let pace = Pace::assumed(candidate.threads);
             *candidate = Candidate { pace, straggler: false, held: None, ..*candidate };
         }
-        let Some(placement) = self.problem(history).place(&candidates) else { return false };
+        // A new cut could push out of memory the only copy of an example block that is in reach.
+        let is_stored = self.data.example_blocks.iter().all(|block| cluster.has(block));
+        let problem = self.problem(history);
+        let as_held = if is_stored { None } else { problem.placement_as_held(&candidates) };
+        let Some(placement) = as_held.or_else(|| problem.place(&candidates)) else { return false };
         self.placement.apply(cluster, &self.footprint, &placement.slices, &nodes);
         true
     }

@@ -289,6 +289,7 @@ impl SlicePlacement {
     /// Tells each new holder to load its slice.
     pub fn start_loads(&mut self, cluster: &mut Cluster, contents: Contents) {
         let are_many = self.holders.len() > MAX_READERS_OF_THE_SCHEDULE;
+        let mut changing = Vec::new();
         for (node, holder) in &mut self.holders {
             if !matches!(holder.load, Load::NotBegun)
                 || (are_many && !cluster.spread(contents.schedule, node))
@@ -305,10 +306,13 @@ impl SlicePlacement {
                 working_bytes: holder.allowance.working_bytes,
                 slice: slice.clone(),
             };
-            let kept = (contents.schedule.digest, slice);
-            cluster.member_mut(node).slice.take_if(|held| *held != kept);
+            changing.push((node, (contents.schedule.digest, slice)));
             let task = Task::Hold(Box::new(hold));
             holder.load = Load::Loading(cluster.start(node, task, holder.allowance.memory_bytes));
+        }
+        // This comes last, because the nodes may copy their new slices from each other's old ones.
+        for (node, next) in changing {
+            cluster.member_mut(node).slice.take_if(|held| *held != next);
         }
     }
 
