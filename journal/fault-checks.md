@@ -231,7 +231,7 @@ and the scenarios now measure that and fail if it stops being so.
 | `only_the_leader_writes` uses the author in `rotamax/history`, and the blocks' tickets | Stricter: it identifies the author of every transaction, and not only of those with a ring or a batch |
 | Blocks are compared by their objects' digests | That is now the digest in the manifest |
 | `saved_means_two_machines` also demands the schedule, and a parent's | Stricter |
-| Four doctored records are rewritten for the log, and three are new | Each is still filed under one check, and must be caught by it |
+| Four doctored records are rewritten for the log, and four are new | Each is still filed under one check, and must be caught by it |
 | "Mid-lap" is a logged acceptance with at least half of the epoch to come. "Before the commit" is the start of the last slice's merge | They were an accepted batch with laps to come, and the last batch. Saves and merges now overlap, so the last acceptance can be the very moment of the commit |
 | A worker is chosen among the holders of a job with several slices | It was chosen among the members of any ring |
 | Progress needs two commits of jobs with several slices | Stricter: any two commits had counted |
@@ -244,6 +244,7 @@ and the scenarios now measure that and fail if it stops being so.
 | `just_over_and_just_under` gives `plan` the size of the upload | **It failed:** a job was refused on 2% more disk than `plan` asked for. The test was wrong. It streams its files but had left out `--upload`, which dense weights had hidden. With it, `plan` gives the refusal's very figures (258.4 MiB needed, 256.2 there). The margin is still 2% each way |
 | `faults_on_tight_disks` has the larger `--exact` job, and its fault at a batch comes in mid-lap | Neither its data nor its weights fit on a node, as was intended |
 | In `memory_under_churn` the largest job has `--exact`, and is also run with split laps | Without `--exact` its weights shrink from 19 MB to 3, and would not fill the nodes' buffers |
+| An accepted class block takes the place of its parts | **Two soaks failed** the first version of the new check, with 34 parts that had a "second writer". The check was wrong. In the case that was traced, a block had been combined, then lost every copy and was dropped, and its parts were rightly run again. Now no part may be accepted while its block is. Both records pass the corrected check, without being run again |
 
 New are `parts_of_split_laps_are_lost`, `faults_in_a_job_larger_than_a_node`, `just_over_and_just_under_when_exact`, `owners_and_revocation`,
 `served_model_is_replaced` and the failpoint `part-twice`.

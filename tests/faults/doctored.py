@@ -154,6 +154,12 @@ def a_part_is_accepted_twice(events):
 
 
 @caught_by("one_writer_and_none_after_its_fence")
+def a_part_is_accepted_after_its_lap(events):
+    step = _acceptance(events, of_a_part=False)
+    events.insert(events.index(step) + 1, step | {"part": 0})
+
+
+@caught_by("one_writer_and_none_after_its_fence")
 def a_commit_has_a_lap_that_was_not_accepted(events):
     _lasting_commit(events).blocks[0]["writer"]["serial"] = 0
 

@@ -53,11 +53,15 @@ class _Ledger:
         what = f"job {job}'s class block and part {piece} of epoch {step['epoch']}"
         if (job, hold) not in self._live or hold.split(".")[0] != writer.split(".")[0]:
             yield f"{what} was accepted at {step['t']:.3f}, after holder {hold} was fenced off"
-        if piece in accepted:
+        if piece in accepted or (step["block"], None) in accepted:
             yield f"{what} was given a second writer at {step['t']:.3f}"
         task = job, step["epoch"], hold
         if self._tasks.setdefault(writer, task) != task:
             yield f"ticket {writer} was used again at {step['t']:.3f}"
+        if step["part"] is None:
+            # The class block takes the place of the parts that it was combined from.
+            for part in [each for each in accepted if each[0] == step["block"]]:
+                del accepted[part]
         accepted[piece] = step["digest"], writer
 
 
