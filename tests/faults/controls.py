@@ -1,6 +1,6 @@
 """The checks can fail: on sabotaged nodes, and on doctored records."""
 
-import copy
+import pickle
 import time
 from dataclasses import replace
 from pathlib import Path
@@ -53,11 +53,12 @@ def is_caught(sabotage: str, violations: dict[str, list[str]]) -> bool:
 
 
 def uncaught_doctorings(folder: Path) -> list[str]:
-    events = record.load(folder)
+    # Unpickling a copy of the record is many times faster than `deepcopy`.
+    pickled = pickle.dumps(record.load(folder))
     missed = [check.__name__ for check in checks.CHECKS]
     missed = [f"nothing tests {name}" for name in missed if name not in dict(DOCTORINGS)]
     for check, doctor in DOCTORINGS:
-        doctor(doctored := copy.deepcopy(events))
+        doctor(doctored := pickle.loads(pickled))
         if check not in checks.violations(checks.Run(doctored)):
             missed.append(f"{check} missed that {doctor.__name__}")
     return missed
