@@ -164,12 +164,17 @@ def churn(cluster: Cluster) -> Run:
     return timed(cluster, kill_and_restart)
 
 
-def three_jobs(cluster: Cluster) -> Run:
-    cluster.up()
-    began = time.monotonic()
-    with ThreadPoolExecutor() as pool:
-        jobs = list(pool.map(lambda user: cluster.call("wait", cluster.submit("--user", user)), ["ann", "bo", "cy"]))
-    return Run(time.monotonic() - began, jobs, peak_bytes(cluster))
+def together(count: int) -> Callable[[Cluster], Run]:
+    """The same job is submitted several times at once."""
+
+    def scenario(cluster: Cluster) -> Run:
+        cluster.up()
+        began = time.monotonic()
+        with ThreadPoolExecutor(count) as pool:
+            jobs = list(pool.map(lambda _: cluster.call("wait", cluster.submit()), range(count)))
+        return Run(time.monotonic() - began, jobs, peak_bytes(cluster))
+
+    return scenario
 
 
 def querying(victim: Callable[[Cluster], str], fault: signal.Signals) -> Callable[[Cluster], Run]:
@@ -222,7 +227,8 @@ SCENARIOS: dict[str, Callable[[Cluster], Run]] = {
     "restart-worker": killing(any_worker, restart=True),
     "restart-leader": killing(leader, restart=True),
     "churn": churn,
-    "three-jobs": three_jobs,
+    "three-jobs": together(3),
+    "six-jobs": together(6),
     "queries-kill": querying(any_worker, signal.SIGKILL),
     "queries-pause": querying(any_worker, signal.SIGSTOP),
     "queries-leader": querying(leader, signal.SIGKILL),
