@@ -198,7 +198,9 @@ impl ClassRule {
             return Self { margin: 0.0, admission: 1.0, may_hold_out: false };
         }
         // About 10 for a class of 3 rows, 7 for 32 rows, 3 for 1,000 rows and 1 for 100,000.
-        let margin = (7.0 + abundance(shape)) * exp(-0.25 * ln((rows as f64 + 8.0) / 40.0));
+        let by_size = (7.0 + abundance(shape)) * exp(-0.25 * ln((rows as f64 + 8.0) / 40.0));
+        // With few classes to beat, a large margin only makes the model too sure of itself.
+        let margin = by_size * (ln(shape.classes.into()) / ln(300.0)).min(1.0);
         let admission = (1 << ALWAYS_ADMITTED_LOG_ROWS) as f32 / rows.max(1) as f32;
         Self { margin: margin as f32, admission, may_hold_out: rows >= 3 }
     }
