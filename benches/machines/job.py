@@ -116,6 +116,7 @@ def main() -> None:
     if args.same_as:
         calm = json.loads(args.same_as.read_text())
         expected.append(calm["job"]["fingerprint"])
+    if args.same_as and job["state"] == "done":
         print(f"{record['seconds'] / calm['seconds']:.2f} times the calm run's {calm['seconds']:.1f} s")
     is_right = job["state"] == "done" and all(job["fingerprint"] == each for each in expected)
     print("FAILED" if not is_right else "the fingerprint is right" if expected else "no fingerprint was given to check", flush=True)
