@@ -53,3 +53,14 @@ Found while [booking disk](room.md) for everything. The numbered seeds after the
 16 and 17 were older stories, which met them when ingest's timing changed.
 
 c79b6f1 unseats a suspect whose merge fails, and its story passed without that. `a_suspect_whose_merge_fails_loses_its_seat` does not.
+
+## When users were added
+
+Registering the first admin adds a transaction, which changed the timing of every simulated run. Three existing stories
+then failed, each on one of its twenty seeds. None of the causes had to do with users.
+
+| Symptom | Cause | Fix | Story |
+|---|---|---|---|
+| A job failed for want of an object that had just been made again | The older copies on the same nodes were damaged, and nobody had read them yet. The leader removed the new copies as surplus | Of several copies on one node, the newest stays | `a_catalogue_that_is_lost_while_every_node_assembles_is_made_again`, seed 10 |
+| A node ten times slower than the rest was not a straggler | It alone had worked for the 0.2 s that a measurement needs, so it was its own median | A node is also measured once it has done as much work as one that is | `a_straggler_is_still_one_without_its_seat`, seed 15 |
+| A query failed just after a power loss, with every node back | Its last try used an idle connection from before the loss, which was silent | The first slow try is always followed by another, on new connections. Dropping only that peer's idle connections was not enough | `etcd_and_one_node_lose_their_disks_together`, seed 6 |

@@ -8,7 +8,7 @@ use rotamax_protocol::{
     Answer, Durability, EpochTime, EpochView, Hello, NodeSpec, Object, Order, Peer, Pin, Question,
     Report, SavedBlock, Source, Span, StoredCopy, Submission, Timeouts,
     leader::{Action, Event, Leader},
-    record::{DataRecord, JobKey, Key, Progress},
+    record::{ClusterRecord, DataRecord, JobKey, Key, Progress},
 };
 use serde::Serialize;
 
@@ -208,4 +208,28 @@ fn of_two_copies_on_one_node_the_newer_is_kept() {
     };
     let removed: Vec<u64> = leader.advance(now).into_iter().flat_map(removed).collect();
     assert!(removed.len() == 1 && removed != [99], "{removed:?}");
+}
+
+#[test]
+fn one_user_can_neither_overflow_the_list_of_jobs_nor_keep_others_from_submitting() {
+    let mut records = records(20_000, 1);
+    let cluster = ClusterRecord { id: 0, next_job: 2, deleted: Default::default() };
+    records.insert(Key::Cluster, serde_json::to_vec(&cluster).unwrap());
+    let mut leader = leader_of_two(records);
+    let mut submit = |user: &str, key: u64| {
+        let source = Source::Shared(vec!["/".repeat(300); 5]);
+        let name = Some("😀".repeat(100));
+        let submission = Submission { key, user: user.into(), name, source, ..submission(1) };
+        let submit = Event::Asked(0, Caller::Node, Question::Submit(submission.into()));
+        let cancel = Event::Asked(0, Caller::Node, Question::Cancel(key.max(2)));
+        tell(&mut leader, [cancel, submit]).expect("it is answered")
+    };
+    (1..=1000).for_each(|key| drop(submit("mallory", key).unwrap()));
+    assert!(submit("mallory", 1001).unwrap_err().message.contains("delete some old jobs"));
+    submit("ann", 1001).unwrap();
+
+    let Ok(Answer::Jobs(jobs)) = ask(&mut leader, Question::Jobs) else { panic!("no list") };
+    assert_eq!(jobs[0].epochs.last().unwrap().epoch, 20_000);
+    let bytes = postcard::to_stdvec(&jobs).unwrap().len();
+    assert!(bytes < 1 << 20, "{} jobs take {bytes} bytes, and a frame takes 8 MiB", jobs.len());
 }
