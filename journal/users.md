@@ -37,3 +37,6 @@ priority, which would undo the turns between users, so only admins may.
 A wheel that is linked in the ordinary way needs the glibc of the machine that built it, which is 2.36 on Debian 12. The
 manylinux containers are the usual answer, but they need a container runtime. Zig comes from PyPI and links against an
 older glibc directly. There is no container image, because there was no running container daemon to test one with.
+
+At 9a60d3f the stripped program is 27.3 MB and the wheel 18.5 MB, and `auditwheel` gives it the tag `manylinux_2_28_x86_64`.
+That program passed all 31 aimed fault scenarios. It was not run on a system older than Debian 12.
