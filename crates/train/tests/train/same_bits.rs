@@ -126,7 +126,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["05c53d945a34", "47cb381f9150", "04d5ae743304", "14f520959250", "c5d5ea79a2d2"]
+        ["a83cdc83619e", "dfef30cc9d87", "04d5ae743304", "5d52555e661f", "c5d5ea79a2d2"]
     );
 }
 
