@@ -25,6 +25,7 @@ pub(super) struct Shortage {
     /// In all since the last remedy. Each failed step frees a little, so it comes and goes.
     full_for: Duration,
     has_right_of_way: bool,
+    has_started_over: bool,
 }
 
 impl Job {
@@ -156,7 +157,6 @@ impl Leader {
         let first = self.shortage.as_ref().filter(|it| it.has_right_of_way).map(|it| it.job);
         let reason = first.filter(|_| is_full).map(|job| self.why_full(job));
         for job in self.jobs.values_mut() {
-            job.history.is_frugal &= first == Some(job.id);
             job.give_way_to(&mut self.cluster, first.filter(|&first| first != job.id));
             if first != Some(job.id) || reason.is_some() {
                 job.short_of_room = reason.clone().filter(|_| first == Some(job.id));
@@ -173,6 +173,7 @@ impl Leader {
             looked_at: self.cluster.now,
             full_for: Duration::ZERO,
             has_right_of_way: false,
+            has_started_over: false,
         })
     }
 
@@ -197,7 +198,9 @@ impl Leader {
         if self.refuse_overdrafts(id) == 0 && had_right_of_way && self.jobs[&id].is_working() {
             let job = self.jobs.get_mut(&id).expect("it is working");
             let all_up = self.cluster.members.values().all(|member| member.up);
-            if job.is_unadmitted() && job.history.is_frugal && all_up {
+            let shortage = self.shortage.as_mut().expect("it is being answered");
+            let is_again = std::mem::replace(&mut shortage.has_started_over, true);
+            if job.is_unadmitted() && is_again && all_up {
                 // It has started again once already, and nothing else that could be dropped is left.
                 let error = Error::no_room(
                     "the job cannot fit: the disks have no room even for the summaries of its \
@@ -208,7 +211,6 @@ impl Leader {
             }
             self.cluster.log.announce(format!("job {id}: starts its step again, in less room"));
             job.stop(&mut self.cluster);
-            job.history.is_frugal = true;
         }
         true
     }
