@@ -1,6 +1,7 @@
 """Turns results.jsonl into results.md and time-to-accuracy.svg: report.py FOLDER"""
 
 import json
+import re
 import sys
 from collections import defaultdict
 from dataclasses import dataclass
@@ -9,19 +10,29 @@ from statistics import median
 
 import matplotlib.pyplot as plt
 from learners import LEARNERS
-from matplotlib.ticker import LogLocator, NullFormatter, PercentFormatter, StrMethodFormatter
+from matplotlib.ticker import (
+    LogLocator,
+    MultipleLocator,
+    NullFormatter,
+    PercentFormatter,
+    StrMethodFormatter,
+)
 
 OURS = "rotamax"
 TITLES = {
     "wordnet": "WordNet: 85,000 rows, 2,404 classes",
+    "places": "Places: 170,000 rows, 15,800 classes",
     "catalogue": "Catalogue: 1,000,000 rows, 4,000 classes",
-    "long-tail": "Long tail: 300,000 rows, 30,000 classes",
 }
-PREFACE = """Written by `benches/peers/report.py` from `results.jsonl`. Every run has 4 cores.
-`benches/peers/README.md` says what is timed, and `journal/peers.md` what the figures mean.
-The last column is the time of the quickest rotamax setting whose top-1 is at least as good."""
-COLOURS = ["#d62728", "#0072b2", "#009e73", "#e69f00", "#cc79a7", "#56b4e9", "#555555"]
-STYLES = dict(zip(LEARNERS, zip(COLOURS, "os^DvPX", strict=True), strict=True))
+PREFACE = """Written by `benches/peers/report.py` from `results.jsonl`.
+[The rules](../../benches/peers/README.md) say what is timed, and [the journal](../../journal/peers.md)
+what the figures mean. Each part below is one series of runs. Compare times only within a series.
+Figures are medians. The last column is the time of the quickest rotamax setting in the same series
+whose top-1 is at least as good."""
+COLOURS = "#d62728 #0072b2 #009e73 #e69f00 #cc79a7 #56b4e9 #555555 #8c564b #999933".split()
+STYLES = dict(zip(LEARNERS, zip(COLOURS, "os^DvPX<>", strict=True), strict=True))
+# The chart shows the settings whose top-1 is at most this far below the best.
+CHART_RANGE = 0.06
 
 
 @dataclass
@@ -85,93 +96,123 @@ def table(header: str, rows: list[list[str]]) -> str:
     return "\n".join(f"| {' | '.join(row)} |" for row in [names, ["---"] * len(names), *rows])
 
 
-def figures(setting: Setting) -> list[str]:
-    forms = {"top1": ".2%", "log_loss": ".3f", "seconds": ".1f", "peak_mib": ",.0f"}
-    return [setting.show(key, form) for key, form in forms.items()]
-
-
-def best_table(settings: list[Setting]) -> str:
+def label_tree_table(by_dataset: dict[str, list[Setting]]) -> str:
+    """How soon rotamax reaches the top-1 of napkinXC's best single tree."""
     rows = []
-    for learner in dict.fromkeys(s.learner for s in settings):
-        own = [s for s in settings if s.learner == learner]
-        if ended := [s for s in own if s.ended]:
-            best = max(ended, key=lambda s: s["top1"])
-            rows.append([learner, *figures(best), repeatable(own), verdict(best, settings)])
-        else:
-            failures = "; ".join(sorted({failure for s in own for failure in s.failures()}))
-            rows.append([learner, *[""] * 5, f"no model to compare: {failures}"])
-    header = (
-        "Learner, Best top-1, Its log-loss, Seconds, Peak MiB, Repeatable, rotamax gets there in"
-    )
-    return table(header, rows)
+    for name, settings in by_dataset.items():
+        ended = [s for s in settings if s.ended]
+        trees = [s for s in ended if s.learner == "napkinXC" and "ensemble" not in s.options]
+        if not trees:
+            continue
+        tree = max(trees, key=lambda s: s["top1"])
+        reaching = [s for s in ended if s.learner == OURS and s["top1"] >= tree["top1"]]
+        cells = [f"{tree['top1']:.1%} in {tree['seconds']:.1f} s"]
+        for candidates in (reaching, [s for s in reaching if not s.options]):
+            ours = min(candidates, key=lambda s: s["seconds"], default=None)
+            cells.append(
+                f"`{ours.options or '(defaults)'}`: {ours['top1']:.1%} in {ours['seconds']:.2f} s; "
+                f"{tree['seconds'] / ours['seconds']:.1f}× sooner"
+                if ours
+                else "not reached"
+            )
+        rows.append([TITLES[name].partition(":")[0], *cells])
+    return table("Data, One tuned napkinXC tree, rotamax at its quickest, With no options", rows)
 
 
 def full_table(settings: list[Setting]) -> str:
+    forms = {
+        "top1": ".2%",
+        "log_loss": ".3f",
+        "seconds": ".2f",
+        "cpu_seconds": ".1f",
+        "model_mib": ",.1f",
+        "peak_mib": ",.0f",
+        "predict_seconds": ".1f",
+    }
     rows = []
     for s in settings:
         times = sorted(run["seconds"] for run in s.ended)
-        spread = f"{times[0]:.1f} to {times[-1]:.1f} ({len(times)})" if len(times) > 1 else ""
-        serving = [s.show("predict_seconds", ".1f"), s.show("model_mib", ",.0f")]
+        spread = f"{times[0]:.2f} to {times[-1]:.2f} ({len(times)})" if len(times) > 1 else ""
+        figures = [s.show(key, form) for key, form in forms.items()]
         last = "; ".join(filter(None, [verdict(s, settings), *s.failures()]))
-        rows.append(
-            [s.learner, f"`{s.options or '(defaults)'}`", *figures(s), spread, *serving, last]
-        )
-    header = "Learner, Options, Top-1, Log-loss, Seconds, Peak MiB, Range (runs), Predict s, "
-    return table(header + "Model MiB, rotamax gets there in", rows)
+        options = f"`{s.options or '(defaults)'}`"
+        rows.append([s.learner, options, *figures, spread, repeatable([s]), last])
+    header = "Learner, Options, Top-1, Log-loss, Seconds, CPU seconds, Model MiB, Peak MiB, "
+    return table(header + "Predict s, Range (runs), Repeatable, rotamax gets there in", rows)
+
+
+def caption(setting: Setting) -> str:
+    """A few words to put beside a setting's mark in the chart, if it needs any."""
+    if setting.learner == OURS:
+        epochs = re.fullmatch(r"--epochs (\d+)", setting.options)
+        if epochs:
+            return "1 epoch" if epochs[1] == "1" else epochs[1]
+        return setting.options or "no options"
+    return {
+        "PLT(loss='l2', liblinear_c=1)": "1 tree",
+        "PLT(loss='l2', liblinear_c=1, ensemble=3)": "3 trees",
+        "HyperParam()": "3 trees",
+        "HyperParam(n_trees=1)": "1 tree",
+    }.get(setting.options, "")
 
 
 def draw(axes, settings: list[Setting]) -> None:
-    """A mark for every run, and a staircase for the best top-1 to be had in a given time."""
-    for learner, (colour, marker) in STYLES.items():
-        own = [s for s in settings if s.learner == learner and s.ended]
-        if not own:
-            continue
-        runs = [run for s in own for run in s.ended]
-        seconds, top1 = ([run[key] for run in runs] for key in ("seconds", "top1"))
-        axes.scatter(seconds, top1, s=20, c=colour, marker=marker, label=learner, alpha=0.8, lw=0)
-        best = [max(s["top1"] for s in own[: at + 1]) for at in range(len(own))]
-        axes.step([s["seconds"] for s in own], best, where="post", color=colour, linewidth=1)
+    """A mark at each setting's median, with a bar over its runs. A line joins rotamax's epochs."""
+    top = max(s["top1"] for s in settings if s.ended)
+    shown = [s for s in settings if s.ended and s["top1"] >= top - CHART_RANGE]
+    for s in shown:
+        colour, marker = STYLES[s.learner]
+        times, point = [run["seconds"] for run in s.ended], (s["seconds"], s["top1"])
+        axes.hlines(s["top1"], min(times), max(times), color=colour, linewidth=1, alpha=0.6)
+        axes.scatter(*point, s=34, c=colour, marker=marker, label=s.learner, lw=0, zorder=3)
+        offset = {"xytext": (0, 6), "textcoords": "offset points", "ha": "center"}
+        axes.annotate(caption(s), point, color=colour, fontsize=8, **offset)
+    ours = [s for s in shown if s.learner == OURS and "--exact" not in s.options]
+    axes.plot([s["seconds"] for s in ours], [s["top1"] for s in ours], color=COLOURS[0], lw=1)
     axes.set_xscale("log")
-    axes.xaxis.set_major_locator(LogLocator(subs=(1, 2, 5)))
+    axes.margins(x=0.12, y=0.1)
+    axes.xaxis.set_major_locator(LogLocator(subs=(1, 3)))
     axes.xaxis.set(major_formatter=StrMethodFormatter("{x:g}"), minor_formatter=NullFormatter())
-    axes.yaxis.set_major_formatter(PercentFormatter(1))
-    axes.grid(alpha=0.25, which="both")
+    axes.yaxis.set(major_locator=MultipleLocator(0.01), major_formatter=PercentFormatter(1, 0))
+    axes.grid(alpha=0.25)
     axes.spines[["top", "right"]].set_visible(False)
 
 
-def plot(by_dataset: dict[str, list[Setting]], path: Path) -> None:
-    plt.rcParams.update({"font.size": 9, "xtick.labelsize": 8, "svg.hashsalt": OURS})
-    size = (3.8 * len(by_dataset), 6)
+def plot(series: str, by_dataset: dict[str, list[Setting]], path: Path) -> None:
+    plt.rcParams.update({"font.size": 9, "svg.hashsalt": OURS})
+    size = (3.8 * len(by_dataset), 4)
     figure, grid = plt.subplots(
-        2, len(by_dataset), figsize=size, sharex="col", squeeze=False, layout="constrained"
+        1, len(by_dataset), figsize=size, squeeze=False, layout="constrained"
     )
-    for (name, settings), (whole, close) in zip(by_dataset.items(), grid.T, strict=True):
-        draw(whole, settings)
-        draw(close, settings)
-        top = max((s["top1"] for s in settings if s.ended), default=1)
-        whole.set_title(TITLES[name])
-        close.set(ylim=(top - 0.055, top + 0.005), xlabel="seconds to train, on 4 cores")
-    grid[0, 0].set_ylabel("top-1, every run that ended")
-    grid[1, 0].set_ylabel("top-1, the best few points")
-    figure.legend(*grid[0, 0].get_legend_handles_labels(), loc="outside lower center", ncols=7)
+    legend = {}
+    for (name, settings), axes in zip(by_dataset.items(), grid[0], strict=True):
+        if any(s.ended for s in settings):
+            draw(axes, settings)
+        axes.set(title=TITLES[name], xlabel="seconds to train (logarithmic)")
+        legend |= dict(zip(*reversed(axes.get_legend_handles_labels()), strict=True))
+    grid[0, 0].set_ylabel("top-1 accuracy")
+    figure.suptitle(f"Higher and further left is better. {series}")
+    figure.legend(legend.values(), legend, loc="outside lower center", ncols=len(LEARNERS))
     figure.savefig(path, metadata={"Date": None})
 
 
 def write(folder: Path) -> None:
+    """The chart is of the first series in the results."""
     results = read_results(folder)
-    by_dataset = {name: settings for name in TITLES if (settings := settings_of(results, name))}
-    if not by_dataset:
-        return
-    versions = {f"{run['learner']} {run['version']}" for run in results if run.get("version")}
-    parts = ["# Against the peers", f"{PREFACE}\n\nVersions: {', '.join(sorted(versions))}."]
-    for name, settings in by_dataset.items():
-        parts += [f"## {TITLES[name]}", best_table(settings)]
-    print("\n\n".join(parts[2:]))
-    parts += ["![Time to accuracy](time-to-accuracy.svg)", "# Every setting"]
-    for name, settings in by_dataset.items():
-        parts += [f"## {TITLES[name]}", full_table(settings)]
+    parts = ["# Against the peers", PREFACE, "![Time to accuracy](time-to-accuracy.svg)"]
+    for at, series in enumerate(dict.fromkeys(run["series"] for run in results)):
+        runs = [run for run in results if run["series"] == series]
+        by_dataset = {name: settings for name in TITLES if (settings := settings_of(runs, name))}
+        versions = {f"{run['learner']} {run['version']}" for run in runs if run.get("version")}
+        parts += [f"## {series}", f"Versions: {', '.join(sorted(versions))}."]
+        if {OURS, "napkinXC"} <= {run["learner"] for run in runs}:
+            parts.append(label_tree_table(by_dataset))
+            print(parts[-1])
+        for name, settings in by_dataset.items():
+            parts += [f"### {TITLES[name]}", full_table(settings)]
+        if at == 0:
+            plot(series, by_dataset, folder / "time-to-accuracy.svg")
     (folder / "results.md").write_text("\n\n".join(parts) + "\n")
-    plot(by_dataset, folder / "time-to-accuracy.svg")
 
 
 if __name__ == "__main__":
