@@ -25,7 +25,8 @@ TITLES = {
     "catalogue": "Catalogue: 1,000,000 rows, 4,000 classes",
 }
 PREFACE = """Written by `benches/peers/report.py` from `results.jsonl`.
-[The rules](../../benches/peers/README.md) say what is timed, and [the journal](../../journal/peers.md)
+[The rules](../../benches/peers/README.md) say what is timed, and
+[the journal](../../journal/peers.md)
 what the figures mean. Each part below is one series of runs. Compare times only within a series.
 Figures are medians. The last column is the time of the quickest rotamax setting in the same series
 whose top-1 is at least as good."""
