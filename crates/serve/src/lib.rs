@@ -7,7 +7,7 @@
 //! | `listener` | Connections, TLS and shutting down |
 //! | `routes` | Paths, the token, and the steps of a request |
 //! | `budget` | Bounds the memory that requests and answers hold |
-//! | `pools` | Bounds the waiting work, and keeps batches from delaying single rows |
+//! | `pools`, `priority` | Bounds the waiting work, and keeps batches from delaying single rows |
 //! | `predict`, `inference` | The two formats of request: our own, and the Open Inference Protocol |
 //! | `served` | The model in use, and replacing it |
 
@@ -19,6 +19,7 @@ mod listener;
 mod metrics;
 mod pools;
 mod predict;
+mod priority;
 mod refusal;
 mod routes;
 mod served;
@@ -69,6 +70,7 @@ pub fn serve(
     let app = Arc::new(routes::App::new(source, options)?);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(options.threads.clamp(1, 4))
+        .on_thread_start(priority::wake_promptly)
         .enable_all()
         .build()?;
     let result = runtime.block_on(async {

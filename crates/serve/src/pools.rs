@@ -14,14 +14,12 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use rotamax_base::{Error, Result};
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::refusal::Refusal;
+use crate::{priority, refusal::Refusal};
 
 /// Work that has not started after this long is refused, since its client may have given up.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 const MOST_SMALL_REQUESTS: usize = 1024;
 const MOST_BATCHES: usize = 64;
-/// How much the batches' threads raise their nice value.
-const BATCH_NICENESS: i32 = 10;
 
 /// Some threads, and a bounded queue of work for them.
 pub(crate) struct Pool {
@@ -33,13 +31,19 @@ impl Pool {
     /// For requests of a few rows.
     pub fn for_small_requests(threads: usize) -> Result<Self> {
         let builder = ThreadPoolBuilder::new().thread_name(|_| "small-requests".into());
-        Self::new(builder.num_threads(threads), MOST_SMALL_REQUESTS)
+        Self::new(
+            builder.num_threads(threads).start_handler(|_| priority::wake_promptly()),
+            MOST_SMALL_REQUESTS,
+        )
     }
 
     /// For all other work.
     pub fn for_batches(threads: usize) -> Result<Self> {
         let builder = ThreadPoolBuilder::new().thread_name(|_| "batches".into());
-        Self::new(builder.num_threads(threads).start_handler(|_| lower_priority()), MOST_BATCHES)
+        Self::new(
+            builder.num_threads(threads).start_handler(|_| priority::run_in_background()),
+            MOST_BATCHES,
+        )
     }
 
     fn new(builder: ThreadPoolBuilder, places: usize) -> Result<Self> {
@@ -76,13 +80,6 @@ impl Pool {
             Err(Refusal::new(StatusCode::INTERNAL_SERVER_ERROR, "scoring failed; see the log"))
         })
     }
-}
-
-/// On Linux each thread has its own nice value. If it cannot be changed, only latency suffers.
-fn lower_priority() {
-    let thread = Some(rustix::thread::gettid());
-    let nice = rustix::process::getpriority_process(thread).unwrap_or(0);
-    let _ = rustix::process::setpriority_process(thread, nice + BATCH_NICENESS);
 }
 
 #[cfg(test)]
