@@ -7,6 +7,8 @@ may see all the rows. The result must not depend on files, pieces, threads or me
 `cargo bench -p rotamax-data --bench ingest` measures it. Every figure here is from a shared 32-core
 virtual machine that was busy, at the load given, and one binary's runs differ by up to 2×.
 
+The time to the first tile on a cluster is in [ingest-at-scale.md](ingest-at-scale.md).
+
 ## The design
 
 The text is parsed once, into records that keep the raw keys, and renumbered when the catalogue
