@@ -44,6 +44,6 @@ pub enum Pull {
     /// For each of these example blocks, two byte strings: which class blocks the accumulator has
     /// counted, and their mass.
     Mass { accumulator: Ticket, blocks: Range<u32> },
-    /// One example block, as it has been indexed for this schedule.
-    Examples { schedule: Digest, example_block: Digest },
+    /// One example block, as it has been indexed for this schedule and this number.
+    Examples { schedule: Digest, number: u32, example_block: Digest },
 }

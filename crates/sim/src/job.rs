@@ -32,6 +32,9 @@ pub enum Values {
     Dense,
     /// As sparse as `Counts`, but one column is a thousand times larger than the others.
     OutOfScale,
+    /// Every row has the same number, and nearly all have the same class. So some example blocks
+    /// have the same bytes.
+    Constant,
 }
 
 impl Values {
@@ -51,6 +54,7 @@ impl Values {
             Self::Signed => sparse.map(|count| count - 2.5),
             Self::Dense => (feature < 4).then_some(7.5 + count + f32::from(is_typical)),
             Self::OutOfScale => sparse.map(|it| if feature == 0 { 1000.0 * it } else { it }),
+            Self::Constant => (feature == 0).then_some(1.0),
         }
     }
 }
@@ -213,7 +217,10 @@ impl JobPlan {
         let mut parts = vec![String::new(); self.parts as usize];
         for row in 0..self.rows {
             let bits = mix(mix(self.data_seed) ^ u64::from(row));
-            let class = row % self.classes;
+            let class = match self.values {
+                Values::Constant => row.min(self.classes - 1),
+                _ => row % self.classes,
+            };
             let line = &mut parts[(row * self.parts / self.rows) as usize];
             write!(line, "{class}").expect("it is a string");
             for feature in 0..FEATURES {

@@ -20,10 +20,12 @@ pub(crate) struct Resident {
     _lease: Lease,
 }
 
-/// An example block is indexed differently for each schedule.
+/// An example block is indexed differently for each schedule and for each number that it has. Two
+/// example blocks of one data set can have the same bytes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ResidentKey {
     pub schedule: Digest,
+    pub number: u32,
     pub example_block: Digest,
 }
 

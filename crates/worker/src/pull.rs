@@ -64,8 +64,8 @@ impl Node {
                 }
                 _ => self.reject(format!("a transfer of the mass of accumulator {accumulator}")),
             },
-            Pull::Examples { schedule, example_block } => {
-                match self.memory.resident(ResidentKey { schedule, example_block }) {
+            Pull::Examples { schedule, number, example_block } => {
+                match self.memory.resident(ResidentKey { schedule, number, example_block }) {
                     Some(resident) => {
                         let _turn = connection.keep_waiting(self.reads.acquire()).await?;
                         let encode =

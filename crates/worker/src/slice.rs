@@ -73,25 +73,25 @@ impl Node {
         ticket: Ticket,
         hold: Hold,
     ) -> Result<HeldSlice, Failure> {
-        let key = |block: &Located| ResidentKey {
+        let key = |(number, block): (u32, &Located)| ResidentKey {
             schedule: hold.schedule.object.digest,
+            number,
             example_block: block.object.digest,
         };
+        let keys = Vec::from_iter(hold.slice.clone().zip(&hold.example_blocks).map(key));
         // These are claimed first, so that making room for the rest does not evict them.
-        let present =
-            Vec::from_iter(hold.example_blocks.iter().map(|it| self.memory.resident(key(it))));
+        let present = Vec::from_iter(keys.iter().map(|&key| self.memory.resident(key)));
         let schedule = Arc::new(self.read_schedule(&hold.schedule).await?);
 
-        let blocks = hold.slice.clone().zip(&hold.example_blocks).zip(present);
-        let loads = blocks.map(|((index, block), present)| {
+        let loads = keys.into_iter().zip(present).map(|(key, present)| {
             let (hold, schedule) = (&hold, &schedule);
             let load = async move {
                 match present {
                     Some(resident) => Ok(resident),
-                    None => self.load_block(hold, schedule, index, key(block)).await,
+                    None => self.load_block(hold, schedule, key).await,
                 }
             };
-            load.map_ok(move |resident| (index, resident))
+            load.map_ok(move |resident| (key.number, resident))
         });
         // The stored blocks take the place of the working memory, which is not yet in use.
         let largest = hold.example_blocks.iter().map(|block| block.object.bytes).max().unwrap_or(1);
@@ -118,9 +118,9 @@ impl Node {
         &self,
         hold: &Hold,
         schedule: &Arc<Schedule>,
-        index: u32,
         key: ResidentKey,
     ) -> Result<Arc<Resident>, Failure> {
+        let index = key.number;
         let examples =
             match self.fetch(&hold.example_blocks[(index - hold.slice.start) as usize]).await {
                 Ok(stored) => {
@@ -128,23 +128,18 @@ impl Node {
                     let index = move || schedule.index(index, &ExampleBlock::from_buffer(stored)?);
                     self.cores.run(index).await?
                 }
-                Err(failure) => self.copy_from_memory(hold, index, key).await.ok_or(failure)?,
+                Err(failure) => self.copy_from_memory(hold, key).await.ok_or(failure)?,
             };
         let lease = self.memory.lease(examples.memory_bytes() as u64).await?;
         Ok(self.memory.keep(key, examples, lease))
     }
 
     /// For when both disks that have an example block are out of reach.
-    async fn copy_from_memory(
-        &self,
-        hold: &Hold,
-        index: u32,
-        key: ResidentKey,
-    ) -> Option<Examples> {
-        let ResidentKey { schedule, example_block } = key;
-        for (peer, _) in hold.in_memory_of.iter().filter(|(_, held)| held.contains(&index)) {
+    async fn copy_from_memory(&self, hold: &Hold, key: ResidentKey) -> Option<Examples> {
+        let ResidentKey { schedule, number, example_block } = key;
+        for (peer, _) in hold.in_memory_of.iter().filter(|(_, held)| held.contains(&number)) {
             let Ok(mut found) =
-                self.pull_all(peer, Pull::Examples { schedule, example_block }).await
+                self.pull_all(peer, Pull::Examples { schedule, number, example_block }).await
             else {
                 continue;
             };
