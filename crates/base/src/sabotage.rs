@@ -7,6 +7,8 @@
 pub enum Sabotage {
     /// A deposed leader's transactions are applied.
     FencingOff,
+    /// The leader still takes the results that a holder was saving when it was fenced off.
+    FencedHolderKept,
     /// One copy of each object is made, and is taken to be enough.
     OneCopy,
     /// Copies are reported as saved without an fsync.
@@ -44,6 +46,7 @@ mod switch {
     fn from_environment() -> Option<Sabotage> {
         Some(match std::env::var("ROTAMAX_SABOTAGE").ok()?.as_str() {
             "fencing-off" => Sabotage::FencingOff,
+            "fenced-holder-kept" => Sabotage::FencedHolderKept,
             "one-copy" => Sabotage::OneCopy,
             "fsync-off" => Sabotage::FsyncOff,
             "mass-twice" => Sabotage::MassTwice,

@@ -10,7 +10,7 @@ use std::{
 
 use tracing::{Event, Level, Metadata, Subscriber, field::Field, span};
 
-use crate::{random, world::executor};
+use crate::{promises, random, world::executor};
 
 pub type Counts = BTreeMap<&'static str, u64>;
 
@@ -110,13 +110,14 @@ struct Listener;
 
 impl Subscriber for Listener {
     fn enabled(&self, metadata: &Metadata) -> bool {
-        *VERBOSE || *metadata.level() <= Level::INFO
+        *VERBOSE || *metadata.level() <= Level::INFO || metadata.target() == "decisions"
     }
 
     fn event(&self, event: &Event) {
         event.record(&mut |_: &Field, message: &dyn Debug| {
             let message = format!("{message:?}");
             note(format_args!("{message}"));
+            promises::see_log_line(&executor::running_name(), &message);
             let line = message.strip_prefix("job ").and_then(|rest| rest.split_once(": "));
             let line = line.map_or(&*message, |(_, line)| line);
             if let Some((_, what)) = PHRASES.iter().find(|(phrase, _)| line.starts_with(phrase)) {

@@ -6,6 +6,10 @@ use rotamax_base::Sabotage;
 use rotamax_sim::{Run, run_seed};
 
 fn assert_caught(sabotage: Sabotage, promise: &str) {
+    assert_caught_within(200, sabotage, promise);
+}
+
+fn assert_caught_within(seeds: u64, sabotage: Sabotage, promise: &str) {
     let run = |seed| sabotage.during(|| run_seed(seed));
     let breaks_it = |run: &Run| {
         let Some(violation) = &run.violation else { return false };
@@ -14,7 +18,7 @@ fn assert_caught(sabotage: Sabotage, promise: &str) {
         assert!(is_it || sabotage == Sabotage::FencingOff, "{violation}");
         is_it
     };
-    let caught = (0..200).map(|seed| (seed, run(seed))).find(|(_, run)| breaks_it(run));
+    let caught = (0..seeds).map(|seed| (seed, run(seed))).find(|(_, run)| breaks_it(run));
     let (seed, caught) = caught.expect("no seed noticed");
 
     assert_eq!(run(seed), caught, "a failing seed replays exactly");
@@ -24,6 +28,12 @@ fn assert_caught(sabotage: Sabotage, promise: &str) {
 #[test]
 fn fencing_off_is_caught() {
     assert_caught(Sabotage::FencingOff, "promise 3");
+}
+
+/// Few seeds fence a holder at the moment when it is saving.
+#[test]
+fn a_result_from_a_fenced_holder_is_caught() {
+    assert_caught_within(3000, Sabotage::FencedHolderKept, "promise 3");
 }
 
 #[test]

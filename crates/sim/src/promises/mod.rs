@@ -1,8 +1,10 @@
 //! The checker. It sees what an auditor with perfect sight would: every change to etcd, every file
-//! on every disk, every order and report, and every answer to a client. It never looks inside a node.
+//! on every disk, every order and report, the leader's log, and every answer to a client. It never
+//! looks inside a node.
 
 mod answers;
 mod at_rest;
+mod decisions;
 mod recovery;
 mod sessions;
 mod transactions;
@@ -15,6 +17,7 @@ use std::{
 
 pub(crate) use answers::{check_answers, check_view, highest_epoch_shown};
 pub(crate) use at_rest::{unfinished_job, untidy_copy, untidy_record};
+pub(crate) use decisions::see_log_line;
 pub(crate) use recovery::{check_recovery, checkpoint, keeps_checkpoints};
 use rotamax_base::Digest;
 use rotamax_protocol::{
@@ -93,6 +96,7 @@ struct Ledger {
     /// The highest counter that any client has been shown.
     shown: BTreeMap<JobId, u32>,
     writers: sessions::Writers,
+    decisions: decisions::Decisions,
 }
 
 thread_local! {

@@ -12,7 +12,7 @@ use rotamax_protocol::{
 };
 use serde::de::DeserializeOwned;
 
-use super::{JobRecords, LEDGER, Ledger, sessions::Writers};
+use super::{JobRecords, LEDGER, Ledger, decisions::Decisions, sessions::Writers};
 use crate::{
     Moment,
     diary::{self, require},
@@ -82,7 +82,7 @@ impl Step {
         self.take_writes(records, changes);
         if let Some(progress) = progress {
             require!(given_up || !progress.cancelled, "job {id} was cancelled unasked");
-            self.check_progress(records, &progress, changes, &ledger.writers);
+            self.check_progress(records, &progress, changes, &ledger.writers, &ledger.decisions);
             records.progress = progress;
         }
         for (key, _) in changes.iter().filter(|(_, value)| value.is_none()) {
@@ -184,6 +184,7 @@ impl Step {
         new: &Progress,
         changes: &Changes,
         writers: &Writers,
+        decisions: &Decisions,
     ) {
         let (id, old, epoch) = (self.id, &records.progress, new.committed_epoch);
         let was = old.committed_epoch;
@@ -200,6 +201,15 @@ impl Step {
                     block.writer
                 );
             }
+            require!(
+                decisions.has_accepted(
+                    &format!("node{}", self.node),
+                    id,
+                    epoch,
+                    records.blocks(epoch)
+                ),
+                "promise 3: job {id} committed other blocks in epoch {epoch} than were accepted"
+            );
             self.check_commit(records, epoch, written(changes, JobKey::Epoch(epoch)));
         }
         if new.shape.is_some() && old.shape.is_none() {

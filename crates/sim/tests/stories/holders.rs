@@ -1,6 +1,6 @@
 //! Slices that have several holders.
 
-use rotamax_sim::{Moment, count_of, network, sleep};
+use rotamax_sim::{Moment, Values, count_of, network, sleep};
 
 use crate::*;
 
@@ -138,5 +138,50 @@ fn a_paused_holder_is_worked_round_before_it_is_taken_to_be_down() {
         cluster.pause(paused, wait).await;
         assert_finishes(&cluster, job).await;
         assert_eq!(count_of("recovered: nodes worked round"), 0, "no link was at fault");
+    });
+}
+
+/// Indexing depends on an example block's number, so one in memory cannot stand in for its twin.
+#[test]
+fn example_blocks_with_the_same_bytes_are_told_apart_in_memory() {
+    tell(|| async {
+        let plan = JobPlan { values: Values::Constant, rows: 96, classes: 2, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::roomy(3), plan).await;
+        let leader = Moment::AfterCommit.comes().await;
+        let blocks = records(job).unwrap().data.unwrap().example_blocks;
+        assert!((1..blocks.len()).any(|at| blocks[..at].contains(&blocks[at])), "none are twins");
+        cluster.crash(leader);
+        cluster.boot(leader);
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
+fn a_result_whose_only_copy_is_gone_before_it_is_reported_is_made_again() {
+    tell(|| async {
+        // Only node 0 can hold a slice, and it must save on the others.
+        let mut nodes = NodePlan::roomy(5);
+        nodes[1..].iter_mut().for_each(|node| node.seat_bytes = 0);
+        nodes[0].disk_bytes = 0;
+        let cluster = Cluster::start(nodes).await;
+        while cluster.leader().await == 0 {
+            cluster.crash(0);
+            cluster.leader().await;
+            sleep(seconds(10)).await;
+            cluster.boot(0);
+        }
+        let leader = cluster.leader().await;
+        let plan = JobPlan { classes: 2, epochs: 1, part_rows: Some(20), ..JobPlan::default() };
+        let job = cluster.submit(&plan.prepare()).await.unwrap();
+        cluster.eventually("it is placed", async || !holders(job).is_empty()).await;
+        let keeper = Moment::ScratchWritten.comes().await;
+        if keeper != leader {
+            let delay = network::cut_one_way(&[0], &[leader]);
+            sleep(Duration::from_millis(100)).await;
+            cluster.crash(keeper);
+            sleep(Duration::from_millis(300)).await;
+            drop(delay);
+        }
+        assert_finishes(&cluster, job).await;
     });
 }

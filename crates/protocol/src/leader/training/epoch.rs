@@ -7,10 +7,11 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::Arc,
+    time::Duration,
 };
 
 use rotamax_algorithm::{Layout, LossSum, Normalizer};
-use rotamax_base::Result;
+use rotamax_base::{Result, Sabotage};
 
 use super::{
     decisions::{Decisions, Writer},
@@ -83,6 +84,8 @@ pub(super) struct EpochDriver {
     log: Decisions,
     /// The cluster's count of lost copies when the results were last checked.
     copies_lost: u64,
+    /// They are also checked at this time, since one may be reported after its last copy was lost.
+    next_check: Duration,
 }
 
 impl EpochDriver {
@@ -115,6 +118,7 @@ impl EpochDriver {
             merges: Merges::new(&cut),
             spent: Spent::default(),
             copies_lost: 0,
+            next_check: Duration::ZERO,
             goal,
             cut,
         }
@@ -208,7 +212,9 @@ impl EpochDriver {
         self.poll_stages(cluster, faults);
         self.poll_saves(cluster, faults);
         self.merges.poll(cluster, faults)?;
-        if std::mem::replace(&mut self.copies_lost, cluster.copies_lost) != cluster.copies_lost {
+        if self.copies_lost != cluster.copies_lost || cluster.now >= self.next_check {
+            self.copies_lost = cluster.copies_lost;
+            self.next_check = cluster.now + cluster.timeouts.grace();
             self.forget_lost_results(cluster);
         }
         for slice in 0..self.cut.len() {
@@ -219,8 +225,11 @@ impl EpochDriver {
 
     /// Drops the accumulators of nodes that are holders no longer.
     fn follow(&mut self, placement: &SlicePlacement) {
-        let gone =
-            self.accumulators.iter().filter(|(_, it)| !placement.holds(&it.peer.name, it.hold));
+        let gone = self.accumulators.iter().filter(|(_, it)| {
+            let is_kept = Sabotage::FencedHolderKept.is_on()
+                && self.saves.values().any(|save| save.0 == it.claim.ticket);
+            !placement.holds(&it.peer.name, it.hold) && !is_kept
+        });
         for id in Vec::from_iter(gone.map(|(&id, _)| id)) {
             self.drop_accumulator(id);
         }

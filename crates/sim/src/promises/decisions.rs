@@ -1,0 +1,118 @@
+//! Promise 3, as it can be seen in the leader's log of its decisions (see `docs/records.md`).
+//!
+//! Nothing is written to etcd within an epoch, and a node that has been fenced off may not have been
+//! told yet. So only this log shows whether a result was accepted before or after its holder's fence.
+
+use std::collections::BTreeMap;
+
+use rotamax_protocol::{JobId, SavedBlock};
+
+use super::LEDGER;
+use crate::diary::require;
+
+/// By what a result is of, such as "class block 3 part 1": its digest and its writer's ticket.
+type Accepted = BTreeMap<String, (String, String)>;
+
+/// What the leaders have logged.
+#[derive(Default)]
+pub(super) struct Decisions {
+    /// The node of each holder that has not been fenced off, by leader, job and ticket.
+    holders: BTreeMap<(String, JobId, String), String>,
+    /// What was accepted in each run of an epoch, by leader, job and epoch.
+    runs: BTreeMap<(String, JobId, u32), Vec<Accepted>>,
+}
+
+impl Decisions {
+    /// Whether `blocks` are exactly the class blocks that this leader accepted in one run of `epoch`.
+    pub fn has_accepted<'a>(
+        &self,
+        leader: &str,
+        job: JobId,
+        epoch: u32,
+        blocks: impl Iterator<Item = &'a SavedBlock>,
+    ) -> bool {
+        let describe = |(index, block): (usize, &SavedBlock)| {
+            let result = (block.object.digest.to_string(), block.writer.to_string());
+            (format!("class block {index}"), result)
+        };
+        let committed = Accepted::from_iter(blocks.enumerate().map(describe));
+        let mut runs = self.runs.get(&(leader.to_owned(), job, epoch)).into_iter().flatten();
+        runs.any(|run| run.iter().filter(|it| !it.0.contains("part")).eq(&committed))
+    }
+
+    fn present_run(&mut self, leader: &str, job: JobId, epoch: u32) -> &mut Accepted {
+        let runs = self.runs.get_mut(&(leader.to_owned(), job, epoch));
+        runs.and_then(|runs| runs.last_mut()).expect("an epoch's start is logged first")
+    }
+}
+
+/// The node `leader` has logged this line. Returns `None` if the line is not a decision.
+pub(crate) fn see_log_line(leader: &str, line: &str) -> Option<()> {
+    let words = Vec::from_iter(line.split(' ').map(|word| word.trim_end_matches([':', ','])));
+    LEDGER.with_borrow_mut(|ledger| {
+        let decisions = &mut ledger.decisions;
+        if let [node, "is", "down"] = words[..] {
+            decisions.holders.retain(|key, holder| key.0 != leader || holder != node);
+        }
+        let ["job", job, rest @ ..] = &words[..] else { return None };
+        let job: JobId = job.parse().ok()?;
+        let holder = |ticket: &str| (leader.to_owned(), job, ticket.to_owned());
+        let (epoch, step) = match rest {
+            [node, "holds", "slice", .., "ticket", ticket] => {
+                decisions.holders.insert(holder(ticket), node.to_string());
+                return Some(());
+            }
+            ["fenced", _, "the", "holder", "of", "slice", _, "under", "ticket", ticket, ..] => {
+                decisions.holders.remove(&holder(ticket));
+                return Some(());
+            }
+            ["epoch", epoch, step @ ..] => (epoch.parse().ok()?, step),
+            _ => return None,
+        };
+        match step {
+            ["starting", ..] => {
+                let runs = decisions.runs.entry((leader.to_owned(), job, epoch)).or_default();
+                runs.push(Accepted::new());
+            }
+            ["dropped", piece @ ..] => {
+                decisions.present_run(leader, job, epoch).remove(&piece.join(" "));
+            }
+            [
+                "accepted",
+                piece @ ..,
+                "as",
+                digest,
+                "from",
+                "writer",
+                writer,
+                "of",
+                "holder",
+                hold,
+            ] => {
+                let what = format!("job {job}'s {} of epoch {epoch}", piece.join(" "));
+                require!(
+                    decisions.holders.contains_key(&holder(hold)),
+                    "promise 3: {what} was accepted after holder {hold} was fenced off"
+                );
+                let result = (digest.to_string(), writer.to_string());
+                let (run, name) = (decisions.present_run(leader, job, epoch), piece.join(" "));
+                let has_block = run.contains_key(&piece[..3].join(" "));
+                require!(
+                    !has_block && !run.contains_key(&name),
+                    "promise 3: {what} has two writers"
+                );
+                // A class block takes the place of the parts that it was combined from.
+                let parts = format!("{name} part ");
+                run.retain(|other, _| !other.starts_with(&parts));
+                run.insert(name, result);
+                if let (["class", "block", index], Some(records)) = (piece, ledger.jobs.get(&job)) {
+                    let truth = records.job.truth(epoch).zip(index.parse::<usize>().ok());
+                    let truth = truth.map(|(truth, index)| truth.blocks[index].to_string());
+                    require!(truth.as_deref() == Some(*digest), "promise 2: {what} is wrong");
+                }
+            }
+            _ => return None,
+        }
+        Some(())
+    })
+}
