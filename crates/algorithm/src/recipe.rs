@@ -106,7 +106,6 @@ impl Recipe {
                 least_first_change: 0.0,
                 admission_steps: [0; 32],
                 neighbour_share: 0.0,
-                any_row_adds_features: true,
                 least_unit: 0.0,
             },
             screen: None,
@@ -176,7 +175,6 @@ impl Recipe {
         self.drop_below = (DROP_BELOW * scale).min(2.0 * largest_change);
         self.update.least_first_change =
             (LEAST_FIRST_CHANGE * scale).min(largest_change / 4.0) as f32;
-        self.update.any_row_adds_features = false;
         let steps = self.frequency_steps.iter().skip(ALWAYS_ADMITTED_LOG_ROWS + 1);
         self.update.admission_steps.iter_mut().zip(steps).for_each(|(to, &from)| *to = from);
     }
@@ -200,7 +198,9 @@ impl ClassRule {
             return Self { margin: 0.0, admission: 1.0, may_hold_out: false };
         }
         // About 10 for a class of 3 rows, 7 for 32 rows, 3 for 1,000 rows and 1 for 100,000.
-        let margin = (7.0 + abundance(shape)) * exp(-0.25 * ln((rows as f64 + 8.0) / 40.0));
+        let by_size = (7.0 + abundance(shape)) * exp(-0.25 * ln((rows as f64 + 8.0) / 40.0));
+        // With few classes to beat, a large margin only makes the model too sure of itself.
+        let margin = by_size * (ln(shape.classes.into()) / ln(300.0)).min(1.0);
         let admission = (1 << ALWAYS_ADMITTED_LOG_ROWS) as f32 / rows.max(1) as f32;
         Self { margin: margin as f32, admission, may_hold_out: rows >= 3 }
     }

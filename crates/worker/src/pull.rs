@@ -31,12 +31,16 @@ impl Node {
             conversation.end();
             Ok(())
         };
-        transfer.await.map_err(|error| blame(peer, error))
+        self.unless_late(peer, transfer).await.map_err(|error| blame(peer, error))
     }
 
     pub(crate) async fn pull_all(&self, peer: &Peer, what: Pull) -> Result<Vec<Buffer>, Failure> {
         let mut all = Vec::new();
-        self.pull(peer, what, |bytes| Ok(all.push(bytes))).await?;
+        let keep = |bytes| {
+            all.push(bytes);
+            Ok(())
+        };
+        self.pull(peer, what, keep).await?;
         Ok(all)
     }
 
@@ -60,8 +64,8 @@ impl Node {
                 }
                 _ => self.reject(format!("a transfer of the mass of accumulator {accumulator}")),
             },
-            Pull::Examples { schedule, example_block } => {
-                match self.memory.resident(ResidentKey { schedule, example_block }) {
+            Pull::Examples { schedule, number, example_block } => {
+                match self.memory.resident(ResidentKey { schedule, number, example_block }) {
                     Some(resident) => {
                         let _turn = connection.keep_waiting(self.reads.acquire()).await?;
                         let encode =

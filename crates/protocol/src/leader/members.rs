@@ -5,13 +5,19 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use rotamax_base::Digest;
 
 use super::{SessionId, pace::Gauge};
-use crate::{Meters, NodeName, NodeSpec, Object, plan::task_budget_bytes};
+use crate::{Meters, NodeName, NodeSpec, Object, Ticket, plan::task_budget_bytes};
 
 pub(super) struct Member {
     pub spec: NodeSpec,
     pub session: Option<SessionId>,
     /// In a session, with its whole inventory reported.
     pub up: bool,
+    /// It has missed several heartbeats, but is not yet taken to be down.
+    pub is_late: bool,
+    /// When it was last heard from again after being late.
+    pub caught_up_at: Option<Duration>,
+    /// Its tickets that were retired while it was late. It is told when it is next heard from.
+    pub unreleased: Vec<Ticket>,
     pub down_since: Duration,
     /// The latest totals, and when they came.
     pub meters: Option<(Meters, Duration)>,
@@ -41,6 +47,9 @@ impl Member {
             spec,
             session: None,
             up: false,
+            is_late: false,
+            unreleased: Vec::new(),
+            caught_up_at: None,
             down_since: now,
             meters: None,
             gauge: Gauge::default(),
@@ -73,6 +82,9 @@ impl Member {
     pub fn beat(&mut self, meters: Meters, now: Duration) {
         if let Some((before, then)) = self.meters {
             self.gauge.observe(&before, &meters, (now - then).as_secs_f64());
+        }
+        if std::mem::take(&mut self.is_late) {
+            self.caught_up_at = Some(now);
         }
         self.meters = Some((meters, now));
     }

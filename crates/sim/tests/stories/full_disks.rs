@@ -47,8 +47,8 @@ async fn until_committed(cluster: &Cluster, job: JobId, epoch: u32) {
 
 /// Of each size in turn, until one is refused.
 async fn fill_with_small_jobs(cluster: &Cluster) {
-    let mut data_seeds = 1..100;
-    for rows in [20_000, 2000, 200, 16] {
+    let mut data_seeds = 1..400;
+    for rows in [2000, 200, 16] {
         let mut was_refused = false;
         while !was_refused {
             let data_seed = data_seeds.next().expect("the disks fill");
@@ -82,14 +82,19 @@ fn a_rebuild_fits_beside_a_half_written_epoch() {
 #[test]
 fn a_finished_job_is_rebuilt_though_later_jobs_have_taken_all_that_they_could() {
     tell_briefly(|| async {
-        let job = JobPlan { rows: 600, classes: 600, own_features: 6, ..heavy_job() }.prepare();
+        // A dense model comes near to its booking, so that few jobs are needed to fill the rest.
+        let job = JobPlan { rows: 300, classes: 300, own_features: 6, exact: true, ..heavy_job() }
+            .prepare();
         let (cluster, first) = start_tightly(&job, 2, 0).await;
         assert_finishes(&cluster, first).await;
         fill_with_small_jobs(&cluster).await;
         // That takes all of epochs 2 and 3 at once, beside the model.
+        let nodes = cluster.client.cluster().await.unwrap().nodes;
+        let free: u64 = nodes.iter().map(|it| it.spec.disk_bytes - it.stored_bytes).sum();
+        assert!(free < 4 * job.model_bytes, "it has room for two copies of both");
         damage_every_copy(records(first).unwrap().normalizers[&3][0].object.digest);
         cluster.come_to_rest().await;
-        assert!(count_of("recovered: full disks, by starting over") > 0, "it had room to spare");
+        assert!(count_of("recovered: rebuilds begun") >= 3);
     });
 }
 

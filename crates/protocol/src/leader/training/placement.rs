@@ -271,12 +271,25 @@ impl SlicePlacement {
             }
         }
         faults.iter().for_each(|it| self.remove(&it.node, &it.failure.error.to_string()));
+        self.remove_late_holders(cluster);
         faults
+    }
+
+    /// A slice's last holder is waited for until it is down, since losing it costs far more.
+    fn remove_late_holders(&mut self, cluster: &Cluster) {
+        let is_late = |node: &NodeName| cluster.members[node].is_late;
+        let has_stand_in =
+            |slice| self.loaded().any(|it| it.slice == slice && !is_late(&it.peer.name));
+        let late = self.holders.iter().filter(|(node, it)| is_late(node) && has_stand_in(it.slice));
+        for node in Vec::from_iter(late.map(|(node, _)| node.clone())) {
+            self.remove(&node, "it has missed its heartbeats");
+        }
     }
 
     /// Tells each new holder to load its slice.
     pub fn start_loads(&mut self, cluster: &mut Cluster, contents: Contents) {
         let are_many = self.holders.len() > MAX_READERS_OF_THE_SCHEDULE;
+        let mut changing = Vec::new();
         for (node, holder) in &mut self.holders {
             if !matches!(holder.load, Load::NotBegun)
                 || (are_many && !cluster.spread(contents.schedule, node))
@@ -293,10 +306,13 @@ impl SlicePlacement {
                 working_bytes: holder.allowance.working_bytes,
                 slice: slice.clone(),
             };
-            let kept = (contents.schedule.digest, slice);
-            cluster.member_mut(node).slice.take_if(|held| *held != kept);
+            changing.push((node, (contents.schedule.digest, slice)));
             let task = Task::Hold(Box::new(hold));
             holder.load = Load::Loading(cluster.start(node, task, holder.allowance.memory_bytes));
+        }
+        // This comes last, because the nodes may copy their new slices from each other's old ones.
+        for (node, next) in changing {
+            cluster.member_mut(node).slice.take_if(|held| *held != next);
         }
     }
 
