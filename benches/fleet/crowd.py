@@ -105,9 +105,9 @@ def main() -> None:
     args = options()
     data, folder, job = args.scratch / "data", args.scratch / "cluster", shlex.split(args.job)
     shutil.rmtree(data, ignore_errors=True)
-    rotamax = Rotamax(args.binary, "--cluster", folder)
-    rotamax("synth", *shlex.split(args.synth), "--out", data)
-    reference = rotamax("train", data / "train", *job, "--reference", "--no-save") or sys.exit("the reference failed")
+    local, rotamax = Rotamax(args.binary), Rotamax(args.binary, "--cluster", folder)
+    local("synth", *shlex.split(args.synth), "--out", data)
+    reference = local("train", data / "train", *job, "--reference", "--no-save") or sys.exit("the reference failed")
     for nodes in args.sizes:
         try:
             rotamax("cluster", "up", "--nodes", nodes, *shlex.split(args.cluster)) or sys.exit("the cluster did not start")

@@ -38,8 +38,8 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         every weight. The default skips classes that a row is unlikely to have and drops small
         weights, which is much faster with many classes.
     C : float, default=None
-        The inverse strength of the penalty. By default it is 30 over a typical row's squared
-        length, so that the units of the features do not matter.
+        The inverse strength of the penalty. By default it is 60, or 30 with `exact`, over a
+        typical row's squared length, so that the units of the features do not matter.
     epochs : int, default=10
         Passes over the data. Small data sets need many more.
     step : float, default=None

@@ -24,11 +24,12 @@ pub struct JobArgs {
     /// Much slower with many classes. --exact=false overrides the file
     #[arg(long, value_name = "true|false", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     exact: Option<bool>,
-    /// Inverse strength of the L2 penalty, as in scikit-learn [default: 30 / a typical row's
-    /// squared length]
+    /// Inverse strength of the L2 penalty, as in scikit-learn [default: 60, or 30 with --exact,
+    /// divided by a typical row's squared length]
     #[arg(short = 'C', long = "C", alias = "c", allow_negative_numbers = true)]
     c: Option<f64>,
-    /// The first step, for a row of typical length [default: 4, or more in a short, small job]
+    /// The first step, for a row of typical length [default: up to 16, from the number of epochs
+    /// and of rows in a class; for 10 epochs it is 2 to 8, or 4 with --exact]
     #[arg(long, allow_negative_numbers = true)]
     step: Option<f64>,
     /// `balanced` gives every class the same total weight [default: uniform]

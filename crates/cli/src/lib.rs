@@ -19,7 +19,7 @@ use std::{
     path::PathBuf,
 };
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser, error::ErrorKind, parser::ValueSource};
 use tracing_subscriber::EnvFilter;
 
 /// Exact softmax regression over very many classes, with the same bits on one machine or a thousand
@@ -46,9 +46,26 @@ struct Global {
     cluster: Option<PathBuf>,
 }
 
+impl Cli {
+    /// Parses a command line, and refuses `--cluster` for a command that would not use it.
+    /// `ROTAMAX_CLUSTER` is set once for many commands, so it is never refused.
+    fn parse_and_check(arguments: impl IntoIterator<Item = OsString>) -> Result<Self, clap::Error> {
+        let matches = Self::command().try_get_matches_from(arguments)?;
+        let cli = Self::from_arg_matches(&matches)?;
+        let flag_given = matches.value_source("cluster") == Some(ValueSource::CommandLine);
+        match cli.command.why_no_cluster() {
+            Some(reason) if flag_given => {
+                let problem = format!("--cluster cannot apply, because {reason}\n");
+                Err(clap::Error::raw(ErrorKind::ArgumentConflict, problem))
+            }
+            _ => Ok(cli),
+        }
+    }
+}
+
 /// Runs one command line, whose first word is the program's name, and returns its exit status.
 pub fn run(arguments: impl IntoIterator<Item = OsString>) -> u8 {
-    let cli = match Cli::try_parse_from(arguments) {
+    let cli = match Cli::parse_and_check(arguments) {
         Ok(cli) => cli,
         Err(usage) => {
             let _ = usage.print();

@@ -45,6 +45,25 @@ fn assert_refused(output: Output, status: i32, says: &str) {
 }
 
 #[test]
+fn a_command_that_uses_no_cluster_refuses_the_flag_but_not_the_variable() {
+    let folder = Folder::with_data("--rows 500 --features 100 --classes 4");
+    for words in [
+        "train data/train --no-save",
+        "tune data/train --local --try C=1 --out tuned",
+        "synth --rows 500 --features 100 --classes 4 --out more",
+        "plan --rows 5000 --features 100 --classes 4 --nodes 3 --memory 1GiB",
+    ] {
+        for line in [format!("{words} --cluster absent"), format!("--cluster absent {words}")] {
+            assert_refused(folder.command(&line).output().unwrap(), 2, "--cluster cannot apply");
+        }
+        let output = folder.command(words).env("ROTAMAX_CLUSTER", "absent").output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+    let named_twice = folder.command("cluster down --dir one --cluster other").output().unwrap();
+    assert_refused(named_twice, 2, "--dir names the cluster already");
+}
+
+#[test]
 fn it_keeps_to_its_memory_when_neither_data_nor_weights_fit() {
     train_within(64, "--exact");
 }

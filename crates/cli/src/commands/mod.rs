@@ -64,6 +64,22 @@ pub enum Command {
 }
 
 impl Command {
+    /// Why the command has no use for `--cluster`, if it has none.
+    pub fn why_no_cluster(&self) -> Option<&'static str> {
+        match self {
+            Self::Train(_) => Some("`train` runs on this machine; use `submit` for a cluster"),
+            Self::Tune(args) if args.is_local() => Some("--local trains on this machine"),
+            Self::Plan(_) => Some("`plan` takes the cluster's size from --nodes and --memory"),
+            Self::Cluster(args) if args.has_dir() => Some("--dir names the cluster already"),
+            Self::Synth(_)
+            | Self::Node(_)
+            | Self::Etcd(_)
+            | Self::Credentials(_)
+            | Self::Completions(_) => Some("this command is not a client of a cluster"),
+            _ => None,
+        }
+    }
+
     pub fn run(self, global: &Global) -> Result<()> {
         match self {
             Self::Synth(args) => synth::run(args, global),

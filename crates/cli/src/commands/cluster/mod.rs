@@ -22,6 +22,13 @@ pub struct Args {
     dir: Option<PathBuf>,
 }
 
+impl Args {
+    /// Whether `--dir` was given.
+    pub fn has_dir(&self) -> bool {
+        self.dir.is_some()
+    }
+}
+
 #[derive(clap::Subcommand)]
 enum Action {
     Up(up::Args),

@@ -59,7 +59,7 @@ pub struct Args {
     /// How many models to train at once [default: 4 on a cluster, or one for each 8 threads]
     #[arg(long, value_name = "N")]
     parallel: Option<NonZero<usize>>,
-    /// Train on this machine, even though a cluster is named
+    /// Train on this machine, even though ROTAMAX_CLUSTER names a cluster
     #[arg(long)]
     local: bool,
     #[command(flatten)]
@@ -72,6 +72,13 @@ pub struct Args {
     read: ReadArgs,
     #[command(flatten)]
     bounds: BoundsArgs,
+}
+
+impl Args {
+    /// Whether `--local` was given.
+    pub fn is_local(&self) -> bool {
+        self.local
+    }
 }
 
 /// What to do, wherever it is done.
