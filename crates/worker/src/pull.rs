@@ -31,12 +31,16 @@ impl Node {
             conversation.end();
             Ok(())
         };
-        transfer.await.map_err(|error| blame(peer, error))
+        self.unless_late(peer, transfer).await.map_err(|error| blame(peer, error))
     }
 
     pub(crate) async fn pull_all(&self, peer: &Peer, what: Pull) -> Result<Vec<Buffer>, Failure> {
         let mut all = Vec::new();
-        self.pull(peer, what, |bytes| Ok(all.push(bytes))).await?;
+        let keep = |bytes| {
+            all.push(bytes);
+            Ok(())
+        };
+        self.pull(peer, what, keep).await?;
         Ok(all)
     }
 

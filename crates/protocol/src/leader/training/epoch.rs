@@ -36,6 +36,11 @@ use crate::{
 /// So many groups of the largest size fit in the smallest buffer, unless a single lap is larger.
 const GROUPS_PER_BUFFER: u64 = 8;
 
+/// A holder with many rows merges them in several tasks, so that its threads, its link and its disk
+/// all work at once. Each task makes a span of at least this size.
+const LEAST_MERGED_BYTES: u64 = 4 << 20;
+pub(in crate::leader) const MAX_MERGES_PER_HOLDER: u64 = 8;
+
 /// One holder's normalizers and mass for this epoch. Dropping `claim` frees them.
 struct Accumulator {
     peer: Peer,
@@ -198,7 +203,7 @@ impl EpochDriver {
         placement: &SlicePlacement,
         faults: &mut Vec<Fault>,
     ) -> Result<()> {
-        self.follow(cluster, placement);
+        self.follow(placement);
         self.poll_opens(cluster, faults);
         self.poll_stages(cluster, faults);
         self.poll_saves(cluster, faults);
@@ -213,17 +218,16 @@ impl EpochDriver {
     }
 
     /// Drops the accumulators of nodes that are holders no longer.
-    fn follow(&mut self, cluster: &mut Cluster, placement: &SlicePlacement) {
+    fn follow(&mut self, placement: &SlicePlacement) {
         let gone =
             self.accumulators.iter().filter(|(_, it)| !placement.holds(&it.peer.name, it.hold));
         for id in Vec::from_iter(gone.map(|(&id, _)| id)) {
-            self.drop_accumulator(cluster, id);
+            self.drop_accumulator(id);
         }
     }
 
-    fn drop_accumulator(&mut self, cluster: &mut Cluster, id: HolderId) {
+    fn drop_accumulator(&mut self, id: HolderId) {
         let Some(accumulator) = self.accumulators.remove(&id) else { return };
-        self.stages.readers_of(id).for_each(|claim| cluster.abandon(claim));
         self.saves.retain(|_, (holder, _)| *holder != id);
         self.combining.retain(|_, combining| combining.holder != id);
         self.merges.cancel(accumulator.capacity.slice);
@@ -254,7 +258,7 @@ impl EpochDriver {
         });
     }
 
-    fn poll_stages(&mut self, cluster: &mut Cluster, faults: &mut Vec<Fault>) {
+    fn poll_stages(&mut self, cluster: &Cluster, faults: &mut Vec<Fault>) {
         let polls = self
             .stages
             .running()
@@ -282,7 +286,7 @@ impl EpochDriver {
                 }
             }
         }
-        spoilt.into_iter().for_each(|holder| self.drop_accumulator(cluster, holder));
+        spoilt.into_iter().for_each(|holder| self.drop_accumulator(holder));
     }
 
     fn poll_saves(&mut self, cluster: &Cluster, faults: &mut Vec<Fault>) {
@@ -326,7 +330,7 @@ impl EpochDriver {
 
     /// Gives the holders all the work that they should have now.
     pub fn dispatch(&mut self, cluster: &mut Cluster, placement: &SlicePlacement, inputs: Inputs) {
-        self.follow(cluster, placement);
+        self.follow(placement);
         self.open_accumulators(cluster, placement, inputs);
         self.start_saves(cluster, inputs);
         self.start_combining(cluster, inputs);
@@ -338,7 +342,7 @@ impl EpochDriver {
 
     /// Like [`Self::dispatch`], but only finishes what is under way, so that it becomes idle.
     pub fn wind_down(&mut self, cluster: &mut Cluster, placement: &SlicePlacement, inputs: Inputs) {
-        self.follow(cluster, placement);
+        self.follow(placement);
         self.start_saves(cluster, inputs);
     }
 
@@ -454,7 +458,9 @@ impl EpochDriver {
             let sources = Vec::from_iter(holders.map(|it| (it.peer.clone(), it.claim.ticket)));
             self.log.merging(slice);
             let mut turn = cluster.next_turn();
-            self.merges.start(slice, sources.len(), |blocks| {
+            let bytes = block_bytes * self.cut[slice].len() as u64 / sources.len() as u64;
+            let merges_each = (bytes / LEAST_MERGED_BYTES).clamp(1, MAX_MERGES_PER_HOLDER) as usize;
+            self.merges.start(slice, merges_each * sources.len(), |blocks| {
                 turn += 1;
                 let (peer, accumulator) = &sources[turn % sources.len()];
                 let bytes = block_bytes * blocks.len() as u64;
