@@ -92,7 +92,7 @@ pub struct Sampler {
 impl Sampler {
     /// The sampler for this data set.
     pub fn new(stats: &DataStats) -> Self {
-        let (shape, classes) = (stats.shape, stats.shape.classes.max(1));
+        let shape = stats.shape;
         let (mean_nonzeros, rows_wanted) = Self::row_length_and_rows_wanted(shape);
         let class_rows = Vec::from_iter(stats.classes.iter().map(|class| class.rows));
         let (mut range_starts, mut in_range) = (vec![0], 0);
@@ -104,9 +104,7 @@ impl Sampler {
             in_range += rows_wanted.min(*rows) * mean_nonzeros;
         }
         range_starts.push(class_rows.len() as u32);
-        let features_kept = (PROFILE_FEATURES / classes)
-            .clamp(FEWEST_FEATURES_OF_A_CLASS, MOST_FEATURES_OF_A_CLASS);
-        let (features_kept, features) = (features_kept as usize, shape.features);
+        let (features_kept, features) = (Self::features_kept(shape) as usize, shape.features);
         Self { class_rows, rows_wanted, features_kept, features, mean_nonzeros, range_starts }
     }
 
@@ -114,6 +112,21 @@ impl Sampler {
         let mean_nonzeros = shape.nonzeros.div_ceil(shape.rows.max(1)).max(1);
         let rows_wanted = SAMPLE_NONZEROS / u64::from(shape.classes.max(1)) / mean_nonzeros;
         (mean_nonzeros, rows_wanted.clamp(FEWEST_ROWS_OF_A_CLASS, MOST_ROWS_OF_A_CLASS))
+    }
+
+    /// The most features that a class's profile has.
+    fn features_kept(shape: Shape) -> u32 {
+        (PROFILE_FEATURES / shape.classes.max(1))
+            .clamp(FEWEST_FEATURES_OF_A_CLASS, MOST_FEATURES_OF_A_CLASS)
+    }
+
+    /// The most that [`Self::order_memory_bytes`] can be for data of this shape.
+    pub fn most_order_memory_bytes(shape: Shape) -> u64 {
+        let (classes, mean_nonzeros) =
+            (u64::from(shape.classes), Self::row_length_and_rows_wanted(shape).0);
+        let in_full_profiles = classes * u64::from(Self::features_kept(shape));
+        let entries = in_full_profiles.min(shape.rows.saturating_mul(mean_nonzeros));
+        order_memory_bytes(entries, classes, shape.features.into())
     }
 
     /// The most that [`Self::sample_bytes`] can be for data of this shape.
@@ -144,11 +157,7 @@ impl Sampler {
     pub fn order_memory_bytes(&self) -> u64 {
         let features = |rows: &u64| (rows * self.mean_nonzeros).min(self.features_kept as u64);
         let entries: u64 = self.class_rows.iter().map(features).sum();
-        let distinct = entries.min(self.features.into());
-        14 * entries
-            + 96 * self.class_rows.len() as u64
-            + 4 * u64::from(self.features)
-            + 8 * distinct
+        order_memory_bytes(entries, self.class_rows.len() as u64, self.features.into())
     }
 
     /// Whether the row with this number, counted through the whole data set, is in the sample.
@@ -220,6 +229,11 @@ impl Sampler {
         }
         Ok(profiles)
     }
+}
+
+/// The memory to order classes whose profiles have so many entries in all.
+fn order_memory_bytes(entries: u64, classes: u64, features: u64) -> u64 {
+    14 * entries + 96 * classes + 4 * features + 8 * entries.min(features)
 }
 
 /// The profiles of the first so many classes.

@@ -1,13 +1,13 @@
 use std::{fmt, sync::Arc};
 
-use rotamax_algorithm::{Layout, Shape};
+use rotamax_algorithm::{Layout, Sampler, Shape};
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_net::BitRate;
 use rotamax_protocol::{
     NodeSpec, Peer,
     plan::{
-        Candidate, Footprint, Measured, Needs, Pace, Placement, Problem, Taken, Verdict, Workload,
-        admit, process_bytes,
+        Candidate, Footprint, Measured, Needs, ORDERING_STEP, Pace, Placement, Problem, Taken,
+        Verdict, Workload, admit, check_step_fits, process_bytes, task_budget_bytes,
     },
 };
 use serde::Serialize;
@@ -118,6 +118,8 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         measured: Measured::default(),
     };
 
+    let to_order = Sampler::most_order_memory_bytes(shape);
+    check_step_fits(ORDERING_STEP, to_order, task_budget_bytes(args.cluster.memory.0))?;
     let nodes = args.cluster.nodes();
     let nodes = Vec::from_iter(&nodes);
     if let Verdict::Never(refusal) = admit(&needs, &nodes, Taken::default()) {

@@ -35,6 +35,17 @@ fn a_refusal_says_what_would_fit_and_plan_agrees() {
 }
 
 #[test]
+fn plan_agrees_that_no_node_can_order_very_many_classes() {
+    let nodes = "--memory 48MiB";
+    let shape = "--rows 120000 --features 2000 --classes 40000";
+    let cluster = Cluster::start(shape, 6, nodes);
+    let refusal = cluster.error(3, "submit data/train");
+    assert!(refusal.contains("grouping its classes needs"), "{refusal}");
+    let planned = cluster.error(3, &format!("plan {shape} --nodes 6 {nodes}"));
+    assert!(planned.contains("grouping its classes needs"), "{planned}");
+}
+
+#[test]
 fn files_that_overflow_the_disks_are_refused_and_dropped_at_once() {
     let cluster = Cluster::start(MEDIUM, 2, "--memory 96MiB --disk 3MiB");
     let refusal = cluster.error(3, "submit data/train");

@@ -3,6 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use rotamax_algorithm::{Layout, Normalizer, Tally};
+use rotamax_base::{ByteSize, Error, Result};
 
 /// What a node keeps for the process itself, unless it is very small or very large.
 const PROCESS_BYTES: u64 = 32 << 20;
@@ -21,6 +22,23 @@ pub fn process_bytes(memory_bytes: u64) -> u64 {
 /// All that a node's tasks and queries may hold together.
 pub fn task_budget_bytes(memory_bytes: u64) -> u64 {
     memory_bytes.saturating_sub(process_bytes(memory_bytes))
+}
+
+/// What a refusal calls the step of ingest that puts the classes in order.
+pub const ORDERING_STEP: &str = "grouping its classes";
+
+/// Refuses a job if one of its steps needs more `bytes` than the largest node has for its tasks.
+pub fn check_step_fits(step: &str, bytes: u64, largest_task_bytes: u64) -> Result<()> {
+    if bytes <= largest_task_bytes {
+        return Ok(());
+    }
+    Err(Error::no_room(format!(
+        "the job cannot fit: {step} needs {} of memory on one node, and the largest has {} for all \
+         its work. It would fit with --memory {} on one node",
+        ByteSize(bytes),
+        ByteSize(largest_task_bytes),
+        ByteSize(bytes + process_bytes(2 * bytes).max(process_bytes(1 << 29))),
+    )))
 }
 
 /// A holder of a slice leaves this much, so that queries, repairs and other jobs' ingest go on beside it.

@@ -11,7 +11,8 @@ pub use admission::{Needs, Taken, Verdict, admit};
 pub use cost::{Pace, Workload};
 pub use disk::{Booking, Measured};
 pub use footprint::{
-    Allowance, Footprint, process_bytes, seat_budget_bytes, side_bytes, task_budget_bytes,
+    Allowance, Footprint, ORDERING_STEP, check_step_fits, process_bytes, seat_budget_bytes,
+    side_bytes, task_budget_bytes,
 };
 pub use placement::{Candidate, Placement, Problem, SlicePlan};
 pub(crate) use {cost::GROUPS_PER_THREAD, disk::SUMMARY_FAN_IN};

@@ -3,12 +3,12 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use rotamax_base::{ByteSize, Error, Result};
+use rotamax_base::{Error, Result};
 
 use super::{Claim, ClassOrdering, Cluster, Foreman, Ingest};
 use crate::{
     Catalogued, IngestPhase, IngestStep, NodeName, Object, Outcome, RunsAt, Submission, Table,
-    plan::process_bytes,
+    plan::{ORDERING_STEP, check_step_fits},
 };
 
 /// An assembler reads from every node that parsed, so only this many do it. That keeps the
@@ -35,21 +35,13 @@ impl Ingest {
             _ => shape.data_bytes(),
         };
         let block_bytes = row_bytes / u64::from(shape.example_blocks) * 9 / 8;
-        let needs = [
-            ("assembling an example block", catalogue.memory_bytes + 3 * block_bytes),
-            ("grouping its classes", ClassOrdering::least_memory_bytes(catalogued)),
-        ];
-        let all_are_up = cluster.members.values().all(|member| member.up);
-        match needs.iter().find(|(_, bytes)| all_are_up && *bytes > cluster.largest_task_bytes) {
-            None => Ok(()),
-            Some(&(step, bytes)) => Err(Error::no_room(format!(
-                "the job cannot fit: {step} needs {} of memory on one node, and the largest has \
-                 {} for all its work. It would fit with --memory {} on one node",
-                ByteSize(bytes),
-                ByteSize(cluster.largest_task_bytes),
-                ByteSize(bytes + process_bytes(2 * bytes).max(process_bytes(1 << 29))),
-            ))),
+        if !cluster.members.values().all(|member| member.up) {
+            return Ok(());
         }
+        let (to_assemble, largest) =
+            (catalogue.memory_bytes + 3 * block_bytes, cluster.largest_task_bytes);
+        check_step_fits("assembling an example block", to_assemble, largest)?;
+        check_step_fits(ORDERING_STEP, ClassOrdering::least_memory_bytes(catalogued), largest)
     }
 
     /// The example blocks and the class order, once they have all been made.
