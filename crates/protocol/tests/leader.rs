@@ -234,7 +234,7 @@ fn of_two_copies_on_one_node_the_newer_is_kept() {
 
 #[test]
 fn one_user_can_neither_overflow_the_list_of_jobs_nor_keep_others_from_submitting() {
-    let mut records = records(20_000, 1);
+    let mut records = records(20_000, 4);
     let cluster = ClusterRecord { id: 0, next_job: 2, deleted: Default::default() };
     records.insert(Key::Cluster, serde_json::to_vec(&cluster).unwrap());
     let mut leader = leader_of_two(records);
