@@ -85,8 +85,10 @@ fn members(status: &Value) -> BTreeSet<&str> {
 
 #[test]
 fn nodes_come_and_go_during_a_job() {
-    // Slow links make the job last, however fast the machine is.
-    let cluster = Cluster::start(MEDIUM, 3, "--memory 96MiB --link-rate 50Mbit");
+    // Slow links make the job last, however fast the machine is. The planner takes new nodes only
+    // if they save time, which they do when there are many weights to save and few rows to load.
+    let many_classes = "--rows 20000 --features 4000 --classes 6000 --nnz 20 --parts 4";
+    let cluster = Cluster::start(many_classes, 3, "--memory 96MiB --link-rate 50Mbit");
     let job = "data/train --epochs 30";
     let number = cluster.submit(job);
     cluster.committed(number, 1);
