@@ -29,11 +29,14 @@ use crate::{
 /// A row's features are looked up this many chosen rows before it is
 /// scored. So a row does not see the features that those few rows have just added to the block, and
 /// changing this number changes the bits.
-const LOOKUP_AHEAD: usize = 3;
+const LOOKUP_AHEAD: usize = 7;
 
 /// How many chosen rows ahead the non-zeros are prefetched, and before them the rows' heads.
-const NONZEROS_AHEAD: usize = 8;
-const HEADS_AHEAD: usize = 14;
+const NONZEROS_AHEAD: usize = 12;
+const HEADS_AHEAD: usize = 18;
+
+/// Weights are prefetched about this many non-zeros before they are read.
+const WEIGHTS_AHEAD: usize = 128;
 
 /// The intercept of a lane that has no class. Its `exp` is zero, so the lane has no mass.
 pub const UNUSED_LANE: f32 = -1e30;
@@ -56,8 +59,6 @@ pub struct UpdateRule {
     pub admission_steps: [u32; 32],
     /// Each class also gets this share of the summed gradients of its groups of 4, of 8 and of 32.
     pub neighbour_share: f32,
-    /// Whether any row can add features to the block. If not, only rows of its own classes can.
-    pub any_row_adds_features: bool,
     /// The weights' unit is doubled when the penalty has shrunk it under this.
     pub least_unit: f64,
 }
@@ -71,7 +72,7 @@ pub struct Work {
     pub list_entries: u64,
     /// Other rows that were scored.
     pub other_rows: u64,
-    /// The non-zeros of those rows.
+    /// The non-zeros of those rows, if they were screened.
     pub other_nonzeros: u64,
     /// Rows that changed the weights.
     pub updates: u64,
@@ -158,20 +159,42 @@ impl Tile<'_> {
         let mut chosen = std::mem::take(&mut self.scratch.chosen);
         let inverse_probabilities = self.choose_rows::<S>(rows, &mut chosen, &mut work);
 
+        // Each chosen row goes through several steps, some rows apart, so that its memory arrives
+        // while earlier rows are being scored.
+        let prefetch_head = |normalizers: &Normalizers, choice: &Choice| {
+            rows.prefetch_head(choice.row.into());
+            prefetch(normalizers.values().as_ptr().wrapping_add(choice.row.into()), 1);
+        };
+        chosen.iter().take(HEADS_AHEAD).for_each(|first| prefetch_head(self.normalizers, first));
+        chosen
+            .iter()
+            .take(NONZEROS_AHEAD)
+            .for_each(|first| rows.prefetch_nonzeros(first.row.into()));
         for turn in 0..LOOKUP_AHEAD {
             self.look_up::<S>(rows, &chosen, turn);
         }
+        let weights_ahead =
+            WEIGHTS_AHEAD.div_ceil(rows.mean_nonzeros().max(1)).min(LOOKUP_AHEAD - 1);
+        // If every row is scored, the processor prefetches the rows by itself.
+        let is_screened = self.screen_rule.is_some();
         for (turn, choice) in chosen.iter().enumerate() {
-            if let Some(later) = chosen.get(turn + HEADS_AHEAD) {
-                rows.prefetch_head(later.row.into());
-                prefetch(self.normalizers.values().as_ptr().wrapping_add(later.row.into()), 1);
-            }
-            if let Some(later) = chosen.get(turn + NONZEROS_AHEAD) {
-                rows.prefetch_nonzeros(later.row.into());
+            if is_screened {
+                if let Some(later) = chosen.get(turn + HEADS_AHEAD) {
+                    prefetch_head(self.normalizers, later);
+                }
+                if let Some(later) = chosen.get(turn + NONZEROS_AHEAD) {
+                    rows.prefetch_nonzeros(later.row.into());
+                }
             }
             self.look_up::<S>(rows, &chosen, turn + LOOKUP_AHEAD);
             let inverse_probability = inverse_probabilities[usize::from(choice.bucket)];
-            self.train_row::<S>(rows, *choice, inverse_probability, turn, &mut work);
+            self.train_row::<S>(
+                rows,
+                *choice,
+                inverse_probability,
+                (turn, weights_ahead),
+                &mut work,
+            );
         }
 
         if let Some(rule) = self.screen_rule {
@@ -204,12 +227,10 @@ impl Tile<'_> {
     fn look_up<S: Simd>(&mut self, rows: &Rows, chosen: &[Choice], turn: usize) {
         let Some(choice) = chosen.get(turn) else { return };
         let terms = &mut self.scratch.terms[turn % (LOOKUP_AHEAD + 1)];
-        let (nonzeros, slots) = (rows.nonzeros(choice.row.into()), self.weights.slots());
-        // A block to which any row adds features has most of them, so it does not pay to leave out
-        // the absent ones.
-        match self.rule.any_row_adds_features {
-            true => terms.look_up_all(nonzeros, slots),
-            false => S::look_up(nonzeros, slots, terms),
+        let nonzeros = rows.nonzeros(choice.row.into());
+        match self.weights.is_full() {
+            true => terms.copy(nonzeros),
+            false => S::look_up(nonzeros, self.weights.slots(), terms),
         }
     }
 
@@ -220,7 +241,7 @@ impl Tile<'_> {
         rows: &Rows,
         choice: Choice,
         boost: f32,
-        turn: usize,
+        (turn, weights_ahead): (usize, usize),
         work: &mut Work,
     ) {
         let row = usize::from(choice.row);
@@ -228,7 +249,7 @@ impl Tile<'_> {
         let (target, log_total) = (head.target, normalizer.log_total());
         let (draw, dither) = uniform_pair(self.key.wrapping_add(row as u64));
         let terms = |turn: usize| &self.scratch.terms[turn % (LOOKUP_AHEAD + 1)];
-        let dot: S = terms(turn).dot(self.weights, terms(turn + LOOKUP_AHEAD - 1));
+        let dot: S = terms(turn).dot(self.weights, terms(turn + weights_ahead));
         let unit = S::splat(self.weights.unit as f32 * head.value_unit);
         let mut scores = dot.mul_add(unit, S::from_array(self.intercepts));
 
@@ -246,9 +267,11 @@ impl Tile<'_> {
         let boosted_mass = Vector::min(mass * boost, 1.0).max(mass);
         self.mass.push(Mass::of_wrong_classes(row, boosted_mass, dither));
         if !is_own {
-            self.screen_state.record(choice.bucket, mass * target.weight.max(1.0));
             work.other_rows += 1;
-            work.other_nonzeros += rows.nonzeros(row).len() as u64;
+            if self.screen_rule.is_some() {
+                self.screen_state.record(choice.bucket, mass * target.weight.max(1.0));
+                work.other_nonzeros += rows.nonzeros(row).len() as u64;
+            }
         }
         if target.is_held_out() {
             let weighted = masses.mul(scores).sum() * (boosted_mass / mass.max(1e-30));
@@ -260,6 +283,10 @@ impl Tile<'_> {
             self.mass.push(Mass::of_true_class(row, true_score));
         }
 
+        // Most rows end here: no gradient is larger than their sum, and even that loses the draw.
+        if !is_own && mass * boost * target.weight <= draw * self.rule.sample_other_rows_below {
+            return;
+        }
         let mut gradient = masses.mul(S::splat(boost)).min(S::splat(1.0));
         let (mut largest, mut sample_below) =
             (gradient.largest(), self.rule.sample_other_rows_below);
@@ -292,25 +319,22 @@ impl Tile<'_> {
         let factor = -step * head.value_unit;
         let (nonzeros, key) = (rows.nonzeros(row), mix(!self.key.wrapping_add(row as u64)));
         let terms = &mut self.scratch.terms[turn % (LOOKUP_AHEAD + 1)];
-        if !terms.covers(nonzeros) {
-            if rule.any_row_adds_features {
-                add_features(self.weights, nonzeros, |_, _| true);
-                terms.look_up_all(nonzeros, self.weights.slots());
-            } else if head.target.class_block() == self.classes.index {
-                let lane = head.target.lane();
-                let least_value = rule.least_first_change / (shared[lane] * factor).abs();
-                let least_probability = self.classes.admission[lane];
-                add_features(self.weights, nonzeros, |feature, value| {
-                    // A common feature in a large class is probably there by chance. If it is not,
-                    // it will soon come again.
-                    let draw = uniform_pair(key ^ u64::from(feature)).0;
-                    let halvings = (126 - (draw.to_bits() >> 23)) as usize;
-                    let is_drawn =
-                        draw < least_probability || feature >= rule.admission_steps[halvings % 32];
-                    value.abs() >= least_value && is_drawn
-                });
-                S::look_up(nonzeros, self.weights.slots(), terms);
-            }
+        // Only rows of the block's own classes add features to it.
+        if terms.len() < nonzeros.len() && head.target.class_block() == self.classes.index {
+            let lane = head.target.lane();
+            let least_value = rule.least_first_change / (shared[lane] * factor).abs();
+            let least_probability = self.classes.admission[lane];
+            add_features(self.weights, nonzeros, |feature, value| {
+                // A common feature in a large class is probably there by chance. If it is not, it
+                // will soon come again.
+                let draw = uniform_pair(key ^ u64::from(feature)).0;
+                // The draw is under 2^−halvings.
+                let halvings = (126 - (draw.to_bits() >> 23)) as usize % 32;
+                let is_drawn =
+                    (draw < least_probability) | (feature >= rule.admission_steps[halvings]);
+                (value.abs() >= least_value) & is_drawn
+            });
+            S::look_up(nonzeros, self.weights.slots(), terms);
         }
         let unit = self.weights.unit as f32;
         let gate = (rule.least_first_change / unit - 0.5) as i16;
@@ -327,10 +351,11 @@ impl Tile<'_> {
 #[inline(always)]
 fn add_features(weights: &mut WeightTable, nonzeros: Nonzeros, admits: impl Fn(u32, f32) -> bool) {
     for start in (0..nonzeros.len()).step_by(64) {
+        let slots = weights.slots();
         // The processor could not predict a branch for each feature, so they are marked first.
         let mut wanted = 0_u64;
         for i in start..nonzeros.len().min(start + 64) {
-            wanted |= u64::from(weights.slots()[nonzeros.get(i).0 as usize] == 0) << (i - start);
+            wanted |= u64::from(slots.find(nonzeros.get(i).0) == 0) << (i - start);
         }
         for i in set_bits(wanted) {
             let (feature, value) = nonzeros.get(start + i);
