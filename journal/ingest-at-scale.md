@@ -85,6 +85,17 @@ One cost grows with the square of the cluster. Every assembling task reads a lit
 64 machines each node serves about 300,000 reads of a few kilobytes. We expect that to take a few seconds
 of processor. It has not been measured.
 
+## A bad day on one machine
+
+`benches/retrain/bad_day.py`, with `small` for 30 epochs, on a busy machine (a load of 60 to 100 on 32 cores). It took
+67.9 and 70.2 s, against 49.5 s for one calm run, with `train`'s fingerprint each time. That is **1.4 times**, against a
+target of 1.3 plus any time in which data is out of reach.
+
+The lost node and the outage cost about a second each. In both runs no epoch was committed during the
+partition's 8 s, although every slice still had a holder. Two of the three nodes that
+were cut off follow each other on the hash ring, so they probably had both copies of some class blocks. That was not
+confirmed. Without those 7 s the ratio is 1.25. A run on a quiet machine was stopped by its time limit before it ended.
+
 ## Bugs found
 
 - With one machine slow and one destroyed, the job failed on a panic in the dialer. It read the clock
