@@ -135,9 +135,12 @@ fn the_default_recipe_learns_from_large_columns_and_is_not_harmed_by_them() {
         train.train(&epochs(10), &options).unwrap().epochs[9].validation.unwrap().log_loss
     };
     let without = loss(NONE);
-    for (kind, extra) in [PRICE, HEAVY_TAIL, SPARSE, MANY, MIXED].into_iter().enumerate() {
+    for (kind, extra) in [PRICE, HEAVY_TAIL, SPARSE, MIXED].into_iter().enumerate() {
         assert!(loss(extra) < 1.05 * without, "kind {kind}: {} against {without}", loss(extra));
     }
+    // A hundred columns of noise cost some loss even as plain flags. Their scale must add none.
+    let as_flags = loss(|_, draw| vec![(1001 + (draw * 100.0) as u32, 1.0)]);
+    assert!(loss(MANY) < as_flags, "{} against {as_flags}", loss(MANY));
     assert!(loss(YEAR) < 0.95 * without, "{} against {without}", loss(YEAR));
 }
 
