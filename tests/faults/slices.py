@@ -14,13 +14,17 @@ def faults_before_the_first_lap(bed: Bed):
     bed.start(memory_bytes=128 * MIB, link_rate="2Gbit")
     spec = Spec(rows=100_000, features=2000, classes=25_000, epochs=1, block_width=32, nnz=120)
     faults = [(harm.kill, "worker"), (harm.pause, "worker"), (harm.pause, "leader")]
+    steps = []
     for kind in ("data", "placement"):
         for serial, (fault, who) in enumerate([*faults, (harm.partition, "worker")]):
-            frozen, accepted = struck(bed, kind, who, spec, f"{kind}-{serial}/0")
+            with bed.listening(bed.logs, lambda step, _: steps.append(step)):
+                frozen, accepted = struck(bed, kind, who, spec, f"{kind}-{serial}/0")
             with fault(bed, frozen):
                 if fault is harm.partition:
                     harm.thaw(frozen)
                 job = accepted()
+                is_late = any(it["job"] == job.number and it["step"] == "accept" for it in steps)
+                bed.expect("the fault comes before any lap is accepted", not is_late)
                 is_early = not bed.job_state(job.number, "epochs/1")
                 bed.expect("the fault comes before the first commit", is_early)
                 expect_done(bed, job, f"despite a {fault.__name__} of a {who} at its {kind}")

@@ -35,12 +35,6 @@ fn admitted_jobs_finish_on_the_least_disk_that_admits_them() {
     assert!(total.violations.is_empty(), "{total}");
 }
 
-/// Three jobs take turns on one ring, for 336 s. Its slowest member has 180 s of visits.
-#[test]
-fn slow_jobs_in_turn_are_not_taken_for_a_hang() {
-    run_seed(1_085_161).assert_clean();
-}
-
 /// Two jobs each combine their summaries again, for a node that then comes back with the first ones.
 #[test]
 fn a_step_that_is_no_longer_needed_frees_its_core() {

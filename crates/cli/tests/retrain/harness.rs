@@ -145,16 +145,17 @@ impl Cluster {
         self.status_when(job, |status| status["committed_epoch"].as_u64() >= Some(epoch))
     }
 
-    /// The size of each node's `objects` folder, as the file system has it.
+    /// The size of each node's folder, as the file system has it. Its replica of etcd's records is
+    /// left out, because `--disk` does not cover that.
     pub fn disk_bytes(&self) -> Vec<u64> {
         let folders = fs::read_dir(self.path("cluster/nodes")).unwrap();
         // A file may be collected between the listing and the look at it.
         let size = |file: PathBuf| file.metadata().map_or(0, |file| file.len());
-        folders
-            .map(|node| {
-                files_under(&node.unwrap().path().join("objects")).into_iter().map(size).sum()
-            })
-            .collect()
+        let counted = |node: PathBuf| {
+            let files = files_under(&node).into_iter();
+            files.filter(|file| !file.starts_with(node.join("records"))).map(size).sum()
+        };
+        folders.map(|node| counted(node.unwrap().path())).collect()
     }
 }
 

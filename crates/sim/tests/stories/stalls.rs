@@ -1,7 +1,7 @@
 //! The state of a job that cannot move.
 
 use rotamax_protocol::JobState;
-use rotamax_sim::sleep;
+use rotamax_sim::{now, sleep};
 
 use crate::*;
 
@@ -23,5 +23,19 @@ fn a_job_is_stalled_while_both_holders_of_some_of_its_data_are_down() {
         holders.into_iter().for_each(|node| cluster.boot(node));
         assert_finishes(&cluster, job).await;
         assert_eq!(cluster.look(job).await.unwrap().state, JobState::Done);
+    });
+}
+
+/// The checker allows 300 s, and after that a minute at a time, as long as each has a commit.
+#[test]
+fn a_slow_job_is_not_taken_for_a_hang() {
+    tell(|| async {
+        let slow = |plan| NodePlan { longest_work: seconds(1), ..plan };
+        let nodes = NodePlan::roomy(2).into_iter().map(slow).collect();
+        let plan = JobPlan { classes: 48, block_width: 1, epochs: 50, ..JobPlan::default() };
+        let (cluster, job) = start_job(nodes, plan).await;
+        let began = now();
+        assert_finishes(&cluster, job).await;
+        assert!(now() - began > seconds(300), "it took only {:?}", now() - began);
     });
 }

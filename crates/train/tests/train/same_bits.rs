@@ -7,7 +7,10 @@ use rotamax_algorithm::{ClassWeight, Config, Kernel};
 use rotamax_base::ErrorKind;
 use rotamax_train::{Machine, Options};
 
-use crate::rows::{Bench, contents, epochs, exact, synth_text};
+use crate::{
+    laps::assert_interruptions_change_nothing,
+    rows::{Bench, contents, epochs, exact, synth_text},
+};
 
 const LEAST_MEMORY_BYTES: u64 = 32 << 20;
 
@@ -106,6 +109,11 @@ proptest! {
     #[test]
     fn awkward_jobs_give_the_same_finite_bits(text in awkward_text(), config in awkward_config()) {
         train_every_way(&Bench::of(&text), &config);
+    }
+
+    #[test]
+    fn awkward_laps_can_be_interrupted(text in awkward_text(), config in awkward_config()) {
+        assert_interruptions_change_nothing(&Bench::of(&text), &Config { epochs: 3, ..config });
     }
 }
 
