@@ -28,6 +28,11 @@ impl Cluster {
         self.holders(object).next().is_some()
     }
 
+    /// A node that is not late has it. A task that needs it otherwise would only wait and fail.
+    pub fn can_read(&self, object: &Object) -> bool {
+        self.holders(object).any(|holder| !self.members[holder].is_late)
+    }
+
     /// It has had no copy for longer than a node takes to restart.
     pub fn is_lost(&self, object: &Object) -> bool {
         self.is_lost_for(object, 1)

@@ -358,7 +358,7 @@ impl EpochDriver {
         let opened = BTreeSet::from_iter(self.accumulators.values().map(|it| it.hold));
         for holder in placement.loaded().filter(|holder| !opened.contains(&holder.ticket)) {
             let normalizers = cluster.locate_spans(inputs.normalizers, &self.cut[holder.slice]);
-            if normalizers.iter().any(|span| span.object.holders.is_empty()) {
+            if normalizers.iter().any(|span| !cluster.can_read(&span.object.object)) {
                 continue;
             }
             let open = Open { hold: holder.ticket, epoch: self.goal.epoch, normalizers };
@@ -380,7 +380,7 @@ impl EpochDriver {
             |lap: &Lap| Some(inputs.blocks.get(lap.tiles.class_block as usize)?.object);
         let (accumulators, cut) = (&self.accumulators, &self.cut);
         let can_begin = |cluster: &Cluster, group: &Group| {
-            group.laps().iter().filter_map(start_block).all(|object| cluster.has(&object))
+            group.laps().iter().filter_map(start_block).all(|object| cluster.can_read(&object))
         };
         let start = |cluster: &mut Cluster, assignment: Assignment<Claim>| {
             let Assignment { group, stage, holder, counts, room_bytes, input } = assignment;
@@ -424,7 +424,7 @@ impl EpochDriver {
             let start = inputs.blocks.get(class_block as usize).map(|block| block.object);
             if parts.len() < layout.parts as usize
                 || self.combining.contains_key(&class_block)
-                || start.is_some_and(|object| !cluster.has(&object))
+                || !start.iter().chain(parts.values()).all(|object| cluster.can_read(object))
             {
                 continue;
             }
