@@ -61,9 +61,3 @@ fn a_seed_replays_exactly_on_any_thread_and_after_any_other() {
     }
     assert_ne!(forwards[0].trace, forwards[1].trace);
 }
-
-/// A job's uneven example blocks fit on six nodes, and on five only as admission had counted them.
-#[test]
-fn a_job_is_squeezed_onto_the_nodes_that_are_left() {
-    run_seed(3589).assert_clean();
-}

@@ -117,12 +117,18 @@ impl Cluster {
         self.release_retired();
         self.release_held_back(node);
         let is_ingest = matches!(task, Task::Ingest { .. });
+        let has_mass = matches!(task, Task::Open(_));
         let member = self.member_mut(node);
         let session = member.session.expect("the node is up");
         member.claimed_bytes += memory_bytes;
         member.ingest_tasks += u32::from(is_ingest);
-        let claim =
-            self.tickets.issue(Some(Post { node: node.clone(), session, memory_bytes, is_ingest }));
+        let claim = self.tickets.issue(Some(Post {
+            node: node.clone(),
+            session,
+            memory_bytes,
+            is_ingest,
+            has_mass,
+        }));
         let order = Order::Start(claim.ticket, JobScope::current().job(), Box::new(task));
         self.actions.push(Action::Order(session, order));
         claim
@@ -158,20 +164,22 @@ impl Cluster {
                 member.claimed_bytes -= post.memory_bytes;
                 member.ingest_tasks -= u32::from(post.is_ingest);
                 match member.is_late {
-                    true => member.unreleased.push(ticket),
+                    true => member.unreleased.push((ticket, post.has_mass)),
                     false => self.actions.push(Action::Order(post.session, Order::Release(ticket))),
                 }
             }
         }
     }
 
-    /// Releases, and returns, the tickets of a node that were retired while it was late.
+    /// Releases the tickets of a node that were retired while it was late. Returns those of its
+    /// accumulators, whose mass will never be merged.
     pub fn release_held_back(&mut self, node: &NodeName) -> Vec<Ticket> {
         let member = self.member_mut(node);
         let (tickets, session) = (std::mem::take(&mut member.unreleased), member.session);
-        let release = |&ticket: &Ticket| Some(Action::Order(session?, Order::Release(ticket)));
+        let release =
+            |&(ticket, _): &(Ticket, bool)| Some(Action::Order(session?, Order::Release(ticket)));
         self.actions.extend(tickets.iter().filter_map(release));
-        tickets
+        tickets.into_iter().filter_map(|(ticket, has_mass)| has_mass.then_some(ticket)).collect()
     }
 
     pub fn mark_up(&mut self, node: &NodeName) {

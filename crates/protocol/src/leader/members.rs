@@ -16,8 +16,9 @@ pub(super) struct Member {
     pub is_late: bool,
     /// When it was last heard from again after being late.
     pub caught_up_at: Option<Duration>,
-    /// Its tickets that were retired while it was late. It is told when it is next heard from.
-    pub unreleased: Vec<Ticket>,
+    /// Its tickets that were retired while it was late. It is told when it is next heard from. With
+    /// each is whether it had an accumulator.
+    pub unreleased: Vec<(Ticket, bool)>,
     pub down_since: Duration,
     /// The latest totals, and when they came.
     pub meters: Option<(Meters, Duration)>,

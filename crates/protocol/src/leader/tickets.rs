@@ -29,6 +29,8 @@ pub(super) struct Post {
     pub session: SessionId,
     pub memory_bytes: u64,
     pub is_ingest: bool,
+    /// It keeps an accumulator, so retiring it throws away the mass in that.
+    pub has_mass: bool,
 }
 
 /// A failure, with the node that met it.

@@ -235,3 +235,25 @@ fn a_job_is_given_enough_nodes_in_whatever_order_they_are_seated() {
         assert_finishes(&cluster, cluster.submit(&plan.prepare()).await.unwrap()).await;
     });
 }
+
+/// Four of the six nodes can hold the data as admission counts it, in example blocks of equal size.
+#[test]
+fn a_job_whose_uneven_example_blocks_take_every_node_is_squeezed_when_one_is_lost() {
+    let took_every_node = std::rc::Rc::new(std::cell::Cell::new(0));
+    for data_seed in 0..30 {
+        let took_every_node = took_every_node.clone();
+        let story = async move {
+            let job = JobPlan { data_seed, rows: 67, epochs: 6, ..JobPlan::default() }.prepare();
+            let seat_bytes = least_memory(&job.needs, 4)[0].seat_bytes;
+            let nodes = NodePlan::roomy(6).into_iter().map(|it| NodePlan { seat_bytes, ..it });
+            let cluster = Cluster::start(nodes.collect()).await;
+            let job = cluster.submit(&job).await.unwrap();
+            let leader = Moment::AfterCommit.comes().await;
+            took_every_node.set(took_every_node.get() + u32::from(holders(job).len() == 6));
+            cluster.crash((leader + 1) % 6);
+            assert_finishes(&cluster, job).await;
+        };
+        simulate(0, story).assert_clean();
+    }
+    assert!(took_every_node.get() > 0, "no data was uneven enough");
+}
