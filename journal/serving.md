@@ -55,22 +55,23 @@ Most of a row's time on `many` goes to reading the dense lists of about 500 comm
 ## Single rows beside batches
 
 Requests of up to four rows have their own threads, and the batches' threads have a higher nice value.
-The guess was that this would be enough. It was not. In the only quiet ten seconds that the machine had, one row's
-p99 on `many` was **1.07 ms** alone, and **8.4 ms** while batches kept every core busy.
+The guess was that this would be enough. It was not, probably because Linux lets a running thread finish
+its time slice, whatever its nice value. So since 5b42cb6 the threads for connections and single rows
+ask for a slice of 0.5 ms, which lets them take a core sooner on Linux 6.12 and later.
 
-The likely cause is that Linux lets a running thread finish its time slice, whatever its nice value.
-So since 5b42cb6 the threads for connections and single rows ask for a slice of 0.5 ms, which lets them
-take a core at once on Linux 6.12 and later. `SCHED_IDLE` for the batches would work on any kernel, but
-would starve them beside any other busy process, so it was not tried.
+One row's p99 on `many`, with four cores for the server and bursts of 3,000 requests a second. The table
+has every run during which the machine was at least half idle. Each had 1,600 to 2,500 requests.
 
-| Beside batches, four pairs of runs | p50 | p99 |
+| | Alone | While batches keep every core busy |
 |---|---|---|
-| Before | 0.77, 0.62, 0.76, 0.81 ms | 10.7, 10.5, 8.4, 9.0 ms |
-| After | 0.41, 0.49, 0.45, 0.52 ms | 12.4, 6.4, 6.5, 5.5 ms |
+| A higher nice value only | 0.95, 0.98, 1.47 ms | 7.9 ms |
+| **With short slices too** | 0.83, 1.05 ms | 3.5, 3.7, 4.5 ms |
+| With `SCHED_IDLE` for the batches too, set by hand | 0.90, 1.12 ms | 2.6, 2.8, 2.9 ms, at 40 to 49% idle |
 
-The median fell. The p99 says little, because other processes gave the same runs a p99 of 4 to 9 ms
-with no batches at all, and 43 ms at a load of 122. **The target of 2 ms beside batches has not been
-shown.** It needs a quiet machine.
+In the other runs, other processes gave a p99 of 2 to 14 ms with no batches at all, and 43 ms at a load
+of 122. So the target of 2 ms is met for single rows, and **missed beside batches that fill every core**.
+`SCHED_IDLE` was left out: it did not reach the target either, and would starve the batches beside any
+other busy process. Keeping a core free of batches was not tried.
 
 ## Other decisions
 
