@@ -248,3 +248,22 @@ and the scenarios now measure that and fail if it stops being so.
 
 New are `parts_of_split_laps_are_lost`, `faults_in_a_job_larger_than_a_node`, `just_over_and_just_under_when_exact`, `owners_and_revocation`,
 `served_model_is_replaced` and the failpoint `part-twice`.
+
+### Results with the new learner
+
+Each was run once, on a machine of 32 cores with a load of 50 to 170 from other work. Answers are those compared with the reference.
+
+| Run | Commit | Seeds | Faults | Jobs | Commits | Answers | Result |
+|---|---|---|---|---|---|---|---|
+| Aimed, the first port: 34 scenarios and 5 failpoints | a05453a | 1 | 158 | 399 | 2,855 | 2,045 | **Two failed,** by the two faults of the tests that are described above |
+| Aimed: 36 scenarios and 5 failpoints | 1890b2f | 1 | 166 | 532 | 4,721 | 3,328 | All pass |
+| Soak: 4 clusters, and 1 with replicated slices | 1890b2f | 5101 to 5104, 5121 | 243 | 683 | 4,876 | 2,020 | **Two false alarms** about parts, above |
+| The two long scenarios | 1890b2f | 5131 | 13 | 13 | 20 | 10 | Both pass |
+| Aimed | 0d8b7c3 | 5201 | 166 | 662 | 5,136 | 3,493 | All pass, in 303 s |
+| Soak: 6 clusters, and 2 with replicated slices | 6639f39 | 5301 to 5306, 5321, 5322 | 524 | 1,512 | 11,311 | 4,203 | No violation |
+| The two long scenarios | 6639f39 | 5331 | 13 | 13 | 20 | 10 | Both pass |
+| Aimed | 59c6d62 | 1 | 166 | 659 | 5,653 | 3,620 | All pass, in 276 s. They took 245 s before the port |
+
+None of these runs found a fault in the system. They also missed the two bugs that 126c8bd and 59c6d62 fix: no job here has two example
+blocks with the same bytes, and no run showed a job waiting for a result whose only copy had gone before it was reported. The soaks were not
+repeated after those fixes. The commands for real machines (`machines.py`) have not been run since the port.
