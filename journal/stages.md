@@ -56,6 +56,23 @@ The cost of a hop is the processor's, not the link's. Opening and closing class 
 `small` they give the other constants in `plan/cost.rs`. The first guesses were wrong by a factor of 2.5 for this cost and
 4.5 for screening, so `plan` first said 1.3 s for an epoch of 3.3 s.
 
+At 169a78d, with the final learner and the changes below, on an idle machine of the same kind:
+
+| Run | Seconds | |
+|---|---|---|
+| `small` | 9.0 and 9.2 | Epochs of 1.0 s. `plan` said 0.8 |
+| `many` | 40.3 | Epochs of 3.5 s. `plan` said 3.5 |
+| `many`, two kills in every epoch | 67.9 | 1.68×, which misses 1.5× |
+| Six jobs of 300,000 rows at once, on 60 nodes that share 32 cores | 5.8 | 1.58× one job's 3.7 s, which misses 1.5× |
+| `small` for 40 epochs, `bad-day` | 69.9 | 1.67× the calm 41.8 s, and 1.50× without the 7 s in which class blocks were out of reach. The target is 1.3× |
+
+`plan`'s constants were fitted to earlier runs of these same two workloads, so their agreement is no independent test.
+
+Most of the bad day's loss is not in its faults, but in every epoch after them: 1.25 s against 0.95. The calm cluster
+only just holds 8 slices with 3 holders each. With one node lost and two slow it has 2 holders each, and every holder then
+opens and closes half of the model, not a third. The planner also cut the data again four times, and left up to seven nodes idle,
+because it gives every slice the same number of holders. A cheaper encoding for blocks in mid-lap would help most.
+
 ## What the first faults showed
 
 - **One holder is a bad bargain.** On 8 machines with an eighth of `full`, the planner left out a slow machine by
@@ -66,6 +83,10 @@ The cost of a hop is the processor's, not the link's. Opening and closing class 
   down waited a further 3 s. The leader now warns the others after three missed heartbeats, and fences that
   holder if its slice has another. On a busy machine, pausing 3 of 24 nodes for 5 s then made one epoch of `small` take 2.8 s
   against 2.1.
+- **A task was given input that only late nodes had.** It waited 3 s for each of them, which put off a rebuild by about 3 s.
+  Such a task is no longer started.
+- **A new cut threw away the only copy of some data that was in reach,** in a simulated partition. Slices now stay as they
+  are held until every example block is on a disk again.
 - **Several transfers fail together.** They were counted as repeated failures of one link, and a healthy node could
   be suspected. Failures within one heartbeat now count once.
 - **A rebuild made two copies of old epochs** until the disks filled, and then started again with one. It now always makes one.
