@@ -47,7 +47,7 @@ Found while [booking disk](room.md) for everything. The numbered seeds after the
 | 15 | A job that fits was refused, by 92 bytes | 27477 | Another's booking grew once its example blocks were measured | 956fc32 | None. Every calm seed checks it |
 | 16 | A job waited for data on six live nodes of sixteen | – | Only the leader was cut off from them, and it had a majority | 68c29b8: it steps down once it has run nothing for five silences | `a_braid_is_formed_again_round_a_member_that_is_cut_off_from_the_other_strands` |
 | 17 | A query failed just after a blackout, with every node back | – | The client's idle connections to both holders were dead, and silent | 70ad5e6: a slow answer closes them | `a_commit_that_its_leader_never_hears_of_survives_a_blackout` |
-| 18 | Ingest stopped, with no reason shown | 9107067 | Summaries were combined again while a node was away. It came back, so nothing collected that step, and two such held its cores for ever | 57fa8bd | None: the seed is pinned |
+| 18 | Ingest stopped, with no reason shown | 9107067 | Summaries were combined again while a node was away. It came back, so nothing collected that step, and two such held its cores for ever | 57fa8bd | `a_step_that_is_no_longer_needed_frees_its_thread` |
 | 19 | A job that fits failed for a passing fault | 9320954 | The only node that was up had a failing disk, and gave the 40 faults that end a job before admission in six seconds | 566fb81: a disk gets a minute, and nodes that are down are waited for | `a_job_that_is_not_yet_admitted_outlasts_the_failing_disk_of_the_only_node_that_is_up` |
 
 16 and 17 were older stories, which met them when ingest's timing changed.
@@ -64,3 +64,12 @@ then failed, each on one of its twenty seeds. None of the causes had to do with 
 | A job failed for want of an object that had just been made again | The older copies on the same nodes were damaged, and nobody had read them yet. The leader removed the new copies as surplus | Of several copies on one node, the newest stays | `a_catalogue_that_is_lost_while_every_node_assembles_is_made_again`, seed 10 |
 | A node ten times slower than the rest was not a straggler | It alone had worked for the 0.2 s that a measurement needs, so it was its own median | A node is also measured once it has done as much work as one that is | `a_straggler_is_still_one_without_its_seat`, seed 15 |
 | A query failed just after a power loss, with every node back | Its last try used an idle connection from before the loss, which was silent | The first slow try is always followed by another, on new connections. Dropping only that peer's idle connections was not enough | `etcd_and_one_node_lose_their_disks_together`, seed 6 |
+
+## Found by reading the new training
+
+Neither was met by 5,000 seeds, nor by the tests on real processes. Each story was written from the code, and failed before its fix.
+
+| Symptom | Cause | Fix | Story |
+|---|---|---|---|
+| A job with many repeated rows failed with "a tile out of order" after a change of leader | A node found example blocks in its memory by their digest. Two blocks can have the same bytes, but each is indexed for its own number | The number is part of the key | `example_blocks_with_the_same_bytes_are_told_apart_in_memory` |
+| A job tried for ever to combine a part that no node had | Results were checked only when a copy was lost. This one's only copy was lost just before the leader heard of the result | They are also checked every few seconds | `a_result_whose_only_copy_is_gone_before_it_is_reported_is_made_again` |

@@ -35,12 +35,6 @@ fn admitted_jobs_finish_on_the_least_disk_that_admits_them() {
     assert!(total.violations.is_empty(), "{total}");
 }
 
-/// Two jobs each combine their summaries again, for a node that then comes back with the first ones.
-#[test]
-fn a_step_that_is_no_longer_needed_frees_its_core() {
-    run_tight_seed(9_107_067).assert_clean();
-}
-
 #[test]
 fn a_thousand_nodes_keep_every_promise() {
     run_seed_on(1000, 0).assert_clean();

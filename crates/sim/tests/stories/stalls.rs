@@ -1,7 +1,7 @@
 //! The state of a job that cannot move.
 
 use rotamax_protocol::JobState;
-use rotamax_sim::{now, sleep};
+use rotamax_sim::{network, now, sleep};
 
 use crate::*;
 
@@ -37,5 +37,25 @@ fn a_slow_job_is_not_taken_for_a_hang() {
         let began = now();
         assert_finishes(&cluster, job).await;
         assert!(now() - began > seconds(300), "it took only {:?}", now() - began);
+    });
+}
+
+/// While the follower is away, the leader combines its summaries again. The follower comes back with
+/// the first ones, so nothing waits for those steps. If two were never collected, ingest stopped.
+/// About one seed in twelve comes to that.
+#[test]
+fn a_step_that_is_no_longer_needed_frees_its_thread() {
+    tell(|| async {
+        let slow = |plan| NodePlan { longest_work: Duration::from_millis(100), ..plan };
+        let cluster = Cluster::start(NodePlan::roomy(2).into_iter().map(slow).collect()).await;
+        let leader = cluster.leader().await;
+        let plan = JobPlan { rows: 300, parts: 300, epochs: 1, ..JobPlan::default() };
+        let job = cluster.submit(&plan.prepare()).await.unwrap();
+        for round in 0..20 {
+            sleep(seconds(8)).await;
+            let _cut = network::cut(&[leader], &cluster.others(&[leader]));
+            sleep(Duration::from_millis(5000 + 37 * round)).await;
+        }
+        assert_finishes(&cluster, job).await;
     });
 }
