@@ -248,3 +248,29 @@ and the scenarios now measure that and fail if it stops being so.
 
 New are `parts_of_split_laps_are_lost`, `faults_in_a_job_larger_than_a_node`, `just_over_and_just_under_when_exact`, `owners_and_revocation`,
 `served_model_is_replaced` and the failpoint `part-twice`.
+
+### The review of those changes
+
+Someone who had written neither the system nor the tests read every change since 655cc66 to `tests/faults`, the simulator, and the tests
+of the command and of the leader. The rows of the table above are as strict as they say, except for `faults_before_the_first_lap`, below.
+
+| The change | Is the new one as strict? |
+|---|---|
+| Simulator: promise 3 asked only that a committed block had been reported before its ticket was released | **No.** It had also checked that the writer was not fenced off, that there was no second writer, and that each accepted block was right. It could not see a late node's fence at all, because that node's release is held back, and no failpoint tested it. The simulator now replays the leader's log as well. The new failpoint `fenced-holder-kept` is caught as a breach of promise 3 |
+| Simulator: the pinned seeds 9107067 and 1085161 were left as they were | **No longer.** Every seed means something else now. The first passed with its fix taken out, and the second committed no epoch. Each is now a story. The first hangs without its fix, and the second must last over 300 s |
+| `faults_before_the_first_lap` let its fault come as late as the first commit | **No.** That allowed it after every lap had run. It must now also come before any lap is accepted. It passed in one run |
+| The command's tests measured only a node's `objects` folder | **Not quite.** They now measure everything but `records`, which `--disk` does not cover |
+| The rejections of a woken worker include those that the leader logs when a late node is heard from again | **At first no:** every ticket that had been retired counted, even if its work had been used. Now only discarded accumulators count, as they do when a node joins |
+| The story of a finished job's rebuild no longer demands that the job starts its step again | Yes for the rebuild, which now always keeps one copy: the story measures that there is no room for two. But no story demands that remedy any more |
+| `just_over_and_just_under` passes `--upload` | Yes. The guide had not said that `plan` needs it, and now does |
+| `no_node_passes_its_budgets` has more classes, and runs under both recipes | For memory and disk, yes. Its `weights_bytes` is now a bound, so only `faults_in_a_job_larger_than_a_node` shows that real weights exceed a node |
+| The job on the least disk no longer asserts that two dense epochs would not fit | Yes. Booking at half the dense size is gone, and the disk is still the least that `plan` accepts |
+| `nodes_come_and_go_during_a_job` has other data, and needs one of the two new nodes rather than a named one | Yes. A new node must still hold a slice, and the killed one must still lose its own |
+| The stories of braids are those of holders. Nodes' memory is worked out from the job, and `--rings` fixes the holders | Yes. The faults are the same, and the placement that they need is asserted |
+| Simulator: a job that must be refused for disk is sized by its real model, not by dense weights | Yes. That is the line that promise 5 draws |
+| `BeforeAccept` is a report on its way, not a transaction | Yes. There is no such transaction, and `BeforeCommit` still delays the one that there is |
+| A recovery of etcd may undo changes in the record | Yes. The state must be exactly an earlier one, and whatever a client was shown still binds |
+
+The same reader then looked for breaches of the promises in the leader's training, the workers' stages and merges, the replicas of the
+records, the access checks and the learner. That found [two bugs](bugs.md#found-by-reading-the-new-training), neither of which gives a wrong answer.
+Laps had been interrupted only on ordinary data. `awkward_laps_can_be_interrupted` now does it with extreme values and options, and 3,000 such jobs kept their bits.
