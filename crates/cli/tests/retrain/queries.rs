@@ -92,7 +92,9 @@ fn a_query_outlasts_a_stall_of_every_holder_at_once() {
 #[test]
 fn a_block_with_no_reachable_copy_is_an_error_and_not_a_guess() {
     let cluster = Cluster::start(TINY, 4, "--memory 96MiB");
-    cluster.text("submit data/train --epochs 1 --block-width 1 --wait");
+    // A node keeps a copy of each block that it trains. So all four must share the work, or the one
+    // that survives might have the whole model.
+    cluster.text("submit data/train --epochs 3 --block-width 1 --rings 4 --wait");
     let expected = cluster.json("predict 1 data/test.svm");
     let leader = cluster.json("cluster status")["leader"].clone();
     for node in (0..4).filter(|node| leader != format!("node-{node}")) {
