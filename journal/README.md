@@ -1,0 +1,40 @@
+# The journal
+
+Each entry records one design decision: the problem, the options that were tried with their numbers, and why one was chosen.
+Entries marked "earlier" describe the program as it was at 655cc66 or before, and use its vocabulary.
+
+| The learner | Decision |
+|---|---|
+| [screening.md](screening.md) | A tile scores only the rows that it draws, and a class block is sparse |
+| [recipe.md](recipe.md) | The default margin, step, penalties and temperature |
+| [columns.md](columns.md) | Columns that are out of scale are rescaled while they are learnt from |
+| [update-rule.md](update-rule.md) | Earlier: the update that the exact recipe still uses |
+| [kernel.md](kernel.md), [grid.md](grid.md), [mass.md](mass.md) | Earlier: the dense kernel, weights as multiples of a unit, and mass in fixed point |
+| [peers.md](peers.md) | How other learners were measured |
+
+| The cluster | Decision |
+|---|---|
+| [stages.md](stages.md) | The leader gives out one stage of a lap at a time, and a slice has several holders |
+| [full.md](full.md) | The full-size job, 1,008 processes, and a bad day on separate machines |
+| [ingest-at-scale.md](ingest-at-scale.md) | What happens between submission and the first tile |
+| [ingest.md](ingest.md), [uploads.md](uploads.md) | Ingest is a few pure steps, and data can be streamed in |
+| [protocol.md](protocol.md), [records.md](records.md) | What is recorded in etcd, and how much of it |
+| [etcd-members.md](etcd-members.md), [recovery.md](recovery.md) | Replacing an etcd member, and making etcd's records again from the nodes |
+| [room.md](room.md) | How disk space is reserved |
+| [faulty-jobs.md](faulty-jobs.md) | A job that panics or crashes nodes fails alone |
+| [transport.md](transport.md), [ray.md](ray.md), [process.md](process.md) | Nodes use their own TLS streams, and what a node's process costs |
+| [retrain.md](retrain.md), [uneven-machines.md](uneven-machines.md), [scale.md](scale.md) | Earlier: rings and braids, slow machines, and runs on up to 200 machines |
+
+| Models and users | Decision |
+|---|---|
+| [model-folder.md](model-folder.md) | A model is a few files that hold the blocks' own bytes |
+| [scoring.md](scoring.md), [queries.md](queries.md) | Scores have the same bits however the classes are split, also on a cluster |
+| [serving.md](serving.md) | The compact file is stored by feature |
+| [tables.md](tables.md), [tune.md](tune.md) | How tables become features, and how settings are tried |
+| [python.md](python.md), [users.md](users.md) | The Python package ships the program, and each user has a certificate |
+
+| Testing | Decision |
+|---|---|
+| [simulator.md](simulator.md), [bugs.md](bugs.md) | The deterministic simulator, and the bugs that it found |
+| [fault-checks.md](fault-checks.md) | Checking the promises on real processes, and every change to those checks |
+| [test-time.md](test-time.md) | How long `make test` takes |
