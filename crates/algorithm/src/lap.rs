@@ -182,8 +182,8 @@ impl LapRunner {
     /// Closes the open block and returns it.
     ///
     /// If tiles are left, [`Self::open`] can resume from the result. Otherwise small weights are
-    /// dropped. The result is then the finished block or, if the lap is split, an input for
-    /// [`Schedule::combine`].
+    /// dropped. The result is then the finished block or, if the lap is split, an input for a
+    /// [`crate::Combiner`].
     pub fn close(&mut self) -> ClassBlock {
         let tiles_are_left = self.next_example_block().is_some();
         let mut header = self.header.take().expect("a class block is open");

@@ -8,7 +8,7 @@ use rotamax_kernel::{IndexedRows, LANES, NonzeroFormat, Scratch, WeightTable, mi
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Config, DataStats, Shape,
+    Config, Shape,
     class_block::{HEADER_BYTES, ScaledColumn},
     combine,
     encoding::max_row_bytes,
@@ -129,25 +129,6 @@ impl Layout {
         let (rows, nonzeros) = (shape.rows / u64::from(count), shape.nonzeros / u64::from(count));
         let contents = BlockContents { rows, nonzeros, inherited_bytes: 0 };
         Self::new(config, shape, 0, &vec![contents; count as usize])
-    }
-
-    /// A layout for admitting a cold start before the order of its classes is known. Its model is at
-    /// least as large as with any order, and its block 0 is at least as large and has at least as
-    /// many parts as any block of any order.
-    pub fn bounds(config: &Config, stats: &DataStats) -> Self {
-        let (shape, width) = (stats.shape, block_width(config, stats.shape));
-        let count = u64::from(shape.classes.div_ceil(width).max(1));
-        let mut rows = Vec::from_iter(stats.classes.iter().map(|class| class.rows));
-        rows.sort_unstable_by(|a, b| b.cmp(a));
-        // A block's size is a concave function of its non-zeros, so an even split takes the most.
-        let nonzeros = shape.nonzeros.div_ceil(count) + LEAST_ALLOWED_NONZEROS;
-        let block =
-            |rows: &[u64]| BlockContents { rows: rows.iter().sum(), nonzeros, inherited_bytes: 0 };
-        let mut blocks = Vec::from_iter(rows.chunks(width as usize).map(block));
-        if let Some(first) = blocks.first_mut() {
-            first.nonzeros = first.nonzeros.max(shape.nonzeros);
-        }
-        Self::new(config, shape, stats.columns.len(), &blocks)
     }
 
     /// A layout for admitting a job of which only the shape is known. Whatever the sizes and order

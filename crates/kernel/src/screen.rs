@@ -4,7 +4,8 @@
 //!
 //! 1. Each row gets a *hint*, a cheap estimate of its best score in this block. It is the sum, over
 //!    the row's features, of the block's largest weight times the feature's typical value. Only
-//!    terms over a threshold count, and their rows are found through the inverted index.
+//!    terms over a threshold count, and large terms count for more than their size. The rows that
+//!    have a feature are found through the inverted index.
 //! 2. The row falls in one of 32 *buckets* by `hint + ln Σ exp(intercepts) − ln Z`, which estimates
 //!    the logarithm of its mass. For each bucket, the class block remembers the root mean square of
 //!    the mass that such rows really had.
