@@ -107,3 +107,39 @@ confirmed. Without those 7 s the ratio is 1.25. A run on a quiet machine was sto
   never refused. Seed 1459 of the simulator found it.
 - Several nodes on one machine each listed its `--local-parts`, which was refused as repeated parts.
   They now share them.
+
+## A fault every second
+
+**The problem.** On 1,008 node processes, with one killed or paused about every second, scattering ended at
+8.6 s and assembling at 161.6 s, once the faults had stopped. A run (one chunk's rows, sorted by example block)
+has a single copy, which a restart deletes. Every step that assembles or profiles reads from every run. Two rules
+then made one fault cost the whole shuffle:
+
+- One unreadable run failed the step, which threw away all the sections that it had read. All steps read the
+  same runs, so they all failed together.
+- No step started unless every run existed at that moment, which was seldom so.
+
+**The change.** A run that is made again has the same bytes, so what a step has read stays valid.
+
+- A step keeps its sections, and asks again each heartbeat for only the missing ones. It fails as before if it
+  has read nothing for five failure timeouts.
+- The leader tells the running steps where a run has been made again (`Order::RunsMoved`).
+- Steps may start while runs are missing, if each of those is already being made again. So new steps
+  never take the room that a lost run is waiting for.
+
+This applies only to clusters of more than 128 nodes, which have nodes that do not assemble. In a smaller
+cluster the waiting steps could fill the nodes that must make the run again, so a fault there still fails the
+steps that are reading. Second copies of the runs, or fsyncing them, were not tried: both would cost every job
+that meets no fault, and fsyncing does not help with a pause.
+
+**Measured in the simulator**, not on real machines, with the story in `crates/sim/tests/stories/churn.rs`:
+160 nodes, one of which (never the leader) is killed for 0.5 s or paused for 2 to 4 s every second. The figures
+are simulated seconds from admission to the end of ingest, over 20 seeds.
+
+| | Before | After |
+|---|---|---|
+| No faults | 10.8 to 12.8 | 9.3 to 11.3 |
+| A fault every second | 15 seeds had not ended after 300. The other 5 took 159 to 276 | 11.2 to 19.7, median 15.4 |
+
+The gain with no faults is probably because a slow read of an index no longer holds back the reads behind it.
+Random faults on 140 nodes (300 seeds) broke no promise.

@@ -70,7 +70,7 @@ pub enum IngestStep {
     },
     Assemble {
         blocks: Range<u32>,
-        runs: Arc<[RunsAt]>,
+        runs: Runs,
         catalogue: Located,
         /// One for each example block.
         to: Vec<Destination>,
@@ -78,7 +78,7 @@ pub enum IngestStep {
     /// Make the profiles of these ranges of classes, from the samples in the runs.
     Profile {
         ranges: Range<u32>,
-        runs: Arc<[RunsAt]>,
+        runs: Runs,
         catalogue: Located,
         to: Destination,
     },
@@ -154,6 +154,16 @@ pub struct Inherit {
     pub class_blocks: Range<u32>,
     pub parent: ParentModel,
     pub to: Destination,
+}
+
+/// Every run of a data set, for a step that reads a section of each.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Runs {
+    /// Where each run was last known to be.
+    pub holders: Arc<[RunsAt]>,
+    /// If a run is out of reach, the step keeps what it has read and waits for the run to come back
+    /// or to be made again. Otherwise the step fails at once.
+    pub may_wait: bool,
 }
 
 /// The runs that one node has scattered.

@@ -19,6 +19,7 @@ mod parse;
 mod pull;
 mod range_reader;
 mod records;
+mod run_reads;
 mod schedule;
 mod score;
 mod sections;

@@ -2,6 +2,7 @@
 //! putting the classes in order.
 
 use std::{
+    collections::BTreeMap,
     ops::Range,
     sync::{Arc, Weak},
 };
@@ -10,10 +11,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::{ClassOrder, DataStats, Sampler};
 use rotamax_base::{Buffer, Digest, Error};
 use rotamax_data::{Catalogue, assemble, scatter};
-use rotamax_protocol::{Destination, Failure, Located, Outcome, RunsAt, Ticket};
+use rotamax_protocol::{Destination, Failure, Located, Outcome, Runs, RunsAt, Ticket};
 use tokio::sync::Mutex;
 
-use crate::{Node, memory::Lease, sections, transfer::staggered};
+use crate::{Node, memory::Lease, sections};
 
 /// How many of the objects with the classes' profiles are fetched at once.
 const PROFILE_FETCHES: usize = 8;
@@ -28,6 +29,10 @@ pub(crate) struct ShuffleStep {
     ticket: Ticket,
     lease: Lease,
 }
+
+/// For each run, the offsets of some consecutive sections and of their end. No two runs have the
+/// same bytes, because each row in them carries its number.
+type Indexes = BTreeMap<Digest, Vec<u64>>;
 
 /// Some consecutive sections of every run.
 struct Gathered {
@@ -91,7 +96,7 @@ impl ShuffleStep {
     pub async fn assemble(
         self,
         blocks: Range<u32>,
-        runs: &[RunsAt],
+        runs: &Runs,
         catalogue: &Located,
         to: &[Destination],
     ) -> Result<Outcome, Failure> {
@@ -124,7 +129,7 @@ impl ShuffleStep {
     pub async fn profile(
         self,
         ranges: Range<u32>,
-        runs: &[RunsAt],
+        runs: &Runs,
         catalogue: &Located,
         to: &Destination,
     ) -> Result<Outcome, Failure> {
@@ -172,48 +177,44 @@ impl ShuffleStep {
     async fn gather(
         self,
         sections: Range<u32>,
-        runs: &[RunsAt],
+        runs: &Runs,
         working_bytes: impl FnOnce(u64) -> u64,
     ) -> Result<Gathered, Failure> {
         let Self { node, ticket, mut lease } = self;
-        let holders = staggered(runs, ticket);
-        let reads: Vec<_> = holders.iter().map(|at| read_indexes(&node, at, &sections)).collect();
-        let indexes: Vec<Vec<Vec<u64>>> =
-            stream::iter(reads).buffered(node.calls_at_once()).try_collect().await?;
+        let read = |at| read_indexes(&node, at, &sections);
+        let indexes = node.read_every_run(ticket, runs, node.calls_at_once(), read).await?;
+        let indexes: Indexes = indexes.into_iter().flatten().collect();
         let bytes_of = |place: usize| {
-            indexes.iter().flatten().map(|index| index[place + 1] - index[place]).sum::<u64>()
+            indexes.values().map(|index| index[place + 1] - index[place]).sum::<u64>()
         };
         let sizes: Vec<u64> = (0..sections.len()).map(bytes_of).collect();
         let largest = sizes.iter().copied().max().unwrap_or(0);
         lease.grow_to(sizes.iter().sum::<u64>() + working_bytes(largest))?;
-        let reads = holders.iter().zip(indexes).map(|(at, index)| read_sections(&node, at, index));
-        let reads = stream::iter(Vec::from_iter(reads));
-        let holders = reads.buffer_unordered(node.calls_at_once() / 2).try_collect().await?;
+        let read = |at| read_sections(&node, at, &indexes);
+        let holders = node.read_every_run(ticket, runs, node.calls_at_once() / 2, read).await?;
         Ok(Gathered { holders, _lease: lease })
     }
 }
 
-/// For each of a holder's runs, the offsets of these sections and of their end.
-async fn read_indexes(
-    node: &Node,
-    at: &RunsAt,
-    wanted: &Range<u32>,
-) -> Result<Vec<Vec<u64>>, Failure> {
+/// The indexes of these sections in a holder's runs.
+async fn read_indexes(node: &Node, at: RunsAt, wanted: &Range<u32>) -> Result<Indexes, Failure> {
     let ranges = at.runs.iter().map(|&run| (run, sections::index_range(wanted.clone()))).collect();
     let into = Buffer::zeroed(at.runs.len() * (wanted.len() + 1) * sections::OFFSET_BYTES);
     let (indexes, read) = node.read_ranges(&at.holder, ranges, into).await;
     read?;
-    Ok(bytemuck::cast_slice(&indexes).chunks(wanted.len() + 1).map(<[u64]>::to_vec).collect())
+    let indexes = bytemuck::cast_slice(&indexes).chunks(wanted.len() + 1).map(<[u64]>::to_vec);
+    Ok(at.runs.into_iter().zip(indexes).collect())
 }
 
 /// A holder's bytes for these indexes, and where each run's sections lie in them.
 async fn read_sections(
     node: &Node,
-    at: &RunsAt,
-    indexes: Vec<Vec<u64>>,
+    at: RunsAt,
+    indexes: &Indexes,
 ) -> Result<(Buffer, Vec<Vec<Range<usize>>>), Failure> {
     let (mut ranges, mut sections, mut length) = (Vec::new(), Vec::new(), 0);
-    for (&run, index) in at.runs.iter().zip(indexes) {
+    for &run in &at.runs {
+        let index = &indexes[&run];
         let (start, end) = (index[0], index[index.len() - 1]);
         let place = |offset: u64| length + (offset - start) as usize;
         sections.push(index.windows(2).map(|pair| place(pair[0])..place(pair[1])).collect());

@@ -9,7 +9,10 @@ use rotamax_base::Error;
 use rotamax_host::Spawned;
 use rotamax_protocol::{Failure, Order, Outcome, Report, Task, Ticket};
 
-use crate::{Node, accumulator::Accumulator, follow::Reports, slice::HeldSlice, stage::Output};
+use crate::{
+    Node, accumulator::Accumulator, follow::Reports, run_reads::MovedRuns, slice::HeldSlice,
+    stage::Output,
+};
 
 /// What tasks hold in memory is found by their tickets, and only until they are released. So
 /// nothing can be added to, or read from, work that the leader has fenced off.
@@ -19,6 +22,7 @@ pub(crate) struct Tasks {
     pub slices: Register<HeldSlice>,
     pub accumulators: Register<Accumulator>,
     pub outputs: Register<Output>,
+    pub moved_runs: MovedRuns,
 }
 
 pub(crate) struct Register<T>(Mutex<BTreeMap<Ticket, Arc<T>>>);
@@ -62,6 +66,7 @@ impl Tasks {
 
     pub fn release_all(&self) {
         self.running.lock().unwrap().clear();
+        self.moved_runs.forget_all();
     }
 }
 
@@ -85,7 +90,11 @@ impl Node {
                 self.tasks.running.lock().unwrap().insert(ticket, self.runtime.spawn(run));
             }
             Order::PeerIsLate(peer) => self.note_late_peer(peer),
-            Order::Release(ticket) => drop(self.tasks.running.lock().unwrap().remove(&ticket)),
+            Order::RunsMoved(ticket, moved) => self.tasks.moved_runs.note(ticket, &moved),
+            Order::Release(ticket) => {
+                drop(self.tasks.running.lock().unwrap().remove(&ticket));
+                self.tasks.moved_runs.forget(ticket);
+            }
             Order::Remove(numbers) => {
                 let (store, copies) = (self.store.clone(), self.store.withdraw(numbers));
                 self.runtime.spawn_blocking(Box::new(move || {

@@ -80,6 +80,12 @@ impl Tickets {
         self.live.get(&ticket)?.job
     }
 
+    /// The session in which a task is running, unless it has ended.
+    pub fn running_in(&self, claim: &Claim) -> Option<SessionId> {
+        let live = &self.live[&claim.ticket];
+        live.post.as_ref().filter(|_| live.result.is_none()).map(|post| post.session)
+    }
+
     /// The jobs that have a task running on some node.
     pub fn jobs_with_running_tasks(&self) -> BTreeSet<JobId> {
         let running =

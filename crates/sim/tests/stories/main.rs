@@ -1,6 +1,7 @@
 //! Faults aimed by hand. The checker watches every step of each story, so a story says only what is
 //! particular to it.
 
+mod churn;
 mod connections;
 mod full_disks;
 mod holders;

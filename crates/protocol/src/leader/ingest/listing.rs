@@ -26,6 +26,7 @@ impl Ingest {
             origin,
             parsed: Slot::default(),
             runs: Slot::default(),
+            last_seen: Vec::new(),
         };
         let parts = match &submission.source {
             Source::Uploaded(pieces) => {

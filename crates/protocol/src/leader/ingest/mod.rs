@@ -34,7 +34,7 @@ use super::{
 };
 use crate::{
     Catalogued, Destination, IngestPhase, IngestStep, NodeName, Object, Outcome, Parse, Parsed,
-    Submission, Table, Task,
+    Peer, Submission, Table, Task,
     plan::{Measured, side_bytes, task_budget_bytes},
     record::{DataRecord, Progress},
 };
@@ -69,6 +69,8 @@ struct PieceState {
     origin: Origin,
     parsed: Slot<Parsed>,
     runs: Slot<Vec<Object>>,
+    /// Its runs, each with the node that last had it. They stay here while they are made again.
+    last_seen: Vec<(Object, Peer)>,
 }
 
 /// Where steps keep what they make. Each fault of a disk moves ingest one further down the list.

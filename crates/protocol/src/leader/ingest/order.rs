@@ -3,12 +3,12 @@
 //! Each run ends with a sample of its rows, in one section for each range of classes. A few tasks
 //! turn those sections into the classes' profiles, and one more turns the profiles into the order.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
 use rotamax_base::Result;
 
-use super::{Cluster, Foreman, Slot, Want, Wanted};
-use crate::{Catalogued, Durability, IngestStep, NodeName, Object, Outcome, RunsAt};
+use super::{Claim, Cluster, Foreman, Slot, Want, Wanted};
+use crate::{Catalogued, Durability, IngestStep, NodeName, Object, Outcome, Runs};
 
 /// Each of these tasks calls every node that has runs, so there are no more than this.
 const MAX_PROFILE_TASKS: u32 = 32;
@@ -51,7 +51,7 @@ impl ClassOrdering {
         foreman: &Foreman,
         (catalogued, replicas): (&Catalogued, u8),
         crew: &[NodeName],
-        runs: &mut impl FnMut(&Cluster) -> Arc<[RunsAt]>,
+        runs: &mut impl FnMut() -> Runs,
     ) {
         if self.order.output.is_some() || self.order.claim.is_some() {
             return;
@@ -81,12 +81,17 @@ impl ClassOrdering {
             let Some(node) = foreman.pick(cluster, crew, memory_bytes) else { return };
             let step = IngestStep::Profile {
                 ranges: ranges.clone(),
-                runs: runs(cluster),
+                runs: runs(),
                 catalogue: cluster.locate(catalogue),
                 to: foreman.scratch(cluster, &node),
             };
             slot.claim = Some(foreman.start(cluster, &node, step, memory_bytes));
         }
+    }
+
+    /// The steps that have been started and that read the runs.
+    pub fn readers(&self) -> impl Iterator<Item = &Claim> {
+        self.profiles.iter().flat_map(|(_, slot)| &slot.claim)
     }
 
     /// Cancels the steps that are running.

@@ -1,13 +1,18 @@
 //! Each node scatters the chunks that it parsed into runs, and example blocks are assembled from
 //! their sections of all the runs.
+//!
+//! A run that is made again has the same bytes. So in a large cluster, a step that cannot reach one
+//! keeps the sections that it has, and the leader tells it where the run has been made again.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use rotamax_base::{Error, Result};
 
-use super::{Claim, ClassOrdering, Cluster, Foreman, Ingest};
+use super::{Claim, ClassOrdering, Cluster, Foreman, Ingest, PieceState};
 use crate::{
-    Catalogued, IngestPhase, IngestStep, NodeName, Object, Outcome, RunsAt, Submission, Table,
+    Catalogued, IngestPhase, IngestStep, NodeName, Object, Order, Outcome, Peer, Runs, RunsAt,
+    Submission, Table,
+    leader::Action,
     plan::{ORDERING_STEP, check_step_fits},
 };
 
@@ -18,6 +23,19 @@ const MAX_ASSEMBLERS: usize = 128;
 pub(super) struct Assembling {
     blocks: Range<usize>,
     claim: Option<Claim>,
+}
+
+impl PieceState {
+    /// Its runs are all there. A piece with no rows has none to make.
+    fn has_runs(&self) -> bool {
+        self.runs.output.is_some()
+            || self.parsed.output.as_ref().is_some_and(|parsed| parsed.chunks.is_empty())
+    }
+
+    /// Its runs are known from before they were lost, and a step towards them is running.
+    fn is_being_made_again(&self) -> bool {
+        !self.last_seen.is_empty() && (self.parsed.claim.is_some() || self.runs.claim.is_some())
+    }
 }
 
 impl Ingest {
@@ -76,21 +94,56 @@ impl Ingest {
             self.note_end(phase, cluster);
         }
         let all = all.zip(order);
-        if all.is_none() && self.scatter(cluster, submission, catalogued)? {
-            self.note_end(IngestPhase::Scatter, cluster);
-            self.assemble(cluster, submission, catalogued);
+        if all.is_none() {
+            let may_read = self.scatter(cluster, submission, catalogued)?;
+            self.follow_runs(cluster);
+            if may_read {
+                self.note_end(IngestPhase::Scatter, cluster);
+                self.assemble(cluster, submission, catalogued);
+            }
         }
         Ok(all)
     }
 
-    /// True if every run is there.
+    /// Notes where each run is now, and tells the steps that may be waiting of those that have moved.
+    fn follow_runs(&mut self, cluster: &mut Cluster) {
+        let mut moved = Vec::new();
+        for piece in &mut self.pieces {
+            for (place, run) in piece.runs.output.iter().flatten().enumerate() {
+                let holder = cluster.holders(run).next().expect("lost runs have been dropped");
+                let holder = &cluster.members[holder].spec.peer;
+                match piece.last_seen.get_mut(place) {
+                    Some((seen, at)) if seen == run && at == holder => {}
+                    Some(last_seen) => {
+                        *last_seen = (*run, holder.clone());
+                        moved.push(last_seen.clone());
+                    }
+                    None => piece.last_seen.push((*run, holder.clone())),
+                }
+            }
+        }
+        if moved.is_empty() || !readers_wait(cluster) {
+            return;
+        }
+        let moved = group_by_holder(moved.iter());
+        let assemblers = self.assembling.iter().flat_map(|assembling| &assembling.claim);
+        for claim in assemblers.chain(self.ordering.readers()) {
+            if let Some(session) = cluster.tickets.running_in(claim) {
+                let order = Order::RunsMoved(claim.ticket, moved.clone());
+                cluster.actions.push(Action::Order(session, order));
+            }
+        }
+    }
+
+    /// Starts making the runs that are missing. True if steps that read the runs may start: either
+    /// every run is there, or such steps wait and every missing run is already being made again.
     fn scatter(
         &mut self,
         cluster: &mut Cluster,
         submission: &Submission,
         catalogued: Catalogued,
     ) -> Result<bool> {
-        let (mut complete, mut rows_before) = (true, 0);
+        let mut rows_before = 0;
         for index in 0..self.pieces.len() {
             let state = &mut self.pieces[index];
             let parsed =
@@ -98,11 +151,7 @@ impl Ingest {
             let first_row = rows_before;
             rows_before += parsed.rows;
             state.runs.output.take_if(|runs| !runs.iter().all(|run| cluster.has(run)));
-            if state.runs.output.is_some() || parsed.chunks.is_empty() {
-                continue;
-            }
-            complete = false;
-            if state.runs.claim.is_some() {
+            if state.has_runs() || state.runs.claim.is_some() {
                 continue;
             }
             if !parsed.chunks.iter().all(|chunk| cluster.has(chunk)) {
@@ -117,15 +166,16 @@ impl Ingest {
                 catalogued.catalogue,
             );
         }
-        Ok(complete)
+        let may_wait = readers_wait(cluster);
+        Ok(self.pieces.iter().all(|it| it.has_runs() || (may_wait && it.is_being_made_again())))
     }
 
     fn assemble(&mut self, cluster: &mut Cluster, submission: &Submission, catalogued: Catalogued) {
         let Catalogued { catalogue, shape, .. } = catalogued;
         let mut wanted: Vec<bool> = self.example_blocks.iter().map(Option::is_none).collect();
         self.assembling.iter().for_each(|assembling| wanted[assembling.blocks.clone()].fill(false));
-        let runs = || self.pieces.iter().flat_map(|piece| piece.runs.output.iter().flatten());
-        let run_bytes: u64 = runs().map(|run| run.bytes).sum();
+        let runs = || self.pieces.iter().flat_map(|piece| &piece.last_seen);
+        let run_bytes: u64 = runs().map(|(run, _)| run.bytes).sum();
         let row_bytes = run_bytes.saturating_sub(catalogued.order.sample_bytes).max(run_bytes / 4);
         let section_bytes = row_bytes / u64::from(shape.example_blocks) * 9 / 8;
         let fixed_bytes = catalogue.memory_bytes + catalogue.object.bytes + 2 * section_bytes;
@@ -133,9 +183,10 @@ impl Ingest {
         let mut crew: Vec<NodeName> = cluster.circle.clone();
         crew.sort_by_key(|node| std::cmp::Reverse(cluster.members[node].spec.memory_bytes));
         crew.truncate(MAX_ASSEMBLERS);
-        let mut grouped = None;
-        let mut runs_at = |cluster: &Cluster| {
-            grouped.get_or_insert_with(|| group_by_holder(cluster, runs())).clone()
+        let (mut grouped, may_wait) = (None, readers_wait(cluster));
+        let mut runs_at = || {
+            let holders = grouped.get_or_insert_with(|| group_by_holder(runs())).clone();
+            Runs { holders, may_wait }
         };
         // The order's last step runs on one node, so its first steps must start before the rest.
         let job = (&catalogued, submission.replicas);
@@ -181,7 +232,7 @@ impl Ingest {
             let to = (first..start).map(destination).collect();
             let step = IngestStep::Assemble {
                 blocks: first as u32..start as u32,
-                runs: runs_at(cluster),
+                runs: runs_at(),
                 catalogue: cluster.locate(catalogue.object),
                 to,
             };
@@ -222,14 +273,18 @@ fn start_scatter(
     Some(foreman.start(cluster, &node, step, memory_bytes))
 }
 
-fn group_by_holder<'a>(cluster: &Cluster, runs: impl Iterator<Item = &'a Object>) -> Arc<[RunsAt]> {
-    let mut grouped: BTreeMap<&NodeName, Vec<_>> = BTreeMap::new();
-    for run in runs {
-        grouped
-            .entry(cluster.holders(run).next().expect("every run is there"))
-            .or_default()
-            .push(run.digest);
+/// Whether the steps that read the runs wait for one that is out of reach. In a large cluster some
+/// run nearly always is. In a small one that is rare, and the waiting steps would fill the very nodes
+/// that must make the run again.
+fn readers_wait(cluster: &Cluster) -> bool {
+    cluster.members.len() > MAX_ASSEMBLERS
+}
+
+fn group_by_holder<'a>(runs: impl Iterator<Item = &'a (Object, Peer)>) -> Arc<[RunsAt]> {
+    let mut grouped: BTreeMap<&NodeName, RunsAt> = BTreeMap::new();
+    for (run, holder) in runs {
+        let empty = || RunsAt { holder: holder.clone(), runs: Vec::new() };
+        grouped.entry(&holder.name).or_insert_with(empty).runs.push(run.digest);
     }
-    let peer = |node: &NodeName| cluster.members[node].spec.peer.clone();
-    grouped.into_iter().map(|(node, runs)| RunsAt { holder: peer(node), runs }).collect()
+    grouped.into_values().collect()
 }

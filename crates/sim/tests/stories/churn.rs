@@ -1,0 +1,66 @@
+//! Ingest on a large cluster in which some node is nearly always restarting or paused.
+
+use std::pin::pin;
+
+use futures::{
+    StreamExt,
+    future::{Either, select},
+    stream,
+};
+use rotamax_kernel::mix;
+use rotamax_sim::{now, sleep};
+
+use crate::*;
+
+const NODES: usize = 160;
+/// With no faults, ingest takes about ten seconds on this cluster.
+const LIMIT: Duration = Duration::from_secs(60);
+
+/// Every second, kills a node for half a second or pauses one for two to four seconds. It spares
+/// the leader, because a new leader begins ingest again.
+async fn churn(cluster: &Cluster, seed: u64) {
+    let victims = &cluster.others(&[cluster.leader().await]);
+    let strike = |turn: u64| async move {
+        sleep(seconds(turn)).await;
+        let bits = mix(seed << 32 | turn);
+        let node = victims[(bits >> 8) as usize % victims.len()];
+        if turn.is_multiple_of(2) {
+            cluster.crash(node);
+            sleep(Duration::from_millis(500)).await;
+            cluster.boot(node);
+        } else {
+            cluster.pause(node, sleep(seconds(2 + bits % 3))).await;
+        }
+    };
+    stream::iter(0..300).for_each_concurrent(None, strike).await
+}
+
+/// Each step that assembles example blocks reads from every node that parsed. When one such node
+/// that was away failed them all, they hardly ever ended.
+#[test]
+fn a_job_is_ingested_and_trains_while_a_node_fails_every_second() {
+    for seed in 0..5 {
+        let story = async move {
+            let slow = |plan| NodePlan { longest_work: Duration::from_millis(300), ..plan };
+            let nodes = NodePlan::roomy(NODES).into_iter().map(slow).collect();
+            let plan = JobPlan { rows: 640, parts: 160, epochs: 1, ..JobPlan::default() };
+            let (cluster, job) = start_job(nodes, plan).await;
+            let has_started = async || records(job).unwrap().progress.started;
+            cluster.eventually("the job is admitted", has_started).await;
+
+            let began = now();
+            let work = async {
+                while records(job).unwrap().data.is_none() {
+                    assert!(now() - began < LIMIT, "seed {seed}: ingest has not ended");
+                    sleep(Duration::from_millis(100)).await;
+                }
+                println!("seed {seed}: ingested in {:?}", now() - began);
+                cluster.eventually("an epoch is committed", async || counter(job) > 0).await;
+            };
+            let (work, churn) = (pin!(work), pin!(churn(&cluster, seed)));
+            let has_trained = matches!(select(work, churn).await, Either::Left(_));
+            assert!(has_trained, "seed {seed}: the faults ended before the job trained");
+        };
+        simulate(seed, story).assert_clean();
+    }
+}
