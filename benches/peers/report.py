@@ -168,12 +168,13 @@ def draw(axes, settings: list[Setting]) -> None:
         times, point = [run["seconds"] for run in s.ended], (s["seconds"], s["top1"])
         axes.hlines(s["top1"], min(times), max(times), color=colour, linewidth=1, alpha=0.6)
         axes.scatter(*point, s=34, c=colour, marker=marker, label=s.learner, lw=0, zorder=3)
-        offset = {"xytext": (6, -7), "textcoords": "offset points"}
+        below = s.options.startswith("--epochs") or s.options == "PLT()"
+        offset = {"xytext": (5, -10) if below else (4, 3), "textcoords": "offset points"}
         axes.annotate(caption(s), point, color=colour, fontsize=8, **offset)
     ours = [s for s in shown if s.learner == OURS and "--exact" not in s.options]
     axes.plot([s["seconds"] for s in ours], [s["top1"] for s in ours], color=COLOURS[0], lw=1)
     axes.set_xscale("log")
-    axes.margins(x=0.17, y=0.1)
+    axes.margins(x=0.19, y=0.1)
     axes.xaxis.set_major_locator(LogLocator(subs=(1, 3)))
     axes.xaxis.set(major_formatter=StrMethodFormatter("{x:g}"), minor_formatter=NullFormatter())
     axes.yaxis.set(major_locator=MultipleLocator(0.01), major_formatter=PercentFormatter(1, 0))
