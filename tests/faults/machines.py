@@ -1,11 +1,14 @@
 """The recorders alone, for a cluster of real machines whose faults come from elsewhere.
 
-Run `watch-disk` beside each node, from before its start, and `traffic` on a machine that is left in
-peace. Tell `note` of each fault. Then gather every `--out` below one folder, and `check` it.
-Put each node's log there too, as NAME.log. Start the nodes with ROTAMAX_LOG set as in logs.py.
+Start each node and etcd member under `supervise`. Run `watch-disk` beside each node, from before its
+start, and `traffic` on a machine that is left in peace. Tell `note` of each fault. Then gather every
+`--out` below one folder, and `check` it. No `--out` may be on a disk that loses power.
 """
 
+import os
+import subprocess
 import tempfile
+import threading
 import time
 from pathlib import Path
 
@@ -14,9 +17,23 @@ from .catalogue import Catalogue, Spec
 from .clients import Client, Traffic
 from .disks import DiskWatcher
 from .history import History
-from .record import Recorder, wait_for
+from .logs import LOG_FILTER
+from .record import Recorder, spawn, wait_for
 
 _RESCAN_SECONDS = 20
+_STATUS_SECONDS = 1
+
+
+def supervise(args):
+    """Keeps the process's log. If it ends by itself, records that and starts it again."""
+    recorder = Recorder(args.out, f"exits-{args.name}")
+    environment = os.environ | {"ROTAMAX_LOG": LOG_FILTER}
+    with open(args.out / f"{args.name}.log", "a") as log:
+        while True:
+            print(f"=== started at {time.time():.3f}", file=log, flush=True)
+            status = subprocess.call(args.words, stdout=log, stderr=log, env=environment)
+            recorder.add("exit", host=args.name, status=status)
+            time.sleep(1)
 
 
 def watch_disk(args):
@@ -27,6 +44,12 @@ def watch_disk(args):
     while True:
         time.sleep(_RESCAN_SECONDS)
         watcher.scan()
+
+
+def _record_peak_memory(client: Client, stop: threading.Event):
+    """A node forgets its peak when it is restarted, so the status is read throughout the run."""
+    while not stop.wait(_STATUS_SECONDS):
+        client.cluster_status()
 
 
 def traffic(args):
@@ -40,8 +63,15 @@ def traffic(args):
     specs = list(map(Spec.named, args.spec))
     users.start(specs, args.users, [client, client, *lone])
     users.add_heir(specs[-1], shared_files=False)
+    for number, name in enumerate(args.large):
+        users.add_user(f"large-{number}", [Spec.named(name)])
+    finished = threading.Event()
+    reader = spawn(_record_peak_memory, client, finished)
+    print("loading", flush=True)
     wait_for(args.until.exists, args.seconds, every=0.5)
     users.finish()
+    finished.set()
+    reader.join()
     users.read_out()
     print("settled", flush=True)
     calls = [event for event in record.load(args.out) if event["kind"] == "call"]
@@ -57,6 +87,10 @@ def note(args):
 
 
 def add_commands(commands, path):
+    keep = commands.add_parser("supervise", help="run a node or an etcd member, and keep its log")
+    keep.add_argument("--name", required=True, help="a node's --name, or any name for a member")
+    keep.add_argument("words", nargs="+", metavar="COMMAND", help="after --")
+
     watch = commands.add_parser("watch-disk", help="record one real machine's disk")
     watch.add_argument("--node", required=True, help="the node's --name")
     watch.add_argument("--host", help="its machine [default: the name]")
@@ -67,6 +101,9 @@ def add_commands(commands, path):
     load.add_argument("--credentials", type=path, required=True)
     load.add_argument(
         "--spec", nargs="+", required=True, help="ROWS-FEATURES-CLASSES-EPOCHS[-SEED]"
+    )
+    load.add_argument(
+        "--large", nargs="*", default=[], help="specs too large for one node, each for its own user"
     )
     load.add_argument("--through", nargs="*", default=[], help="a node for each lone observer")
     load.add_argument("--users", type=int, default=3)
@@ -80,6 +117,6 @@ def add_commands(commands, path):
     noted.add_argument("--at", type=float, default=time.time(), help="Unix time [default: now]")
     noted.add_argument("--disk-destroyed", action="store_true")
 
-    for each, run in ((watch, watch_disk), (load, traffic), (noted, note)):
+    for each, run in ((keep, supervise), (watch, watch_disk), (load, traffic), (noted, note)):
         each.add_argument("--out", type=path, required=True)
         each.set_defaults(run=run)
