@@ -1,8 +1,8 @@
 """The recorders alone, for a cluster of real machines whose faults come from elsewhere.
 
-Start each node and etcd member under `supervise`. Run `watch-disk` beside each node, from before its
-start, and `traffic` on a machine that is left in peace. Tell `note` of each fault. Then gather every
-`--out` below one folder, and `check` it. No `--out` may be on a disk that loses power.
+Start each node and etcd member under `supervise`. Run `watch-disk` beside each node, from before
+its start, and `traffic` on a machine that is left in peace. Tell `note` of each fault. Then gather
+every `--out` below one folder, and `check` it. No `--out` may be on a disk that loses power.
 """
 
 import os
