@@ -293,3 +293,41 @@ Each was run once, on a machine of 32 cores with a load of 50 to 170 from other 
 None of these runs found a fault in the system. They also missed the two bugs that 126c8bd and 59c6d62 fix: no job here has two example
 blocks with the same bytes, and no run showed a job waiting for a result whose only copy had gone before it was reported. The soaks were not
 repeated after those fixes. The commands for real machines (`machines.py`) have not been run since the port.
+
+### A second review, and real machines
+
+Someone who had written neither the system nor its tests read the changes that the review above had itself made, and those that followed it.
+
+| The change | Is the new one as strict? |
+|---|---|
+| Simulator: the leader's log is replayed, and the failpoint `fenced-holder-kept` is new | Stricter. No check was removed, and the other failpoints keep their 200 seeds |
+| Seed 9107067 is now `a_step_that_is_no_longer_needed_frees_its_thread` | Yes. With its fix taken out again, it hangs at its third seed. It does not assert that it reaches that case, so it can go stale as the seed did |
+| Seed 1085161 is now `a_slow_job_is_not_taken_for_a_hang` | Yes. It fails when the extra time is taken out of the checker. It has one job, where the seed once had three |
+| Seed 3589 is now `a_job_whose_uneven_example_blocks_take_every_node_is_squeezed_when_one_is_lost` | Yes. With its fix taken out, it hangs with the seed's own message |
+| Simulator: rows may all have the same value | Yes. It only adds a kind of data |
+| `faults_before_the_first_lap` demands that no lap has been accepted | Stricter than the version before it, but **not quite** as strict as `faults_in_the_trial`, whose fault came before any lap could begin. It also misses an acceptance in the last few milliseconds, which has not yet been read from the log. This concerns only the fault's aim, not what is demanded after it |
+| The command's tests measure a node's whole folder but for `records` | Stricter than the version before it. It covers every file that existed at 655cc66. No test here bounds `records`, which the documents put outside `--disk` |
+| `a_block_with_no_reachable_copy_is_an_error_and_not_a_guess` trains three epochs on four holders | Yes. The test was wrong, because the node that survived could have the whole model. The fault and the checks are the same |
+
+`machines.py` still worked, but it left the logs to its user, noticed no crash, read peak memory only at the end, and had no job that needs several slices.
+It now has `supervise` and `--large`, and reads the peaks every second. No check changed.
+
+| Run | Commit | Seed | Faults | Jobs | Commits | Answers | Result |
+|---|---|---|---|---|---|---|---|
+| 16 real machines | 393ffc6 | 7701 | 22 | 553 | 3,861 | 1,564 | No violation. The highest peak was 55.6 MiB of 64 |
+
+It was run once. The machines were one-core VMs with links of 100 Mbit, beside three for etcd and one for the clients, and their clocks were allowed to differ by 50 ms.
+Six users submitted sparse, dense, tabular and text jobs. The largest had 150,000 rows of 40 non-zeros, one with split laps and one with `--exact`.
+Of 3,925 epochs that were started, 786 had between two and six slices. In about five minutes there were:
+
+- ten power losses: one worker five times, the leader, an etcd member, every worker twice, and everything at once. Two of the workers and the member came back with empty disks;
+- four partitions: in halves, one way, some links only, and etcd without a quorum;
+- four pauses, two of them of the leader, and a leader killed;
+- a link that lost, repeated and reordered packets, and a disk of 20 operations a second;
+- the leader's machine destroyed. It was first cut off and stopped, so that its log and the record of its disk could be kept.
+
+There were nine terms. The nodes logged 123 rejections, none ended by itself, and none panicked. The longest time without a commit was 9 s, when etcd had no quorum for 8 s.
+These faults came at fixed times, and were not aimed at moments within an epoch.
+
+No saved copy was left that etcd did not name. Four copies of uploads were left, on two nodes that had been paused or without power when the other copies were removed.
+The oldest had been there for over four minutes. Each new leader keeps an upload that it does not know for a minute, and no later term lasted that long, so this run does not show them being removed.
