@@ -1,7 +1,7 @@
 # The full-size job, and other runs on separate machines
 
 All runs used [benches/machines](../benches/machines/README.md), on virtual machines with 8 cores and 32 GiB. Their traffic went through
-tunnels that use the machines' own cores. Each figure is one run. The program was cbc9f23, and 393ffc6 for the bad day.
+tunnels that use the machines' own cores. Each figure is one run. The program was cbc9f23, except where another commit is named, and 393ffc6 for the bad day.
 
 ## `full`
 
@@ -47,7 +47,11 @@ These were **1,008 processes on 36 machines, not 1,000 machines.** Each had one 
 | An etcd member | 4 s of processor, 97 MiB | Both jobs together: 10 s, 97 MiB |
 
 **Under those faults ingest made no progress until they stopped,** so the second run says little about training under faults.
-[ingest-at-scale.md](ingest-at-scale.md) has the cause.
+[ingest-at-scale.md](ingest-at-scale.md) has the cause and the fix.
+
+We ran both again with that fix, at f36a64e, on 36 other machines. The calm run took 56.0 s. With 65 processes killed or paused during the job, it took
+**65.3 s, which is 1.17 times as long**, and its first tile came at 29.4 s. Both had `train`'s fingerprint. Over the two jobs the leader made 244 transactions and used
+38 s of processor time and 59 MiB, and an etcd member used 8 s and 127 MiB. The leader was not among the processes that were hit.
 
 More processes do not make this job faster. The planner gave it at most about 240 of them, and one machine with 8 threads trained it in 50.8 s.
 With 28 processes sharing 8 cores, the planner's estimates of their speed were also poor, and the calm run's second epoch took 19.7 s.
