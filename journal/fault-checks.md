@@ -315,10 +315,11 @@ It now has `supervise` and `--large`, and reads the peaks every second. No check
 | Run | Commit | Seed | Faults | Jobs | Commits | Answers | Result |
 |---|---|---|---|---|---|---|---|
 | 16 real machines | 393ffc6 | 7701 | 22 | 553 | 3,861 | 1,564 | No violation. The highest peak was 55.6 MiB of 64 |
+| 16 real machines | 6b8c9a0, built at f36a64e, whose Rust is the same | 7802 | 21 | 387 | 2,722 | 1,174 | No violation. The highest peak was 60.2 MiB of 64 |
 
-It was run once. The machines were one-core VMs with links of 100 Mbit, beside three for etcd and one for the clients, and their clocks were allowed to differ by 50 ms.
+Each was run once. The second came after the last change to the program. The machines were one-core VMs with links of 100 Mbit, beside three for etcd and one for the clients, and their clocks were allowed to differ by 50 ms.
 Six users submitted sparse, dense, tabular and text jobs. The largest had 150,000 rows of 40 non-zeros, one with split laps and one with `--exact`.
-Of 3,925 epochs that were started, 786 had between two and six slices. In about five minutes there were:
+In the first run, 786 of the 3,925 epochs that were started had between two and six slices. In about five minutes it had:
 
 - ten power losses: one worker five times, the leader, an etcd member, every worker twice, and everything at once. Two of the workers and the member came back with empty disks;
 - four partitions: in halves, one way, some links only, and etcd without a quorum;
@@ -331,3 +332,8 @@ These faults came at fixed times, and were not aimed at moments within an epoch.
 
 No saved copy was left that etcd did not name. Four copies of uploads were left, on two nodes that had been paused or without power when the other copies were removed.
 The oldest had been there for over four minutes. Each new leader keeps an upload that it does not know for a minute, and no later term lasted that long, so this run does not show them being removed.
+
+The second run had the same faults in about four minutes, with other victims and one power loss of a worker fewer. Of its 2,780 epochs, 472 had between two and eight slices.
+There were eleven terms and 143 rejections, and again no node ended by itself or panicked. Its last term lasted over a minute, and no copy of any kind was left that etcd did not name.
+Its longest time without a commit was 9.3 s, during the 10 s partition in halves, although the half with etcd's majority had a new leader after 3.5 s. The cause was not traced.
+These runs demand that every job ends after healing, but not that epochs are committed during a fault. With 16 nodes they also do not reach the way that ingest waits for lost runs above 128 nodes.
