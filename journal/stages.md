@@ -73,6 +73,36 @@ only just holds 8 slices with 3 holders each. With one node lost and two slow it
 opens and closes half of the model, not a third. The planner also cut the data again four times, and left up to seven nodes idle,
 because it gives every slice the same number of holders. A cheaper encoding for blocks in mid-lap would help most.
 
+## The whole retrain, before and after
+
+These runs compare 655cc66 (old) with 7133625 (new) on one idle machine of 32 cores. They use the `calm` scenario of
+the new `benches/retrain`: 24 one-thread nodes of 256 MiB, with links of 625 Mbit/s. The two builds took turns on the same files.
+Each time is from submission to the last commit. Every finished run has the fingerprint of its own build's `rotamax train`.
+
+| Workload | Build | Seconds in each run | Median | Highest memory of any node |
+|---|---|---|---|---|
+| `small` | Old | 51.65, 47.96, 53.12 | 51.65 | 222 MiB |
+| `small` | New | 8.95, 8.65, 9.05 | 8.95 | 155 MiB |
+| `small` | New, with `--exact` | 59.48, 52.28, 56.16 | 56.16 | 184 MiB |
+| `many` | Old | One run, stopped in the fourth of 10 epochs | | |
+| `many` | New | 37.53, 37.38, 37.32 | 37.38 | 167 MiB |
+
+On `small`, the new default is 5.8 times as fast as the old build. The old build always scores every class, as `--exact` does now.
+With `--exact`, the new build's median is 9% slower than the old one's, although the two ranges overlap.
+
+The old run of `many` was stopped for lack of time, and its fingerprint was not checked. It took 7.2 s to reach the first tile, and its
+three epochs took 129.0, 128.3 and 133.8 s. Ten such epochs would make about 1,310 s, or 35 times the new build's time.
+That is an extrapolation, not a measurement. The new build's epochs took 2.6 to 4.0 s.
+
+The benchmark does not print the sizes of the data and the weights. These are estimates from `rotamax plan`, to set beside a node's 256 MiB.
+
+| Workload | Data, old | Data, new | Weights, old, if dense | Stored weights, new |
+|---|---|---|---|---|
+| `small` | 977 MiB | 984 MiB | 1.5 GiB | About 38 MiB, or 435 MiB with `--exact` |
+| `many` | 1.3 GiB | 1.1 GiB | 29.9 GiB | About 191 MiB |
+
+So both data sets are larger than a node's memory, but the new default's stored weights are not.
+
 ## What the first faults showed
 
 - **One holder is a bad bargain.** On 8 machines with an eighth of `full`, the planner left out a slow machine by
