@@ -132,7 +132,7 @@ cluster the waiting steps could fill the nodes that must make the run again, so 
 steps that are reading. Second copies of the runs, or fsyncing them, were not tried: both would cost every job
 that meets no fault, and fsyncing does not help with a pause.
 
-**Measured in the simulator**, not on real machines, with the story in `crates/sim/tests/stories/churn.rs`:
+[full.md](full.md) has a run on real machines. The following was **measured in the simulator**, with the story in `crates/sim/tests/stories/churn.rs`:
 160 nodes, one of which (never the leader) is killed for 0.5 s or paused for 2 to 4 s every second. The figures
 are simulated seconds from admission to the end of ingest, over 20 seeds.
 
