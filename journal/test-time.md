@@ -47,3 +47,16 @@ the load was from 6 to 224. It used 131 minutes of processor time, so two cores 
 | 280 s | 234 s | 185 s | 245 s |
 
 On the same machine with nothing else running, and Debian's packages already there, a fresh clone of 8c7cf69 passed in **774 s**.
+
+## Release 0.2.0
+
+A fresh clone of 6b8c9a0 passed in **742 s** on the same 32 cores, with little else running and Debian's packages
+already there. The clone then took 12 GB.
+
+| Builds and lint | Rust tests | Python tests | Fault tests |
+|---|---|---|---|
+| 198 s | 162 s | 124 s | 258 s |
+
+The weights are now sparse, and those of the old demo fell to 6 MiB, which fits any node. The demo now has a million
+rows and 150,000 classes: 246 MiB of data and 169 MiB of weights, on nodes of 128 MiB. Nodes of 64 MiB will not do,
+because putting 80,000 classes in order takes 59 MiB on one node. After the build it ran for 82 s, on a busy machine.
