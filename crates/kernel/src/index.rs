@@ -67,11 +67,11 @@ impl IndexArrays {
             entry.lists_before = lists;
             lists += entry.present.count_ones();
         }
-        match lists as usize == directory.len() * 32 {
+        let arrays = match lists as usize == directory.len() * 32 {
             true => Self::with_lists(lists, entries, |feature| feature as usize),
             false => Self::with_lists(lists, entries, |feature| find(&directory, feature).0),
-        }
-        .with_directory(directory)
+        };
+        Self { directory, ..arrays }
     }
 
     /// A counting sort of the entries by `list_of` their feature.
@@ -95,10 +95,6 @@ impl IndexArrays {
             *free += 1;
         });
         Self { directory: Vec::new(), starts, lists }
-    }
-
-    fn with_directory(self, directory: Vec<DirectoryEntry>) -> Self {
-        Self { directory, ..self }
     }
 
     /// The most memory that the indexes of both signs take together.

@@ -10,8 +10,8 @@ use crate::{
 /// A lookup may write this many entries past the last one that it keeps.
 const PADDING: usize = 16;
 
-/// So many pairs of terms can be summed in an `i32`: 32 products of a weight under 2^15 and a value
-/// under 2^11.
+/// How many pairs of terms can be summed in an `i32` without overflow. A weight's magnitude is at most
+/// 2^15 and a value's is under 2^11, so 32 products fit.
 const PAIRS_IN_A_SUM: usize = 1 << (16 - VALUE_BITS);
 
 /// Some terms, two at a time.

@@ -11,7 +11,8 @@
 //! ```
 //!
 //! If the largest `|g|` is under `τ`, the update is made with probability `|g| / τ` and is scaled by
-//! `τ / |g|`. Weights are integers, so each change is rounded up or down at random, without bias.
+//! `τ / |g|`. Weights are integers, so each change is rounded up or down at random. A weight of
+//! zero ignores changes under [`UpdateRule::least_first_change`].
 
 use serde::{Deserialize, Serialize};
 
@@ -26,9 +27,10 @@ use crate::{
     terms::Terms,
 };
 
-/// A row's features are looked up this many chosen rows before it is
-/// scored. So a row does not see the features that those few rows have just added to the block, and
-/// changing this number changes the bits.
+/// How many chosen rows ahead features are looked up in the weight table.
+///
+/// If one of the rows in between adds a feature to the block, the row that was already looked up is
+/// scored without that feature. So changing this number changes the model's bits.
 const LOOKUP_AHEAD: usize = 7;
 
 /// How many chosen rows ahead the non-zeros are prefetched, and before them the rows' heads.
@@ -54,8 +56,9 @@ pub struct UpdateRule {
     pub sample_own_rows_below: f32,
     /// A weight of zero stays zero unless a row changes it by at least this much.
     pub least_first_change: f32,
-    /// A row adds feature `j` to the block with probability `2^−k`, where `k` is how many of these
-    /// are greater than `j`, unless its class's own probability is higher. They never rise.
+    /// Makes common features less likely to be added to a block. Features are numbered from the
+    /// commonest, and those numbered under entry `k` are added with a probability of at most
+    /// `2^−(k+1)`. [`BlockClasses::admission`] can raise that probability for a small class.
     pub admission_steps: [u32; 32],
     /// Each class also gets this share of the summed gradients of its groups of 4, of 8 and of 32.
     pub neighbour_share: f32,

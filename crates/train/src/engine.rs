@@ -150,8 +150,7 @@ impl<'a> Engine<'a> {
         };
 
         // A lap that starts in the middle of the data ends there, so it can take two rounds.
-        let (mut slice, mut work) =
-            (self.loaded.as_ref().map_or(0, |loaded| loaded.0), Work::default());
+        let (mut slice, mut work) = (self.loaded_slice().unwrap_or(0), Work::default());
         while tasks.iter().any(|task| task.lock().next.is_some()) {
             let range = self.plan.slices[slice].clone();
             let is_here =
@@ -192,8 +191,7 @@ impl<'a> Engine<'a> {
         &mut self,
         work: impl Fn(&Self, &Examples) -> Result<()> + Sync,
     ) -> Result<()> {
-        let (first, count) =
-            (self.loaded.as_ref().map_or(0, |loaded| loaded.0), self.plan.slices.len());
+        let (first, count) = (self.loaded_slice().unwrap_or(0), self.plan.slices.len());
         for slice in (first..count).chain(0..first) {
             self.load(slice)?;
             self.each(self.examples().len(), |i| work(self, &self.examples()[i]))?;
@@ -202,12 +200,19 @@ impl<'a> Engine<'a> {
     }
 
     fn load(&mut self, slice: usize) -> Result<()> {
-        if self.loaded.take_if(|loaded| loaded.0 != slice).is_some() || self.loaded.is_none() {
-            let indexes = Vec::from_iter(self.plan.slices[slice].clone());
-            let index = |&index: &u32| self.schedule.index(index, &*self.data.block(index)?);
-            self.loaded = Some((slice, map(self.plan.workers, &indexes, index)?));
+        if self.loaded_slice() == Some(slice) {
+            return Ok(());
         }
+        // There is room for only one slice, so the old one must go first.
+        self.loaded = None;
+        let indexes = Vec::from_iter(self.plan.slices[slice].clone());
+        let index = |&index: &u32| self.schedule.index(index, &*self.data.block(index)?);
+        self.loaded = Some((slice, map(self.plan.workers, &indexes, index)?));
         Ok(())
+    }
+
+    fn loaded_slice(&self) -> Option<usize> {
+        self.loaded.as_ref().map(|&(slice, _)| slice)
     }
 
     fn examples(&self) -> &[Examples] {
