@@ -240,10 +240,14 @@ impl RowVisitor<'_> {
     }
 }
 
-/// A model's name: the hash of its class blocks' digests, in order.
-pub fn fingerprint(class_blocks: &[Digest]) -> Digest {
+/// The hash of all that decides a model's predictions.
+///
+/// The class blocks, whose digests are given in order, hold the weights, the intercepts and the
+/// temperature. `catalogue` is the digest of what turns a row into features and a class into a label.
+/// It is `None` only for a model that was saved before format 3, whose fingerprint left that out.
+pub fn fingerprint(catalogue: Option<Digest>, class_blocks: &[Digest]) -> Digest {
     let mut hasher = Hasher::default();
-    for digest in class_blocks {
+    for digest in catalogue.iter().chain(class_blocks) {
         hasher.update(&digest.0);
     }
     hasher.finish()

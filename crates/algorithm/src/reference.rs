@@ -24,9 +24,9 @@ pub struct EpochEnd {
 }
 
 impl EpochEnd {
-    /// The model's name.
-    pub fn fingerprint(&self) -> Digest {
-        fingerprint(&Vec::from_iter(self.blocks.iter().map(ClassBlock::digest)))
+    /// The model's [`fingerprint`], given the digest of its catalogue.
+    pub fn fingerprint(&self, catalogue: Digest) -> Digest {
+        fingerprint(Some(catalogue), &Vec::from_iter(self.blocks.iter().map(ClassBlock::digest)))
     }
 }
 

@@ -19,8 +19,10 @@ impl Model {
     pub async fn export(&self, out: &Path, written: &(dyn Fn() + Sync)) -> Result<Manifest> {
         let view = self.lease.view();
         let digests: Vec<_> = view.blocks.iter().map(|block| block.object.digest).collect();
-        if fingerprint(&digests) != view.fingerprint {
-            return Err(Error::damaged("the class blocks' hashes do not give the fingerprint"));
+        if fingerprint(Some(self.catalogue.prediction_digest()), &digests) != view.fingerprint {
+            return Err(Error::damaged(
+                "the catalogue and the class blocks do not give the fingerprint",
+            ));
         }
         let (config, schedule) = (&view.config, &self.schedule);
         let writer = ModelWriter::create(out, config, schedule, &self.catalogue, view.data_hash)?;

@@ -281,8 +281,10 @@ impl Upload<'_> {
         let mut submission = self.job.submission(self.key, self.client.runtime.random(), source);
         submission.validation = pieces.take(self.job.validation.len()).collect();
         if let [catalogue, schedule, ref blocks @ ..] = objects[objects.len() - parent.len()..] {
+            let folder = self.job.parent_folder.as_ref();
+            let catalogue_digest = folder.and_then(|it| it.manifest().catalogue_digest);
             submission.uploaded_parent =
-                Some(ParentRecord { catalogue, schedule, blocks: blocks.into() });
+                Some(ParentRecord { catalogue, catalogue_digest, schedule, blocks: blocks.into() });
         }
         let question = Question::Submit(submission);
         for round in 0..MOST_ROUNDS {

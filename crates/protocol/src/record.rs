@@ -106,6 +106,8 @@ pub struct DataRecord {
     /// How many columns are rescaled.
     pub scaled_columns: u32,
     pub catalogue: Object,
+    /// The catalogue's part of the fingerprint of every model that is trained on this data.
+    pub catalogue_digest: Digest,
     pub stats: Object,
     /// The classes, with similar ones next to each other: a [`rotamax_algorithm::ClassOrder`].
     pub order: Object,
@@ -122,6 +124,8 @@ impl DataRecord {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ParentRecord {
     pub catalogue: Object,
+    /// The catalogue's part of the parent's fingerprint. A model of format 2 has none.
+    pub catalogue_digest: Option<Digest>,
     pub schedule: Object,
     pub blocks: Vec<Object>,
 }

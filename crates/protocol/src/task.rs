@@ -340,6 +340,8 @@ pub struct Catalogued {
     pub catalogue: Table,
     /// The catalogue's part of the data hash.
     pub digest: Digest,
+    /// The catalogue's part of a model's fingerprint.
+    pub prediction_digest: Digest,
     /// The small part of the catalogue that training needs.
     pub stats: Object,
     pub shape: Shape,

@@ -4,10 +4,10 @@
 use rotamax_base::FormatVersion;
 
 /// Every message between two nodes, or between a client and a node.
-pub const PROTOCOL: FormatVersion = FormatVersion::new("the network protocol", 2);
+pub const PROTOCOL: FormatVersion = FormatVersion::new("the network protocol", 3);
 
 /// The keys and values in etcd.
-pub const RECORDS: FormatVersion = FormatVersion::new("the etcd records", 2);
+pub const RECORDS: FormatVersion = FormatVersion::new("the etcd records", 3);
 
 /// A node's folder: the names of its files, their checksums, and the objects in them.
 pub const NODE_FOLDER: FormatVersion = FormatVersion::new("the node folder format", 2);

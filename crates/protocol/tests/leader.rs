@@ -57,6 +57,7 @@ fn records(committed_epoch: u32, spans: u32) -> BTreeMap<Key, Vec<u8>> {
         hash: digest,
         shape,
         catalogue: object,
+        catalogue_digest: digest,
         stats: object,
         order: object,
         scaled_columns: 0,

@@ -178,7 +178,7 @@ impl JobPlan {
         let examples = (0..).zip(&stored).map(|(index, block)| schedule.index(index, block));
         let (examples, mut truths) = (examples.collect::<Result<Vec<_>>>()?, Vec::new());
         let last = reference(&schedule, Kernel::fastest(), &examples, initial, |state| {
-            truths.push(Truth::of(state, &queries, TOP.min(layout.shape.classes))?);
+            truths.push(Truth::of(state, &catalogue, &queries, TOP.min(layout.shape.classes))?);
             Ok(())
         })?;
 
@@ -272,11 +272,16 @@ fn measure(parts: &[(String, Vec<u8>)], catalogue: &Catalogue) -> Result<Measure
 }
 
 impl Truth {
-    fn of(state: &EpochEnd, queries: &[Query], top: u32) -> Result<Self> {
+    fn of(state: &EpochEnd, catalogue: &Catalogue, queries: &[Query], top: u32) -> Result<Self> {
         let mut answers = vec![Partial::new(top); queries.len()];
         state.blocks.iter().try_for_each(|block| score(block, queries, &mut answers))?;
         let blocks = state.blocks.iter().map(ClassBlock::digest).collect();
-        Ok(Self { fingerprint: state.fingerprint(), loss: state.loss, blocks, answers })
+        Ok(Self {
+            fingerprint: state.fingerprint(catalogue.prediction_digest()),
+            loss: state.loss,
+            blocks,
+            answers,
+        })
     }
 }
 

@@ -179,6 +179,9 @@ fn check_data(folder: &Folder, data: &Dataset) -> Result<()> {
     if folder.catalogue().digest() != data.catalogue().digest() {
         return Err(failed("the model's labels and features are not the data's"));
     }
+    if manifest.catalogue_digest.is_some_and(|it| it != folder.catalogue().prediction_digest()) {
+        return Err(failed("the model's fingerprint is not that of its labels and features"));
+    }
     Ok(())
 }
 

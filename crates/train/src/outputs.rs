@@ -116,7 +116,8 @@ impl<'a> Outputs<'a> {
         if is_last && model_name.is_none() {
             let digest = |&index: &u32| Ok((state.block)(index)?.digest());
             let digests = map(state.workers, &Vec::from_iter(0..class_blocks), digest)?;
-            model_name = Some(fingerprint(&digests));
+            model_name =
+                Some(fingerprint(Some(self.data.catalogue().prediction_digest()), &digests));
         }
 
         let seconds = self.epoch_started.elapsed().as_secs_f64();

@@ -178,9 +178,10 @@ impl Step {
             let warnings = summary.warnings();
             let catalogue = Catalogue::from_summary(summary, &options)?;
             let stats = postcard::to_stdvec(catalogue.stats()).expect("stats are plain data");
-            Ok(Some((self, catalogue.to_bytes(), stats, catalogue.digest(), catalogue, warnings)))
+            let digests = (catalogue.digest(), catalogue.prediction_digest());
+            Ok(Some((self, catalogue.to_bytes(), stats, digests, catalogue, warnings)))
         };
-        let Some((step, bytes, stats, digest, catalogue, warnings)) =
+        let Some((step, bytes, stats, (digest, prediction_digest), catalogue, warnings)) =
             node.runtime.blocking(make).await?
         else {
             return Ok(Outcome::PassedBounds);
@@ -201,6 +202,7 @@ impl Step {
             Catalogued {
                 catalogue: table,
                 digest,
+                prediction_digest,
                 stats,
                 order,
                 shape: catalogue.shape(),

@@ -214,6 +214,15 @@ impl Catalogue {
         Digest::of(&self.contents.append_to(Vec::new()))
     }
 
+    /// The catalogue's part of a model's fingerprint. It covers [`digest`](Self::digest), which has
+    /// the labels and all that gives a feature its value, and the names by which a row's cells are
+    /// found: those of a table's columns, or of a matrix's.
+    pub fn prediction_digest(&self) -> Digest {
+        let columns = Vec::from_iter(self.input_columns());
+        let parts = postcard::to_stdvec(&(self.digest(), columns, &self.index_names));
+        Digest::of(&parts.expect("it can be serialized"))
+    }
+
     pub fn stats(&self) -> &DataStats {
         &self.contents.stats
     }

@@ -56,10 +56,8 @@ impl Identity {
         Self {
             identical: old.1.provenance().fingerprint == new.1.provenance().fingerprint
                 && old.1.compaction() == new.1.compaction()
-                && before.labels() == after.labels()
-                && before.feature_keys() == after.feature_keys()
-                && before.idf() == after.idf()
-                && have_the_same_names(before, after),
+                // The fingerprints of formats 1 and 2 leave the catalogue out.
+                && before.prediction_digest() == after.prediction_digest(),
             old: side(old),
             new: side(new),
             differences: differences(old.1, new.1),
@@ -67,13 +65,6 @@ impl Identity {
             classes_gone: only_in(before, after),
         }
     }
-}
-
-/// A model whose numbered features have no names is taken to agree with any.
-fn have_the_same_names(old: &Catalogue, new: &Catalogue) -> bool {
-    let is_named = |catalogue: &Catalogue| catalogue.is_text() || catalogue.has_index_names();
-    let same = |feature| old.feature_name(feature) == new.feature_name(feature);
-    !is_named(old) || !is_named(new) || (0..old.shape().features).all(same)
 }
 
 fn differences(old: &dyn Scorer, new: &dyn Scorer) -> Vec<Difference> {

@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::{TableSize, scoring::MAX_WIDTH};
 
 /// The version of the folder that this build writes.
-pub(super) const FORMAT: u32 = 2;
+pub(super) const FORMAT: u32 = 3;
 
-/// The older version that it still reads, which has a file of `f32` weights for each class block.
+/// The oldest version that it still reads, which has a file of `f32` weights for each class block.
 const DENSE_FORMAT: u32 = 1;
 
 /// The inputs that decide a model's bits, and the bits that they gave.
@@ -32,6 +32,9 @@ pub struct Manifest {
     pub format: u32,
     #[serde(flatten)]
     pub provenance: Provenance,
+    /// The catalogue's part of the fingerprint. Formats 1 and 2 have none.
+    #[serde(default)]
+    pub catalogue_digest: Option<Digest>,
     pub shape: Shape,
     /// The most classes that a class block has.
     pub block_width: u32,
@@ -82,7 +85,7 @@ impl Manifest {
         if !(DENSE_FORMAT..=FORMAT).contains(&format) {
             return Err(Error::bad_input(format!(
                 "the model has format {format}, and this version of rotamax reads formats \
-                 {DENSE_FORMAT} and {FORMAT}"
+                 {DENSE_FORMAT} to {FORMAT}"
             )));
         }
         let mut manifest: Self = serde_json::from_slice(json).map_err(Error::damaged)?;
@@ -129,6 +132,6 @@ impl Manifest {
         (1..=MAX_WIDTH as u32).contains(&self.block_width)
             && classes == u64::from(self.shape.classes)
             && self.class_blocks.iter().all(is_sound)
-            && fingerprint(&digests) == self.provenance.fingerprint
+            && fingerprint(self.catalogue_digest, &digests) == self.provenance.fingerprint
     }
 }

@@ -33,6 +33,7 @@ pub struct ModelWriter {
     staging: Staging,
     config: Config,
     data_hash: Digest,
+    catalogue_digest: Digest,
     shape: Shape,
     block_width: u32,
     /// By class block.
@@ -63,7 +64,11 @@ impl ModelWriter {
         data_hash: Digest,
     ) -> Result<Self> {
         let staging = Staging::begin(destination)?;
-        write_descriptions(&staging, schedule, catalogue)?;
+        let (written, catalogue_digest) = rayon::join(
+            || write_descriptions(&staging, schedule, catalogue),
+            || catalogue.prediction_digest(),
+        );
+        written?;
         let layout = schedule.layout();
         let count = layout.class_blocks();
         let blocks_per_file = count.div_ceil(WEIGHTS_FILES);
@@ -76,6 +81,7 @@ impl ModelWriter {
             staging,
             config: config.clone(),
             data_hash,
+            catalogue_digest,
             shape: layout.shape,
             block_width: layout.block_width,
             classes: (0..count).map(|block| schedule.classes_of(block).to_vec()).collect(),
@@ -139,11 +145,12 @@ impl ModelWriter {
         let manifest = Manifest {
             format: FORMAT,
             provenance: Provenance {
-                fingerprint: fingerprint(&digests),
+                fingerprint: fingerprint(Some(self.catalogue_digest), &digests),
                 epoch,
                 data_hash: self.data_hash,
                 config: self.config,
             },
+            catalogue_digest: Some(self.catalogue_digest),
             shape: self.shape,
             block_width: self.block_width,
             penalty: self.penalty,

@@ -36,7 +36,7 @@ fn it_names_the_input_that_differs() {
             &[Input::Configuration],
         ),
         (model(&["mug", "cup"], Config::default()), false, &[Input::Data]),
-        // The same weights and so the same fingerprint, for other labels.
+        // The same weights, for other labels.
         (model(&["cup", "pot"], Config::default()), false, &[Input::Data]),
     ] {
         let identity = compared(&base, &other, &[]).identity;

@@ -40,7 +40,8 @@ fn what_is_written_is_read_back() {
     });
     let written: Vec<_> = fixture.blocks.iter().map(|block| block.digest()).collect();
     assert_eq!(read.collect::<Vec<_>>(), written);
-    assert_eq!(manifest.provenance.fingerprint, fingerprint(&written));
+    let catalogue = folder.catalogue().prediction_digest();
+    assert_eq!(manifest.provenance.fingerprint, fingerprint(Some(catalogue), &written));
     assert!(manifest.class_blocks.iter().all(|block| (40..68).contains(&block.stored_rows)));
     assert_eq!(folder.schedule().unwrap(), fixture.schedule);
 

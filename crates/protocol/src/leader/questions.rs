@@ -224,7 +224,7 @@ impl Leader {
             _ => return Err(Error::bad_input("a warm start needs exactly one parent model")),
         };
         let digests = Vec::from_iter(parent.blocks.iter().map(|block| block.digest));
-        if rotamax_algorithm::fingerprint(&digests) != fingerprint {
+        if rotamax_algorithm::fingerprint(parent.catalogue_digest, &digests) != fingerprint {
             return Err(Error::bad_input("the parent's class blocks do not give its fingerprint"));
         }
         ParentRecord::check_class_blocks(parent.blocks.len()).map(|()| Some(parent))
@@ -244,6 +244,7 @@ impl Leader {
         Ok(ParentRecord {
             schedule,
             catalogue: data.catalogue,
+            catalogue_digest: Some(data.catalogue_digest),
             blocks: model.blocks.iter().map(|block| block.object).collect(),
         })
     }

@@ -89,7 +89,7 @@ fn the_bits_are_the_references_and_pinned() {
     let bench = beside_words(MIXED, 100);
     let found = [None, Some(0.1)]
         .map(|c| train_every_way(&bench, &Config { c, part_rows: Some(500), ..epochs(10) }));
-    assert_eq!(found, ["8e3af96445e3", "5a5a0b74acf9"]);
+    assert_eq!(found, ["641ce5ef1b1b", "43cd28b95bc6"]);
     assert_interruptions_change_nothing(&bench, &epochs(3));
 }
 

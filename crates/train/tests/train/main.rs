@@ -3,6 +3,7 @@
 mod audit;
 mod columns;
 mod destination;
+mod fingerprint;
 mod laps;
 mod quality;
 mod resume;

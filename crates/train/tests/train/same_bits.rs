@@ -134,7 +134,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["a83cdc83619e", "dfef30cc9d87", "04d5ae743304", "5d52555e661f", "c5d5ea79a2d2"]
+        ["95ae97f7afd1", "881e9ea70a48", "95f2a567c863", "820572addcb9", "cbede1641d9e"]
     );
 }
 

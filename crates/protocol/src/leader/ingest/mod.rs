@@ -216,6 +216,7 @@ impl Ingest {
             scaled_columns,
             order,
             catalogue: catalogue.object,
+            catalogue_digest: catalogued.prediction_digest,
             stats,
             example_blocks,
         };

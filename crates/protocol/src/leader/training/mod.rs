@@ -294,7 +294,8 @@ impl Training {
         let (slices, threads) = (self.placement.cut().len(), self.placement.threads());
         let (seconds, time) = self.stopwatch.lap(cluster.now, driver.spent(), threads);
         self.measured = Some(driver.spent().workload(self.footprint.layout(), slices));
-        let fingerprint = fingerprint(&Vec::from_iter(blocks.iter().map(|it| it.object.digest)));
+        let digests = Vec::from_iter(blocks.iter().map(|it| it.object.digest));
+        let fingerprint = fingerprint(Some(self.data.catalogue_digest), &digests);
         let view =
             EpochView { epoch, seconds, loss: loss.mean(self.data.shape.rows), fingerprint, time };
         progress.committed_epoch = epoch;
