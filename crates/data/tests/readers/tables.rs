@@ -226,6 +226,21 @@ fn bins_do_not_depend_on_how_many_rows_are_shared_among_parsers() {
 }
 
 #[test]
+fn a_number_column_that_nearly_always_has_one_value_tells_the_others_from_it() {
+    let options = options(json!({"number_column": ["id", "refund"]}));
+    for usual in [0, -1, 999] {
+        let refund = |i: i32| if i % 8000 == 7 { 5 + i / 8000 } else { usual };
+        let rows = (0..24_000).map(|i| format!("{},{i},{}\n", i % 2, refund(i)));
+        let table = "label,id,refund\n".to_owned() + &String::from_iter(rows);
+        let catalogue = catalogue_of(&table, &options);
+        for refund in [usual, 5, 6, 7] {
+            let row = catalogue.encode_json(&json!({"id": null, "refund": refund})).unwrap();
+            assert_eq!(named(&catalogue, &row), [format!("refund near {refund}:1.00")]);
+        }
+    }
+}
+
+#[test]
 fn a_warm_start_matches_features_by_column_and_term() {
     let mut options = ReadOptions { min_count: Some(1), ..listing_options() };
     let parent = catalogue_of(LISTINGS, &options);
