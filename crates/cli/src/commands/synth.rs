@@ -11,15 +11,19 @@ use crate::Global;
 
 /// Make up a product catalogue to try things on
 ///
-/// Writes DIR/train/part-*.svm and DIR/test.svm. The rows depend on the sizes and the seed alone,
-/// so many machines can each make some of the parts.
+/// Writes DIR/train/part-*.svm and DIR/test.svm, or .csv files with --listings. The rows depend on
+/// the sizes and the seed alone, so many machines can each make some of the parts.
 #[derive(clap::Args)]
 pub struct Args {
+    /// Write a table of raw listings: sku, title, brand, price and category
+    #[arg(long, conflicts_with_all = ["features", "nnz"])]
+    listings: bool,
     /// Training rows. The test file has a tenth as many, and at most 100,000
     #[arg(long, value_name = "N")]
     rows: u64,
-    #[arg(long, value_name = "D")]
-    features: u32,
+    /// Numbered features
+    #[arg(long, value_name = "D", required_unless_present = "listings")]
+    features: Option<u32>,
     #[arg(long, value_name = "K")]
     classes: u32,
     /// Non-zeros in a row
@@ -49,21 +53,24 @@ struct Written {
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let Args { rows, features, classes, nnz: nonzeros, seed, ref out, .. } = args;
-    let synth = Synth::new(Spec { rows, features, classes, nonzeros, seed })?;
+    let synth = match features {
+        Some(features) => Synth::new(Spec { rows, features, classes, nonzeros, seed })?,
+        None => Synth::listings(rows, classes, seed)?,
+    };
     let parts = args.parts.unwrap_or(synth.default_parts());
     let test_rows = synth.test_rows().count() as u64;
     let written = if args.test_only {
-        synth.write_file(synth.test_rows(), &Synth::test_path(out))?;
+        synth.write_file(synth.test_rows(), &synth.test_path(out))?;
         Written { train_rows: 0, test_rows, parts }
     } else if let Some(part) = args.part {
         if part >= parts {
             return Err(Error::bad_input(format!("the parts are numbered 0 to {}", parts - 1)));
         }
         let rows = synth.part_rows(part, parts);
-        synth.write_file(rows.clone(), &Synth::part_path(out, part))?;
+        synth.write_file(rows.clone(), &synth.part_path(out, part))?;
         Written { train_rows: rows.count() as u64, test_rows: 0, parts }
     } else {
-        refuse_leftovers(out, parts)?;
+        refuse_leftovers(&synth, out, parts)?;
         synth.write_all(out, parts)?;
         Written { train_rows: rows, test_rows, parts }
     };
@@ -73,8 +80,8 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
 }
 
 /// Parts from an earlier, larger run would silently become part of the new data set.
-fn refuse_leftovers(out: &Path, parts: u64) -> Result<()> {
-    let ours: Vec<_> = (0..parts).map(|part| Synth::part_path(out, part)).collect();
+fn refuse_leftovers(synth: &Synth, out: &Path, parts: u64) -> Result<()> {
+    let ours: Vec<_> = (0..parts).map(|part| synth.part_path(out, part)).collect();
     let present = list_parts(&[out.join("train")]).unwrap_or_default();
     match present.iter().find(|part| !ours.iter().any(|path| path == Path::new(&part.name))) {
         Some(part) => {
