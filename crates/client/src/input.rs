@@ -11,7 +11,7 @@ use rotamax_base::{Error, Hasher, Result};
 use rotamax_data::{Format, Piece, ReadOptions, cut_pieces, list_parts};
 use rotamax_host::PIECE_BYTES;
 use rotamax_model::{Folder, StoredBlock};
-use rotamax_protocol::{Object, record::ParentRecord};
+use rotamax_protocol::Object;
 use tempfile::NamedTempFile;
 
 /// A submission lists its pieces, and must fit in one request to etcd.
@@ -93,7 +93,6 @@ impl Input {
             )
             .at(name));
         }
-        ParentRecord::check_class_blocks(blocks.len())?;
         let tables = [folder.catalogue().to_bytes(), folder.schedule()?.to_bytes()];
         let blocks = (0..).zip(blocks).map(|(index, entry)| Self {
             piece: Piece::whole(&name, entry.bytes),

@@ -16,4 +16,7 @@ pub use dialer::{Conversation, Dialer, Network};
 pub use disk::{Disk, NewFile, OpenFile};
 pub use etcd::{Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict};
 pub use runtime::{Runtime, Spawned};
-pub use wire::{Connection, Duplex, LONGEST_WAIT, PIECE_BYTES, Receiver, Sender, Stream};
+pub use wire::{
+    Connection, Duplex, LONGEST_WAIT, MAX_FRAME_BYTES, PIECE_BYTES, Receiver, Sender, Stream,
+    check_message_size,
+};

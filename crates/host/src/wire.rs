@@ -16,7 +16,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, Wr
 
 use crate::Runtime;
 
-const MAX_FRAME_BYTES: usize = 8 << 20;
+/// The most bytes in one message.
+pub const MAX_FRAME_BYTES: usize = 8 << 20;
 /// Both ends cut bulk bytes at multiples of this.
 pub const PIECE_BYTES: usize = 128 << 10;
 
@@ -93,14 +94,27 @@ impl Sender {
     }
 }
 
+/// Fails if the message is too long to send. Call it where that must not end the connection.
+pub fn check_message_size(message: &impl Serialize) -> Result<()> {
+    let size = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default());
+    check_length(size.map_err(Error::bad_input)?)
+}
+
+fn check_length(bytes: usize) -> Result<()> {
+    match bytes {
+        ..=MAX_FRAME_BYTES => Ok(()),
+        _ => Err(Error::bad_input(format!(
+            "a message of {bytes} bytes is too big; the limit is {MAX_FRAME_BYTES}"
+        ))),
+    }
+}
+
 fn append_frame(mut frames: Vec<u8>, message: &impl Serialize) -> Result<Vec<u8>> {
     let start = frames.len();
     frames.extend([0; 8]);
     let mut frames = postcard::to_extend(message, frames).map_err(Error::bad_input)?;
     let (header, body) = frames[start..].split_at_mut(8);
-    if body.len() > MAX_FRAME_BYTES {
-        return Err(Error::bad_input(format!("a message of {} bytes is too big", body.len())));
-    }
+    check_length(body.len())?;
     header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
     header[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
     Ok(frames)

@@ -6,6 +6,7 @@ mod description;
 pub mod leader;
 pub mod limits;
 mod names;
+pub mod pages;
 pub mod plan;
 mod position;
 pub mod record;

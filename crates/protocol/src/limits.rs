@@ -8,6 +8,8 @@ use serde_json::Value;
 
 use crate::{AdminChange, Question, Request, ScoreWork, Source, Submission};
 
+/// The most bytes in one message, other than the objects that follow it.
+pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// The most characters in the name of a job.
 pub const MAX_JOB_NAME_CHARS: usize = 100;
 /// The most characters in the name of a user.
@@ -15,8 +17,8 @@ pub const MAX_USER_NAME_CHARS: usize = 64;
 /// The most characters in any other text, such as a path, a column's name or a label.
 const MAX_TEXT_CHARS: usize = 4096;
 /// The most bytes of an error message that are kept with a job.
-const MAX_MESSAGE_BYTES: usize = 1000;
-/// A submission has to fit in one etcd request, with the data record of `Source::SameAs` beside it.
+const MAX_ERROR_BYTES: usize = 1000;
+/// Every leader keeps every job's submission in memory.
 const MAX_SUBMISSION_BYTES: usize = 1 << 20;
 /// Far above the size of any real file, and low enough that sums of sizes cannot overflow.
 const MAX_FILE_BYTES: u64 = 1 << 46;
@@ -136,9 +138,9 @@ pub fn printable(message: &str) -> String {
             false => text.push(character),
         }
     }
-    if text.len() > MAX_MESSAGE_BYTES {
-        let start = text.floor_char_boundary(MAX_MESSAGE_BYTES / 2);
-        let end = text.ceil_char_boundary(text.len() - MAX_MESSAGE_BYTES / 2);
+    if text.len() > MAX_ERROR_BYTES {
+        let start = text.floor_char_boundary(MAX_ERROR_BYTES / 2);
+        let end = text.ceil_char_boundary(text.len() - MAX_ERROR_BYTES / 2);
         text.replace_range(start..end, " ... ");
     }
     text

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{JobId, NodeName, Object, SliceView};
 
-/// Keeps a model's list of class blocks within etcd's limit on one request.
+/// A model's class blocks are listed in records of this many, each of which is one etcd value.
 pub const BLOCKS_PER_PAGE: usize = 1024;
 
 /// A record's key, below the prefix of the cluster's state.
@@ -27,6 +27,8 @@ pub enum Key {
     Policy,
     /// An [`AuditEvent`](crate::AuditEvent), by its number.
     Event(u64),
+    /// Part of a long record: the name and the number that its [`Pages`](crate::pages::Pages) give.
+    Page(u64, u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -131,15 +133,6 @@ pub struct ParentRecord {
 }
 
 impl ParentRecord {
-    /// Refuses a parent whose record would not fit in the same etcd request as the submission.
-    pub fn check_class_blocks(count: usize) -> Result<(), Error> {
-        const MOST: usize = 4096;
-        match count {
-            ..=MOST => Ok(()),
-            _ => Err(Error::bad_input(format!("a parent may have at most {MOST} class blocks"))),
-        }
-    }
-
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         [&self.catalogue, &self.schedule].into_iter().chain(&self.blocks)
     }
@@ -159,6 +152,7 @@ impl fmt::Display for Key {
             Self::User(name) => return write!(f, "users/{name}"),
             Self::Policy => return write!(f, "policy"),
             Self::Event(number) => return write!(f, "events/{number}"),
+            Self::Page(name, page) => return write!(f, "pages/{name}/{page}"),
             Self::Job(job, key) => (job, key),
         };
         write!(f, "jobs/{job}/")?;
@@ -194,6 +188,7 @@ fn parse_key(text: &str) -> Option<Key> {
         ["users", name] => return Some(Key::User(name.to_owned())),
         ["policy"] => return Some(Key::Policy),
         ["events", number] => return Some(Key::Event(number.parse().ok()?)),
+        ["pages", name, page] => return Some(Key::Page(name.parse().ok()?, page.parse().ok()?)),
         ["jobs", _, "submission"] => JobKey::Submission,
         ["jobs", _, "progress"] => JobKey::Progress,
         ["jobs", _, "data"] => JobKey::Data,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_algorithm::{Config, Layout, Shape};
-use rotamax_base::{Caller, Result};
+use rotamax_base::{Caller, Error, ErrorKind, Result};
 use rotamax_protocol::{
     Answer, Durability, EpochTime, EpochView, Hello, IngestStep, NodeSpec, Object, Order, Outcome,
     Peer, Pin, Question, Report, SavedBlock, Source, Span, StoredCopy, Submission, Task, Ticket,
@@ -124,24 +124,45 @@ fn leader_of_two(records: BTreeMap<Key, Vec<u8>>) -> Leader {
     leader
 }
 
+/// What a node would answer, if the task is to read the job's schedule.
+fn read_schedule(task: &Task) -> Option<Outcome> {
+    let Task::Ingest { step, .. } = task else { return None };
+    let layout = Layout::estimate(&submission(1).config, shape(4)).into();
+    matches!(**step, IngestStep::ReadSchedule(_))
+        .then_some(Outcome::Scheduled { schedule: object(), layout })
+}
+
 /// The events come as one batch, and etcd accepts whatever follows. Returns the last answer.
 fn tell(leader: &mut Leader, events: impl IntoIterator<Item = Event>) -> Option<Result<Answer>> {
+    tell_and_record(leader, events, &mut BTreeMap::new())
+}
+
+/// The same, with the transactions applied to `etcd`. Each must be within etcd's default limits.
+fn tell_and_record(
+    leader: &mut Leader,
+    events: impl IntoIterator<Item = Event>,
+    etcd: &mut BTreeMap<Key, Vec<u8>>,
+) -> Option<Result<Answer>> {
     events.into_iter().for_each(|event| leader.handle(Duration::ZERO, event));
     let (mut last, mut is_writing) = (None, true);
     while std::mem::take(&mut is_writing) {
         for action in leader.advance(Duration::ZERO) {
             match action {
-                Action::Transact { .. } => {
+                Action::Transact { writes, .. } => {
+                    let bytes: usize = writes.iter().flat_map(|it| &it.1).map(Vec::len).sum();
+                    assert!(writes.len() < 128 && bytes < 1500 << 10, "{bytes} bytes");
+                    for (key, value) in writes {
+                        match value {
+                            Some(value) => etcd.insert(key, value),
+                            None => etcd.remove(&key),
+                        };
+                    }
                     leader.handle(Duration::ZERO, Event::Confirmed);
                     is_writing = true;
                 }
                 Action::Order(session, Order::Start(ticket, _, task)) => {
-                    if let Task::Ingest { step, .. } = &*task
-                        && let IngestStep::ReadSchedule(_) = **step
-                    {
-                        let layout = Layout::estimate(&submission(1).config, shape(4)).into();
-                        let outcome = Ok(Outcome::Scheduled { schedule: object(), layout });
-                        let report = Report::Finished(ticket, outcome);
+                    if let Some(outcome) = read_schedule(&task) {
+                        let report = Report::Finished(ticket, Ok(outcome));
                         leader.handle(Duration::ZERO, Event::Reported(session, report));
                         is_writing = true;
                     }
@@ -202,6 +223,7 @@ fn a_job_whose_records_no_leader_could_read_back_is_refused() {
     assert_eq!(submit(1, 80_000), None);
     assert!(submit(2, 80_000).unwrap().contains("in etcd"));
     assert_eq!(submit(3, 10), None);
+    assert!(submit(4, 100_000).unwrap().contains("a message may have"));
 }
 
 #[test]
@@ -255,4 +277,82 @@ fn one_user_can_neither_overflow_the_list_of_jobs_nor_keep_others_from_submittin
     assert_eq!(jobs[0].epochs.last().unwrap().epoch, 20_000);
     let bytes = postcard::to_stdvec(&jobs).unwrap().len();
     assert!(bytes < 1 << 20, "{} jobs take {bytes} bytes, and a frame takes 8 MiB", jobs.len());
+}
+
+fn submit(submission: Submission) -> Event {
+    Event::Asked(0, Caller::Node, Question::Submit(submission.into()))
+}
+
+/// A billion rows make this many example blocks, whose list takes 2 MB.
+#[test]
+fn a_long_record_is_written_within_the_limits_of_etcd_and_is_read_back_and_deleted() {
+    let mut etcd = records(0, 20_000);
+    let cluster = ClusterRecord { id: 0, next_job: 2, deleted: Default::default() };
+    etcd.insert(Key::Cluster, serde_json::to_vec(&cluster).unwrap());
+    let mut leader = leader_of_two(etcd.clone());
+    let second = Submission { key: 1, source: Source::SameAs(1), ..submission(1) };
+    tell_and_record(&mut leader, [submit(second)], &mut etcd).unwrap().unwrap();
+    let pages =
+        |etcd: &BTreeMap<Key, _>| etcd.keys().filter(|it| matches!(it, Key::Page(..))).count();
+    assert!(pages(&etcd) > 6);
+
+    let mut successor = leader_of_two(etcd.clone());
+    let Ok(Answer::Job(job)) = ask(&mut successor, Question::Job(2)) else { panic!("no job") };
+    assert_eq!(job.shape, Some(shape(20_000)));
+    tell_and_record(
+        &mut successor,
+        [Event::Asked(0, Caller::Node, Question::Delete(2))],
+        &mut etcd,
+    );
+    assert_eq!(pages(&etcd), 0);
+}
+
+#[test]
+fn a_declared_size_that_no_returning_node_could_help_is_refused_while_one_is_down() {
+    let mut leader = leader_of_two(BTreeMap::new());
+    tell(&mut leader, [Event::Left(1)]);
+    let mut declare = |rows: u64| {
+        let mut submission = Submission { key: rows, ..submission(1) };
+        submission.bounds.rows = Some(rows);
+        tell(&mut leader, [submit(submission)]).unwrap().map(drop).map_err(|error| error.kind)
+    };
+    assert_eq!(declare(400_000_000_000), Err(ErrorKind::NoRoom));
+    assert_eq!(declare(1000), Ok(()), "it fits once the second machine is back");
+}
+
+/// Every task fails with this error for five minutes, but for reading the schedule if that
+/// `succeeds`. Returns the job's own error.
+fn fail_every_task(error: &Error, succeeds: bool) -> Option<Error> {
+    let (name, timeouts) = ("node-0".into(), Timeouts::default());
+    let mut leader = Leader::new(name, 1, records(0, 4), timeouts, Duration::ZERO, 0).unwrap();
+    let mut events = Vec::from_iter([0, 1].into_iter().flat_map(joining));
+    for tenth in 0..3000 {
+        let now = Duration::from_millis(100 * tenth);
+        let beats = [0, 1].map(|node| Event::Reported(node, Report::Beat(Default::default())));
+        events.drain(..).chain(beats).for_each(|event| leader.handle(now, event));
+        events.extend(leader.advance(now).into_iter().filter_map(|action| match action {
+            Action::Transact { .. } => Some(Event::Confirmed),
+            Action::Order(session, Order::Start(ticket, _, task)) => {
+                let outcome = read_schedule(&task).filter(|_| succeeds);
+                let result = outcome.ok_or_else(|| error.clone().into());
+                Some(Event::Reported(session, Report::Finished(ticket, result)))
+            }
+            _ => None,
+        }));
+    }
+    events.push(Event::Asked(0, Caller::Node, Question::Job(1)));
+    let Some(Ok(Answer::Job(job))) = tell(&mut leader, events) else { panic!("no job") };
+    job.error
+}
+
+#[test]
+fn a_task_is_retried_without_end_only_if_the_cluster_is_at_fault() {
+    for in_training in [false, true] {
+        let error = fail_every_task(&Error::damaged("it is nonsense"), in_training).unwrap();
+        assert!(
+            error.message.contains("times in") && error.message.contains("nonsense"),
+            "{error}"
+        );
+        assert_eq!(fail_every_task(&Error::unavailable("the peer is away"), in_training), None);
+    }
 }

@@ -11,10 +11,11 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::Fuse, stream::FuturesUnordered};
 use rotamax_base::{Caller, Error, ErrorKind, Result};
-use rotamax_host::{Connection, LeaseId, Receiver, Sender};
+use rotamax_host::{Connection, LeaseId, MAX_FRAME_BYTES, Receiver, Sender, check_message_size};
 use rotamax_protocol::{
-    Answer, Hello, History, Order, Position, Question, Welcome,
+    Answer, Hello, History, Order, Position, Question, Report, Welcome,
     leader::{Action, Attendance, Event, Leader, QuestionId, SessionId},
+    limits::MAX_MESSAGE_BYTES,
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -27,6 +28,8 @@ use crate::{
 
 /// When this many events are waiting, their senders wait too.
 const MAX_EVENTS: usize = 4096;
+
+const _: () = assert!(MAX_MESSAGE_BYTES <= MAX_FRAME_BYTES, "admission counts on this");
 
 /// The way in to the leader that runs on this node.
 #[derive(Clone)]
@@ -80,6 +83,8 @@ struct Desk {
     replicator: Replicator,
     /// Answers and removals, each with the position that must be safe before it goes out.
     held: VecDeque<(Position, Action)>,
+    /// The failures of tasks that could not be sent, which the leader has yet to hear of.
+    unsent_tasks: Vec<Event>,
     safe_position: SafePosition,
 }
 
@@ -142,7 +147,18 @@ impl Desk {
             Action::Welcome(session, welcome) => {
                 self.sessions.get_mut(&session)?.welcome.take()?.send(welcome).ok()
             }
-            Action::Order(session, order) => self.sessions.get(&session)?.orders.send(order).ok(),
+            Action::Order(session, order) => {
+                // A task that is too long to send fails, and the session goes on with the others.
+                if let Order::Start(ticket, ..) = order
+                    && let Err(error) = check_message_size(&order)
+                {
+                    let failure = error.at("a task names too many files or blocks").into();
+                    self.unsent_tasks
+                        .push(Event::Reported(session, Report::Finished(ticket, Err(failure))));
+                    return None;
+                }
+                self.sessions.get(&session)?.orders.send(order).ok()
+            }
             Action::Close(session) => {
                 self.replicator.remove(session);
                 self.sessions.remove(&session).map(drop)
@@ -195,6 +211,7 @@ impl Node {
             askers: BTreeMap::new(),
             replicator: Replicator::new(records, history, term, fence.owner(), self.timeouts),
             held: VecDeque::new(),
+            unsent_tasks: Vec::new(),
             safe_position: SafePosition::default(),
         };
         let safe_position = desk.safe_position.clone();
@@ -257,6 +274,7 @@ impl Node {
                 _ = inbox.recv_many(&mut letters, MAX_EVENTS) => {}
                 () = self.runtime.sleep(self.timeouts.beat() / 4) => {}
             }
+            letters.extend(desk.unsent_tasks.drain(..).map(Letter::Plain));
             for letter in letters.drain(..) {
                 match desk.open(letter) {
                     Ok(event) => desk.leader.handle(self.runtime.now(), event),

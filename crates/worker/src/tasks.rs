@@ -6,7 +6,7 @@ use std::{
 };
 
 use rotamax_base::Error;
-use rotamax_host::Spawned;
+use rotamax_host::{Spawned, check_message_size};
 use rotamax_protocol::{Failure, Order, Outcome, Report, Task, Ticket};
 
 use crate::{
@@ -110,7 +110,15 @@ impl Node {
         task: Task,
         reports: &Reports,
     ) -> Result<(), Failure> {
-        let finish = |outcome| reports.send(Report::Finished(ticket, Ok(outcome)));
+        let finish = |outcome| {
+            let report = Report::Finished(ticket, Ok(outcome));
+            // Trying to send it would end the session, and with it the work of every other job.
+            let fail = |error: Error| {
+                let failure = error.at("a task's result names too many files or blocks").into();
+                Report::Finished(ticket, Err(failure))
+            };
+            reports.send(check_message_size(&report).map_or_else(fail, |()| report))
+        };
         match task {
             Task::Ingest { step, memory_bytes } => {
                 finish(Box::pin(self.ingest(ticket, *step, memory_bytes)).await?)

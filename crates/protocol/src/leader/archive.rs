@@ -3,8 +3,8 @@
 
 use rotamax_base::{ByteSize, Error, Result};
 
-use super::{Leader, job::Job, training::MAX_MERGES_PER_HOLDER};
-use crate::Submission;
+use super::{Leader, copies::MAX_HOLDERS, job::Job, training::MAX_MERGES_PER_HOLDER};
+use crate::{Submission, limits::MAX_MESSAGE_BYTES};
 
 const MAX_RECORD_BYTES: u64 = 128 << 20;
 /// With these limits, the list of all jobs fits in one message, and their submissions in a leader's
@@ -18,6 +18,9 @@ const EPOCH_BYTES: u64 = 500;
 const SAVED_BLOCK_BYTES: u64 = 160;
 const SPAN_BYTES: u64 = 140;
 const OBJECT_BYTES: u64 = 100;
+/// In a message: an object without its holders, and the description of an epoch.
+const SENT_OBJECT_BYTES: u64 = 48;
+const SENT_EPOCH_BYTES: u64 = 96;
 
 impl Leader {
     /// Refuses a submission if the cluster, or its user, has as many jobs as it may keep.
@@ -41,10 +44,14 @@ impl Leader {
         Ok(())
     }
 
-    /// Why a job that is not yet admitted must be refused, if its records would be too many.
+    /// Why a job that is not yet admitted must be refused, if its records would be too many, or
+    /// its messages too long.
     pub(super) fn excess_of_records(&self, job: &Job) -> Option<Error> {
         if job.progress.shape.is_some() {
             return None;
+        }
+        if let Some(error) = self.excess_of_messages(job) {
+            return Some(error);
         }
         let nodes = self.cluster.members.len() as u64;
         let admitted = self.jobs.values().filter(|other| other.progress.shape.is_some());
@@ -56,6 +63,27 @@ impl Leader {
                 "the job cannot fit: its records need {need} in etcd; there is {most}, of which \
                  other jobs take {taken}. It would fit with fewer epochs, a larger block_width, \
                  or old jobs deleted"
+            ))
+        })
+    }
+
+    /// The longest messages list a model's class blocks with its epochs, or a slice's example blocks.
+    fn excess_of_messages(&self, job: &Job) -> Option<Error> {
+        let peers = self.cluster.members.values().map(|member| &member.spec.peer);
+        let peer_bytes = peers.map(|peer| peer.name.len() + peer.address.len() + 2).max()? as u64;
+        let located_bytes = SENT_OBJECT_BYTES + MAX_HOLDERS as u64 * peer_bytes;
+        let parent_blocks = job.parent.as_ref().map_or(0, |parent| parent.blocks.len() as u64);
+        let blocks = parent_blocks + u64::from(job.class_blocks().max(job.shape()?.example_blocks));
+        let bytes = blocks * located_bytes
+            + u64::from(job.planned_epochs()) * SENT_EPOCH_BYTES
+            + job.submission_bytes as u64;
+        (bytes > MAX_MESSAGE_BYTES as u64).then(|| {
+            Error::no_room(format!(
+                "the job cannot fit: listing its {blocks} blocks and its epochs takes {}, and a \
+                 message may have {}. It would fit with fewer epochs, fewer rows or a larger \
+                 block_width",
+                ByteSize(bytes),
+                ByteSize(MAX_MESSAGE_BYTES as u64)
             ))
         })
     }

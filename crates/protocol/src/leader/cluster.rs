@@ -74,6 +74,11 @@ impl Cluster {
         self.members.values().filter(|member| member.up)
     }
 
+    /// The most memory that any member can give one task, even one that is down now.
+    pub fn largest_known_task_bytes(&self) -> u64 {
+        task_budget_bytes(self.members.values().map(|it| it.spec.memory_bytes).max().unwrap_or(0))
+    }
+
     pub fn is_up(&self, node: &NodeName) -> bool {
         self.members.get(node).is_some_and(|member| member.up)
     }

@@ -11,7 +11,7 @@ use super::{cluster::Cluster, members::Member};
 use crate::{Destination, Durability, Located, NodeName, Object, Span, Task};
 
 /// How many holders a reader is told of, and how many spare candidates a writer.
-const MAX_HOLDERS: usize = 4;
+pub(super) const MAX_HOLDERS: usize = 4;
 const SPARE_CANDIDATES: usize = 2;
 const MAX_SPILL_CANDIDATES: usize = 256;
 /// How many nodes may be copying an object from each of its holders.

@@ -10,7 +10,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde::Serialize;
 
 use super::Action;
-use crate::{JobId, record::Key};
+use crate::{
+    JobId,
+    pages::{MAX_VALUE_BYTES, Pages},
+    record::Key,
+};
 
 /// Below etcd's default limits of 128 operations and 1.5 MiB.
 const MAX_WRITES: usize = 100;
@@ -39,12 +43,38 @@ pub(super) struct Log {
     /// What waits for the transaction in flight, if there is one.
     in_flight: Option<Vec<Entry>>,
     unrecorded_jobs: BTreeSet<JobId>,
+    /// The pages of each long record, which are deleted when the record is replaced or deleted.
+    pages: BTreeMap<Key, Pages>,
     pub transactions: u64,
 }
 
 impl Log {
-    pub fn atomically(&mut self, writes: Vec<Write>) {
+    /// Makes these writes in one transaction. A long record's pages are written before it.
+    pub fn atomically(&mut self, mut writes: Vec<Write>) {
+        let mut unused_pages = Vec::new();
+        for (key, value) in &mut writes {
+            let old = self.pages.remove(key);
+            let new = value.as_mut().and_then(|value| self.write_pages(key, value));
+            unused_pages.extend(old.filter(|_| old != new).into_iter().flat_map(Pages::keys));
+        }
         self.queue.push_back(Entry::Writes(writes));
+        unused_pages.into_iter().for_each(|page| self.delete(page));
+    }
+
+    /// If `value` is long, writes it as pages and replaces it by the reference to them.
+    fn write_pages(&mut self, key: &Key, value: &mut Vec<u8>) -> Option<Pages> {
+        let pages = Pages::for_value(key, value)?;
+        for (page, bytes) in pages.keys().zip(value.chunks(MAX_VALUE_BYTES)) {
+            self.queue.push_back(Entry::Writes(vec![(page, Some(bytes.to_vec()))]));
+        }
+        *value = serde_json::to_vec(&pages).expect("records are plain data");
+        self.adopt_pages(key.clone(), pages);
+        Some(pages)
+    }
+
+    /// Notes that the record with this key is stored in these pages.
+    pub fn adopt_pages(&mut self, key: Key, pages: Pages) {
+        self.pages.insert(key, pages);
     }
 
     pub fn put(&mut self, key: Key, value: &impl Serialize) {

@@ -18,6 +18,7 @@ mod pace;
 mod questions;
 mod queue;
 mod restore;
+mod retries;
 mod room;
 mod tickets;
 mod training;

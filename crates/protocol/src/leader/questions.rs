@@ -227,7 +227,7 @@ impl Leader {
         if rotamax_algorithm::fingerprint(parent.catalogue_digest, &digests) != fingerprint {
             return Err(Error::bad_input("the parent's class blocks do not give its fingerprint"));
         }
-        ParentRecord::check_class_blocks(parent.blocks.len()).map(|()| Some(parent))
+        Ok(Some(parent))
     }
 
     fn parent_model(&self, id: JobId, fingerprint: Digest) -> Result<ParentRecord> {

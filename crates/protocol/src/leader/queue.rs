@@ -11,6 +11,7 @@ use rotamax_base::{ByteSize, JobScope};
 use super::{
     Leader,
     job::Job,
+    members::Member,
     training::{Offer, Training},
 };
 use crate::{
@@ -86,17 +87,27 @@ impl Leader {
         self.verdict_for(job.id, job.needs(job.shape()?))
     }
 
-    /// The verdict on a job if these were its needs.
+    /// The verdict on a job if these were its needs, or `None` if it depends on whether a node that
+    /// has just gone down comes back.
     pub(super) fn verdict_for(&self, job: JobId, mut needs: Needs) -> Option<Verdict> {
         let cluster = &self.cluster;
         // Data that is stored already is judged as it would be if it were sent again.
         needs.footprint = needs.footprint.evened().unwrap_or(needs.footprint);
-        let up: Vec<&NodeSpec> = cluster.up().map(|member| &member.spec).collect();
-        let verdict = admit(&needs, &up, self.taken(Some(job), &up));
-        let restarting = cluster.members.values().any(|member| {
+        let judge = |counts: &dyn Fn(&Member) -> bool| {
+            let members = cluster.members.values().filter(|member| counts(member));
+            let nodes: Vec<&NodeSpec> = members.map(|member| &member.spec).collect();
+            admit(&needs, &nodes, self.taken(Some(job), &nodes))
+        };
+        let is_restarting = |member: &Member| {
             !member.up && cluster.now < member.down_since + 3 * cluster.timeouts.grace()
-        });
-        (!restarting || !matches!(verdict, Verdict::Never(_))).then_some(verdict)
+        };
+        match judge(&|member| member.up) {
+            Verdict::Never(_) if cluster.members.values().any(is_restarting) => {
+                let with_them = judge(&|member| member.up || is_restarting(member));
+                matches!(with_them, Verdict::Never(_)).then_some(with_them)
+            }
+            verdict => Some(verdict),
+        }
     }
 
     /// Gives each job in turn the fewest nodes that it needs, then more to whichever has fewest.

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use super::{Leader, history::Committed, job::Job, members::Member};
 use crate::{
     JobId, READ_LEASE, SavedBlock,
+    pages::Pages,
     record::{JobKey, Key},
 };
 
@@ -27,8 +28,14 @@ impl Records {
 }
 
 impl Leader {
-    pub(super) fn restore(&mut self, records: BTreeMap<Key, Vec<u8>>) -> Result<()> {
+    pub(super) fn restore(&mut self, mut records: BTreeMap<Key, Vec<u8>>) -> Result<()> {
         let keys: Vec<Key> = records.keys().cloned().collect();
+        for key in keys.iter().filter(|key| !matches!(key, Key::Page(..))) {
+            let Some(pages) = Pages::referred_to_by(&records[key]) else { continue };
+            let value = pages.join(|page| records.remove(page)).map_err(|error| error.at(key))?;
+            records.insert(key.clone(), value);
+            self.cluster.log.adopt_pages(key.clone(), pages);
+        }
         let mut records = Records(records);
         match records.take(Key::Cluster)? {
             Some(record) => self.record = record,

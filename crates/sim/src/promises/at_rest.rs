@@ -25,6 +25,7 @@ pub(crate) fn untidy_record() -> Option<String> {
     let is_stale = |key: &Key| match key {
         Key::Job(_, JobKey::Placement) => true,
         Key::Job(id, _) => LEDGER.with_borrow(|ledger| !ledger.jobs.contains_key(id)),
+        Key::Page(..) => LEDGER.with_borrow(|ledger| ledger.jobs.is_empty()),
         _ => false,
     };
     Some(format!("etcd still has {}", etcd::record_keys().into_iter().find(is_stale)?))

@@ -11,6 +11,7 @@ use rotamax_host::{
 use rotamax_protocol::{
     History, Position, Term,
     leader::Write,
+    pages::Pages,
     record::{JobKey, Key},
 };
 use rotamax_worker::{ALARM_KEY, HISTORY_KEY, LEADER_KEY, STATE_PREFIX};
@@ -24,6 +25,11 @@ use super::{
 use crate::{Moment, diary, promises, random};
 
 const PATIENCE: Duration = Duration::from_millis(2500);
+/// The defaults of etcd's `--max-request-bytes` and `--max-txn-ops`.
+const MAX_REQUEST_BYTES: usize = 1536 << 10;
+const MAX_OPERATIONS: usize = 128;
+/// What the encoding of a request adds to each operation, at most.
+const OPERATION_BYTES: usize = 32;
 
 #[derive(Clone)]
 struct Entry {
@@ -234,6 +240,7 @@ impl Store {
         if self.refused == Some(from.node) {
             return Err(Error::unavailable("etcd refuses this transaction"));
         }
+        check_limits(&transaction)?;
         if !transaction.when.iter().all(|compare| self.holds(compare)) {
             return Ok(Verdict { applied: false, revision: self.revision, read: Vec::new() });
         }
@@ -272,8 +279,23 @@ impl Store {
             }
             self.set(key, entry);
         }
+        changes.iter_mut().for_each(|change| self.join_pages(change));
         self.check(from.node, term, changes, had_alarm);
         Ok(Verdict { applied: true, revision: self.revision, read })
+    }
+
+    /// Replaces a reference to pages by the record that they hold.
+    fn join_pages(&self, (key, value): &mut Write) {
+        let Some(pages) = value.as_deref().and_then(Pages::referred_to_by) else { return };
+        diary::count("records written in pages");
+        let read =
+            |page: &Key| Some(self.keys.get(&format!("{STATE_PREFIX}{page}"))?.value.clone());
+        match pages.join(read) {
+            Ok(record) => *value = Some(record),
+            // A recovery writes the keys in any order, and is checked as a whole.
+            Err(_) if self.keys.contains_key(ALARM_KEY) => {}
+            Err(error) => diary::violate(format_args!("{key} was written before {error}")),
+        }
     }
 
     fn revoke(&mut self, lease: LeaseId) {
@@ -285,6 +307,21 @@ impl Store {
             self.set(key, None);
         }
     }
+}
+
+/// Refuses what etcd with its default settings would. No node may send such a request.
+fn check_limits(transaction: &Transaction) -> Result<()> {
+    let size = |operation: &Operation| match operation {
+        Operation::Put { key, value, .. } => OPERATION_BYTES + key.len() + value.len(),
+        Operation::Delete { key } | Operation::Read { prefix: key } => OPERATION_BYTES + key.len(),
+    };
+    let bytes: usize = transaction.then.iter().map(size).sum();
+    let operations = transaction.then.len().max(transaction.when.len());
+    if bytes <= MAX_REQUEST_BYTES && operations <= MAX_OPERATIONS {
+        return Ok(());
+    }
+    diary::violate(format_args!("etcd was sent {operations} operations of {bytes} bytes"));
+    Err(Error::unavailable("request is too large"))
 }
 
 fn record_key(key: &str) -> Option<Key> {

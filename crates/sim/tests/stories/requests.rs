@@ -43,3 +43,19 @@ fn dense_signed_and_out_of_scale_columns_train_to_the_reference_s_bits() {
         simulate(0, story).assert_clean();
     }
 }
+
+#[test]
+fn a_submission_that_is_too_long_for_one_etcd_value_outlasts_its_leader() {
+    let story = async {
+        let plan = JobPlan { rows: 2000, parts: 2000, epochs: 1, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::roomy(3), plan).await;
+        assert!(rotamax_sim::count_of("records written in pages") > 0);
+        let leader = cluster.leader().await;
+        cluster.crash(leader);
+        cluster.boot(leader);
+        assert_finishes(&cluster, job).await;
+        cluster.delete(job).await.unwrap();
+        cluster.come_to_rest().await;
+    };
+    simulate(0, story).assert_clean();
+}

@@ -29,6 +29,7 @@ use self::{
 use super::{
     cluster::Cluster,
     members::Member,
+    retries::RetryLimit,
     tickets::{Claim, Fault},
     upkeep::{Want, Wanted},
 };
@@ -93,6 +94,7 @@ struct Foreman {
     admitted: bool,
     resting_until: Duration,
     last_fault: Option<String>,
+    retries: RetryLimit,
 }
 
 pub(super) struct Ingest {
@@ -348,6 +350,7 @@ impl Foreman {
             admitted: false,
             resting_until: Duration::ZERO,
             last_fault: None,
+            retries: RetryLimit::default(),
         }
     }
 
@@ -428,6 +431,7 @@ impl Foreman {
             Ok(None) => Ok(None),
             Ok(outcome) => {
                 (self.own_faults, self.last_fault) = (0, None);
+                self.retries.reset();
                 Ok(outcome)
             }
             Err(fault) => self.weigh(cluster, &fault).map(|()| None),
@@ -441,8 +445,9 @@ impl Foreman {
         if error.kind == ErrorKind::BadInput {
             return Err(error.clone());
         }
+        self.retries.record_failure(cluster, fault)?;
         if let Some(wanted_bytes) = fault.failure.memory_bytes {
-            if wanted_bytes > cluster.largest_task_bytes && !self.admitted {
+            if wanted_bytes > cluster.largest_known_task_bytes() && !self.admitted {
                 return Err(error.clone().at("the job cannot fit"));
             }
             self.least_memory_bytes = self.least_memory_bytes.max(wanted_bytes + wanted_bytes / 2);

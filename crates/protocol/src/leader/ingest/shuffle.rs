@@ -53,11 +53,8 @@ impl Ingest {
             _ => shape.data_bytes(),
         };
         let block_bytes = row_bytes / u64::from(shape.example_blocks) * 9 / 8;
-        if !cluster.members.values().all(|member| member.up) {
-            return Ok(());
-        }
         let (to_assemble, largest) =
-            (catalogue.memory_bytes + 3 * block_bytes, cluster.largest_task_bytes);
+            (catalogue.memory_bytes + 3 * block_bytes, cluster.largest_known_task_bytes());
         check_step_fits("assembling an example block", to_assemble, largest)?;
         check_step_fits(ORDERING_STEP, ClassOrdering::least_memory_bytes(catalogued), largest)
     }

@@ -28,6 +28,7 @@ use super::{
     cluster::Cluster,
     history::{Committed, Goal, History},
     log::put,
+    retries::RetryLimit,
     tickets::Fault,
     upkeep::{Want, Wanted},
 };
@@ -69,6 +70,7 @@ pub(super) struct Training {
     /// After a fault that a retry may meet again, nothing new starts until then.
     resting_until: Duration,
     last_fault: Option<String>,
+    retries: RetryLimit,
 }
 
 impl Training {
@@ -96,6 +98,7 @@ impl Training {
             groups_by_bounds: false,
             resting_until: Duration::ZERO,
             last_fault: None,
+            retries: RetryLimit::default(),
         }
     }
 
@@ -228,7 +231,10 @@ impl Training {
         if self.laps_done() > done_before {
             self.last_fault = None;
         }
-        faults.iter().for_each(|fault| self.note_fault(cluster, fault));
+        for fault in &faults {
+            self.note_fault(cluster, fault);
+            self.retries.record_failure(cluster, fault)?;
+        }
         self.check_replay(cluster, history)
     }
 
@@ -303,6 +309,7 @@ impl Training {
         let committed = Committed { view, blocks, normalizers };
         self.record(cluster, &committed, progress);
         history.epochs.push(committed);
+        self.retries.reset();
         (self.is_between_epochs, self.useful_nodes, self.last_fault) = (true, None, None);
         true
     }
