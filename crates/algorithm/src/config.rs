@@ -34,11 +34,12 @@ pub struct Config {
     /// Score every class for every row, keep every weight, and minimise scikit-learn's objective.
     pub exact: bool,
     /// The inverse strength of the L2 penalty, as in scikit-learn. By default it is 60, or 30 with
-    /// `exact`, over a typical row's `‖x‖²`, so that the units of the features do not matter.
+    /// `exact`, over a typical row's `‖x‖²` and over the rows' mean weight, so that the units of
+    /// the features and of the weights do not matter.
     /// Without `exact`, giving it also turns off the extra penalty on common features.
     #[serde(rename = "C", alias = "c")]
     pub c: Option<f64>,
-    /// The first step, over a typical row's `‖x‖²`. It falls linearly to zero. By default it is at
+    /// The first step, over a typical row's `‖x‖²`. It falls to zero over the job. By default it is at
     /// most 16, and larger for fewer epochs and for fewer rows in a class. For 10 epochs it is from
     /// 2 to 8, or 4 with `exact`.
     pub step: Option<f64>,

@@ -21,6 +21,10 @@ const USUAL_EPOCHS: f64 = 10.0;
 /// that a few huge or heavy rows cannot wreck a model.
 const STEP_CAP: f64 = 2.0;
 
+/// See [`RowWeights::damping`]. Both were fitted to the runs in `journal/row-weights.md`.
+const DAMPING_PER_VARIANCE: f64 = 10.0;
+const CURVATURE_OF_A_ROW: f64 = 0.025;
+
 /// `τ`: updates smaller than this are sampled.
 const SAMPLE_BELOW: f32 = 0.03;
 
@@ -55,8 +59,11 @@ const HELD_OUT_ROWS: std::ops::RangeInclusive<u64> = 32..=8192;
 pub(crate) struct Recipe {
     /// The inverse strength of the L2 penalty, as in scikit-learn.
     pub c: f64,
-    /// The step size at the start. It falls linearly to zero over the job.
+    /// The step size at the start. It falls to zero over the job.
     pub first_step: f64,
+    /// The step is divided by a number that rises from this to its square over the job. It is 1
+    /// unless the recipe is exact and the classes have uneven weights.
+    pub damping: f64,
     pub update: UpdateRule,
     /// Absent if every row is scored.
     pub screen: Option<ScreenRule>,
@@ -75,21 +82,21 @@ pub(crate) struct Recipe {
 }
 
 impl Recipe {
-    /// `mean_weight` is the mean of the rows' weights. `parent` is any block of a warm start's parent.
+    /// `parent` is any block of a warm start's parent.
     pub fn new(
         config: &Config,
         stats: &DataStats,
         layout: &Layout,
-        mean_weight: f64,
+        weights: RowWeights,
         parent: Option<&ParentBlock>,
     ) -> Self {
         let shape = stats.shape;
         let norm =
             if stats.typical_norm > 0.0 { stats.typical_norm.clamp(1e-20, 1e20) } else { 1.0 };
         let default_c = if config.exact { EXACT_C } else { DEFAULT_C };
-        let c = config.c.unwrap_or(default_c / norm).clamp(1e-100, 1e100);
+        let c = config.c.unwrap_or(default_c / norm / weights.mean).clamp(1e-100, 1e100);
         let step = config.step.unwrap_or_else(|| default_step(config, layout));
-        let first_step = (step / norm).min(MAX_LAP_DECAY * c * mean_weight);
+        let first_step = (step / norm).min(MAX_LAP_DECAY * c * weights.mean);
         let nonzeros = (shape.nonzeros as f64 / shape.rows as f64).max(1.0);
         // The most that one row can change the weight of one of its typical features.
         let largest_change = first_step * (norm / nonzeros).sqrt();
@@ -98,6 +105,11 @@ impl Recipe {
         let mut recipe = Self {
             c,
             first_step,
+            damping: if config.exact {
+                weights.damping(shape, norm, c, first_step * f64::from(config.epochs))
+            } else {
+                1.0
+            },
             update: UpdateRule {
                 intercept_share: (0.05 * norm) as f32,
                 step_cap: (STEP_CAP * step) as f32,
@@ -177,6 +189,41 @@ impl Recipe {
             (LEAST_FIRST_CHANGE * scale).min(largest_change / 4.0) as f32;
         let steps = self.frequency_steps.iter().skip(ALWAYS_ADMITTED_LOG_ROWS + 1);
         self.update.admission_steps.iter_mut().zip(steps).for_each(|(to, &from)| *to = from);
+    }
+}
+
+/// The rows' weights, each of which is a sample weight times a class weight.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RowWeights {
+    /// Their mean. The default `C` is divided by it, so the units of the weights do not matter.
+    pub mean: f64,
+    /// Their variance between classes, over the square of their mean.
+    relative_variance: f64,
+}
+
+impl RowWeights {
+    /// `totals` has the sum of the weights of each class's rows.
+    pub fn new(stats: &DataStats, totals: &[f64]) -> Self {
+        let all_rows = stats.shape.rows as f64;
+        let mean = totals.iter().sum::<f64>() / all_rows;
+        let squares = totals.iter().zip(&stats.classes).map(|(total, class)| {
+            let rows = class.rows.max(1) as f64;
+            let deviation = total / rows / mean - 1.0;
+            rows * deviation * deviation
+        });
+        Self { mean, relative_variance: squares.sum::<f64>() / all_rows }
+    }
+
+    /// [`Recipe::damping`], for a job whose first step times its epochs is `total_step`.
+    ///
+    /// A heavy row needs a small step: at a large one it is clipped by [`STEP_CAP`], and without
+    /// the cap it would undo what the other rows have taught. So uneven weights get a smaller
+    /// step, which also falls faster. It may be only as small as the objective's curvature allows,
+    /// or the weights of rare features would stop short of their optimum.
+    fn damping(self, shape: Shape, norm: f64, c: f64, total_step: f64) -> f64 {
+        let rows_per_weight = rows_per_class(shape) / f64::from(shape.features.max(1));
+        let curvature = 1.0 / (c * self.mean) + CURVATURE_OF_A_ROW * norm * rows_per_weight;
+        (1.0 + (DAMPING_PER_VARIANCE * self.relative_variance).min(total_step * curvature)).sqrt()
     }
 }
 

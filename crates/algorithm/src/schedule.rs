@@ -14,7 +14,7 @@ use crate::{
     config::STORED_RECIPE,
     encoding::RowWriter,
     layout::{BlockContents, block_width},
-    recipe::{ClassRule, Recipe},
+    recipe::{ClassRule, Recipe, RowWeights},
     shape::label_key,
     shrinkage::Shrinkage,
     warm_start::{Group, group_classes},
@@ -139,8 +139,8 @@ impl Schedule {
 
         let (factors, totals) = class_weights(config, stats)?;
         let total: f64 = totals.iter().sum();
-        let mean_weight = total / shape.rows as f64;
-        let recipe = Recipe::new(config, stats, &layout, mean_weight, parent.first());
+        let weights = RowWeights::new(stats, &totals);
+        let recipe = Recipe::new(config, stats, &layout, weights, parent.first());
         Ok(Self {
             layout,
             seed: config.seed,
@@ -152,7 +152,7 @@ impl Schedule {
             positions,
             class_weights: factors
                 .iter()
-                .map(|f| ((f / mean_weight) as f32).min(f32::MAX))
+                .map(|f| ((f / weights.mean) as f32).min(f32::MAX))
                 .collect(),
             priors: totals.iter().map(|class| (class / total).max(MIN_PRIOR) as f32).collect(),
             class_rules: stats
@@ -346,13 +346,16 @@ impl Schedule {
     }
 
     /// The step size of tile number `tile` out of the `tiles` that a part of a lap has. It falls
-    /// linearly to zero over the job.
+    /// to zero over the job, and does so linearly unless [`Recipe::damping`] is above 1.
     pub(crate) fn step(&self, epoch: u32, tile: usize, tiles: usize) -> f64 {
         if epoch <= self.measuring_epochs {
             return 0.0;
         }
         let epochs_left = f64::from(self.epochs - epoch + 1) - (tile as f64 + 0.5) / tiles as f64;
-        self.recipe.first_step * epochs_left / f64::from(self.epochs - self.measuring_epochs)
+        let epochs = f64::from(self.epochs - self.measuring_epochs);
+        let linear = self.recipe.first_step * epochs_left / epochs;
+        let damping = self.recipe.damping;
+        linear / (damping * (1.0 + (damping - 1.0) * (1.0 - epochs_left / epochs)))
     }
 
     /// The logarithm of the factor by which the L2 penalty shrinks the weights in a tile with this

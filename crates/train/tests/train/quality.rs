@@ -1,6 +1,6 @@
 //! The default recipe against the exact one, on rows that neither has seen.
 
-use rotamax_algorithm::Config;
+use rotamax_algorithm::{ClassWeight, Config};
 use rotamax_kernel::mix;
 use rotamax_model::{Folder, Metrics};
 use rotamax_train::Options;
@@ -69,4 +69,48 @@ fn dense_signed_rows_with_one_class_in_half_of_them_lose_nothing() {
     };
     let text = String::from_iter((0..30_000).map(row));
     assert_as_good(run(&text, &epochs(10)).0, run(&text, &exact(10)).0);
+}
+
+/// The classes are Gaussian with equal variances, so with balanced weights the best model is known:
+/// its weights are the classes' means.
+#[test]
+fn two_rare_classes_with_balanced_weights_are_learnt_as_well_as_the_others() {
+    let row = |class: u64, row: u64| {
+        let value = |column| 0.5 * normal(class << 8 | column) + normal((row + 100) << 8 | column);
+        Vec::from_iter((1..=20).map(value))
+    };
+    let text = |rows: &[(u64, Vec<f64>)]| {
+        String::from_iter(rows.iter().map(|(class, values)| {
+            let pairs = (1..).zip(values).map(|(column, value)| format!(" {column}:{value:.3}"));
+            format!("{class}{}\n", String::from_iter(pairs))
+        }))
+    };
+    // Classes 0 and 1 have 0.2% of the rows each.
+    let class_of = |number: u64| if number % 500 < 2 { number % 500 } else { 2 + number % 3 };
+    let train = Vec::from_iter((0..100_000).map(|n| (class_of(n), row(class_of(n), n))));
+    let test = Vec::from_iter((100_000..105_000).map(|n| (n % 5, row(n % 5, n))));
+    let best_loss = |(class, values): &(u64, Vec<f64>)| {
+        let likelihood = |class: u64| {
+            let distance = |(column, x): (u64, &f64)| x - 0.5 * normal(class << 8 | column);
+            (-0.5 * (1..).zip(values).map(distance).map(|d| d * d).sum::<f64>()).exp()
+        };
+        ((0..5).map(likelihood).sum::<f64>() / likelihood(*class)).ln()
+    };
+    let best = test.iter().map(best_loss).sum::<f64>() / test.len() as f64;
+
+    let (train, test) = (Bench::of(&text(&train)), Bench::of(&text(&test)));
+    let config = Config { c: Some(1.0), class_weight: ClassWeight::Balanced, ..exact(10) };
+    let options = Options { validation: test.data.to_vec(), ..Options::default() };
+    let found = train.train(&config, &options).unwrap().epochs.pop().unwrap().validation.unwrap();
+    assert!(found.log_loss < 1.15 * best, "{} against {best}", found.log_loss);
+}
+
+#[test]
+fn the_units_of_the_weights_do_not_matter() {
+    let text = synth_text(6000, 3000, 100);
+    let labels = text.lines().filter_map(|line| line.split(' ').next());
+    let tiny = labels.map(|label| (label.to_owned(), 0.001)).collect();
+    let [usual, tiny] = [epochs(5), Config { label_weights: tiny, ..epochs(5) }]
+        .map(|config| run(&text, &config).0);
+    assert!((usual.top1 - tiny.top1).abs() < 0.01, "{usual:?} against {tiny:?}");
 }

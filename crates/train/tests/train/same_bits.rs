@@ -138,6 +138,32 @@ fn fingerprints_are_pinned() {
     );
 }
 
+/// Above 131,072 features a lookup takes another path, and above 1,048,576 (with `exact`) or
+/// 4,194,304 (without) a non-zero takes two words.
+#[test]
+fn kernels_agree_on_very_many_features() {
+    for features in [140_000, 4_200_000] {
+        // Each row has 11 features that it shares with others, and 700 of its own.
+        let mut text = String::new();
+        for (row, shared) in (0..).zip(synth_text(features / 700, 900, 70).lines()) {
+            text.push_str(shared);
+            (0..700).for_each(|i| write!(text, " {}:0.05", 1000 + row * 700 + i).unwrap());
+            text.push('\n');
+        }
+        let bench = Bench::of(&text);
+        for config in [epochs(2), Config { block_width: Some(32), ..exact(1) }] {
+            let reports = Vec::from_iter(Kernel::available().map(|kernel| {
+                let machine = Machine { kernel: Some(kernel), ..Machine::default() };
+                bench.train(&config, &Options { machine, ..Options::default() }).unwrap()
+            }));
+            for report in &reports {
+                assert!(u64::from(report.features) >= features);
+                assert_eq!(report.fingerprint, reports[0].fingerprint, "{features} {config:?}");
+            }
+        }
+    }
+}
+
 /// Weights are 16-bit integers, so their unit must be doubled before they overflow.
 #[test]
 fn weights_that_outgrow_their_unit_keep_their_bits() {
