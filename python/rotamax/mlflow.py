@@ -78,7 +78,9 @@ class _Pyfunc:
             suffix = f"_{rank + 1}" if rank else ""
             columns[f"label{suffix}"] = labels[:, rank]
             columns[f"probability{suffix}"] = probabilities[:, rank]
-        return pd.DataFrame(columns)
+        # pandas matches rows by index when the result is assigned to the caller's frame.
+        index = data.index if isinstance(data, pd.DataFrame | pd.Series) else None
+        return pd.DataFrame(columns, index=index)
 
 
 def _rows(data: Any) -> Any:

@@ -36,6 +36,16 @@ def test_a_logged_model_gives_the_same_answers(catalogue):
     assert answers["probability"].tolist() == expected.probabilities[:, 0].tolist()
 
 
+def test_answers_keep_the_index_of_a_reordered_frame(tmp_path):
+    frame = pd.DataFrame({"kind": ["pet", "food"] * 20, "title": ["dog", "soup"] * 20})
+    model = rotamax.train(frame, label_column="kind", text_column="title")
+    rotamax.mlflow.save_model(model, tmp_path / "saved")
+    loaded, backwards = mlflow.pyfunc.load_model(str(tmp_path / "saved")), frame[::-1].copy()
+    for rows in backwards[["title"]], backwards["title"]:
+        backwards["answer"] = loaded.predict(rows)["label"]
+        assert backwards["answer"].tolist() == backwards["kind"].tolist()
+
+
 def test_mlflow_serves_a_model_of_a_table(tmp_path):
     rows = {
         "kind": ["cheap", "dear", "pet"],
