@@ -20,6 +20,7 @@ fn a_sweep_gives_the_same_table_and_model_here_and_on_a_cluster() {
     assert_eq!(here["trials"].as_array().unwrap().len(), 4);
     let best = &here["trials"][here["best"].as_u64().unwrap() as usize];
     assert_eq!(best["settings"]["C"], 30);
+    assert_eq!(here["edges"][0], serde_json::json!({ "key": "C", "side": "largest" }));
     for trial in here["trials"].as_array().unwrap() {
         assert!(trial["top1"].as_f64() <= best["top1"].as_f64());
     }
@@ -73,6 +74,7 @@ fn without_validation_rows_are_held_out_and_the_best_is_trained_on_all() {
         ("--try C=1,-1", "--try: C is -1"),
         ("--try ngrams=1,2", "run tune once for each value"),
         ("--try C=1,2 -C 3", "C is given twice"),
+        ("--local --warm-start here", "--warm-start needs --validation"),
         ("--threads 2", "--threads applies to this machine"),
         ("--local --keep-jobs", "--keep-jobs applies only with a cluster"),
         ("--local --try label_weights={\"shoes\":2}", "`shoes` has a weight"),

@@ -53,7 +53,7 @@ pub struct Args {
     /// Hold out one row in N [default: 10, or more for files of over 640 MiB]
     #[arg(long, value_name = "N", conflicts_with = "validation", value_parser = clap::value_parser!(u32).range(2..))]
     hold_out: Option<u32>,
-    /// Start every model from this one: a folder or, with a cluster, a job
+    /// Start every model from this one: a folder or, with a cluster, a job. It needs --validation
     #[arg(long, value_name = "MODEL")]
     warm_start: Option<String>,
     /// How many models to train at once [default: 4 on a cluster, or one for each 8 threads]
@@ -111,6 +111,12 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let (config, read) = args.job.config()?;
     let in_file: Config = args.job.file()?.0;
     let mut read = args.read.over(read)?;
+    if args.warm_start.is_some() && args.validation.is_empty() {
+        return Err(Error::bad_input(
+            "--warm-start needs --validation, with rows that the parent was not trained on; the \
+             parent may have seen rows that are held out of DATA, and they would flatter every trial",
+        ));
+    }
     let held_out = if args.validation.is_empty() {
         read.hold_out = Some(share_to_hold_out(&args.data, args.hold_out)?);
         HeldOutSource::PartOf(args.data.clone(), read.format)

@@ -94,15 +94,44 @@ impl Results {
 
     /// `fingerprint` is that of the model in `out`, and `job` is the cluster's job that has it too.
     pub fn report(self, out: &Path, fingerprint: Digest, job: Option<u64>) -> Report {
+        let best = self.best().expect("a sweep has a trial");
+        let tried = Vec::from_iter(self.rows.values().map(|row| &row.settings));
         Report {
+            edges: Edge::find(&self.rows[&best].settings, &tried),
             metric: self.metric,
             held_out_rows: self.held_out_rows,
-            best: self.best().expect("a sweep has a trial"),
+            best,
             trials: self.rows.into_values().collect(),
             model: out.display().to_string(),
             fingerprint,
             job,
         }
+    }
+}
+
+/// An option whose best value is the smallest or the largest that was tried, so that a better one
+/// may lie outside the grid.
+#[derive(Debug, PartialEq, Serialize)]
+struct Edge {
+    key: String,
+    /// `smallest` or `largest`.
+    side: &'static str,
+}
+
+impl Edge {
+    fn find(best: &Map<String, Value>, tried: &[&Map<String, Value>]) -> Vec<Self> {
+        let edge = |(key, value): (&String, &Value)| {
+            let value = value.as_f64().filter(|_| key != "seed")?;
+            let others = || tried.iter().filter_map(|settings| settings.get(key)?.as_f64());
+            let lowest_possible = if key == "epochs" { 1.0 } else { 0.0 };
+            let side = match (others().any(|it| it < value), others().any(|it| it > value)) {
+                (true, false) => "largest",
+                (false, true) if value > lowest_possible => "smallest",
+                _ => return None,
+            };
+            Some(Self { key: key.clone(), side })
+        };
+        best.iter().filter_map(edge).collect()
     }
 }
 
@@ -114,6 +143,7 @@ pub struct Report {
     trials: Vec<Row>,
     /// The best trial's place in `trials`.
     best: usize,
+    edges: Vec<Edge>,
     model: String,
     fingerprint: Digest,
     job: Option<u64>,
@@ -139,6 +169,13 @@ impl fmt::Display for Report {
             "\nbest         {}, on {} held-out rows",
             best.description, self.held_out_rows
         )?;
+        for Edge { key, side } in &self.edges {
+            writeln!(
+                f,
+                "note         that is the {side} {key} that was tried, so a better one may lie \
+                 beyond it; widen the grid with --try {key}=..."
+            )?;
+        }
         write!(f, "model        {}", self.model)?;
         if let Some(job) = self.job {
             write!(f, " (job {job})")?;
@@ -147,5 +184,26 @@ impl fmt::Display for Report {
             write!(f, ", trained again on all the rows")?;
         }
         writeln!(f, "\nfingerprint  {}", self.fingerprint)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_winner_is_at_an_edge_if_no_value_was_tried_beyond_it() {
+        let grid = [(3, 1), (30, 5), (300, 10)].map(|(c, epochs)| {
+            json!({ "C": c, "epochs": epochs, "seed": c, "step": 2 }).as_object().unwrap().clone()
+        });
+        let edges = |best: usize| {
+            let found = Edge::find(&grid[best], &grid.each_ref());
+            Vec::from_iter(found.iter().map(|edge| format!("{} {}", edge.side, edge.key)))
+        };
+        assert_eq!(edges(0), ["smallest C"]);
+        assert_eq!(edges(1), [""; 0]);
+        assert_eq!(edges(2), ["largest C", "largest epochs"]);
     }
 }
