@@ -195,7 +195,10 @@ def _table_for(X: Any, model: Reading) -> Table:
             )
         return Table({_only_text_column(model): X})
     if isinstance(X, list | tuple) and any(name in table.columns for name in model.columns):
-        # A key that a dictionary leaves out is a missing value.
+        # A key that a dictionary leaves out is a missing value, unless it seems to be misspelt.
+        known = {*model.columns, model.options["label_column"] or "label"}
+        if set(table.columns) - known - {model.options["weight_column"]}:
+            table.require(model.columns)
         return Table({name: [None] * len(X) for name in model.columns} | table.columns)
     return table
 

@@ -110,6 +110,42 @@ def test_a_cluster_job_is_compacted_and_served(cluster, catalogue, compact, line
         client.delete(job)
 
 
+def test_health_fails_when_predictions_do(cluster, catalogue):
+    client = Client(cluster)
+    job = client.wait(client.submit(catalogue.test, epochs=1), progress=False)
+    with serving(str(job.id), "--cluster", cluster) as server:
+        assert server.ask("/health")[0] == 200
+        client.delete(job)
+        eventually(lambda: server.ask("/predict", {"rows": ["1:1"]})[0] != 200)
+        eventually(lambda: server.ask("/health") == (503, {"ready": False}), 30)
+        assert server.ask("/v2/health/ready")[0] == server.ask("/v2/models/model/ready")[0] == 503
+        assert server.ask("/v2/health/live")[0] == 200
+
+
+def test_a_folder_that_is_overwritten_in_place_is_read_again(catalogue, tmp_path):
+    shutil.copytree(catalogue.model, tmp_path / "served")
+    new = rotamax.train(catalogue.train, **catalogue.OPTIONS, seed=1)
+    new.save(tmp_path / "new")
+    with serving(tmp_path / "served") as server:
+        for file in filter(Path.is_file, (tmp_path / "new").rglob("*")):
+            shutil.copyfile(file, tmp_path / "served" / file.relative_to(tmp_path / "new"))
+        eventually(lambda: server.ask("/model")[1]["fingerprint"] == new.fingerprint, 30)
+
+
+def test_a_matrix_is_read_by_position_even_if_a_name_is_a_number(tmp_path):
+    X, y = np.eye(3, dtype=np.float32), ["a", "b", "c"]
+    model = rotamax.train(np.tile(X, (30, 1)), y * 30, feature_names=["2", "cup", "0"])
+    model.save(tmp_path / "m")
+    with serving(tmp_path / "m") as server:
+        client = triton.InferenceServerClient(server.address)
+        labels = client.infer("model", [tensor("rows", X, "FP32", True)]).as_numpy("labels")
+        assert [label.decode() for label in labels[:, 0]] == y
+        with pytest.raises(InferenceServerException, match="2 columns, but the model has 3"):
+            client.infer("model", [tensor("rows", X[:, :2], "FP32", True)])
+        assert server.ask("/predict", {"rows": [{"2": 1}]})[1]["predictions"][0][0]["label"] == "a"
+        assert server.ask("/predict", {"rows": [{"1": 1}]})[0] == 400
+
+
 def tensor(name, values, datatype, binary):
     values = np.array(values, object if datatype == "BYTES" else None)
     return triton.InferInput(name, values.shape, datatype).set_data_from_numpy(values, binary)
@@ -156,7 +192,14 @@ def test_a_table_model_takes_objects_and_columns(tmp_path):
         rows = [{"title": "cup", "brand": brand, "price": price} for _, brand, price in TABLE]
         answer = server.ask("/predict", {"rows": rows})[1]
         assert [row[0]["label"] for row in answer["predictions"]] == kinds
+        status, answer = server.ask("/predict", {"rows": [{"title": "cup", "brnad": "acme"}]})
+        assert status == 400 and "`brand`" in answer["error"] and "brnad" in answer["error"]
+        assert server.ask("/predict", {"rows": [{"title": "cup"}, rows[0] | {"sku": 1}]})[0] == 200
         client = triton.InferenceServerClient(server.address)
+        advertised = client.get_model_metadata("model")["inputs"]
+        cells = {"title": ["cup"], "brand": ["acme"], "price": [900.0]}
+        inputs = [tensor(it["name"], cells[it["name"]], it["datatype"], True) for it in advertised]
+        assert client.infer("model", inputs).as_numpy("labels").tolist() == [[b"dear"]]
         for binary in True, False:
             inputs = [
                 tensor("title", ["cup"] * 3, "BYTES", binary),

@@ -1,8 +1,10 @@
 //! The Open Inference Protocol over HTTP, which KServe and Triton clients speak, with Triton's
 //! extension for binary tensors.
 
+use std::collections::BTreeSet;
+
 use rotamax_base::{Error, Result};
-use rotamax_data::EncodedRow;
+use rotamax_data::{Catalogue, EncodedRow};
 use serde::Deserialize;
 use serde_json::{Map, Value, json, value::RawValue};
 
@@ -74,12 +76,23 @@ pub(crate) fn model_metadata(name: &str, model: &Model) -> Value {
         "name": name,
         "versions": [model.identity().fingerprint],
         "platform": "rotamax",
-        "inputs": [{ "name": ROWS_INPUT, "datatype": "BYTES", "shape": [-1] }],
+        "inputs": inputs_of(model.scorer().catalogue()),
         "outputs": [
             { "name": "labels", "datatype": "BYTES", "shape": [-1, -1] },
             { "name": "probabilities", "datatype": "FP32", "shape": [-1, -1] },
         ],
     })
+}
+
+/// The inputs that the model takes: whole rows if a line can stand for one, and otherwise columns.
+fn inputs_of(catalogue: &Catalogue) -> Vec<Value> {
+    let input = |name, datatype| json!({ "name": name, "datatype": datatype, "shape": [-1] });
+    if catalogue.reads_lines() {
+        return vec![input(ROWS_INPUT, "BYTES")];
+    }
+    let is_number = |name| catalogue.options().number_columns.iter().any(|column| column == name);
+    let columns = BTreeSet::from_iter(catalogue.input_columns()).into_iter();
+    columns.map(|name| input(name, if is_number(name) { "FP64" } else { "BYTES" })).collect()
 }
 
 impl<'a> Request<'a> {
@@ -222,32 +235,26 @@ impl<'a> Request<'a> {
 
     fn encode(&self, model: &Model, tensors: &[Elements], row: usize) -> Result<EncodedRow> {
         let (catalogue, first) = (model.scorer().catalogue(), &self.inputs[0]);
-        let mut object = Map::new();
-        if !self.is_whole_rows() {
-            let mut text_bytes = 0;
-            for (input, tensor) in self.inputs.iter().zip(tensors) {
-                let value = tensor.get(row)?;
-                if value.is_array() || value.is_object() {
-                    return Err(Error::bad_input(format!(
-                        "`{}` is not a single value",
-                        input.name
-                    )));
-                }
-                text_bytes += input.name.len() + value.as_str().map_or(0, str::len);
-                check_row_bytes(text_bytes)?;
-                object.insert(input.name.clone(), value);
-            }
-        } else if first.datatype == Datatype::Bytes {
+        if self.is_whole_rows() && first.datatype == Datatype::Bytes {
             return catalogue.encode_json(&tensors[0].get(row)?);
-        } else {
+        }
+        if self.is_whole_rows() {
             let columns = first.shape[1];
-            for column in 0..columns {
-                match tensors[0].get(row * columns + column)? {
-                    value if value.as_f64() == Some(0.0) => {}
-                    value if value.is_number() => drop(object.insert(column.to_string(), value)),
-                    _ => return Err(Error::bad_input(format!("column {column} is not a number"))),
-                }
+            let number = |column: usize| {
+                let number = tensors[0].get(row * columns + column)?.as_f64().map(|it| it as f32);
+                number.ok_or_else(|| Error::bad_input(format!("column {column} is not a number")))
+            };
+            return catalogue.encode_dense(&(0..columns).map(number).collect::<Result<Vec<_>>>()?);
+        }
+        let (mut object, mut text_bytes) = (Map::new(), 0);
+        for (input, tensor) in self.inputs.iter().zip(tensors) {
+            let value = tensor.get(row)?;
+            if value.is_array() || value.is_object() {
+                return Err(Error::bad_input(format!("`{}` is not a single value", input.name)));
             }
+            text_bytes += input.name.len() + value.as_str().map_or(0, str::len);
+            check_row_bytes(text_bytes)?;
+            object.insert(input.name.clone(), value);
         }
         catalogue.encode_json(&Value::Object(object))
     }

@@ -95,10 +95,9 @@ impl App {
             .nest("/v2/models/{name}", model.clone())
             .nest("/v2/models/{name}/versions/{version}", model)
             .route_layer(from_fn_with_state(self.clone(), check_token))
-            // The server listens only once it has a model, so it is ready whenever it answers.
-            .route("/health", answer(json!({ "ready": true })))
+            .route("/health", get(health))
             .route("/v2/health/live", answer(json!({ "live": true })))
-            .route("/v2/health/ready", answer(json!({ "ready": true })))
+            .route("/v2/health/ready", get(health))
             .fallback(async || Refusal::new(StatusCode::NOT_FOUND, "there is no such path"))
             .with_state(self)
     }
@@ -232,8 +231,19 @@ async fn model_metadata(State(app): Shared, path: ModelPath) -> Result<Response,
 }
 
 async fn model_ready(State(app): Shared, path: ModelPath) -> Result<Response, Refusal> {
-    app.named_model(&path)?;
-    Ok(json_response(json!({ "name": app.name, "ready": true }).to_string()))
+    Ok(readiness(&*app.named_model(&path)?, json!({ "name": app.name })))
+}
+
+async fn health(State(app): Shared) -> Response {
+    readiness(&app.served.model(), json!({}))
+}
+
+/// Adds `ready` to the body. The status is 503 if the model is not answering.
+fn readiness(model: &Model, mut body: serde_json::Value) -> Response {
+    let is_ready = model.is_answering();
+    body["ready"] = is_ready.into();
+    let status = if is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    (status, json_response(body.to_string())).into_response()
 }
 
 async fn describe(State(app): Shared) -> Response {

@@ -4,10 +4,14 @@
 //! in full before it becomes current, so a replacement fails no request and mixes no answers.
 
 use std::{
+    collections::BTreeSet,
     fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, RwLock},
+    sync::{
+        Arc, Mutex, RwLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -20,6 +24,10 @@ use serde::Serialize;
 use crate::{budget::Reservation, metrics::Metrics, pools::Pool, refusal::Refusal};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+/// A model's folder has files, and folders of files.
+const FOLDER_DEPTH: u32 = 2;
+/// How often a model that is scored elsewhere is asked for a prediction, to see that it still answers.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Rows are turned into features and scored this many at a time, which bounds the memory for that.
 const ROWS_AT_ONCE: usize = 1024;
 /// A task turns at least this many rows into features, so that it is worth handing out.
@@ -43,6 +51,8 @@ pub struct Model {
     identity: Identity,
     /// Each class's label as a JSON string.
     quoted_labels: Vec<String>,
+    /// Whether the last [`probe`](Self::probe) succeeded.
+    is_answering: AtomicBool,
 }
 
 /// What every answer says about the model that gave it.
@@ -79,7 +89,22 @@ impl Model {
         };
         let quote = |label: &String| serde_json::to_string(label).expect("it is a string");
         let quoted_labels = scorer.catalogue().labels().iter().map(quote).collect();
-        Ok(Self { scorer, identity, quoted_labels })
+        Ok(Self { scorer, identity, quoted_labels, is_answering: AtomicBool::new(true) })
+    }
+
+    /// Scores an empty row, and remembers whether that worked. The log says when that changes.
+    fn probe(&self) {
+        let answer = score_all_classes(&*self.scorer, &[Query::default()], 1);
+        match (self.is_answering.swap(answer.is_ok(), Relaxed), answer) {
+            (true, Err(error)) => tracing::warn!("the model has stopped answering: {error}"),
+            (false, Ok(_)) => tracing::info!("the model is answering again"),
+            _ => {}
+        }
+    }
+
+    /// False while predictions fail, as they do if the model's cluster is down or its job is deleted.
+    pub(crate) fn is_answering(&self) -> bool {
+        self.is_answering.load(Relaxed)
     }
 
     /// The model itself.
@@ -136,8 +161,20 @@ fn open_folder(path: &Path) -> Result<LocalModel> {
     }
 }
 
-/// What changes when a file or folder is replaced or written to. `None` if it is missing.
-type Stamp = Option<(u64, u64, u64, i64, i64)>;
+/// What changes when a file is replaced or written to, for the model's path and all that is in it.
+/// A folder's own times are not enough, since they stay the same when its files are overwritten.
+type Stamp = BTreeSet<(u64, u64, u64, i64, i64)>;
+
+/// Adds `path`, and what it holds down to `depth` levels below it.
+fn add_to_stamp(path: &Path, depth: u32, stamp: &mut Stamp) {
+    let Ok(file) = fs::metadata(path) else { return };
+    stamp.insert((file.dev(), file.ino(), file.len(), file.ctime(), file.ctime_nsec()));
+    if file.is_dir() && depth > 0 {
+        for entry in fs::read_dir(path).into_iter().flatten().flatten() {
+            add_to_stamp(&entry.path(), depth - 1, stamp);
+        }
+    }
+}
 
 /// The current model, and its source.
 pub(crate) struct Served {
@@ -151,9 +188,11 @@ pub(crate) struct Served {
 
 impl Source {
     fn stamp(&self) -> Stamp {
-        let Self::Path(path) = self else { return None };
-        let file = fs::metadata(path).ok()?;
-        Some((file.dev(), file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
+        let mut stamp = Stamp::new();
+        if let Self::Path(path) = self {
+            add_to_stamp(path, FOLDER_DEPTH, &mut stamp);
+        }
+        stamp
     }
 }
 
@@ -191,9 +230,29 @@ impl Served {
         tokio::task::spawn_blocking(reload).await.map_err(Error::damaged)?
     }
 
-    /// Reloads whenever the source has changed and then stayed the same for one interval.
+    /// Looks after the model for as long as the server runs.
     pub async fn watch(self: Arc<Self>) {
-        let mut seen = None;
+        match self.source {
+            Source::Path(_) => self.reload_on_change().await,
+            Source::Other(_) => self.keep_probing().await,
+        }
+    }
+
+    /// A model in memory cannot stop answering, but one that is scored elsewhere can. Health checks
+    /// need no token, so they only read the result, and cannot make work for a cluster.
+    async fn keep_probing(&self) {
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            let model = self.model();
+            if tokio::task::spawn_blocking(move || model.probe()).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Reloads whenever the source has changed and then stayed the same for one interval.
+    async fn reload_on_change(self: Arc<Self>) {
+        let mut seen = Stamp::new();
         loop {
             tokio::time::sleep(WATCH_INTERVAL).await;
             let this = self.clone();

@@ -38,13 +38,21 @@ pub struct Catalogue {
     feature_rows: Vec<u32>,
     /// By index, if the rows came from a matrix whose columns have names.
     index_names: Names,
-    /// Built when a name is first looked up. The keys are hashes of the names.
-    index_by_name: OnceLock<HashMap<LabelKey, u64>>,
+    /// Built when a name is first looked up.
+    index_by_name: OnceLock<NameIndex>,
     featuriser: Featuriser,
     class_by_label: HashMap<LabelKey, u32>,
     /// One more than each key's feature number.
     feature_by_key: KeyMap,
     rescaler: Rescaler,
+}
+
+/// Finds a matrix's columns by their names.
+#[derive(Clone, Debug)]
+struct NameIndex {
+    by_hash: HashMap<LabelKey, u64>,
+    /// Whether some name could be mistaken for an index.
+    has_numbers: bool,
 }
 
 /// All that is decided by the rows, whatever files they came in.
@@ -295,9 +303,14 @@ impl Catalogue {
     }
 
     fn index_named(&self, name: &str) -> Option<u64> {
-        let hash = |name: &str| label_key(name.as_bytes());
-        let all = || self.index_names.iter().map(hash).zip(0..).collect();
-        self.index_by_name.get_or_init(all).get(&hash(name)).copied()
+        self.name_index().by_hash.get(&label_key(name.as_bytes())).copied()
+    }
+
+    fn name_index(&self) -> &NameIndex {
+        self.index_by_name.get_or_init(|| NameIndex {
+            by_hash: self.index_names().map(|name| label_key(name.as_bytes())).zip(0..).collect(),
+            has_numbers: self.index_names().any(|name| name.parse::<u64>().is_ok()),
+        })
     }
 
     /// For text, each feature's inverse document frequency. It is 1 for categories and numbers.

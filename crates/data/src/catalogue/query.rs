@@ -15,7 +15,10 @@ impl Catalogue {
     ///
     /// For a model of text or tables, an object maps the names of columns to their values. A column
     /// that is absent or null is missing, and other keys are ignored, as a table's other columns
-    /// are. For a model of numbered features, it maps indices or feature names to numbers.
+    /// are. But an object that lacks a column and has an unknown key is refused as misspelt.
+    ///
+    /// For a model of numbered features, an object maps indices or feature names to numbers. If any
+    /// feature's name is itself a number, only names are accepted.
     pub fn encode_json(&self, row: &Value) -> Result<EncodedRow> {
         match row {
             Value::String(line) => self.encode_line(line),
@@ -49,6 +52,28 @@ impl Catalogue {
         Ok(row)
     }
 
+    /// Whether a line can stand for a row. It cannot if the model reads a table of several columns.
+    pub fn reads_lines(&self) -> bool {
+        !self.is_text() || self.featuriser.reads_one_text()
+    }
+
+    /// If the feature is a category or the bin of a number, a number that it shares with the other
+    /// features of its column. A cell of such a column has one value, where a text has many words.
+    pub fn single_valued_column(&self, feature: u32) -> Option<usize> {
+        self.contents.vocabulary.as_ref()?.single_valued_group(feature)
+    }
+
+    /// Makes the features of one row of a dense matrix. A value's place is its feature's index.
+    pub fn encode_dense(&self, values: &[f32]) -> Result<EncodedRow> {
+        let (given, named) = (values.len(), self.index_names.len());
+        if self.has_index_names() && given != named {
+            let problem = format!("the matrix has {given} columns, but the model has {named}");
+            return Err(Error::bad_input(problem));
+        }
+        let pairs = (0..).zip(values.iter().copied()).filter(|&(_, value)| value != 0.0);
+        self.encode(&RawRow::from_pairs("", pairs)?)
+    }
+
     /// A LIBSVM query needs no label, so a broken first pair would otherwise pass for one.
     pub(crate) fn check_query_label(&self, row: &RawRow) -> Result<()> {
         let label = &row.label;
@@ -76,6 +101,7 @@ impl Catalogue {
                 self.featuriser.column_list()
             )));
         }
+        self.check_spelling(cells)?;
         let mut featuriser = self.featuriser.clone();
         let mut row = RawRow { weight: 1.0, ..RawRow::default() };
         featuriser.begin(&mut row);
@@ -91,11 +117,38 @@ impl Catalogue {
         Ok(row)
     }
 
+    fn check_spelling(&self, cells: &Map<String, Value>) -> Result<()> {
+        let Some(absent) = self.input_columns().find(|&name| !cells.contains_key(name)) else {
+            return Ok(());
+        };
+        let others = [Some(self.options.label_name()), self.options.weight_column.as_deref()];
+        let is_known =
+            |key: &str| others.contains(&Some(key)) || self.input_columns().any(|name| name == key);
+        match cells.keys().find(|key| !is_known(key)) {
+            None => Ok(()),
+            Some(unknown) => Err(Error::bad_input(format!(
+                "the row lacks the model's column `{absent}`, and has {}, which the model does not \
+                 read; correct the name, or give `{absent}` as null if it is missing",
+                excerpt(unknown.as_bytes())
+            ))),
+        }
+    }
+
+    /// The index that an object's key stands for.
+    fn index_of_key(&self, key: &str) -> Option<u64> {
+        let as_index = || key.parse().ok().filter(|_| !self.name_index().has_numbers);
+        self.index_named(key).or_else(as_index)
+    }
+
     fn numbered_row(&self, pairs: &Map<String, Value>) -> Result<RawRow> {
         let pair = |(name, value): (&String, &Value)| {
             let shown = || excerpt(name.as_bytes());
-            let index = self.index_named(name).or_else(|| name.parse().ok()).ok_or_else(|| {
-                Error::bad_input(format!("{} is not the index or the name of a feature", shown()))
+            let index = self.index_of_key(name).ok_or_else(|| {
+                let expected = match self.name_index().has_numbers {
+                    true => "the name",
+                    false => "the index or the name",
+                };
+                Error::bad_input(format!("{} is not {expected} of a feature", shown()))
             })?;
             let value = value.as_f64().ok_or_else(|| {
                 Error::bad_input(format!("the value of feature {} is not a number", shown()))

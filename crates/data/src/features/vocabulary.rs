@@ -165,6 +165,12 @@ impl Vocabulary {
         }
     }
 
+    /// The feature's group, if that is a category or number column.
+    pub fn single_valued_group(&self, feature: u32) -> Option<usize> {
+        let group = usize::from(self.group_of[feature as usize]);
+        (!self.groups[group].kind.is_text()).then_some(group)
+    }
+
     /// By feature, the inverse document frequency. It is 1 for categories and numbers.
     pub fn idf(&self) -> &[f32] {
         &self.idf
