@@ -158,6 +158,24 @@ def test_a_compact_file_is_a_model(catalogue, tmp_path):
     assert pickle.loads(pickle.dumps(small)).evaluate(catalogue.test) == after
 
 
+def test_a_column_that_says_nothing_is_no_reason():
+    random = np.random.default_rng(0)
+    y = random.zipf(1.5, 6000) % 40
+    rows = {
+        "title": [f"a{k} b{k} c{k}" if random.random() < 0.8 else "plain" for k in y],
+        "coin": random.choice(["heads", "tails"], len(y)).tolist(),
+        "noise": random.integers(2, size=len(y)).tolist(),
+    }
+    columns = {"text_column": "title", "category_column": "coin", "number_column": "noise"}
+    model = rotamax.train(rows, y, ngrams=1, **columns)
+    row = {"title": "a5 b5 c5", "coin": "heads", "noise": 1}
+    with pytest.raises(ValueError, match="coin"):
+        model.explain([{"title": "a5", "cion": "heads", "noise": 1}])
+    [answer] = model.explain([row])
+    sizes = {it["feature"].split()[0]: abs(it["contribution"]) for it in answer["explanation"]}
+    assert max(sizes.get("coin", 0), sizes.get("noise", 0)) < 0.25 * sizes["a5"]
+
+
 def test_explanations_and_figures_for_each_class(tmp_path):
     (tmp_path / "train.tsv").write_text("food\thot soup\n" * 20 + "<pets>\thot dog\n" * 20)
     (tmp_path / "test.tsv").write_text("food\tsoup\nfood\tdog\n<pets>\tdog\n")

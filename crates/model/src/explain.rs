@@ -1,23 +1,38 @@
 //! Which of a row's features counted most for a class.
 //!
-//! A score is the intercept plus one term for each feature. So a feature's term is the score of a row
-//! that has only that feature, less the score of an empty row. Any [`Scorer`] can answer that,
-//! wherever its weights are.
+//! A score is the intercept plus one term for each feature, but a term alone explains nothing, for
+//! two reasons:
+//!
+//! - Adding the same amount to every class's score changes no probability. So a term is centred: its
+//!   mean over the classes is taken away.
+//! - What every row has works as a second intercept. So a category or a number is compared with its
+//!   column's average cell, and a word with its absence.
+//!
+//! What is left is the centred score of a small made-up row, a *probe*, less that of an empty row. Any
+//! [`Scorer`] can answer that, wherever its weights are.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use rotamax_base::{Error, Result};
+use rotamax_data::Catalogue;
 use serde::Serialize;
 
 use crate::{Query, Scorer, row_bytes};
+
+/// Values that are rarer than this are left out of a column's average cell, to keep probes short.
+const RAREST_AVERAGED_SHARE: f32 = 0.005;
+
+/// A smaller contribution would be printed as 0.00.
+const SMALLEST_CONTRIBUTION: f32 = 0.005;
 
 /// One feature's part in a class's score.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Contribution {
     /// The feature's words, column or index.
     pub feature: String,
-    /// What it added to the score, which is in natural logarithms of odds. A feature whose values
-    /// lie far from zero is measured against its usual value.
+    /// How much more it added to this class's score than to the average class's, in natural
+    /// logarithms of odds. A category, a number, and a feature whose values lie far from zero are
+    /// measured against their usual values.
     pub contribution: f32,
 }
 
@@ -28,30 +43,27 @@ pub fn explain(
     most: usize,
 ) -> Result<Vec<Vec<Contribution>>> {
     let catalogue = model.catalogue();
-    let columns = catalogue.stats().columns.iter();
-    let centres: HashMap<u32, f32> = columns.map(|it| (it.feature, it.centre)).collect();
-    let centred = |&(feature, value): &(u32, f32)| {
-        vec![(feature, value - centres.get(&feature).unwrap_or(&0.0))]
-    };
+    let usual = UsualValues::of(catalogue);
     let mut probes = rows.iter().flat_map(|&(query, class)| {
-        let each = std::iter::once(Vec::new()).chain(query.nonzeros.iter().map(centred));
-        each.map(move |nonzeros| Query { class: Some(class), nonzeros })
+        let each = usual.reasons(query).into_iter().map(|reason| usual.probe(&reason));
+        let all = std::iter::once(Vec::new()).chain(each);
+        all.map(move |nonzeros| Query { class: Some(class), nonzeros })
     });
-    let (mut scores, batch_rows) = (Vec::new(), model.batch_bytes().div_ceil(row_bytes(1, 1)));
+    let batch_rows = model.batch_bytes().div_ceil(row_bytes(usual.longest_probe(), 0));
+    let mut scores = Vec::new();
     while let batch @ [_, ..] = &Vec::from_iter(probes.by_ref().take(batch_rows))[..] {
-        for partial in model.score(batch, 1)? {
+        for partial in model.score(batch, 0)? {
             let lacking = || Error::damaged("an answer lacks the class that was asked about");
-            scores.push(partial.true_score().ok_or_else(lacking)?);
+            scores.push(partial.centred_true_score().ok_or_else(lacking)?);
         }
     }
 
     let mut scores = scores.into_iter();
     let explained = rows.iter().map(|(query, _)| {
         let intercept = scores.next().expect("each probe has a score");
-        let terms = query.nonzeros.iter().zip(scores.by_ref());
-        let mut terms: Vec<_> =
-            terms.map(|(&(feature, _), it)| (feature, it - intercept)).collect();
-        terms.retain(|&(_, term)| term != 0.0);
+        let terms = usual.reasons(query).into_iter().zip(scores.by_ref());
+        let mut terms = Vec::from_iter(terms.map(|(reason, it)| (reason[0].0, it - intercept)));
+        terms.retain(|&(_, term)| term.abs() >= SMALLEST_CONTRIBUTION);
         terms.sort_by(|a, b| b.1.abs().total_cmp(&a.1.abs()));
         let named = terms.into_iter().take(most).map(|(feature, contribution)| Contribution {
             feature: catalogue.feature_name(feature),
@@ -60,4 +72,68 @@ pub fn explain(
         named.collect()
     });
     Ok(explained.collect())
+}
+
+/// Features and their values.
+type Nonzeros = Vec<(u32, f32)>;
+
+/// What the training rows usually had, against which a row's features are measured.
+struct UsualValues<'a> {
+    catalogue: &'a Catalogue,
+    /// The usual value of each numbered feature that lies far from zero.
+    centres: HashMap<u32, f32>,
+    /// For each category or number column, its common features and their shares of its cells.
+    average_cells: HashMap<usize, Nonzeros>,
+}
+
+impl<'a> UsualValues<'a> {
+    fn of(catalogue: &'a Catalogue) -> Self {
+        let mut average_cells = HashMap::<usize, Nonzeros>::new();
+        for (feature, &rows) in (0..).zip(catalogue.feature_rows()) {
+            if let Some(column) = catalogue.single_valued_column(feature) {
+                average_cells.entry(column).or_default().push((feature, rows as f32));
+            }
+        }
+        for cell in average_cells.values_mut() {
+            let total: f64 = cell.iter().map(|&(_, rows)| f64::from(rows)).sum();
+            cell.iter_mut().for_each(|(_, rows)| *rows /= total as f32);
+            cell.retain(|&(_, share)| share >= RAREST_AVERAGED_SHARE);
+        }
+        let centres = catalogue.stats().columns.iter().map(|it| (it.feature, it.centre)).collect();
+        Self { catalogue, centres, average_cells }
+    }
+
+    /// Cuts a row into the parts that are explained. Each is one feature, except that the two bins
+    /// of a number go together, with the nearer one first.
+    fn reasons(&self, query: &Query) -> Vec<Nonzeros> {
+        let (mut reasons, mut cells) = (Vec::new(), BTreeMap::<usize, Nonzeros>::new());
+        for &(feature, value) in &query.nonzeros {
+            match self.catalogue.single_valued_column(feature) {
+                Some(column) => cells.entry(column).or_default().push((feature, value)),
+                None => reasons.push(vec![(feature, value)]),
+            }
+        }
+        cells.values_mut().for_each(|cell| cell.sort_by(|a, b| b.1.total_cmp(&a.1)));
+        reasons.extend(cells.into_values());
+        reasons
+    }
+
+    /// One of the [`reasons`](Self::reasons), less its usual value.
+    fn probe(&self, reason: &[(u32, f32)]) -> Nonzeros {
+        let (feature, value) = reason[0];
+        let column = self.catalogue.single_valued_column(feature);
+        let Some(average) = column.and_then(|column| self.average_cells.get(&column)) else {
+            return vec![(feature, value - self.centres.get(&feature).unwrap_or(&0.0))];
+        };
+        let size: f32 = reason.iter().map(|&(_, value)| value).sum();
+        let mut probe = BTreeMap::from_iter(reason.iter().copied());
+        for &(feature, share) in average {
+            *probe.entry(feature).or_default() -= size * share;
+        }
+        probe.into_iter().collect()
+    }
+
+    fn longest_probe(&self) -> usize {
+        2 + self.average_cells.values().map(Vec::len).max().unwrap_or(0)
+    }
 }

@@ -138,7 +138,7 @@ impl WithSimd for Scoring<'_> {
         let true_score = position.map(|&position| scores[position as usize]);
         let sum = totals.iter().sum::<f64>() as f32;
         let best = best_classes(table.classes, scores, peaks, top as usize);
-        Partial::whole(top, best, (largest, sum), true_score, classes as u32)
+        Partial::whole(top, best, (largest, sum), true_score, &scores[..classes])
     }
 }
 

@@ -17,6 +17,9 @@ impl Scored {
     }
 }
 
+/// Scores are summed as multiples of this, so that the order of the terms changes no bit.
+const SCORE_SUM_UNIT: f64 = 1.0 / (1 << 24) as f64;
+
 /// Once every class block is in it exactly once, it is the model's answer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Partial {
@@ -25,24 +28,43 @@ pub struct Partial {
     sum: ExpSum,
     true_score: Option<f32>,
     classes_seen: u32,
+    /// Kept only if `top` is 0. See [`Self::centred_true_score`].
+    score_sum: i128,
 }
 
 impl Partial {
     /// An empty one, which will keep the `top` best classes.
     pub fn new(top: u32) -> Self {
-        Self { top, best: Vec::new(), sum: ExpSum::EMPTY, true_score: None, classes_seen: 0 }
+        Self {
+            top,
+            best: Vec::new(),
+            sum: ExpSum::EMPTY,
+            true_score: None,
+            classes_seen: 0,
+            score_sum: 0,
+        }
     }
 
-    /// The answer of a model that scored all its `classes` at once. `best` is in order, and
+    /// The answer of a model that worked out all its `scores` at once. `best` is in order, and
     /// `sum_exp` is `Σ exp(score − largest)`.
     pub(crate) fn whole(
         top: u32,
         best: Vec<Scored>,
         (largest, sum_exp): (f32, f32),
         true_score: Option<f32>,
-        classes: u32,
+        scores: &[f32],
     ) -> Self {
-        Self { top, best, sum: ExpSum::term(largest, sum_exp), true_score, classes_seen: classes }
+        let (sum, classes_seen) = (ExpSum::term(largest, sum_exp), scores.len() as u32);
+        let mut whole = Self { top, best, sum, true_score, classes_seen, score_sum: 0 };
+        whole.add_to_score_sum(scores);
+        whole
+    }
+
+    /// The score of the query's true class, less the mean of all classes' scores. Predictions should
+    /// not pay for that mean, so only an answer with a `top` of 0 has it.
+    pub fn centred_true_score(&self) -> Option<f32> {
+        let mean = self.score_sum as f64 * SCORE_SUM_UNIT / f64::from(self.classes_seen);
+        self.true_score.filter(|_| self.top == 0).map(|score| (f64::from(score) - mean) as f32)
     }
 
     /// The score of the query's true class, if it has one.
@@ -54,6 +76,7 @@ impl Partial {
     pub fn merge(&mut self, other: &Self) {
         other.best.iter().for_each(|&scored| self.offer(scored));
         self.sum.add(other.sum);
+        self.score_sum = self.score_sum.wrapping_add(other.score_sum);
         self.true_score = self.true_score.or(other.true_score);
         self.classes_seen = self.classes_seen.saturating_add(other.classes_seen);
     }
@@ -88,11 +111,20 @@ impl Partial {
     pub(super) fn add(&mut self, classes: &[u32], scores: &[f32], largest: f32, sum_exp: f32) {
         self.sum.add(ExpSum::term(largest, sum_exp));
         self.classes_seen += classes.len() as u32;
+        self.add_to_score_sum(&scores[..classes.len()]);
         // Class 0 wins every tie, so if it would not be kept with this score, none of them would.
         if self.admits(Scored { class: 0, score: largest }) {
             for (&class, &score) in classes.iter().zip(scores) {
                 self.offer(Scored { class, score });
             }
+        }
+    }
+
+    #[inline(always)]
+    fn add_to_score_sum(&mut self, scores: &[f32]) {
+        if self.top == 0 {
+            let sum: f64 = scores.iter().map(|&score| f64::from(score)).sum();
+            self.score_sum += i128::from((sum / SCORE_SUM_UNIT) as i64);
         }
     }
 
