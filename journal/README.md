@@ -33,6 +33,7 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 | [serving.md](serving.md) | The compact file is stored by feature |
 | [tables.md](tables.md), [tune.md](tune.md) | How tables become features, and how settings are tried |
 | [explanations.md](explanations.md) | What `--explain` measures a feature against |
+| [cells.md](cells.md) | A value has one standard spelling, whatever format it comes in |
 | [python.md](python.md), [users.md](users.md) | The Python package ships the program, and each user has a certificate |
 
 | Testing | Decision |

@@ -2,7 +2,6 @@
 
 import json
 import os
-from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import datetime, timezone
@@ -128,7 +127,8 @@ class Client:
         rings: int | None = None,
         replicas: int = 2,
         keep_epochs: bool = False,
-        validation: StrPath | Sequence[StrPath] = (),
+        validation: Any = (),
+        validation_y: ArrayLike | None = None,
         wait: bool = False,
         progress: bool = False,
         **options: Any,
@@ -136,8 +136,9 @@ class Client:
         """Returns once the job is known to fit, and raises `NoRoomError` if it cannot.
 
         `data`, `y` and `options` are as for `rotamax.train`, and give the same model. Files are
-        streamed in, unless they are `shared`: at paths that every node can read. `validation` names
-        labelled files that the cluster scores the finished model on.
+        streamed in, unless they are `shared`: at paths that every node can read. The cluster
+        scores the finished model on `validation`: labelled files, or rows of the same form as
+        `data`, with their labels in a column or in `validation_y`.
 
         The other keywords are the options of `rotamax submit`. `data_of` is a job whose stored data
         is used in place of `data`. `warm_start` is a job, its number, its name or `"JOB@EPOCH"`,
@@ -159,7 +160,7 @@ class Client:
             start = self._find(warm_start, None)
             model = self.model(*start)
             parent, reading = (start[0], model.epoch), model._reading
-        submission = {
+        submission: dict[str, Any] = {
             "user": user,
             "key": key,
             "priority": priority,
@@ -171,13 +172,20 @@ class Client:
             "rings": rings,
             "replicas": replicas,
             "keep_epochs": keep_epochs,
-            "validation": _inputs._paths(validation),
             "parent_folder": parent_folder,
         }
         options = _inputs.with_job_file(options, config)
         data = [] if data is None else data
         given = _inputs.training_data(data, y, sample_weight, feature_names, options, reading)
-        with given as prepared, progress_bar(progress) as show:
+        columns_of = reading.options if reading else {}
+        if data_of is not None:
+            columns_of = self.status(self._find(data_of, None)[0]).options
+        with (
+            given as prepared,
+            _inputs.validation_files(validation, validation_y, prepared, columns_of) as held_out,
+            progress_bar(progress) as show,
+        ):
+            submission["validation"] = held_out
             rows = prepared.shared_paths() if shared or local_parts is not None else prepared.rows
             keys = _data.options_json(prepared.options)
             view = json.loads(self._native.submit(rows, keys, _data.to_json(submission), show))

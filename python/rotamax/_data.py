@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from scipy import sparse
 
-from ._table import is_missing, text_of
+from ._table import is_missing, label_of
 from .errors import BadInputError
 
 StrPath = str | os.PathLike[str]
@@ -59,7 +59,7 @@ def matrix(
         row_starts=_array(rows.indptr, np.uint64),
         indices=_array(indices, np.uint32),
         values=_array(rows.data, np.float32),
-        labels=[text_of(label) for label in classes],
+        labels=[label_of(label) for label in classes],
         row_labels=_array(row_labels, np.uint32),
         weights=None if sample_weight is None else _array(sample_weight, np.float32),
         index_names=[] if names is None else [str(name) for name in names],
@@ -90,7 +90,7 @@ def options_json(options: Mapping[str, Any]) -> str:
     if isinstance(options.get("class_weight"), Mapping):
         options["label_weights"] = options.pop("class_weight")
     if isinstance(weights := options.get("label_weights"), Mapping):
-        options["label_weights"] = {text_of(label): w for label, w in weights.items()}
+        options["label_weights"] = {label_of(label): w for label, w in weights.items()}
     if isinstance(lengths := options.get("char_ngrams"), int | tuple | list):
         options["char_ngrams"] = "-".join(map(str, np.atleast_1d(lengths)))
     for key, value in options.items():

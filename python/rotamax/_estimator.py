@@ -147,6 +147,13 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         classes = np.unique(y)
         if len(classes) < 2:
             raise BadInputError("y has only one class; a classifier needs two or more")
+        place = {_table.label_of(label): index for index, label in enumerate(classes)}
+        for index, label in enumerate(classes):
+            if (other := place[_table.label_of(label)]) != index:
+                raise BadInputError(
+                    f"the labels '{label}' and '{classes[other]}' are two spellings of one class; "
+                    "write them in the same way"
+                )
         weights = _checked_weights(sample_weight, len(np.asarray(y)))
         model = self._train(rows, y, weights, classes, feature_names)
 
@@ -155,7 +162,6 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         else:
             self.__dict__.pop("n_features_in_", None)
             self.__dict__.pop("feature_names_in_", None)
-        place = {_table.text_of(label): index for index, label in enumerate(classes)}
         # The model orders strings that spell integers by value, and numpy orders them by letter.
         self._places = np.array([place[label] for label in model.labels])
         self.classes_, self.model_, self.fingerprint_ = classes, model, model.fingerprint

@@ -184,6 +184,30 @@ def test_files(data: Any, y: ArrayLike | None, models: Sequence[Reading]) -> Ite
             yield [str(path)]
 
 
+@contextmanager
+def validation_files(
+    data: Any, y: ArrayLike | None, training: Prepared, inherited: Mapping[str, Any]
+) -> Iterator[list[str]]:
+    """Labelled rows as files that the model will be able to read, once it has been trained.
+
+    `inherited` has the options of the job or model that fills in what `training` leaves open.
+    """
+    options = dict(inherited)
+    if any(key in training.options for key in FEATURE_KEYS):
+        options |= dict.fromkeys(FEATURE_KEYS, ())
+    options = {"label_column": None, **options, **training.options}
+    options |= {key: _listed(options.get(key, ())) for key in FEATURE_KEYS}
+    columns = [name for key in FEATURE_KEYS for name in options[key]]
+    if isinstance(training.rows, Matrix):
+        model = Reading(options, [], training.rows.index_names)
+    else:
+        table = as_table(data)
+        has_text = is_texts(data) or (table is not None and "text" in table.columns)
+        model = Reading(options, columns or (["text"] if has_text else []), [])
+    with test_files(data, y, [model]) as files:
+        yield files
+
+
 def _table_for(X: Any, model: Reading) -> Table:
     table = as_table(X)
     if table is None:

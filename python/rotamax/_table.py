@@ -1,7 +1,7 @@
 """Tables from pandas, Polars and Arrow, dictionaries of columns, and lists of strings.
 
 None of those libraries is imported. Cells are handed to the native module as the text that a CSV
-file would hold, so a table and its file give the same features.
+file would hold. It gives every value one spelling, so a table and its file give the same features.
 """
 
 import csv
@@ -13,11 +13,13 @@ from typing import Any
 
 import numpy as np
 
+from . import _native
 from .errors import BadInputError
 
 FEATURE_KEYS = "text_column", "category_column", "number_column"
 _ROWS_AT_ONCE = 65_536
 _MOST_NAMES_SHOWN = 30
+_FLOAT32_NAMES = "float32", "float", "float[pyarrow]"
 # A line break is white space to every kind of column. Without any, row N is on line N + 2.
 _ON_ONE_LINE = str.maketrans("\r\n\0", "   ")
 
@@ -134,6 +136,15 @@ def _each_value(column: Any) -> Iterator[Any]:
 
 def _values(column: Any, start: int, stop: int) -> list[Any]:
     part = getattr(column, "iloc", column)[start:stop]
+    # `tolist` turns numpy's nanoseconds into integers, and gives a float32 too many digits.
+    if isinstance(part, np.ndarray) and part.dtype.kind == "M":
+        return list(part)
+    if str(getattr(part, "dtype", getattr(part, "type", ""))).lower() in _FLOAT32_NAMES:
+        return [it if is_missing(it) or abs(it) <= 2**24 else np.float32(it) for it in _list(part)]
+    return _list(part)
+
+
+def _list(part: Any) -> list[Any]:
     for method in "to_pylist", "to_list", "tolist":
         if hasattr(part, method):
             return list(getattr(part, method)())
@@ -152,12 +163,11 @@ def _texts(name: str, column: Any, start: int) -> list[str]:
                 f"column {name!r} holds lists; a value must be a string or a number"
             )
         else:
-            texts.append("" if is_missing(value) else text_of(value))
+            texts.append("" if is_missing(value) else str(value))
     return texts
 
 
-def text_of(value: Any) -> str:
-    """The value as a file would have it, so that 3, 3.0 and "3" train the same model."""
-    if isinstance(value, float | np.floating) and float(value).is_integer():
-        return str(int(value))
-    return str(value)
+def label_of(value: Any) -> str:
+    """The name of the class that this value gives. It is the same for 3, 3.0 and "3"."""
+    text = value.decode(errors="replace") if isinstance(value, bytes) else str(value)
+    return _native.standard_label(text)

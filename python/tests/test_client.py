@@ -194,6 +194,19 @@ def test_a_cluster_model_works_on_both_sides_of_a_fork(client, catalogue):
     check()
 
 
+def test_validation_rows_can_be_in_memory(client, catalogue):
+    frame = {"kind": ["cup", "toy"] * 9, "title": ["red mug", "red kite"] * 9, "size": range(18)}
+    columns = {"label_column": "kind", "text_column": "title", "number_column": "size"}
+    held_out = {name: column[:5] for name, column in frame.items()}
+    first = client.submit(frame, validation=held_out, wait=True, **columns)
+    again = client.submit(data_of=first, validation=held_out, seed=3, wait=True)
+    for job in first, again:
+        assert job.validation == client.model(job).evaluate(held_out)
+    for X, y in (frame["title"], frame["kind"]), (catalogue.X, catalogue.y):
+        job = client.submit(X, y, validation=X[:9], validation_y=y[:9], epochs=1, wait=True)
+        assert job.validation == client.model(job).evaluate(X[:9], y[:9])
+
+
 def test_a_job_keeps_its_options_times_and_validation(client, catalogue):
     job = client.submit(catalogue.train, name="<b>", validation=catalogue.test, epochs=2, C=3)
     job = client.wait(job, progress=False)

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use rotamax_algorithm::{ClassWeight, Config};
 use rotamax_base::Result;
-use rotamax_data::ReadOptions;
+use rotamax_data::{ReadOptions, standard_label};
 
 use crate::job_file;
 
@@ -56,7 +56,9 @@ impl JobArgs {
     /// The job's configuration, and the reading options that its file holds.
     pub fn config(&self) -> Result<(Config, ReadOptions)> {
         let (mut file, read) = self.file()?;
-        file.label_weights.extend(self.label_weight.iter().cloned());
+        let weights = std::mem::take(&mut file.label_weights).into_iter();
+        let weights = weights.chain(self.label_weight.iter().cloned());
+        file.label_weights = weights.map(|(label, it)| (standard_label(&label), it)).collect();
         let config = Config {
             epochs: self.epochs.unwrap_or(file.epochs),
             seed: self.seed.unwrap_or(file.seed),

@@ -65,8 +65,7 @@ impl ReadArgs {
             indices_column: self.indices_column.clone().or(file.indices_column),
             values_column: self.values_column.clone().or(file.values_column),
             same_indices: self.same_indices || file.same_indices,
-            hold_out: None,
-            remembered: false,
+            ..ReadOptions::default()
         };
         options.validate().map(|()| options)
     }

@@ -9,6 +9,7 @@ use rotamax_base::{Error, Result};
 
 use crate::{
     RawRow,
+    cell::Cell,
     names::Names,
     read::{RowSource, rows_file::MAGIC},
     record,
@@ -39,22 +40,24 @@ impl<'a> CsrRows<'a> {
     pub fn read_row(&self, index: usize, row: &mut RawRow) -> Result<()> {
         row.clear();
         row.text = None;
-        let filled = self.fill(index, row);
-        let filled = filled.ok_or_else(|| Error::bad_input("the arrays do not fit together"));
-        filled.and_then(|()| row.tidy()).map_err(|error| error.at(format_args!("row {index}")))
+        let label = self.fill(index, row);
+        let label = label.ok_or_else(|| Error::bad_input("the arrays do not fit together"));
+        let labelled = label.and_then(|label| label.write_label(&mut row.label));
+        labelled.and_then(|()| row.tidy()).map_err(|error| error.at(format_args!("row {index}")))
     }
 
-    fn fill(&self, index: usize, row: &mut RawRow) -> Option<()> {
+    /// Fills in all but the label, and returns that.
+    fn fill(&self, index: usize, row: &mut RawRow) -> Option<Cell<'a>> {
         let span = *self.row_starts.get(index)? as usize..*self.row_starts.get(index + 1)? as usize;
         row.keys.extend(self.indices.get(span.clone())?.iter().map(|&key| u64::from(key)));
         row.values.extend_from_slice(self.values.get(span)?);
-        if !self.row_labels.is_empty() {
-            row.label.push_str(self.labels.get(*self.row_labels.get(index)? as usize)?);
-        }
         if let Some(weights) = self.weights {
             row.weight = *weights.get(index)?;
         }
-        Some(())
+        if self.row_labels.is_empty() {
+            return Some(Cell::Missing);
+        }
+        Some(Cell::Text(self.labels.get(*self.row_labels.get(index)? as usize)?.as_bytes()))
     }
 
     /// Writes a part that any reader recognises, and that gives back exactly these rows.

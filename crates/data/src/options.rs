@@ -144,6 +144,9 @@ pub struct ReadOptions {
     /// The columns were taken from a model and not from the user. A file without columns, such as
     /// LIBSVM, is then read without them instead of being refused.
     pub remembered: bool,
+    /// The model was trained by rotamax 0.2.0 or earlier, which made features from a cell as it
+    /// was spelt and read Parquet's dates as integers. Its queries are read in that way still.
+    pub untyped_cells: bool,
 }
 
 /// Lets a job file say `text_column = "title"` as well as `text_column = ["title", "notes"]`.

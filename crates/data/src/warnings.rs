@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{RawRow, Summary, read::excerpt};
+use crate::{RawRow, Summary, message::excerpt};
 
 /// A cluster keeps the warnings of every job, so there are few.
 const MOST_ROWS_NAMED: usize = 2;

@@ -26,8 +26,12 @@ pub struct Inheritance {
 impl Inheritance {
     /// Fails if the two have no label in common, or no feature.
     pub fn new(child: &Catalogue, parent: &Catalogue) -> Result<Self> {
-        let child_classes =
-            Vec::from_iter(parent.labels().iter().map(|l| child.class_of(l).unwrap_or(GONE)));
+        let mut child_classes = vec![GONE; parent.labels().len()];
+        for (class, label) in (0..).zip(child.labels()) {
+            if let Some(parent_class) = parent.class_of(label) {
+                child_classes[parent_class as usize] = class;
+            }
+        }
         if child_classes.iter().all(|&class| class == GONE) {
             return Err(Error::bad_input("the parent model has none of the data's labels"));
         }

@@ -21,6 +21,7 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(data::write_matrix, module)?)?;
     module.add_function(wrap_pyfunction!(train::read_job_file, module)?)?;
     module.add_function(wrap_pyfunction!(size_bytes, module)?)?;
+    module.add_function(wrap_pyfunction!(standard_label, module)?)?;
     module.add_class::<cluster::Cluster>()?;
     module.add_class::<model::Model>()
 }
@@ -28,6 +29,11 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
 #[pyfunction]
 fn size_bytes(size: &str) -> PyResult<u64> {
     size.parse().map(|ByteSize(bytes)| bytes).map_err(exception)
+}
+
+#[pyfunction]
+fn standard_label(label: &str) -> String {
+    rotamax_data::standard_label(label)
 }
 
 /// The exception of the error's kind, from `rotamax.errors`.

@@ -3,6 +3,7 @@
 mod matching;
 mod query;
 mod version_1;
+mod version_2;
 
 use std::{cmp::Reverse, sync::OnceLock};
 
@@ -26,7 +27,7 @@ use crate::{
 const TEXT_MIN_COUNT: u64 = 2;
 /// The stored form starts with this, and then with one byte for its version.
 const MARK: &[u8] = b"rotamax catalogue ";
-const VERSION: FormatVersion = FormatVersion::new("the catalogue of labels and features", 2);
+const VERSION: FormatVersion = FormatVersion::new("the catalogue of labels and features", 3);
 
 /// The labels and features of a data set, and all that is needed to featurise a new row as the
 /// training rows were.
@@ -162,6 +163,10 @@ impl Catalogue {
     ) -> Self {
         contents.stats.frequency_steps = DataStats::frequency_steps_of(&feature_rows);
         let labels = contents.labels.iter().map(|label| label_key(label.as_bytes()));
+        // An old model may have a class `101.0`, which is now read as `101`.
+        let old_labels = contents.labels.iter().filter(|_| options.untyped_cells);
+        let respelt = old_labels.map(|label| label_key(crate::standard_label(label).as_bytes()));
+        let class_by_label = respelt.zip(0..).chain(labels.zip(0..)).collect();
         let keys = contents.keys.iter().enumerate().map(|(number, &key)| (key, number as u32 + 1));
         Self {
             featuriser: Featuriser::new(&options),
@@ -169,7 +174,7 @@ impl Catalogue {
             feature_rows,
             index_names,
             index_by_name: OnceLock::new(),
-            class_by_label: labels.zip(0..).collect(),
+            class_by_label,
             feature_by_key: KeyMap::from_pairs(keys),
             rescaler: Rescaler::new(&contents.stats.columns),
             contents,
@@ -178,15 +183,17 @@ impl Catalogue {
 
     /// The stored form, which starts with its version.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let about = (&self.options, &self.feature_rows, &self.index_names);
+        let options = serde_json::to_string(&self.options).expect("they are plain data");
+        let about = (options, &self.feature_rows, &self.index_names);
         let bytes = postcard::to_extend(&about, [MARK, &[VERSION.number() as u8]].concat());
         self.contents.append_to(bytes.expect("it can be serialized"))
     }
 
-    /// Reads what [`to_bytes`](Self::to_bytes) wrote, or a catalogue of version 1.
+    /// Reads what [`to_bytes`](Self::to_bytes) wrote, or a catalogue of an earlier version.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         let versioned = bytes.strip_prefix(MARK).and_then(<[u8]>::split_first);
-        versioned.map_or(Ok(()), |(&version, _)| VERSION.check(version.into()))?;
+        let current = versioned.filter(|&(&version, _)| version != 2);
+        current.map_or(Ok(()), |(&version, _)| VERSION.check(version.into()))?;
         let parse = || -> postcard::Result<_> {
             let (options, rows, names, mut contents, rest): (
                 ReadOptions,
@@ -196,8 +203,15 @@ impl Catalogue {
                 _,
             );
             match versioned {
+                Some((2, mut bytes)) => {
+                    (options, bytes) = version_2::take_options(bytes)?;
+                    ((rows, names, contents), rest) = postcard::take_from_bytes(bytes)?;
+                }
                 Some((_, bytes)) => {
-                    ((options, rows, names, contents), rest) = postcard::take_from_bytes(bytes)?;
+                    let json: &str;
+                    ((json, rows, names, contents), rest) = postcard::take_from_bytes(bytes)?;
+                    let Ok(parsed) = serde_json::from_str(json) else { return Ok(None) };
+                    options = parsed;
                 }
                 None => {
                     (options, contents, rest) = version_1::parse(bytes)?;

@@ -4,11 +4,7 @@ use rotamax_base::{Error, Result};
 use serde_json::{Map, Value};
 
 use super::Catalogue;
-use crate::{
-    EncodedRow, RawRow,
-    features::Cell,
-    read::{self, excerpt},
-};
+use crate::{EncodedRow, RawRow, cell::Cell, message::excerpt, read};
 
 impl Catalogue {
     /// Makes the features of one row. A JSON string is read by [`encode_line`](Self::encode_line).
@@ -34,7 +30,7 @@ impl Catalogue {
     pub fn encode_line(&self, line: &str) -> Result<EncodedRow> {
         if self.is_text() {
             let (label, text) = line.split_once('\t').unwrap_or(("", line));
-            return self.encode(&self.text_row(label.trim_ascii(), text)?);
+            return self.encode(&self.text_row(label, text)?);
         }
         let mut row = RawRow { weight: 1.0, ..RawRow::default() };
         read::libsvm::read_line(line.trim_ascii().as_bytes(), self.options.first_label, &mut row)?;
@@ -47,7 +43,8 @@ impl Catalogue {
     ///
     /// It fails if the model reads a table that has more than one text column.
     pub fn text_row(&self, label: &str, text: &str) -> Result<RawRow> {
-        let mut row = RawRow { label: label.to_owned(), weight: 1.0, ..RawRow::default() };
+        let mut row =
+            RawRow { label: crate::standard_label(label), weight: 1.0, ..RawRow::default() };
         self.featuriser.clone().fill_with_text(text.as_bytes(), &mut row)?;
         Ok(row)
     }

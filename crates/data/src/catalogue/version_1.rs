@@ -39,6 +39,7 @@ pub(super) fn parse(bytes: &[u8]) -> postcard::Result<(ReadOptions, Contents, &[
         text_columns: Vec::from_iter(old.text_column.filter(|_| is_text)),
         indices_column: old.indices_column.filter(|_| !is_text),
         values_column: old.values_column.filter(|_| !is_text),
+        untyped_cells: true,
         ..ReadOptions::default()
     };
     let vocabulary = old.words.map(|(ngrams, terms, idf)| Vocabulary::of_words(ngrams, terms, idf));

@@ -8,7 +8,7 @@ mod bins;
 mod tokens;
 mod vocabulary;
 
-use std::{fmt::Write, ops::Range};
+use std::ops::Range;
 
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
@@ -16,63 +16,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) use self::{bins::NumberSamples, vocabulary::Vocabulary};
 use crate::{
-    CharNgrams, RawRow, ReadOptions,
-    options::DEFAULT_TEXT_COLUMN,
-    read::{any_value, excerpt},
+    CharNgrams, RawRow, ReadOptions, cell::Cell, message::name_list, options::DEFAULT_TEXT_COLUMN,
 };
-
-/// How spreadsheets, pandas and R write a missing number. Case does not matter.
-const MISSING_NUMBERS: [&str; 7] = ["", "na", "n/a", "nan", "null", "none", "\\n"];
-
-/// One value of a table.
-#[derive(Clone, Copy)]
-pub(crate) enum Cell<'a> {
-    Missing,
-    Integer(i128),
-    Float(f64),
-    Boolean(bool),
-    Text(&'a [u8]),
-}
-
-impl Cell<'_> {
-    /// The cell as a number, or `None` if it is missing. The number may be infinite.
-    pub fn number(self) -> Result<Option<f32>> {
-        let number = match self {
-            Self::Missing => return Ok(None),
-            Self::Integer(number) => number as f64 as f32,
-            Self::Float(number) => number as f32,
-            Self::Boolean(truth) => truth.into(),
-            Self::Text(text) => {
-                let text = text.trim_ascii();
-                if MISSING_NUMBERS.iter().any(|word| text.eq_ignore_ascii_case(word.as_bytes())) {
-                    return Ok(None);
-                }
-                any_value(text)
-                    .or_else(|| boolean(text).map(f32::from))
-                    .ok_or_else(|| Error::bad_input(format!("{} is not a number", excerpt(text))))?
-            }
-        };
-        Ok(Some(number).filter(|number| !number.is_nan()))
-    }
-
-    /// Appends the cell as a CSV file would have it. A missing value appends nothing.
-    pub fn write_to(self, out: &mut String) {
-        match self {
-            Self::Missing => Ok(()),
-            Self::Integer(number) => write!(out, "{number}"),
-            Self::Float(number) if number.is_nan() => Ok(()),
-            Self::Float(number) => write!(out, "{}", number + 0.0),
-            Self::Boolean(truth) => write!(out, "{truth}"),
-            Self::Text(text) => out.write_str(&String::from_utf8_lossy(text)),
-        }
-        .expect("a string can be written to");
-    }
-}
-
-fn boolean(text: &[u8]) -> Option<bool> {
-    let spelling = |word: &str| text.eq_ignore_ascii_case(word.as_bytes());
-    (spelling("true") || spelling("false")).then(|| spelling("true"))
-}
 
 /// The way in which features are made from a column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -188,6 +133,8 @@ pub(crate) struct Featuriser {
     found: Vec<Found>,
     /// Scratch space for cutting a text.
     spans: Vec<Range<usize>>,
+    /// See [`ReadOptions::untyped_cells`].
+    untyped_cells: bool,
 }
 
 impl Featuriser {
@@ -216,7 +163,8 @@ impl Featuriser {
                 inputs.push(Input { name, kind, groups: first..groups.len() });
             }
         }
-        Self { inputs, groups, found: Vec::new(), spans: Vec::new() }
+        let untyped_cells = options.untyped_cells;
+        Self { inputs, groups, found: Vec::new(), spans: Vec::new(), untyped_cells }
     }
 
     /// The columns that it reads. A column that is used in two ways is listed twice.
@@ -242,7 +190,7 @@ impl Featuriser {
 
     /// The names of the columns that it reads, for a message.
     pub fn column_list(&self) -> String {
-        crate::read::name_list(self.inputs.iter().map(|input| &*input.name))
+        name_list(self.inputs.iter().map(|input| &*input.name))
     }
 
     /// Starts on a row that has no features yet.
@@ -267,13 +215,10 @@ impl Featuriser {
     fn add_to_group(&mut self, group: usize, cell: Cell, terms: &mut Terms) -> Result<()> {
         let (kind, seed) = (self.groups[group].kind, self.groups[group].seed());
         let mut written = String::new();
-        let text = match cell {
-            Cell::Text(text) => text,
-            _ if kind == Kind::Number => &[],
-            _ => {
-                cell.write_to(&mut written);
-                written.as_bytes()
-            }
+        let text = match kind {
+            Kind::Number => &[],
+            _ if self.untyped_cells => cell.untyped_spelling(kind == Kind::Category, &mut written),
+            _ => cell.spelling(&mut written),
         };
         let (found, group) = (&mut self.found, group as u16);
         let mut emit = |all: &str, span: Range<usize>, value| {

@@ -85,21 +85,12 @@ pub fn characters(
     }
 }
 
-/// The cell as the name of a category, unless it is blank. Programs write the same value in
-/// different ways, so `3.0` becomes `3`, `True` becomes `true`, and white space becomes one space.
+/// The cell as the name of a category, unless it is blank. White space becomes one space.
 pub fn category(text: &[u8], out: &mut String) -> Option<Range<usize>> {
     let start = out.len();
-    let text = String::from_utf8_lossy(text.trim_ascii());
-    let is_integer = |text: &&str| text.parse::<i128>().is_ok();
-    match super::boolean(text.as_bytes()) {
-        Some(truth) => out.push_str(if truth { "true" } else { "false" }),
-        None => {
-            let text = text.strip_suffix(".0").filter(is_integer).unwrap_or(&text);
-            for word in text.split_whitespace() {
-                out.push_str(if out.len() > start { " " } else { "" });
-                out.push_str(word);
-            }
-        }
+    for word in String::from_utf8_lossy(text).split_whitespace() {
+        out.push_str(if out.len() > start { " " } else { "" });
+        out.push_str(word);
     }
     (out.len() > start).then_some(start..out.len())
 }

@@ -2,8 +2,8 @@
 
 use rotamax_base::{Error, Result};
 
-use super::{Decoder, Position, excerpt, lines::Lines, number};
-use crate::{RawRow, ReadOptions};
+use super::{Decoder, Position, lines::Lines, number};
+use crate::{RawRow, ReadOptions, cell::Cell, message::excerpt};
 
 pub struct Libsvm<'a> {
     lines: Lines<'a>,
@@ -95,33 +95,20 @@ fn is_list_of_numbers(text: &[u8]) -> bool {
     text.split(|&byte| byte == b',').map(<[u8]>::trim_ascii).all(is_digits)
 }
 
-fn read_label(word: &[u8], first_label: bool, label: &mut String) -> Result<()> {
-    let mut text = super::text::label(word)?;
-    if let Some((first, _)) = text.split_once(',')
+fn read_label(mut word: &[u8], first_label: bool, label: &mut String) -> Result<()> {
+    if let Some(comma) = word.iter().position(|&byte| byte == b',')
         && is_list_of_numbers(word)
     {
         if !first_label {
             return Err(super::text::several_labels());
         }
-        text = first;
+        word = &word[..comma];
     }
-    if ["nan", "-nan", "inf", "-inf"].iter().any(|bad| text.eq_ignore_ascii_case(bad)) {
-        return Err(Error::bad_input(format!("the label is {text}")));
-    }
-    match whole_number(text) {
-        Some(number) => *label = number.to_string(),
-        None => label.push_str(text),
+    Cell::Text(word).write_label(label)?;
+    if ["nan", "-nan", "inf", "-inf"].iter().any(|bad| label.eq_ignore_ascii_case(bad)) {
+        return Err(Error::bad_input(format!("the label is {label}")));
     }
     Ok(())
-}
-
-/// Sees the integer in `+1`, `3.0` and `3e+00`. Codes like `007`, `1.10` and `1e5` stay as they are.
-fn whole_number(label: &str) -> Option<i64> {
-    if !label.contains(['+', '.']) {
-        return None;
-    }
-    let number: f64 = label.parse().ok()?;
-    (number.fract() == 0.0 && number.abs() < 1e15).then_some(number as i64)
 }
 
 fn read_pairs(line: &[u8], mut at: usize, row: &mut RawRow) -> Result<()> {

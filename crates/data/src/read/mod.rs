@@ -13,19 +13,19 @@ use std::{io, ops::Deref, path::Path, sync::Arc};
 
 use rotamax_base::{Error, Result};
 
-pub(crate) use self::number::any_value;
 use crate::{
     Allowance, Catalogue, EncodedRow, Format, Piece, RawRow, ReadOptions, Renumbering, StoredBytes,
     allowance::InOrder,
+    cell::Cell,
     cut_pieces,
-    features::Cell,
+    features::Featuriser,
     list_parts, locate_error,
+    message::name_list,
     names::Names,
     store::{self, Stream},
 };
 
 const LONGEST_LINE_BYTES: usize = 256 << 20;
-const MOST_NAMES_LISTED: usize = 30;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
@@ -164,6 +164,8 @@ fn decoder<'a>(
         None => sniff::unwrap(&piece.name, stream).map_err(read_error)?,
     };
     let format = match (options.format_of(&piece.name, seen), purpose) {
+        // The first line will show whether it is a table or plain text.
+        (Format::Auto, Purpose::Query { text: true }) if piece.range.is_none() => Format::Csv,
         (Format::Auto, Purpose::Query { text: true }) => Format::Tsv,
         (format, _) => format,
     };
@@ -187,10 +189,19 @@ fn decoder<'a>(
                 || is_stated
                 || table::has_header(&piece.name, lines.peek_first()?, options)
             {
-                return Ok(match table::Table::open(lines, piece, options, purpose)? {
-                    Some(table) => Box::new(table),
-                    None => Box::new(NoRows),
-                });
+                let advise = |error: Error| match purpose != Purpose::Training && !is_stated {
+                    true if Featuriser::new(options).reads_one_text() => Error {
+                        message: error.message + "; if these are plain lines, use --format tsv",
+                        ..error
+                    },
+                    _ => error,
+                };
+                return Ok(
+                    match table::Table::open(lines, piece, options, purpose).map_err(advise)? {
+                        Some(table) => Box::new(table),
+                        None => Box::new(NoRows),
+                    },
+                );
             }
             Box::new(text::Text::new(lines, Format::Tsv, options, purpose))
         }
@@ -284,23 +295,6 @@ fn no_such_column(
         ),
         _ => format!("there is no column `{name}`; choose among {present} with {flag}"),
     })
-}
-
-/// Names for a message, with commas between them. A long list is cut short.
-pub(crate) fn name_list(names: impl Iterator<Item = impl AsRef<str>>) -> String {
-    let printable = |name: &str| name.chars().take(60).filter(|it| !it.is_control()).collect();
-    let mut shown: Vec<String> =
-        names.take(MOST_NAMES_LISTED + 1).map(|name| printable(name.as_ref())).collect();
-    if let Some(last) = shown.get_mut(MOST_NAMES_LISTED) {
-        "...".clone_into(last);
-    }
-    shown.join(", ")
-}
-
-/// Shows a user a little of what could not be read.
-pub(crate) fn excerpt(bytes: &[u8]) -> String {
-    let shown = String::from_utf8_lossy(&bytes[..bytes.len().min(40)]);
-    format!("`{}{}`", shown.escape_debug(), if bytes.len() > 40 { "..." } else { "" })
 }
 
 /// Streams rows to a model: the paths in the order given, and each folder's files by name.

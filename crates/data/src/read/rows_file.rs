@@ -8,6 +8,7 @@ use rotamax_base::{Error, FormatVersion, Result};
 use super::{Decoder, Position, read_error};
 use crate::{
     RawRow,
+    cell::Cell,
     names::Names,
     record::{self, Record},
     store::Stream,
@@ -73,9 +74,7 @@ impl Decoder for RowsFile<'_> {
         (&mut self.stream).take(length as u64).read_to_end(&mut self.record).map_err(read_error)?;
         let record = Record::take(&mut &self.record[..])
             .map_err(|_| cut_short(io::ErrorKind::UnexpectedEof.into()))?;
-        let label =
-            str::from_utf8(record.tag).map_err(|_| Error::bad_input("the label is not UTF-8"));
-        row.label.push_str(label?);
+        Cell::Text(record.tag).write_label(&mut row.label)?;
         (row.weight, row.text) = (record.weight, None);
         record.unpack(&mut row.keys, &mut row.values);
         Ok(true)

@@ -2,8 +2,8 @@
 
 use rotamax_base::{Error, Result};
 
-use super::{Decoder, Position, Purpose, excerpt, lines::Lines, number::any_value};
-use crate::{Format, RawRow, ReadOptions, features::Featuriser};
+use super::{Decoder, Position, Purpose, lines::Lines, number::any_value};
+use crate::{Format, RawRow, ReadOptions, cell::Cell, features::Featuriser, message::excerpt};
 
 pub const LABEL_PREFIX: &[u8] = b"__label__";
 /// A first line with two of these as fields is plainly a header.
@@ -74,7 +74,7 @@ impl Decoder for Text<'_> {
             let (name, text) = if self.format == Format::Fasttext {
                 (take_labels(line, self.first_label, &mut self.unlabelled)?, &self.unlabelled[..])
             } else if let Some(tab) = memchr::memchr(b'\t', line) {
-                (line[..tab].trim_ascii(), &line[tab + 1..])
+                (&line[..tab], &line[tab + 1..])
             } else if self.purpose == Purpose::Training {
                 return Err(Error::bad_input("expected a label, a tab, and then text"));
             } else {
@@ -87,7 +87,7 @@ impl Decoder for Text<'_> {
                      its columns with --number-column, or insist with --format tsv",
                 ));
             }
-            row.label.push_str(label(name)?);
+            Cell::Text(name).write_label(&mut row.label)?;
             self.featuriser.fill_with_text(text, row)?;
             return Ok(true);
         }
@@ -102,10 +102,7 @@ impl Decoder for Text<'_> {
 /// an error, unless the user has insisted on the format.
 fn reads_like_header(line: &[u8], is_guessed: bool) -> Result<bool> {
     let fields = || line.split(|&byte| byte == b'\t').map(<[u8]>::trim_ascii);
-    let is_usual = |field: &&[u8]| {
-        USUAL_COLUMN_NAMES.iter().any(|it| field.eq_ignore_ascii_case(it.as_bytes()))
-    };
-    if is_guessed && fields().filter(is_usual).count() >= 2 {
+    if is_guessed && fields().filter(|field| is_usual_column_name(field)).count() >= 2 {
         return Err(Error::bad_input(format!(
             "{} looks like a header; name its columns with --label-column and --text-column, or \
              insist that it is a row with --format tsv",
@@ -117,6 +114,10 @@ fn reads_like_header(line: &[u8], is_guessed: bool) -> Result<bool> {
             && field.iter().all(|&byte| byte.is_ascii_alphanumeric() || byte == b'_')
     };
     Ok(fields().all(is_name))
+}
+
+pub(super) fn is_usual_column_name(name: &[u8]) -> bool {
+    USUAL_COLUMN_NAMES.iter().any(|it| name.eq_ignore_ascii_case(it.as_bytes()))
 }
 
 pub(super) fn repeated_header() -> Error {
@@ -141,11 +142,6 @@ fn take_labels<'a>(line: &'a [u8], first_label: bool, text: &mut Vec<u8>) -> Res
         }
     }
     Ok(found.unwrap_or_default())
-}
-
-pub(super) fn label(bytes: &[u8]) -> Result<&str> {
-    let text = str::from_utf8(bytes).ok().filter(|_| !bytes.iter().any(u8::is_ascii_control));
-    text.ok_or_else(|| Error::bad_input(format!("the label {} is not UTF-8 text", excerpt(bytes))))
 }
 
 pub(super) fn several_labels() -> Error {

@@ -31,7 +31,7 @@ fn a_bad_line_is_named_with_its_fix() {
         (b"1:1 2:1", "the row has no label"),
         (b"nan 1:1", "the label is nan"),
         (b"1,2 1:1", "the row has several labels; keep one, or use --first-label"),
-        (b"\xff 1:1", "the label `\u{fffd}` is not UTF-8 text"),
+        (b"\xff 1:1", "the label `\u{fffd}` is not UTF-8 text; save the file as UTF-8"),
         (
             b"b\x001:1",
             "this is binary data or UTF-16, not text; only gzip, zstd and bzip2 are unpacked",

@@ -115,6 +115,26 @@ fn a_model_of_one_text_column_takes_tables_lines_and_objects() {
 }
 
 #[test]
+fn a_piped_table_with_the_wrong_header_is_refused_and_not_answered_as_lines() {
+    let one = options(json!({"label_column": "category", "text_column": "title"}));
+    let of_table = catalogue_of(LISTINGS, &one);
+    for header in ["sku,name", "Item No;Product Name", ",headline", "name", "Title", "id, name"] {
+        let refusal = queries(&of_table, "stdin", &format!("{header}\n1,cup\n")).unwrap_err();
+        assert!(refusal.contains("reads a column `title`"), "{header}: {refusal}");
+        assert!(refusal.ends_with("if these are plain lines, use --format tsv"), "{refusal}");
+    }
+    let lines = load(Folder::new().write("a", "cups\tred cup\ntoys\tred cup\n")).unwrap();
+    assert!(queries(lines.catalogue(), "stdin", "sku,headline\n1,cup\n").is_err());
+    assert_eq!(queries(lines.catalogue(), "stdin", "sku,text\n1,cup\n").unwrap(), [["cup:1.00"]]);
+    for line in ["cup", "cup, red", "cup 1,5 l"] {
+        assert_eq!(queries(&of_table, "stdin", line).unwrap().len(), 1, "{line}");
+    }
+    for line in ["text", "f(cup,red)"] {
+        assert_eq!(queries(lines.catalogue(), "stdin", line).unwrap().len(), 1, "{line}");
+    }
+}
+
+#[test]
 fn numbered_rows_can_be_lines_or_objects() {
     let data = load(Folder::new().write("a", "a 1:1 2:1\nb 2:1\n")).unwrap();
     let catalogue = data.catalogue();

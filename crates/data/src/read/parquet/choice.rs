@@ -110,7 +110,7 @@ impl Columns<usize> {
 impl Role {
     fn scalar(flag: &'static str) -> Self {
         let kinds = &[Text, Integer, Float, Boolean];
-        Self { flag, is_list: false, kinds, description: "a string or a number" }
+        Self { flag, is_list: false, kinds, description: "a string, a number, a date or a time" }
     }
 
     fn require(&self, schema: &SchemaDescriptor, name: &str, purpose: Purpose) -> Result<usize> {

@@ -3,11 +3,11 @@
 use std::{ops::Range, sync::Arc};
 
 use parquet::{
-    basic::{ConvertedType, Type},
+    basic::{ConvertedType, LogicalType, TimeUnit, Type},
     column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader},
     data_type::{
         BoolType, ByteArrayType, DataType, DoubleType, FixedLenByteArrayType, FloatType, Int32Type,
-        Int64Type,
+        Int64Type, Int96Type,
     },
     errors::Result as ParquetResult,
     file::reader::RowGroupReader,
@@ -19,7 +19,7 @@ use super::{
     failure,
     pages::{CheckedPages, Meter},
 };
-use crate::features::Cell;
+use crate::cell::{Cell, MICROSECONDS_IN_A_DAY};
 
 /// Long rows are read fewer at a time, so that a batch stays small.
 const BATCH_ROWS: i64 = 256;
@@ -46,11 +46,61 @@ impl Kind {
                 Some(Self::Float)
             }
             _ if is_decimal => None,
-            Type::INT32 | Type::INT64 => Some(Self::Integer),
+            Type::INT32 | Type::INT64 | Type::INT96 => Some(Self::Integer),
             Type::FLOAT | Type::DOUBLE => Some(Self::Float),
             Type::BOOLEAN => Some(Self::Boolean),
             Type::BYTE_ARRAY => Some(Self::Text),
-            Type::INT96 | Type::FIXED_LEN_BYTE_ARRAY => None,
+            Type::FIXED_LEN_BYTE_ARRAY => None,
+        }
+    }
+}
+
+/// What the integers of a column stand for.
+#[derive(Clone, Copy)]
+enum Meaning {
+    Signed,
+    Unsigned,
+    Decimal { places: u8 },
+    Date,
+    Timestamp(TimeUnit),
+    TimeOfDay(TimeUnit),
+}
+
+impl Meaning {
+    fn of(column: &ColumnDescriptor, untyped_cells: bool) -> Self {
+        match (column.converted_type(), column.logical_type_ref()) {
+            (ConvertedType::UINT_32 | ConvertedType::UINT_64, _) => Self::Unsigned,
+            (ConvertedType::DECIMAL, _) => {
+                Self::Decimal { places: column.type_scale().clamp(0, 40) as u8 }
+            }
+            _ if untyped_cells => Self::Signed,
+            (_, Some(LogicalType::Timestamp(about))) => Self::Timestamp(about.unit),
+            (_, Some(LogicalType::Time(about))) => Self::TimeOfDay(about.unit),
+            (ConvertedType::DATE, _) => Self::Date,
+            // Old writers give only these.
+            (ConvertedType::TIMESTAMP_MILLIS, _) => Self::Timestamp(TimeUnit::MILLIS),
+            (ConvertedType::TIMESTAMP_MICROS, _) => Self::Timestamp(TimeUnit::MICROS),
+            (ConvertedType::TIME_MILLIS, _) => Self::TimeOfDay(TimeUnit::MILLIS),
+            (ConvertedType::TIME_MICROS, _) => Self::TimeOfDay(TimeUnit::MICROS),
+            _ => Self::Signed,
+        }
+    }
+
+    /// The value of a stored integer, given with its sign and as the same bits without one.
+    #[inline]
+    fn cell(self, signed: i64, unsigned: u64) -> Cell<'static> {
+        let microseconds = |unit| match unit {
+            TimeUnit::MILLIS => signed.saturating_mul(1000),
+            TimeUnit::MICROS => signed,
+            TimeUnit::NANOS => signed.div_euclid(1000),
+        };
+        match self {
+            Self::Signed => Cell::Integer(signed.into()),
+            Self::Unsigned => Cell::Integer(unsigned.into()),
+            Self::Decimal { places } => Cell::Decimal { digits: signed.into(), places },
+            Self::Date => Cell::Timestamp(signed.saturating_mul(MICROSECONDS_IN_A_DAY)),
+            Self::Timestamp(unit) => Cell::Timestamp(microseconds(unit)),
+            Self::TimeOfDay(unit) => Cell::TimeOfDay(microseconds(unit)),
         }
     }
 }
@@ -81,6 +131,8 @@ enum AnyBatch {
     Boolean(Batch<BoolType>),
     Int32(Batch<Int32Type>),
     Int64(Batch<Int64Type>),
+    /// How Spark and Hive store timestamps.
+    Int96(Batch<Int96Type>),
     Float(Batch<FloatType>),
     Double(Batch<DoubleType>),
     Text(Batch<ByteArrayType>),
@@ -89,6 +141,8 @@ enum AnyBatch {
 
 pub struct Column {
     about: ColumnDescPtr,
+    meaning: Meaning,
+    untyped_cells: bool,
     batch: AnyBatch,
     batch_rows: usize,
     /// Parquet's definition and repetition levels. Each is empty if it could only be zero.
@@ -99,7 +153,13 @@ pub struct Column {
 }
 
 impl Column {
-    pub fn open(group: &dyn RowGroupReader, index: usize, meter: Arc<Meter>) -> Result<Self> {
+    /// See [`crate::ReadOptions::untyped_cells`] for the last argument.
+    pub fn open(
+        group: &dyn RowGroupReader,
+        index: usize,
+        meter: Arc<Meter>,
+        untyped_cells: bool,
+    ) -> Result<Self> {
         let (rows, chunk) = (group.metadata().num_rows(), group.metadata().column(index));
         let about = chunk.column_descr_ptr();
         let rows_in = |most: i64, all: i64| most.saturating_mul(rows) / all.max(1);
@@ -118,9 +178,11 @@ impl Column {
             ColumnReader::FixedLenByteArrayColumnReader(reader) => {
                 AnyBatch::Decimal(Batch::new(reader))
             }
-            _ => unreachable!("a column's kind is checked when it is chosen"),
+            ColumnReader::Int96ColumnReader(reader) => AnyBatch::Int96(Batch::new(reader)),
         };
         Ok(Self {
+            meaning: Meaning::of(&about, untyped_cells),
+            untyped_cells,
             about,
             batch,
             batch_rows,
@@ -173,6 +235,7 @@ impl Column {
             AnyBatch::Boolean(batch) => batch.refill(rows, defined, repeated),
             AnyBatch::Int32(batch) => batch.refill(rows, defined, repeated),
             AnyBatch::Int64(batch) => batch.refill(rows, defined, repeated),
+            AnyBatch::Int96(batch) => batch.refill(rows, defined, repeated),
             AnyBatch::Float(batch) => batch.refill(rows, defined, repeated),
             AnyBatch::Double(batch) => batch.refill(rows, defined, repeated),
             AnyBatch::Text(batch) => batch.refill(rows, defined, repeated),
@@ -187,34 +250,28 @@ impl Column {
 
     #[inline]
     fn value(&self, at: usize) -> Cell<'_> {
-        let is = |converted| self.about.converted_type() == converted;
-        let decimal = |digits: i128| {
-            let unit = (0..self.about.type_scale().min(40)).fold(1.0, |unit, _| unit * 10.0);
-            Cell::Float(digits as f64 / unit)
-        };
         match &self.batch {
-            AnyBatch::Int32(batch) if is(ConvertedType::DECIMAL) => {
-                decimal(batch.values[at].into())
-            }
-            AnyBatch::Int64(batch) if is(ConvertedType::DECIMAL) => {
-                decimal(batch.values[at].into())
-            }
             AnyBatch::Decimal(batch) => {
                 // The bytes are a big-endian integer in two's complement.
                 let bytes = batch.values[at].data();
                 let sign = bytes.first().map_or(0, |&first| i128::from(first.cast_signed() >> 7));
-                decimal(bytes.iter().fold(sign, |digits, &byte| digits << 8 | i128::from(byte)))
+                let digits =
+                    bytes.iter().fold(sign, |digits, &byte| digits << 8 | i128::from(byte));
+                let Meaning::Decimal { places } = self.meaning else {
+                    unreachable!("a column's kind is checked when it is chosen")
+                };
+                Cell::Decimal { digits, places }
             }
             AnyBatch::Boolean(batch) => Cell::Boolean(batch.values[at]),
-            AnyBatch::Int32(batch) => Cell::Integer(match batch.values[at] {
-                number @ ..0 if is(ConvertedType::UINT_32) => number.cast_unsigned().into(),
-                number => number.into(),
-            }),
-            AnyBatch::Int64(batch) => Cell::Integer(match batch.values[at] {
-                number @ ..0 if is(ConvertedType::UINT_64) => number.cast_unsigned().into(),
-                number => number.into(),
-            }),
-            AnyBatch::Float(batch) => Cell::Float(batch.values[at].into()),
+            AnyBatch::Int32(batch) => {
+                self.meaning.cell(batch.values[at].into(), batch.values[at].cast_unsigned().into())
+            }
+            AnyBatch::Int64(batch) => {
+                self.meaning.cell(batch.values[at], batch.values[at].cast_unsigned())
+            }
+            AnyBatch::Int96(batch) => Cell::Timestamp(batch.values[at].to_micros()),
+            AnyBatch::Float(batch) if self.untyped_cells => Cell::Float(batch.values[at].into()),
+            AnyBatch::Float(batch) => Cell::of_f32(batch.values[at]),
             AnyBatch::Double(batch) => Cell::Float(batch.values[at]),
             AnyBatch::Text(batch) => Cell::Text(batch.values[at].data()),
         }

@@ -17,12 +17,8 @@ use parquet::{
 use rotamax_base::{Error, Result};
 
 use self::{choice::Columns, column::Column};
-use super::{Decoder, Position, Purpose, read_error, text, weight_of};
-use crate::{
-    Format, Piece, RawRow, ReadOptions,
-    features::{Cell, Featuriser},
-    store::Stream,
-};
+use super::{Decoder, Position, Purpose, read_error, weight_of};
+use crate::{Format, Piece, RawRow, ReadOptions, cell::Cell, features::Featuriser, store::Stream};
 pub use source::Source;
 
 /// The footer's length, and then `PAR1`.
@@ -35,6 +31,8 @@ struct Parquet {
     file: SerializedFileReader<Source>,
     chosen: Columns<usize>,
     featuriser: Featuriser,
+    /// See [`ReadOptions::untyped_cells`].
+    untyped_cells: bool,
     groups: Range<usize>,
     columns: Option<Columns<Column>>,
     /// The last row's number in the whole part, and that of its group's last.
@@ -69,6 +67,7 @@ pub(super) fn decoder(
             file,
             chosen,
             featuriser,
+            untyped_cells: options.untyped_cells,
             groups,
             columns: None,
             row,
@@ -127,8 +126,8 @@ impl Decoder for Parquet {
                 meter.set_longest_line(longest_line);
                 let group = self.file.get_row_group(index).map_err(failure)?;
                 self.group_end += rows(group.metadata());
-                self.columns =
-                    Some(self.chosen.open(|column| Column::open(&*group, column, meter.clone()))?);
+                let open = |index| Column::open(&*group, index, meter.clone(), self.untyped_cells);
+                self.columns = Some(self.chosen.open(open)?);
             }
             self.row += 1;
             let columns = self.columns.as_mut().expect("a group is open");
@@ -153,9 +152,8 @@ impl Decoder for Parquet {
 fn read_label_and_weight(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<()> {
     if let Some(column) = &mut columns.label {
         match column.next_scalar()? {
-            Cell::Text(name) => row.label.push_str(text::label(name)?),
             Cell::Float(number) if number.is_infinite() => {}
-            other => other.write_to(&mut row.label),
+            other => other.write_label(&mut row.label)?,
         }
     }
     if let Some(column) = &mut columns.weight {

@@ -8,10 +8,7 @@ use rotamax_base::{Error, Result};
 pub(crate) use self::cut::{open_range, record_start};
 use self::record::{Record, separator_of};
 use super::{Decoder, Position, Purpose, lines::Lines, no_such_column, text};
-use crate::{
-    Piece, RawRow, ReadOptions,
-    features::{Cell, Featuriser},
-};
+use crate::{Format, Piece, RawRow, ReadOptions, cell::Cell, features::Featuriser};
 
 pub(super) struct Table<'a> {
     lines: Lines<'a>,
@@ -127,7 +124,7 @@ impl Decoder for Table<'_> {
             return Err(text::repeated_header());
         }
         if let Some(field) = self.label {
-            row.label.push_str(text::label(record.field(field).trim_ascii())?);
+            Cell::Text(record.field(field)).write_label(&mut row.label)?;
         }
         if let Some(field) = self.weight {
             row.weight = super::weight_of(Cell::Text(record.field(field)))?;
@@ -156,14 +153,37 @@ fn read_header(file_name: &str, line: &[u8]) -> Result<(Record, Vec<Vec<u8>>)> {
     Ok((record, names))
 }
 
-/// Whether a query for a model that was trained on a table is a table too. A model of one text
-/// column also takes plain lines, each perhaps with a label and a tab before it.
+/// Whether a query whose format is not stated starts with a header. A model of one text column
+/// takes plain lines as well as tables, each line perhaps with a label and a tab before it.
+///
+/// A header with the wrong names must be refused, or it would be answered as a row. So a line that
+/// is plainly a list of names counts as a header too, unless the user has given a format.
 pub(super) fn has_header(file_name: &str, first_line: &[u8], options: &ReadOptions) -> bool {
     let featuriser = Featuriser::new(options);
-    let is_known = |name: &Vec<u8>| {
-        [options.label_name(), &featuriser.inputs()[0].name].iter().any(|it| it.as_bytes() == name)
+    let is_table_model = options.has_feature_columns();
+    let tabs = memchr::memchr_iter(b'\t', first_line).count();
+    if !featuriser.reads_one_text() || (is_table_model && tabs > 1) {
+        return true;
+    }
+    let Ok((_, names)) = read_header(file_name, first_line) else { return false };
+    let known = [options.label_name(), &featuriser.inputs()[0].name];
+    let has_known = names.iter().any(|name| known.iter().any(|it| it.as_bytes() == name));
+    if has_known && is_table_model {
+        return true;
+    }
+    let has_usual = names.iter().any(|name| {
+        text::is_usual_column_name(name)
+            || known.iter().any(|it| name.eq_ignore_ascii_case(it.as_bytes()))
+    });
+    // pandas leaves the name of its index empty. In a sentence, a space follows each comma.
+    let is_name = |name: &Vec<u8>| name.first().is_none_or(|it| !it.is_ascii_digit());
+    let is_list = names.len() > 1
+        && names.iter().all(is_name)
+        && !first_line.windows(2).any(|pair| matches!(pair, [b',' | b';', b' ']));
+    let is_all_usual = names.iter().all(|name| text::is_usual_column_name(name));
+    let is_plain_to_see = match is_table_model {
+        true => is_list || is_all_usual || (has_usual && names.len() == 1),
+        false => names.len() > 1 && (is_all_usual || (is_list && has_usual)),
     };
-    !featuriser.reads_one_text()
-        || memchr::memchr_iter(b'\t', first_line).count() > 1
-        || read_header(file_name, first_line).is_ok_and(|(_, names)| names.iter().any(is_known))
+    options.format == Format::Auto && tabs == 0 && is_plain_to_see
 }

@@ -1,0 +1,140 @@
+"""A table means one thing, whichever library holds it and whichever format it is written in."""
+
+import datetime as dt
+import json
+import random
+from decimal import Decimal
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+from conftest import command
+from test_serve import serving
+
+import rotamax
+
+ROWS = 60
+START = dt.datetime(1969, 12, 25)
+
+
+def moment(draw, unit):
+    """A time that a timestamp of this unit can hold. Half of them are at midnight."""
+    step = {"s": 10**6, "ms": 10**3}.get(unit, 1)
+    within_day = draw.choice([0, draw.randrange(86_400 * 10**6 // step) * step])
+    return START + dt.timedelta(days=draw.randrange(30_000), microseconds=within_day)
+
+
+def real(draw):
+    return draw.choice(
+        [draw.randrange(999), round(draw.gauss(0, 9), 2), 10 ** draw.uniform(-9, 25)]
+    )
+
+
+# Each Arrow type, and how to draw a value of it.
+TYPES = {
+    pa.int32(): lambda draw: draw.randrange(-999, 999),
+    pa.int64(): lambda draw: draw.randrange(-(2**53), 2**53),
+    pa.float32(): lambda draw: float(np.float32(real(draw))),
+    pa.float64(): lambda draw: float(real(draw)),
+    pa.decimal128(12, 2): lambda draw: Decimal(draw.randrange(-999, 999) * 10).scaleb(-2),
+    pa.bool_(): lambda draw: draw.random() < 0.5,
+    pa.date32(): lambda draw: moment(draw, "s").date(),
+    pa.time64("us"): lambda draw: moment(draw, "us").time(),
+    pa.timestamp("s"): lambda draw: moment(draw, "s"),
+    pa.timestamp("ms"): lambda draw: moment(draw, "ms"),
+    pa.timestamp("ns"): lambda draw: moment(draw, "ns"),
+    pa.timestamp("us", "Asia/Kolkata"): lambda draw: moment(draw, "us"),
+    pa.string(): lambda draw: draw.choice(["007", " 3.0", 'a "b", c', "Ünï", "True", "1.50"]),
+}
+
+
+def random_table(seed):
+    """A column of every type, with some values missing, and labels of one of the types."""
+    draw = random.Random(seed)
+
+    def column(kind, missing):
+        values = [TYPES[kind](draw) for _ in range(8)] + missing
+        return pa.array(draw.choices(values, k=ROWS), kind)
+
+    columns = {f"c{index}": column(kind, [None]) for index, kind in enumerate(TYPES)}
+    options = {
+        "category_column": list(columns),
+        "number_column": list(columns)[:-1],
+        "text_column": draw.sample(list(columns), 3),
+        "epochs": 2,
+    }
+    return pa.table(columns | {"label": column(list(TYPES)[seed], [])}), options
+
+
+def forms(table, folder):
+    """The table in memory and in files, as each library gives it."""
+    frame, polars = table.to_pandas(), pl.from_arrow(table)
+    in_memory = {
+        "arrow": table,
+        "pandas": frame,
+        "pandas with Arrow's types": table.to_pandas(types_mapper=pd.ArrowDtype),
+        "polars": polars,
+        "numpy": {name: column.to_numpy() for name, column in frame.items()},
+    }
+    writers = {
+        "arrow.csv": lambda path: pyarrow.csv.write_csv(table, path),
+        "pandas.csv": lambda path: frame.to_csv(path, index=False),
+        "pandas.tsv": lambda path: frame.to_csv(path, sep="\t"),
+        "polars.csv": polars.write_csv,
+        "arrow.parquet": lambda path: pq.write_table(table, path, store_decimal_as_integer=True),
+        "spark.parquet": lambda path: pq.write_table(table, path, flavor="spark"),
+        "pandas.parquet": frame.to_parquet,
+        "polars.parquet": polars.write_parquet,
+    }
+    for name, write in writers.items():
+        write(folder / name)
+    return in_memory, {name: folder / name for name in writers}
+
+
+@pytest.mark.parametrize("seed", range(len(TYPES)))
+def test_every_form_of_a_table_gives_one_data_hash_and_the_same_predictions(seed, tmp_path):
+    table, options = random_table(seed)
+    in_memory, files = forms(table, tmp_path)
+    model = rotamax.train(files["arrow.parquet"], out=tmp_path / "model", **options)
+    for name, data in (in_memory | files).items():
+        assert rotamax.train(data, threads=1, **options).data_hash == model.data_hash, name
+    frame = in_memory["pandas"]
+    apart = rotamax.train(frame.drop(columns="label"), frame["label"], **options)
+    assert apart.data_hash == model.data_hash
+
+    def check(name, labels, probabilities):
+        assert list(labels) == list(expected.labels[:, 0]), name
+        np.testing.assert_allclose(probabilities, expected.probabilities[:, 0], 1e-6, err_msg=name)
+
+    def check_json(name, answers):
+        check(name, *zip(*((it["label"], it["probability"]) for [it] in answers), strict=True))
+
+    expected = model.predict(table, top=1)
+    for name, data in in_memory.items():
+        check(name, *(found[:, 0] for found in model.predict(data, top=1)))
+    for name, path in files.items():
+        check_json(name, command("predict", tmp_path / "model", path, "--top", 1)["predictions"])
+    with serving(tmp_path / "model") as server:
+        body = f'{{"top": 1, "rows": {in_memory["polars"].write_json()}}}'
+        check_json("HTTP", server.ask("/predict", body.encode())[1]["predictions"])
+
+
+def test_json_numbers_that_python_has_widened_match_a_float32_column(tmp_path):
+    sizes = np.array([1.1, 2.2, 3.3] * 9, np.float32)
+    pd.DataFrame({"label": sizes, "size": sizes}).to_csv(tmp_path / "sizes.csv")
+    rotamax.train(tmp_path / "sizes.csv", category_column="size", out=tmp_path / "model")
+    with serving(tmp_path / "model") as server:
+        body = json.dumps({"top": 1, "rows": [{"size": it} for it in sizes[:3].tolist()]})
+        answers = server.ask("/predict", body.encode())[1]["predictions"]
+    assert [best["label"] for [best] in answers] == ["1.1", "2.2", "3.3"]
+
+
+def test_an_estimator_gives_labels_back_as_they_were_given():
+    texts, labels = ["red", "blue"] * 9, np.array([True, False] * 9)
+    assert list(rotamax.SoftmaxClassifier().fit(texts, labels).predict(texts)) == list(labels)
+    with pytest.raises(rotamax.errors.BadInputError, match="two spellings of one class"):
+        rotamax.SoftmaxClassifier().fit(texts, ["1", "1.0", "2"] * 6)
