@@ -32,6 +32,19 @@ A node that has lost its leader keeps its last list. Refusing everyone instead w
 A quota is checked once, at admission, against the same figure that admission reserves. Anyone could claim a high
 priority, which would undo the turns between users, so only admins may.
 
+## Unfinished uploads
+
+At ef6f374 a quota was checked only at admission, so a user with 1 MiB filled every disk in 8 s by starting uploads and killing them.
+Checking when the client asks where to upload would not do: it does not know the compressed sizes yet, and a hostile client need not ask.
+Counting the copies as nodes report them would let one write fill a disk. So a node asks the leader before it stores each piece. If no
+leader answers, it stores the piece all the same, since a user cannot cause that and an election should not fail an upload.
+
+## Data roots
+
+`cluster up` gave its nodes the root `/`, which was harmless until it had a second user, who could read the operator's files back as
+labels. Giving no root would have broken `--shared` for the one person who starts such a cluster. So that default is now for admins
+only. Each node tells the leader so, and the leader refuses the submission.
+
 ## The wheel
 
 A wheel that is linked in the ordinary way needs the glibc of the machine that built it, which is 2.36 on Debian 12. The

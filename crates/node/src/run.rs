@@ -27,6 +27,8 @@ pub struct Settings {
     pub etcd_tls: Option<EtcdTls>,
     pub credentials: Option<Credentials>,
     pub data_roots: Vec<String>,
+    /// The data roots are closed to users who are not admins.
+    pub only_admins_read_files: bool,
     pub threads: u32,
     pub memory_bytes: u64,
     /// By default, most of what the file system has left.
@@ -57,6 +59,7 @@ impl Settings {
             threads: self.threads,
             memory_bytes: self.memory_bytes,
             disk_bytes,
+            only_admins_read_files: self.only_admins_read_files,
         })
     }
 }

@@ -25,6 +25,12 @@ pub enum Question {
         bytes: u64,
         replicas: u8,
     },
+    /// Counts `bytes` more against the quota of the upload's owner, or fails if they would pass it.
+    /// A node asks this on a client's behalf before it stores a piece.
+    ChargeUpload {
+        upload: u64,
+        bytes: u64,
+    },
     /// The upload with this key will not be submitted, so its pieces can go.
     Abandon(u64),
     /// Fails if this submission is certain to be refused, so that its data need not be sent. Its

@@ -71,6 +71,7 @@ impl Question {
                 )?;
                 check_size(*upload_bytes)
             }
+            Self::ChargeUpload { bytes, .. } => check_size(*bytes),
             Self::Submit(submission) => submission.check(),
             Self::Forget(node) => check_text("the node's name", node, MAX_TEXT_CHARS),
             Self::Change(

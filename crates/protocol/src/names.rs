@@ -50,6 +50,8 @@ pub struct NodeSpec {
     pub threads: u32,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
+    /// Only an admin may submit a job whose files this node reads for itself.
+    pub only_admins_read_files: bool,
 }
 
 /// Immutable bytes, named by their hash.

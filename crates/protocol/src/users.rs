@@ -68,7 +68,7 @@ pub struct UserView {
     pub expires_at: u64,
     /// The user's own quota, or else the default.
     pub quota_bytes: Option<u64>,
-    /// The disk that the user's jobs keep, or have reserved to keep.
+    /// The disk that the user's jobs keep or have reserved to keep, and that their uploads take.
     pub used_bytes: u64,
 }
 
@@ -184,6 +184,8 @@ pub enum AuditAction {
     SetPolicy,
     /// A node was declared to be gone for good.
     ForgetNode,
+    /// Files were uploaded and never submitted, and have been removed.
+    AbandonUpload,
 }
 
 impl fmt::Display for AuditAction {

@@ -97,6 +97,7 @@ fn joining(session: u64) -> [Event; 3] {
         threads: 1,
         memory_bytes: 1 << 30,
         disk_bytes: 1 << 40,
+        only_admins_read_files: false,
     };
     let hello = Hello {
         spec,

@@ -67,6 +67,7 @@ impl NodePlan {
             threads: self.threads,
             memory_bytes: self.memory_bytes(),
             disk_bytes: self.disk_bytes,
+            only_admins_read_files: false,
         }
     }
 }

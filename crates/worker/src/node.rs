@@ -188,6 +188,12 @@ impl Node {
                 Box::pin(self.watchdog.guard(self.serve_read(connection, ranges, permits))).await
             }
             Request::Write { object, durability, pin } => {
+                if let Pin::Upload(upload) = pin {
+                    let charge = self.charge_upload(caller, upload, object.file_bytes());
+                    if let Err(refusal) = Box::pin(connection.keep_waiting(charge)).await? {
+                        return connection.reply::<()>(Err(refusal)).await;
+                    }
+                }
                 Box::pin(self.watchdog.guard(self.serve_write(connection, object, durability, pin)))
                     .await
             }
@@ -232,6 +238,16 @@ impl Node {
                 "{} has no leader to check the certificate with",
                 self.spec.peer.name
             ))),
+        }
+    }
+
+    /// Asks the leader whether the caller's quota allows `bytes` more. Uploads go on through an
+    /// election: the next leader counts the copies that it finds, and refuses the pieces after them.
+    async fn charge_upload(&self, caller: Caller, upload: u64, bytes: u64) -> Result<()> {
+        let answer = self.answer(caller, Question::ChargeUpload { upload, bytes }, false);
+        match self.runtime.within(self.timeouts.silence, answer).await {
+            Err(error) if error.kind != ErrorKind::Unavailable => Err(error),
+            _ => Ok(()),
         }
     }
 

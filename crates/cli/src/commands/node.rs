@@ -40,6 +40,9 @@ pub struct Args {
     /// A folder or s3:// prefix that clients may ask this node to read. May be repeated
     #[arg(long, value_name = "PATH")]
     data_root: Vec<String>,
+    /// Who may have this node read under its data roots
+    #[arg(long, default_value = "all", value_parser = ["all", "admins"])]
+    data_readers: String,
     #[command(flatten)]
     network: NetworkArgs,
     #[command(flatten)]
@@ -145,6 +148,7 @@ impl Args {
             etcd_tls: self.own_etcd.tls(credentials.as_ref())?,
             credentials,
             data_roots: self.data_root,
+            only_admins_read_files: self.data_readers == "admins",
             threads: self.threads.map_or(cores, u32::from),
             memory_bytes: self.memory.0,
             disk_bytes: self.disk.map(|size| size.0),

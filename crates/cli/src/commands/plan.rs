@@ -150,6 +150,7 @@ impl ClusterArgs {
             threads: self.threads,
             memory_bytes: self.memory.0,
             disk_bytes: self.disk.unwrap_or(PLENTY).0,
+            only_admins_read_files: false,
         };
         (0..self.nodes).map(node).collect()
     }

@@ -6,7 +6,7 @@ use rotamax_base::{Caller, Digest, ErrorKind, Result};
 use rotamax_client::Blocking;
 use rotamax_host::Dialer;
 use rotamax_net::{ConnectionFile, Credentials, TokioRuntime};
-use rotamax_protocol::{Answer, Question, Request, versions::PROTOCOL};
+use rotamax_protocol::{Answer, Durability, Object, Pin, Question, Request, versions::PROTOCOL};
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, MEDIUM, TINY, eventually};
@@ -137,6 +137,8 @@ fn a_quota_refuses_a_job_and_old_jobs_expire_unless_they_are_kept() {
 
     cluster.text(&format!("policy --default-quota {}", used + 1));
     assert!(cluster.error(3, submit).contains("over the quota of ann"));
+    let stored = "submit --data-of 1 --epochs 2 --wait --cluster ann.toml";
+    assert!(cluster.error(3, stored).contains("over the quota of ann"));
     cluster.text(&format!("user quota ann {}", 20 * used));
     cluster.text(submit);
     let many_epochs = "submit data/train --epochs 2000 --cluster ann.toml";
@@ -161,6 +163,57 @@ fn a_quota_refuses_a_job_and_old_jobs_expire_unless_they_are_kept() {
     assert!(events(&cluster).contains(&json!([null, "expire", 3])));
     cluster.text("keep 1 --undo");
     eventually(|| if numbers().is_empty() { Ok(()) } else { Err("job 1 is there".to_owned()) });
+}
+
+#[test]
+fn unfinished_uploads_count_against_the_quota_and_are_recorded() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    add_user(&cluster, "mallory", "");
+    cluster.text("user quota mallory 1MiB");
+    let file = ConnectionFile::load(&cluster.path("mallory.toml")).unwrap();
+    let client = Blocking::connect_with(&file).unwrap();
+    let dial = async {
+        Ok(Dialer::new(file.network()?, TokioRuntime::current(), PROTOCOL, Duration::from_secs(5)))
+    };
+    let dialer = client.run(dial).unwrap();
+    // Straight to a node, under a new key each time, and without asking the leader for a place.
+    let piece = vec![7; 400 << 10];
+    let upload = |key: u64| {
+        let (object, pin) = (Object::of(&piece), Pin::Upload(key));
+        let request = Request::Write { object, durability: Durability::Fsynced, pin };
+        client.run(async {
+            let (mut call, ()) = dialer.open(&file.nodes[key as usize % 2], &request).await?;
+            call.sender.send_bytes(&piece).await?;
+            call.await_reply::<()>().await?
+        })
+    };
+    for key in [1, 2] {
+        eventually(|| upload(key).map_err(|error| error.message));
+    }
+    let refusal = upload(3).unwrap_err();
+    assert!(refusal.message.contains("over the quota of mallory"), "{refusal}");
+    assert!(cluster.json("user quota mallory 1MiB")["used_bytes"].as_u64().unwrap() >= 800 << 10);
+
+    let abandon = Request::Ask { question: Question::Abandon(1), passed_on_for: None };
+    client.run(dialer.call::<Answer>(&file.nodes[0], &abandon)).unwrap();
+    eventually(|| upload(3).map_err(|error| error.message));
+    assert!(events(&cluster).contains(&json!(["mallory", "abandon_upload", null])));
+}
+
+#[test]
+fn other_users_read_only_under_a_data_root_that_was_given() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    add_user(&cluster, "ann", "");
+    for source in ["--shared", "--local-parts 1"] {
+        let error = cluster.error(1, &format!("submit data/train {source} --cluster ann.toml"));
+        assert!(error.contains("--data-root"), "{error}");
+    }
+    cluster.text("submit data/train --shared --epochs 1 --wait");
+
+    cluster.text("cluster down");
+    cluster.text("cluster up --data-root data/train");
+    cluster.text("submit data/train --shared --epochs 1 --wait --cluster ann.toml");
+    assert!(cluster.error(2, "submit data/test.svm --shared").contains("data root"));
 }
 
 #[test]

@@ -41,6 +41,7 @@ pub type NodeOptions = BTreeMap<String, String>;
 #[derive(Default, Serialize, Deserialize)]
 pub struct Settings {
     pub etcd_ports: Vec<u16>,
+    /// What nodes may read for any user. If there are none, they read any path, but only for admins.
     pub data_roots: Vec<String>,
     pub every_node: NodeOptions,
     pub nodes: Vec<LocalNode>,
@@ -141,7 +142,12 @@ impl LocalCluster {
             .extend(node.web_port.map(|port| ("web".into(), Address::loopback(port).to_string())));
         options.extend(node.options.clone());
         let memory = options.get("memory").and_then(|size| size.parse::<ByteSize>().ok());
-        let roots = self.settings.data_roots.iter().map(|root| ("data-root".into(), root.clone()));
+        let mut roots = self.settings.data_roots.clone();
+        if roots.is_empty() {
+            roots = vec!["/".into(), "s3://".into()];
+            options.insert("data-readers".into(), "admins".into());
+        }
+        let roots = roots.into_iter().map(|root| ("data-root".into(), root));
         let options = options.into_iter().chain(roots);
         let daemon = self.daemon("node", "nodes", node.name.clone(), options);
         Daemon { memory_bytes: memory.map(|size| size.0), ..daemon }

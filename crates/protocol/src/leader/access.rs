@@ -6,8 +6,8 @@ use rotamax_base::{ByteSize, Caller, Error, Result};
 
 use super::{Action, Leader, job::Job};
 use crate::{
-    AdminChange, Answer, AuditAction, JobId, NodeSpec, Order, Priority, Question, UserRecord,
-    UserView, record::Key,
+    AdminChange, Answer, AuditAction, JobId, NodeSpec, Order, Priority, Question, Source,
+    UserRecord, UserView, record::Key,
 };
 
 /// Every node is sent the whole list at each change.
@@ -39,6 +39,12 @@ impl Leader {
             Question::Submit(submission) | Question::CheckSize { submission, .. } => {
                 if submission.user != *name {
                     Some(format!("submit a job for {}", submission.user))
+                } else if self.needs_admins_data_roots(&submission.source) {
+                    Some(
+                        "have the nodes read files, because no --data-root has been opened to all \
+                         users. Upload the files, or ask an admin to restart the nodes with one"
+                            .to_owned(),
+                    )
                 } else {
                     (submission.priority == Priority::High).then(|| "use high priority".to_owned())
                 }
@@ -46,6 +52,7 @@ impl Leader {
             Question::Change(_) => Some("change users or the policy".to_owned()),
             Question::Forget(_) => Some("forget a node".to_owned()),
             Question::Place { .. }
+            | Question::ChargeUpload { .. }
             | Question::Abandon(_)
             | Question::Job(_)
             | Question::Jobs
@@ -59,6 +66,12 @@ impl Leader {
             tracing::warn!("{name} was not allowed to {what}");
             Err(Error::denied(format!("{name} is not an admin, and so may not {what}")))
         })
+    }
+
+    /// Whether a node might read this source under a data root that is for admins only.
+    fn needs_admins_data_roots(&self, source: &Source) -> bool {
+        matches!(source, Source::Shared(_) | Source::Local { .. })
+            && self.cluster.members.values().any(|member| member.spec.only_admins_read_files)
     }
 
     /// Makes an admin's change. A request may arrive twice, so one that changes nothing is not recorded.
@@ -138,7 +151,7 @@ impl Leader {
             revoked: user.revoked,
             expires_at: user.certificate.expires_at,
             quota_bytes: self.quota_bytes(&user.certificate.name),
-            used_bytes: self.used_bytes(&user.certificate.name),
+            used_bytes: self.used_bytes(&user.certificate.name, None),
         };
         Answer::Users(self.users.iter().map(view).collect(), self.policy)
     }
@@ -148,26 +161,65 @@ impl Leader {
         let owner = &job.submission.user;
         let quota = self.quota_bytes(owner).filter(|_| job.progress.shape.is_none())?;
         let need = job.needs(job.shape()?).booking(&self.nodes_up()).resting_bytes;
-        let used = self.used_bytes(owner);
+        let used = self.used_bytes(owner, Some(job.id));
         (need.saturating_add(used) > quota).then(|| {
             let [need, used, quota] = [need, used, quota].map(ByteSize);
             Error::no_room(format!(
                 "the job is over the quota of {owner}: it needs {need} of disk, their other jobs \
-                 take {used}, and the quota is {quota}. Delete some jobs, or ask an admin to raise it"
+                 and uploads take {used}, and the quota is {quota}. Delete some jobs, or ask an admin \
+                 to raise it"
             ))
         })
+    }
+
+    /// Lets a node store `bytes` more of an upload, unless that would take its owner over quota.
+    pub(super) fn charge_upload(&mut self, owner: &str, upload: u64, bytes: u64) -> Result<()> {
+        let now = self.cluster.now;
+        self.cluster.uploads.renew(upload, owner, 0, now)?;
+        if let Some(quota) = self.quota_bytes(owner) {
+            let used = self.used_bytes(owner, None);
+            if used.saturating_add(bytes) > quota {
+                let unfinished = self.cluster.uploads.bytes_of(owner);
+                let [bytes, jobs, unfinished, quota] =
+                    [bytes, used - unfinished, unfinished, quota].map(ByteSize);
+                return Err(Error::no_room(format!(
+                    "a further {bytes} is over the quota of {owner}: their jobs take {jobs}, their \
+                     unfinished uploads take {unfinished}, and the quota is {quota}. An upload whose \
+                     client has gone is freed after a minute, and an admin can raise the quota"
+                )));
+            }
+        }
+        self.cluster.uploads.renew(upload, owner, bytes, now)
+    }
+
+    /// Records the uploads that were abandoned or have timed out. Their copies are removed next.
+    pub(super) fn end_unfinished_uploads(&mut self) {
+        let cluster = &mut self.cluster;
+        let copies = cluster.copies.values().flatten().map(|(_, copy)| copy);
+        for (owner, bytes) in cluster.uploads.review(copies, cluster.now) {
+            let detail = format!("{} of files were never submitted", ByteSize(bytes));
+            // An event is written beside a change. Uploads have no record, so this one stands in.
+            cluster.log.put(Key::Cluster, &self.record);
+            let action = AuditAction::AbandonUpload;
+            self.audit.record(cluster, Key::Cluster, Some(&owner), action, detail);
+        }
     }
 
     fn quota_bytes(&self, name: &str) -> Option<u64> {
         self.users.get(name).and_then(|user| user.quota_bytes).or(self.policy.default_quota_bytes)
     }
 
-    /// What the user's admitted jobs keep or have reserved, counting every replica.
-    fn used_bytes(&self, name: &str) -> u64 {
+    /// What the user's jobs but for `except` keep or have reserved, and what their uploads take.
+    /// Every replica counts.
+    fn used_bytes(&self, name: &str, except: Option<JobId>) -> u64 {
         let (nodes, mut counted) = (self.nodes_up(), BTreeSet::new());
         let owned = self.jobs.values().filter(|job| job.submission.user == name);
-        let admitted = owned.filter(|job| job.progress.shape.is_some());
-        admitted.map(|job| job.booking(&nodes, &mut counted).resting_bytes).sum()
+        let bytes = |job: &Job| match job.progress.shape {
+            Some(_) => job.booking(&nodes, &mut counted).resting_bytes,
+            None => job.uncounted_bytes(job.uploads(), &mut counted),
+        };
+        let jobs: u64 = owned.filter(|job| Some(job.id) != except).map(bytes).sum();
+        jobs.saturating_add(self.cluster.uploads.bytes_of(name))
     }
 
     fn nodes_up(&self) -> Vec<&NodeSpec> {

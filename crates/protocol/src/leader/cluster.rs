@@ -9,10 +9,9 @@ use super::{
     log::Log,
     members::Member,
     tickets::{Claim, Fault, Post, Tickets},
+    uploads::Uploads,
 };
-use crate::{
-    NodeName, Order, Pin, StoredCopy, Task, Term, Ticket, Timeouts, plan::task_budget_bytes,
-};
+use crate::{NodeName, Order, StoredCopy, Task, Term, Ticket, Timeouts, plan::task_budget_bytes};
 
 const LATE_AFTER_BEATS: u32 = 3;
 
@@ -38,8 +37,7 @@ pub(super) struct Cluster {
     pub short_since: BTreeMap<Digest, Duration>,
     /// Rises whenever an object may have lost its last copy.
     pub copies_lost: u64,
-    /// Until when each upload is pinned.
-    pub uploads: BTreeMap<u64, Duration>,
+    pub uploads: Uploads,
     pub tickets: Tickets,
     pub log: Log,
     pub actions: Vec<Action>,
@@ -62,7 +60,7 @@ impl Cluster {
             copying: BTreeMap::new(),
             short_since: BTreeMap::new(),
             copies_lost: 0,
-            uploads: BTreeMap::new(),
+            uploads: Uploads::default(),
             tickets: Tickets::new(term),
             log: Log::default(),
             actions: Vec::new(),
@@ -223,9 +221,7 @@ impl Cluster {
     }
 
     pub fn add_copy(&mut self, node: &NodeName, copy: StoredCopy) {
-        if let Pin::Upload(upload) = copy.pin {
-            self.uploads.entry(upload).or_insert(self.now + super::upkeep::UPLOAD_LEASE);
-        }
+        self.uploads.note_copy(&copy, self.now);
         self.member_mut(node).stored_bytes += copy.object.file_bytes();
         self.copies.entry(copy.object.digest).or_default().push((node.clone(), copy));
     }

@@ -462,7 +462,7 @@ impl Job {
             scheduling.want(wanted, self.submission.replicas);
         }
         // A node that restarts reports its uploads as pinned again, but the job has taken them over.
-        cluster.uploads.remove(&self.submission.key);
+        cluster.uploads.hand_over(self.submission.key);
         wanted.add(self.uploads(), saved);
         if let Some(data) = &self.data {
             wanted.add(data.objects(), saved);

@@ -23,6 +23,7 @@ mod room;
 mod tickets;
 mod training;
 mod upkeep;
+mod uploads;
 mod views;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -245,6 +246,7 @@ impl Leader {
         self.make_room();
         let mut wanted = Wanted::default();
         self.for_each_job(|job, cluster| job.review(cluster, &mut wanted));
+        self.end_unfinished_uploads();
         self.cluster.keep_up(&wanted);
         let (now, timeouts) = (self.cluster.now, self.cluster.timeouts);
         self.next_review =

@@ -2,7 +2,7 @@
 
 use rotamax_base::{ByteSize, Caller, Digest, Error, Result};
 
-use super::{Leader, history::Committed, job::Job, log::put, upkeep::UPLOAD_LEASE};
+use super::{Leader, history::Committed, job::Job, log::put};
 use crate::{
     Answer, AuditAction, Durability, JobId, NodeName, Object, Question, Source, Submission,
     record::{DataRecord, JobKey, Key, ParentRecord, Progress},
@@ -11,7 +11,6 @@ use crate::{
 /// A copy of a submission may lie in a paused node for as long as it is paused.
 const DELETIONS_REMEMBERED: usize = 256;
 const MAX_PLACES: u32 = 4096;
-const MAX_UPLOADS: usize = 100_000;
 
 fn no_such_job(id: JobId) -> Error {
     Error::not_found(format!("there is no job {id}; `rotamax jobs` lists them"))
@@ -35,10 +34,14 @@ impl Leader {
         let view = |job: &Job| Answer::Job(Box::new(job.view()));
         match question {
             Question::Place { upload, count, bytes, replicas } => {
-                self.place(upload, count, bytes, replicas)
+                cluster.uploads.renew(upload, caller.name(), 0, cluster.now)?;
+                self.place(count, bytes, replicas)
+            }
+            Question::ChargeUpload { upload, bytes } => {
+                self.charge_upload(caller.name(), upload, bytes).map(|()| Answer::Done)
             }
             Question::Abandon(upload) => {
-                cluster.uploads.entry(upload).and_modify(|until| *until = cluster.now);
+                cluster.uploads.abandon(upload, caller.name(), cluster.now);
                 Ok(Answer::Done)
             }
             Question::CheckSize { submission, sampled, upload_bytes } => {
@@ -130,12 +133,8 @@ impl Leader {
         Ok(())
     }
 
-    fn place(&mut self, upload: u64, count: u32, bytes: u64, replicas: u8) -> Result<Answer> {
+    fn place(&mut self, count: u32, bytes: u64, replicas: u8) -> Result<Answer> {
         let cluster = &mut self.cluster;
-        if cluster.uploads.len() >= MAX_UPLOADS && !cluster.uploads.contains_key(&upload) {
-            return Err(Error::unavailable("too many uploads are in progress"));
-        }
-        cluster.uploads.insert(upload, cluster.now + UPLOAD_LEASE);
         let mut places = Vec::new();
         let first = rotamax_kernel::mix(cluster.next_turn() as u64) as u32 as usize;
         for index in 0..count.min(MAX_PLACES) as usize {
@@ -208,6 +207,7 @@ impl Leader {
         writes.extend(job.parent.as_ref().map(|parent| put(job.key(JobKey::Parent), parent)));
         self.cluster.log.atomically(writes);
         self.cluster.log.note_submitted(job.id);
+        self.cluster.uploads.hand_over(job.submission.key);
         let (key, user) = (job.key(JobKey::Submission), Some(caller.name()));
         self.audit.record(&mut self.cluster, key, user, AuditAction::Submit, job.description());
         let view = job.view();

@@ -92,7 +92,7 @@ impl Job {
         }
     }
 
-    fn uncounted_bytes<'a>(
+    pub(super) fn uncounted_bytes<'a>(
         &self,
         objects: impl Iterator<Item = &'a Object>,
         counted: &mut BTreeSet<Digest>,

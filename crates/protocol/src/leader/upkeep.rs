@@ -4,7 +4,6 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    time::Duration,
 };
 
 use rotamax_base::Digest;
@@ -12,8 +11,6 @@ use rotamax_base::Digest;
 use super::{Action, cluster::Cluster, members::Member};
 use crate::{Durability, NodeName, Object, Order, Pin, StoredCopy};
 
-/// An upload that has not been heard of for this long has been abandoned.
-pub(super) const UPLOAD_LEASE: Duration = Duration::from_secs(60);
 const MAX_REPAIRS_PER_NODE: usize = 4;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -75,8 +72,6 @@ impl Cluster {
 
     pub fn keep_up(&mut self, wanted: &Wanted) {
         self.collect_copies(true);
-        // A pin that has ended is remembered for a while, or a late piece would begin it again.
-        self.uploads.retain(|_, &mut until| self.now < until + UPLOAD_LEASE);
         self.repair(wanted);
         self.relieve(wanted);
         self.remove_unwanted(wanted);
@@ -214,7 +209,7 @@ impl Cluster {
         surplus.retain(|(_, copy)| match copy.pin {
             Pin::None => true,
             Pin::Ticket(ticket) => !self.tickets.is_live(ticket),
-            Pin::Upload(upload) => self.uploads.get(&upload).is_none_or(|&until| until <= self.now),
+            Pin::Upload(upload) => !self.uploads.is_pinned(upload, self.now),
         });
         surplus
     }

@@ -35,7 +35,8 @@ pub struct Args {
     /// Cap each node's traffic in each direction, such as 625Mbit
     #[arg(long, value_name = "RATE")]
     link_rate: Option<BitRate>,
-    /// A folder or s3:// prefix that nodes may read. May be repeated [default: all that you can]
+    /// A folder or s3:// prefix that nodes may read for any user. May be repeated [default: none,
+    /// but admins may have them read all that you can]
     #[arg(long, value_name = "PATH")]
     data_root: Vec<String>,
     /// Any option of `rotamax node`, for all nodes or one: silence=5s, node-3:link-rate=200Mbit.
@@ -90,9 +91,6 @@ impl Args {
             .extend(given.into_iter().filter_map(|(name, value)| Some((name.into(), value?))));
         if !self.data_root.is_empty() {
             *data_roots = self.data_root.into_iter().map(absolute).collect::<Result<_>>()?;
-        } else if data_roots.is_empty() {
-            // Only the folder's owner can read its keys, so a client gains nothing by this.
-            *data_roots = vec!["/".into(), "s3://".into()];
         }
         self.set.iter().try_for_each(|setting| set(&mut cluster.settings, setting))
     }
@@ -151,7 +149,10 @@ fn report(cluster: &LocalCluster, global: &Global) -> Result<()> {
              Web page:    {web}\n\
              To use it:   export ROTAMAX_CLUSTER={}",
             nodes.len(),
-            data_roots.join(" "),
+            match data_roots.is_empty() {
+                true => "all that you can read, for admins only".to_owned(),
+                false => data_roots.join(" "),
+            },
             cluster.folder.display()
         )
     })
