@@ -64,10 +64,9 @@ async fn fill_with_small_jobs(cluster: &Cluster) {
 fn a_rebuild_fits_beside_a_half_written_epoch() {
     tell(|| async {
         let (cluster, job) = start_tightly(&heavy_job().prepare(), 2, 0).await;
-        until_committed(&cluster, job, 3).await;
-        while cluster.look(job).await.unwrap().laps_done < 60 {
-            sleep(Duration::from_millis(20)).await;
-        }
+        as_soon_as("epoch 3 is committed", async || counter(job) >= 3).await;
+        let is_half_written = async || cluster.look(job).await.unwrap().laps_done >= 60;
+        as_soon_as("epoch 4 is half written", is_half_written).await;
         // The next holder to open the epoch would read them.
         let normalizers = records(job).unwrap().normalizers;
         let spans = normalizers[&2].iter().chain(&normalizers[&3]);

@@ -173,7 +173,7 @@ fn a_result_whose_only_copy_is_gone_before_it_is_reported_is_made_again() {
         let leader = cluster.leader().await;
         let plan = JobPlan { classes: 2, epochs: 1, part_rows: Some(20), ..JobPlan::default() };
         let job = cluster.submit(&plan.prepare()).await.unwrap();
-        cluster.eventually("it is placed", async || !holders(job).is_empty()).await;
+        as_soon_as("it is placed", async || !holders(job).is_empty()).await;
         let keeper = Moment::ScratchWritten.comes().await;
         if keeper != leader {
             let delay = network::cut_one_way(&[0], &[leader]);

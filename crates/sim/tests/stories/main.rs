@@ -18,7 +18,7 @@ use std::time::Duration;
 use rotamax_base::Digest;
 use rotamax_client::ModelName;
 use rotamax_protocol::JobId;
-use rotamax_sim::{Cluster, JobPlan, NodePlan, disk, records, simulate};
+use rotamax_sim::{Cluster, JobPlan, NodePlan, disk, now, records, simulate, sleep};
 
 /// A story must hold however its tasks happen to interleave, so it is told on several seeds.
 fn tell<F: Future<Output = ()> + 'static>(story: fn() -> F) {
@@ -64,6 +64,16 @@ async fn finished_job(nodes: usize) -> (Cluster, JobId) {
     let (cluster, job) = start_job(NodePlan::roomy(nodes), JobPlan::default()).await;
     cluster.come_to_rest().await;
     (cluster, job)
+}
+
+/// Looks every millisecond, for a story whose fault must not miss its moment. `eventually` looks
+/// less and less often.
+async fn as_soon_as(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let began = now();
+    while !holds().await {
+        assert!(now() - began < seconds(100), "never: {what}");
+        sleep(Duration::from_millis(1)).await;
+    }
 }
 
 fn counter(job: JobId) -> u32 {
