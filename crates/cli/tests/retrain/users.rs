@@ -68,7 +68,12 @@ fn only_the_owner_or_an_admin_changes_a_job_and_it_is_all_recorded() {
         json!(["bob", "delete", 1]),
         json!(["bob", "revoke_user", null]),
     ];
-    assert_eq!(events(&cluster), [&[added.clone(), added.clone(), added][..], &rest].concat());
+    // The two submissions that were refused had uploaded their files.
+    let abandoned = json!(["mallory", "abandon_upload", null]);
+    let (uploads, others): (Vec<_>, Vec<_>) =
+        events(&cluster).into_iter().partition(|event| *event == abandoned);
+    assert_eq!(uploads.len(), 2);
+    assert_eq!(others, [&[added.clone(), added.clone(), added][..], &rest].concat());
     assert_eq!(cluster.text("events --job 1 --user bob").lines().count(), 2);
 }
 
