@@ -144,7 +144,7 @@ impl FromStr for Priority {
 /// One entry in the record of who did what.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditEvent {
-    /// Events are numbered from 1, without gaps.
+    /// Events are numbered from 1. A gap means that the log was full and dropped some.
     pub number: u64,
     /// By the leader's clock, in seconds since 1970.
     pub time: u64,
@@ -159,7 +159,7 @@ pub struct AuditEvent {
 }
 
 /// The kinds of thing that are recorded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AuditAction {
     /// A job was submitted.

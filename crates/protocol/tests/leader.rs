@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, time::Duration};
 use rotamax_algorithm::{Config, Layout, Shape};
 use rotamax_base::{Caller, Error, ErrorKind, Result};
 use rotamax_protocol::{
-    Answer, Durability, EpochTime, EpochView, Hello, IngestStep, NodeSpec, Object, Order, Outcome,
-    Peer, Pin, Question, Report, SavedBlock, Source, Span, StoredCopy, Submission, Task, Ticket,
-    Timeouts,
+    Answer, AuditAction, AuditEvent, Durability, EpochTime, EpochView, Hello, IngestStep, NodeSpec,
+    Object, Order, Outcome, Peer, Pin, Question, Report, SavedBlock, Source, Span, StoredCopy,
+    Submission, Task, Ticket, Timeouts,
     leader::{Action, Event, Leader},
     record::{ClusterRecord, DataRecord, JobKey, Key, Progress},
 };
@@ -356,4 +356,22 @@ fn a_task_is_retried_without_end_only_if_the_cluster_is_at_fault() {
         );
         assert_eq!(fail_every_task(&Error::unavailable("the peer is away"), in_training), None);
     }
+}
+
+#[test]
+fn a_user_who_floods_the_audit_log_pushes_out_only_their_own_repeats() {
+    let mut records = records(0, 4);
+    let earlier = [("bob", AuditAction::Submit), (Caller::OPERATOR, AuditAction::Delete)];
+    for (number, (user, action)) in (1..).zip(earlier) {
+        let (user, detail) = (Some(user.to_owned()), String::new());
+        let event = AuditEvent { number, time: 0, user, action, job: None, detail };
+        records.insert(Key::Event(number), serde_json::to_vec(&event).unwrap());
+    }
+    let mut leader = leader_of_two(records);
+    for toggle in 0..20_100 {
+        ask(&mut leader, Question::Keep(1, toggle % 2 == 0)).unwrap();
+    }
+    let Ok(Answer::Events(events)) = ask(&mut leader, Question::Events) else { panic!() };
+    let numbers = Vec::from_iter(events.iter().map(|event| event.number));
+    assert_eq!(numbers, Vec::from_iter([1, 2].into_iter().chain(105..=20_102)));
 }
