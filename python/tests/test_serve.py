@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import re
+import resource
 import shutil
 import signal
 import socket
@@ -356,6 +357,25 @@ def test_other_machines_need_a_token_and_tls(compact, tmp_path):
         assert status("/predict", {"rows": []}, "correct-horse-batterx") == 401
         assert status("/reload", b"") == status("/metrics") == status("/v2/models/model") == 401
         assert status("/health") == status("/v2/health/ready") == 200
+
+
+def test_clients_without_the_token_cannot_hold_every_connection(compact, tmp_path):
+    (tmp_path / "token").write_text("correct-horse-battery\n")
+    headers = {"Authorization": "Bearer correct-horse-battery"}
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, 8192), hard))
+    with serving(compact, "--token-file", tmp_path / "token") as server:
+        early, late = server.connect(), http.client.HTTPConnection(server.address, timeout=30)
+        assert server.ask("/predict", {"rows": []}, headers, early)[0] == 200
+        strangers = [server.connect() for _ in range(4095)]
+        for connection in strangers[:2000]:
+            connection.connect()
+        for connection in strangers[2000:]:
+            assert server.ask("/health", connection=connection)[0] == 200
+        for connection in late, early:
+            assert server.ask("/predict", {"rows": []}, headers, connection)[0] == 200
+        for connection in strangers:
+            connection.close()
 
 
 def test_the_triton_example_in_the_documentation(compact):

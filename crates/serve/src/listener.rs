@@ -3,12 +3,20 @@
 use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
 use axum::Router;
-use hyper::server::conn::http1;
+use hyper::{
+    Request,
+    body::Incoming,
+    server::conn::http1,
+    service::{Service, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     server::graceful::{GracefulShutdown, Watcher},
@@ -20,7 +28,7 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
     signal::unix::{Signal, SignalKind, signal},
-    sync::Semaphore,
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
     time::{sleep, timeout},
 };
 use tokio_io_timeout::TimeoutStream;
@@ -28,6 +36,11 @@ use tokio_rustls::TlsAcceptor;
 
 /// Further connections wait in the kernel's queue until one of these has closed.
 const MOST_CONNECTIONS: usize = 4096;
+/// When the server is full, it closes the connections that have been open for this long without
+/// sending the token. Otherwise anyone could keep out those who have it.
+const TIME_TO_AUTHENTICATE: Duration = Duration::from_secs(2);
+/// How often a server that stays full looks for such connections again.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(100);
 const BACKLOG: u32 = 4096;
 /// The most that a connection buffers, which is also the limit on a request's headers.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -71,6 +84,47 @@ impl TlsFiles {
     }
 }
 
+/// Whether a connection has sent the token. Each of its requests carries this as an extension.
+#[derive(Clone, Default)]
+pub(crate) struct Authenticated(Arc<AtomicBool>);
+
+impl Authenticated {
+    /// Lets the connection stay open even when the server is full.
+    pub fn set(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Limits the open connections, and makes room by closing those that have not sent the token.
+struct ConnectionLimit {
+    permits: Arc<Semaphore>,
+    full: Notify,
+}
+
+impl ConnectionLimit {
+    /// Waits until one more connection may be open.
+    async fn admit(&self) -> OwnedSemaphorePermit {
+        loop {
+            if self.permits.available_permits() == 0 {
+                self.full.notify_waiters();
+            }
+            let permit = timeout(EVICTION_INTERVAL, self.permits.clone().acquire_owned());
+            if let Ok(permit) = permit.await {
+                return permit.expect("the semaphore is never closed");
+            }
+        }
+    }
+
+    /// Returns if and when a connection that has just been admitted must be closed.
+    async fn evicted(&self, authenticated: &Authenticated) {
+        sleep(TIME_TO_AUTHENTICATE).await;
+        self.full.notified().await;
+        if authenticated.0.load(Ordering::Relaxed) {
+            std::future::pending().await
+        }
+    }
+}
+
 pub(crate) struct Listener {
     socket: TcpListener,
     tls: Option<TlsAcceptor>,
@@ -102,16 +156,27 @@ impl Listener {
 
     /// Serves until a signal comes, and then until the open requests have been answered.
     pub async fn run(mut self, router: Router) {
-        let (places, open) = (Arc::new(Semaphore::new(MOST_CONNECTIONS)), GracefulShutdown::new());
+        let permits = Arc::new(Semaphore::new(MOST_CONNECTIONS));
+        let limit = Arc::new(ConnectionLimit { permits, full: Notify::new() });
+        let open = GracefulShutdown::new();
         let accept = async {
-            while let Ok(place) = places.clone().acquire_owned().await {
+            loop {
                 match self.socket.accept().await {
                     Ok((stream, _)) => {
-                        let connection =
-                            connect(stream, self.tls.clone(), router.clone(), open.watcher());
+                        let permit = limit.admit().await;
+                        let (limit, authenticated) = (limit.clone(), Authenticated::default());
+                        let http = Http {
+                            router: router.clone(),
+                            watcher: open.watcher(),
+                            authenticated: authenticated.clone(),
+                        };
+                        let connection = connect(stream, self.tls.clone(), http);
                         tokio::spawn(async move {
-                            connection.await;
-                            drop(place);
+                            tokio::select! {
+                                () = connection => {}
+                                () = limit.evicted(&authenticated) => {}
+                            }
+                            drop(permit);
                         });
                     }
                     Err(error) => {
@@ -134,26 +199,36 @@ impl Listener {
 }
 
 /// A connection's errors are its client's doing, so they are not reported.
-async fn connect(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, watcher: Watcher) {
+async fn connect(stream: TcpStream, tls: Option<TlsAcceptor>, http: Http) {
     let _ = stream.set_nodelay(true);
     let mut stream = TimeoutStream::new(stream);
     stream.set_write_timeout(Some(WRITE_TIMEOUT));
     let stream = Box::pin(stream);
-    let Some(tls) = tls else { return speak_http(stream, router, watcher).await };
+    let Some(tls) = tls else { return http.speak(stream).await };
     if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
-        speak_http(stream, router, watcher).await;
+        http.speak(stream).await;
     }
 }
 
-async fn speak_http(
-    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+/// What one connection needs to answer its requests.
+struct Http {
     router: Router,
     watcher: Watcher,
-) {
-    let connection = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE_TIMEOUT)
-        .max_buf_size(BUFFER_BYTES)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
-    let _ = watcher.watch(connection).await;
+    authenticated: Authenticated,
+}
+
+impl Http {
+    async fn speak(self, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
+        let router = TowerToHyperService::new(self.router);
+        let service = service_fn(move |mut request: Request<Incoming>| {
+            request.extensions_mut().insert(self.authenticated.clone());
+            router.call(request)
+        });
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_TIMEOUT)
+            .max_buf_size(BUFFER_BYTES)
+            .serve_connection(TokioIo::new(stream), service);
+        let _ = self.watcher.watch(connection).await;
+    }
 }

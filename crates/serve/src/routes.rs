@@ -17,6 +17,7 @@ use crate::{
     Options,
     budget::{Budget, Reservation},
     inference::{self, JSON_LENGTH_HEADER},
+    listener::Authenticated,
     metrics::Metrics,
     pools::Pool,
     predict::{self, Answer},
@@ -207,6 +208,9 @@ fn bearer_token(headers: &HeaderMap) -> Option<Digest> {
 
 async fn check_token(State(app): Shared, request: Request, next: Next) -> Response {
     if app.token.is_none() || bearer_token(request.headers()) == app.token {
+        if let Some(authenticated) = request.extensions().get::<Authenticated>() {
+            authenticated.set();
+        }
         return next.run(request).await;
     }
     let message = "send the server's token, in the header `Authorization: Bearer TOKEN`";
