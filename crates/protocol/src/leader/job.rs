@@ -127,7 +127,10 @@ impl Job {
             Progress { failure: Some(_), .. } => JobState::Failed,
             Progress { cancelled: true, .. } => JobState::Cancelled,
             _ if !self.is_active() => JobState::Done,
-            _ if self.motion == Motion::Stalled => JobState::Stalled,
+            // `motion` is updated only now and then, so the job may have moved on since.
+            _ if self.motion == Motion::Stalled && self.reason_for_waiting().is_some() => {
+                JobState::Stalled
+            }
             _ if has_begun => JobState::Training,
             Progress { shape: None, .. } => JobState::Loading,
             Progress { started: true, .. } if self.data.is_none() || has_nodes => JobState::Loading,
