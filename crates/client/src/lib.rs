@@ -21,4 +21,5 @@ pub use client::Client;
 pub use input::Input;
 pub use jobs::{Until, outcome};
 pub use model::{Model, ModelName};
+pub use names::SharedName;
 pub use submit::{Data, NewJob};

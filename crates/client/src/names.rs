@@ -5,11 +5,22 @@ use rotamax_protocol::{JobId, JobState, JobView};
 
 use crate::{Blocking, ModelName};
 
+/// Which job a name stands for when several have it, as a weekly job's runs do.
+///
+/// In every case the caller's own jobs hide those of other users.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SharedName {
+    /// The newest that is done or, if none is, the newest. This suits a model or a data set.
+    NewestDone,
+    /// The newest. This suits following or stopping a job.
+    Newest,
+    /// None, because it is an error. This suits an action that cannot be undone.
+    Refuse,
+}
+
 impl Blocking {
     /// The model that `JOB` or `JOB@EPOCH` stands for, where `JOB` is a job's number or its name.
-    ///
-    /// Jobs may share a name, as a weekly job's runs do. The name then means the newest of them
-    /// that is done or, if none is, the newest. The caller's own jobs hide those of other users.
+    /// A name that several jobs have means [`SharedName::NewestDone`].
     pub fn find_model(&self, text: &str) -> Result<ModelName> {
         if let Ok(numbered) = text.parse() {
             return Ok(numbered);
@@ -20,19 +31,19 @@ impl Blocking {
         let with_epoch =
             with_epoch.and_then(|(name, epoch)| Some((name, Some(epoch.parse().ok()?))));
         let (name, epoch) = with_epoch.unwrap_or((text, None));
-        Ok(ModelName { job: choose(&jobs, name, self.user())?, epoch })
+        Ok(ModelName { job: choose(&jobs, name, self.user(), SharedName::NewestDone)?, epoch })
     }
 
-    /// The job that has this number or name. Names are resolved as by [`Self::find_model`].
-    pub fn find_job(&self, text: &str) -> Result<JobId> {
+    /// The job that has this number or name.
+    pub fn find_job(&self, text: &str, shared: SharedName) -> Result<JobId> {
         match text.parse() {
             Ok(number) => Ok(number),
-            Err(_) => choose(&self.run(self.jobs())?, text, self.user()),
+            Err(_) => choose(&self.run(self.jobs())?, text, self.user(), shared),
         }
     }
 }
 
-fn choose(jobs: &[JobView], name: &str, user: &str) -> Result<JobId> {
+fn choose(jobs: &[JobView], name: &str, user: &str, shared: SharedName) -> Result<JobId> {
     let mut named = Vec::from_iter(jobs.iter().filter(|job| job.name.as_deref() == Some(name)));
     if named.iter().any(|job| job.user == user) {
         named.retain(|job| job.user == user);
@@ -43,7 +54,15 @@ fn choose(jobs: &[JobView], name: &str, user: &str) -> Result<JobId> {
             a.user, b.user, a.job, b.job
         )));
     }
-    let chosen = named.iter().max_by_key(|job| (job.state == JobState::Done, job.job));
+    if shared == SharedName::Refuse && named.len() > 1 {
+        return Err(Error::bad_input(format!(
+            "{} jobs are called `{name}`; give the number of one, which `rotamax jobs` lists",
+            named.len()
+        )));
+    }
+    let is_preferred =
+        |job: &JobView| shared == SharedName::NewestDone && job.state == JobState::Done;
+    let chosen = named.iter().max_by_key(|job| (is_preferred(job), job.job));
     chosen.map(|job| job.job).ok_or_else(|| {
         Error::not_found(format!("there is no job called `{name}`; `rotamax jobs` lists them"))
     })

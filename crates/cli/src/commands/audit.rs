@@ -8,6 +8,7 @@ use rotamax_base::Result;
 use rotamax_data::Format;
 use rotamax_train::{AuditOptions, AuditReport, Sample, Source, audit};
 use serde::Serialize;
+use tempfile::TempDir;
 
 use super::export::export;
 use crate::{Global, machine_args::MachineArgs, training_view::TrainingView};
@@ -32,7 +33,7 @@ pub struct Args {
     /// Check this class block instead of a random draw. It can be repeated
     #[arg(long, value_name = "INDEX", conflicts_with_all = ["blocks", "sample_seed"])]
     block: Vec<u32>,
-    /// The model's parent, if it was a warm start
+    /// The model's parent, if it was a warm start: a folder, JOB or JOB@EPOCH
     #[arg(long, visible_alias = "parent", value_name = "MODEL")]
     warm_start: Option<PathBuf>,
     /// auto, libsvm, tsv (label TAB text), fasttext or parquet
@@ -64,22 +65,30 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         u32::MAX => (Sample::All, None),
         blocks => (Sample::Random { blocks, seed }, Some(seed)),
     };
-    let (format, machine, warm_start) = (args.format, args.machine.into(), args.warm_start);
+    let (model, _exported) = as_folder(args.model, global)?;
+    let parent = args.warm_start.map(|parent| as_folder(parent, global)).transpose()?;
+    let (warm_start, _exported_parent) = parent.unzip();
+    let (format, machine) = (args.format, args.machine.into());
     let options = AuditOptions { sample, format, machine, warm_start };
-    let mut model = args.model;
-    let scratch;
-    if global.names_job(&model) {
-        let job = crate::models::find_model(&global.connect()?, &model)?;
-        scratch = tempfile::tempdir()?;
-        model = scratch.path().join("model");
-        export(global, job, &model)?;
-    }
     let view = TrainingView::new();
     let report = audit(&model, Source::Files(&args.data), &options, &|e| view.show(e))?;
     drop(view);
     let (proves, does_not_prove) = meaning(&report, sample_seed.is_some());
     let passed = Passed { passed: true, sample_seed, report, proves, does_not_prove };
     global.report(&passed, Passed::to_string)
+}
+
+/// The folder of a MODEL argument. A job is exported to a temporary one, which lasts as long as
+/// the second result.
+fn as_folder(model: PathBuf, global: &Global) -> Result<(PathBuf, Option<TempDir>)> {
+    if !global.names_job(&model) {
+        return Ok((model, None));
+    }
+    let job = crate::models::find_model(&global.connect()?, &model)?;
+    let scratch = tempfile::tempdir()?;
+    let folder = scratch.path().join("model");
+    export(global, job, &folder)?;
+    Ok((folder, Some(scratch)))
 }
 
 /// What the audit proves, and what it does not.

@@ -1,16 +1,17 @@
 use rotamax_base::Result;
-use rotamax_protocol::JobId;
+use rotamax_client::SharedName;
 
 use crate::Global;
 
 /// Stop a job. Its last committed epoch can still be queried and exported
 #[derive(clap::Args)]
 pub struct Args {
-    /// The number that `submit` gave
-    job: JobId,
+    /// The job's number or name. If several jobs have the name, it means the newest
+    job: String,
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let cluster = global.connect()?;
-    global.report_job(&cluster.run(cluster.cancel(args.job))?)
+    let job = cluster.find_job(&args.job, SharedName::Newest)?;
+    global.report_job(&cluster.run(cluster.cancel(job))?)
 }

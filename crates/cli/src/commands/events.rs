@@ -1,5 +1,6 @@
 use rotamax_base::Result;
-use rotamax_protocol::{AuditEvent, JobId};
+use rotamax_client::SharedName;
+use rotamax_protocol::AuditEvent;
 use serde_json::json;
 
 use crate::{
@@ -10,9 +11,9 @@ use crate::{
 /// List who submitted, cancelled and deleted jobs, and who changed users, oldest first
 #[derive(clap::Args)]
 pub struct Args {
-    /// Only what was done to this job
+    /// Only what was done to this job: a number, or the name of a job that still exists
     #[arg(long)]
-    job: Option<JobId>,
+    job: Option<String>,
     /// Only what this user did
     #[arg(long, value_name = "NAME")]
     user: Option<String>,
@@ -20,6 +21,7 @@ pub struct Args {
 
 pub fn run(Args { job, user }: Args, global: &Global) -> Result<()> {
     let cluster = global.connect()?;
+    let job = job.map(|job| cluster.find_job(&job, SharedName::Newest)).transpose()?;
     let mut events = cluster.run(cluster.events())?;
     events.retain(|it| (job.is_none() || it.job == job) && (user.is_none() || it.user == user));
     let header = ["event", "time", "user", "action", "job", "detail"];

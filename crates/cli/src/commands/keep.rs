@@ -1,13 +1,13 @@
 use rotamax_base::Result;
-use rotamax_protocol::JobId;
+use rotamax_client::SharedName;
 
 use crate::Global;
 
 /// Keep a job for good, even if the cluster's policy deletes old jobs
 #[derive(clap::Args)]
 pub struct Args {
-    /// The number that `submit` gave
-    job: JobId,
+    /// The job's number or name. If several jobs have the name, it means the newest
+    job: String,
     /// Let the job expire again
     #[arg(long)]
     undo: bool,
@@ -15,6 +15,7 @@ pub struct Args {
 
 pub fn run(Args { job, undo }: Args, global: &Global) -> Result<()> {
     let cluster = global.connect()?;
+    let job = cluster.find_job(&job, SharedName::Newest)?;
     let outcome = if undo { "may expire" } else { "is kept for good" };
     global.report(&cluster.run(cluster.keep(job, !undo))?, |_| format!("job {job} {outcome}"))
 }

@@ -1,16 +1,17 @@
 use rotamax_base::Result;
-use rotamax_protocol::JobId;
+use rotamax_client::SharedName;
 
 use crate::Global;
 
 /// Show a job: its progress, what it is waiting for, and where its time went
 #[derive(clap::Args)]
 pub struct Args {
-    /// The number that `submit` gave
-    job: JobId,
+    /// The job's number or name. If several jobs have the name, it means the newest
+    job: String,
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let cluster = global.connect()?;
-    global.report_job(&cluster.run(cluster.job(args.job))?)
+    let job = cluster.find_job(&args.job, SharedName::Newest)?;
+    global.report_job(&cluster.run(cluster.job(job))?)
 }

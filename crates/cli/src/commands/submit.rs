@@ -5,7 +5,7 @@ use std::{
 
 use indicatif::ProgressBar;
 use rotamax_base::{Error, Result};
-use rotamax_client::{Blocking, Data, Input, NewJob, Until, outcome};
+use rotamax_client::{Blocking, Data, Input, NewJob, SharedName, Until, outcome};
 use rotamax_model::Folder;
 use rotamax_protocol::{Priority, Source};
 
@@ -46,7 +46,7 @@ pub struct Args {
     /// `jobs` shows the result
     #[arg(long, value_name = "DATA")]
     validation: Vec<PathBuf>,
-    /// Shown by `jobs`. It can stand for the job's number wherever a model is named
+    /// Shown by `jobs`. It can stand for the job's number in any command
     #[arg(long)]
     name: Option<String>,
     /// For admins: the job's owner [default: the name in your certificate]
@@ -140,7 +140,7 @@ impl Args {
     fn source(&self, cluster: &Blocking) -> Result<Option<Source>> {
         let paths = || self.data.iter().map(|path| for_nodes(path)).collect::<Result<Vec<_>>>();
         Ok(Some(match (&self.data_of, self.local_parts) {
-            (Some(job), _) => Source::SameAs(cluster.find_job(job)?),
+            (Some(job), _) => Source::SameAs(cluster.find_job(job, SharedName::NewestDone)?),
             (_, Some(parts)) => Source::Local { paths: paths()?, parts },
             _ if self.shared => Source::Shared(paths()?),
             _ => return Ok(None),

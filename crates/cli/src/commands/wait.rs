@@ -1,6 +1,5 @@
 use rotamax_base::Result;
-use rotamax_client::{Until, outcome};
-use rotamax_protocol::JobId;
+use rotamax_client::{SharedName, Until, outcome};
 
 use crate::{Global, job_view::follow};
 
@@ -9,12 +8,13 @@ use crate::{Global, job_view::follow};
 /// The exit status is the job's. Interrupting the wait does not stop the job.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The number that `submit` gave
-    job: JobId,
+    /// The job's number or name. If several jobs have the name, it means the newest
+    job: String,
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
-    let job = follow(&global.connect()?, args.job, Until::Ended)?;
+    let cluster = global.connect()?;
+    let job = follow(&cluster, cluster.find_job(&args.job, SharedName::Newest)?, Until::Ended)?;
     global.report_job(&job)?;
     outcome(&job)
 }

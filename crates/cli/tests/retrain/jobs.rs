@@ -130,3 +130,26 @@ fn a_job_starts_from_a_folder_that_it_no_longer_needs() {
         assert_eq!(cluster.json(&format!("wait {job}"))["fingerprint"], expected["fingerprint"]);
     }
 }
+
+#[test]
+fn every_command_takes_a_jobs_name_and_the_list_fits_a_terminal() {
+    let cluster = Cluster::start(TINY, 2, "--memory 96MiB");
+    let long = "n".repeat(100);
+    cluster.text("submit data/train --epochs 1 --name weekly --wait");
+    let warm = "--warm-start weekly --validation data/test.svm";
+    cluster.text(&format!("submit data/train --epochs 1 {warm} --name {long} --wait"));
+    cluster.text(&format!("audit {long} data/train --warm-start weekly"));
+    let running = cluster.submit("data/train --epochs 10000 --name weekly");
+
+    let list = cluster.text("jobs");
+    assert!(list.lines().all(|line| line.chars().count() <= 80), "{list}");
+    assert!(list.contains("nnn…") && list.contains("top-1") && list.contains("weekly"), "{list}");
+
+    for command in ["status", "keep", "cancel"] {
+        assert_eq!(cluster.json(&format!("{command} weekly"))["job"], running, "{command}");
+    }
+    assert_eq!(cluster.json("events --job weekly")["events"][0]["job"], running);
+    assert_eq!(cluster.json(&format!("wait {long}"))["job"], 2);
+    assert!(cluster.error(2, "delete weekly").contains("2 jobs are called `weekly`"));
+    assert_eq!(cluster.json(&format!("delete {long}"))["deleted"], 2);
+}
