@@ -32,6 +32,7 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 | [scoring.md](scoring.md), [queries.md](queries.md) | Scores have the same bits however the classes are split, also on a cluster |
 | [serving.md](serving.md) | The compact file is stored by feature |
 | [tables.md](tables.md), [tune.md](tune.md) | How tables become features, and how settings are tried |
+| [table-scaling.md](table-scaling.md) | How long each column is in a row, and why useless columns cost nothing |
 | [explanations.md](explanations.md) | What `--explain` measures a feature against |
 | [cells.md](cells.md) | A value has one standard spelling, whatever format it comes in |
 | [python.md](python.md), [users.md](users.md) | The Python package ships the program, and each user has a certificate |

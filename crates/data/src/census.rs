@@ -4,7 +4,7 @@ use foldhash::HashMap;
 
 use crate::{
     RawRow, Summary,
-    features::NumberSamples,
+    features::{ClassSample, NumberSamples},
     key_map::KeyMap,
     names::Names,
     sample::Sample,
@@ -31,6 +31,7 @@ pub struct Census {
     norms: HashMap<u32, u64>,
     sample: Sample,
     numbers: NumberSamples,
+    by_class: ClassSample,
     index_names: Names,
     suspects: Vec<(String, Suspect)>,
     suspect_bytes: usize,
@@ -56,6 +57,7 @@ impl Census {
         let Some(terms) = &row.text else { return self.add_numbers(row) };
         self.text_rows += 1;
         self.numbers.offer(row);
+        self.by_class.offer(row);
         for (index, &key) in row.keys.iter().enumerate() {
             let rows = self.features.entry(key);
             if *rows == 0 {
@@ -95,7 +97,8 @@ impl Census {
         let labels = self.labels.len() * 128 + self.label_names.memory_bytes();
         let names = self.named_keys.len() * 8 + self.names.memory_bytes();
         let tables = labels + names + self.features.memory_bytes();
-        let samples = self.sample.memory_bytes() + self.numbers.memory_bytes();
+        let samples =
+            self.sample.memory_bytes() + self.numbers.memory_bytes() + self.by_class.memory_bytes();
         tables
             + samples
             + self.index_names.memory_bytes()
@@ -119,6 +122,7 @@ impl Census {
             norms: self.norms.into_iter().collect(),
             sample: self.sample,
             numbers: self.numbers,
+            by_class: self.by_class,
             index_names: self.index_names,
             suspects: self.suspects.into_iter().collect(),
         });

@@ -6,7 +6,11 @@ use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    features::NumberSamples, labels::Labels, names::Names, sample::Sample, warnings::Suspect,
+    features::{ClassSample, NumberSamples},
+    labels::Labels,
+    names::Names,
+    sample::Sample,
+    warnings::Suspect,
 };
 
 /// Sample weights are added in units of 2^-48.
@@ -57,6 +61,8 @@ pub struct Summary {
     /// Of the numeric rows that are neither empty nor of unit length.
     pub(crate) sample: Sample,
     pub(crate) numbers: NumberSamples,
+    /// Of the rows that have several groups of features.
+    pub(crate) by_class: ClassSample,
     /// The name of each index, if the rows came from a matrix whose columns have names.
     pub(crate) index_names: Names,
     /// By label, for labels that only one row has.
@@ -87,6 +93,7 @@ impl Summary {
         }
         self.sample.merge(other.sample);
         self.numbers.merge(other.numbers);
+        self.by_class.merge(other.by_class);
         if other.index_names > self.index_names {
             self.index_names = other.index_names;
         }
@@ -120,7 +127,12 @@ impl Summary {
         let tables = labels + self.features.len() * 16 + self.norms.len() * 24;
         let names = self.names.memory_bytes() + self.index_names.memory_bytes();
         let suspects: usize = self.suspects.values().map(Suspect::memory_bytes).sum();
-        tables + names + suspects + self.sample.memory_bytes() + self.numbers.memory_bytes()
+        tables
+            + names
+            + suspects
+            + self.sample.memory_bytes()
+            + self.numbers.memory_bytes()
+            + self.by_class.memory_bytes()
     }
 
     /// About how much memory making the catalogue from it takes, with the summary itself.

@@ -125,10 +125,12 @@ impl<'a> UsualValues<'a> {
         let Some(average) = column.and_then(|column| self.average_cells.get(&column)) else {
             return vec![(feature, value - self.centres.get(&feature).unwrap_or(&0.0))];
         };
-        let size: f32 = reason.iter().map(|&(_, value)| value).sum();
+        // A column's values share one scale, and each has a further factor of its own.
+        let factor = |feature: u32| self.catalogue.idf().map_or(1.0, |all| all[feature as usize]);
+        let size: f32 = reason.iter().map(|&(feature, value)| value / factor(feature)).sum();
         let mut probe = BTreeMap::from_iter(reason.iter().copied());
         for &(feature, share) in average {
-            *probe.entry(feature).or_default() -= size * share;
+            *probe.entry(feature).or_default() -= size * share * factor(feature);
         }
         probe.into_iter().collect()
     }

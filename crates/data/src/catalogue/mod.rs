@@ -89,15 +89,15 @@ impl Catalogue {
         let min_count = min_count(options, is_text);
 
         // Frequent features come first, so that the weights which most rows touch share pages.
-        let (features, nonzeros, vocabulary) = if is_text {
+        let (features, nonzeros, typical_norm, vocabulary) = if is_text {
             let chosen = Vocabulary::choose(&summary, options, min_count)?;
-            (chosen.features, chosen.nonzeros, Some(chosen.vocabulary))
+            (chosen.features, chosen.nonzeros, chosen.typical_norm, Some(chosen.vocabulary))
         } else {
             let mut kept = std::mem::take(&mut summary.features);
             kept.retain(|&(_, rows)| rows >= min_count);
             kept.sort_by_key(|&(_, rows)| Reverse(rows));
             let nonzeros = kept.iter().map(|&(_, rows)| rows).fold(0, u64::saturating_add);
-            (kept, nonzeros, None)
+            (kept, nonzeros, summary.typical_norm(), None)
         };
         if features.is_empty() && had_features {
             return Err(Error::bad_input(format!(
@@ -108,11 +108,9 @@ impl Catalogue {
         labels.sort_by_cached_key(|(label, _)| label_order(label));
 
         let Rescaling { columns, typical_norm, filled_nonzeros } =
-            columns::choose(&summary, features.iter().copied()).unwrap_or_else(|| Rescaling {
+            columns::choose(&summary, features.iter().copied()).unwrap_or(Rescaling {
                 columns: vec![],
-                typical_norm: vocabulary
-                    .as_ref()
-                    .map_or(summary.typical_norm(), Vocabulary::typical_norm),
+                typical_norm,
                 filled_nonzeros: 0,
             });
         let nonzeros = nonzeros.saturating_add(filled_nonzeros);
@@ -218,8 +216,10 @@ impl Catalogue {
                     (rows, names) = (Vec::new(), Names::default());
                 }
             }
-            if !rest.is_empty() {
-                contents.stats.columns = postcard::from_bytes(rest)?;
+            match &mut contents.vocabulary {
+                _ if rest.is_empty() => {}
+                Some(vocabulary) => vocabulary.scales = postcard::from_bytes(rest)?,
+                None => contents.stats.columns = postcard::from_bytes(rest)?,
             }
             let is_sound = contents.is_sound()
                 && [0, contents.keys.len()].contains(&rows.len())
@@ -327,7 +327,8 @@ impl Catalogue {
         })
     }
 
-    /// For text, each feature's inverse document frequency. It is 1 for categories and numbers.
+    /// For text, each feature's inverse document frequency. For a category or a bin it is a
+    /// factor of up to 1, which is lower the more rows have the feature.
     pub fn idf(&self) -> Option<&[f32]> {
         self.contents.vocabulary.as_ref().map(Vocabulary::idf)
     }
@@ -380,11 +381,15 @@ impl Contents {
     fn append_to(&self, bytes: Vec<u8>) -> Vec<u8> {
         let columns = &self.stats.columns;
         let bytes = postcard::to_extend(self, bytes).expect("it can be serialized");
-        if columns.is_empty() {
-            bytes
-        } else {
-            postcard::to_extend(columns, bytes).expect("they can be serialized")
-        }
+        // Only numbered features have rescaled columns, and only a vocabulary has scales.
+        let with_more = match &self.vocabulary {
+            Some(Vocabulary { scales, .. }) if !scales.is_empty() => {
+                postcard::to_extend(scales, bytes)
+            }
+            None if !columns.is_empty() => postcard::to_extend(columns, bytes),
+            _ => Ok(bytes),
+        };
+        with_more.expect("they can be serialized")
     }
 
     fn is_sound(&self) -> bool {

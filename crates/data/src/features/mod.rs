@@ -5,6 +5,8 @@
 //! [`Vocabulary`] turns keys into feature numbers, and counts and numbers into feature values.
 
 mod bins;
+mod class_sample;
+mod scaling;
 mod tokens;
 mod vocabulary;
 
@@ -14,7 +16,7 @@ use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub(crate) use self::{bins::NumberSamples, vocabulary::Vocabulary};
+pub(crate) use self::{bins::NumberSamples, class_sample::ClassSample, vocabulary::Vocabulary};
 use crate::{
     CharNgrams, RawRow, ReadOptions, cell::Cell, message::name_list, options::DEFAULT_TEXT_COLUMN,
 };
@@ -96,6 +98,8 @@ pub(crate) struct Terms {
     places: Vec<(u16, Range<usize>)>,
     /// The group and the value of each number column that is not missing.
     numbers: Vec<(u16, f32)>,
+    /// How many groups the row would have if no cell were missing.
+    groups: usize,
 }
 
 impl Terms {
@@ -199,6 +203,7 @@ impl Featuriser {
         terms.text.clear();
         terms.places.clear();
         terms.numbers.clear();
+        terms.groups = self.groups.len();
         self.found.clear();
     }
 

@@ -5,11 +5,8 @@ use std::cmp::Reverse;
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use super::{Featuriser, Group, Kind, bins, split_name};
+use super::{Featuriser, Group, Kind, bins, scaling::Scaling, split_name};
 use crate::{ReadOptions, Summary, names::Names};
-
-/// A number's two shares are `t` and `1 - t`, so on average their squares add up to this.
-const SQUARED_LENGTH_OF_A_NUMBER: f32 = 2.0 / 3.0;
 
 /// What a catalogue knows about features that it made itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,7 +18,12 @@ pub(crate) struct Vocabulary {
     /// By feature, as are the next two.
     group_of: Vec<u16>,
     terms: Names,
+    /// For a category or a bin, this holds [`Scaling::damping`] instead.
     idf: Vec<f32>,
+    /// By group: [`Scaling::scales`]. It is empty if there is only one group, and in models from
+    /// before groups had scales. The catalogue stores it apart, so that those models can be read.
+    #[serde(skip)]
+    pub scales: Vec<f32>,
 }
 
 /// A vocabulary, with what the rest of the catalogue needs to know about its features.
@@ -30,6 +32,8 @@ pub(crate) struct Chosen {
     /// By feature, its key and about how many rows have it.
     pub features: Vec<(u64, u64)>,
     pub nonzeros: u64,
+    /// The squared length of a typical row.
+    pub typical_norm: f32,
 }
 
 /// A feature that has no number yet.
@@ -78,6 +82,7 @@ impl Vocabulary {
         // The sort is stable, so a column's bins stay together and in order.
         kept.sort_by_key(|candidate| Reverse(candidate.rows));
 
+        let scaling = Scaling::new(&summary.by_class, &groups, &centres);
         let (mut group_of, mut terms, mut idf) = (Vec::new(), Names::default(), Vec::new());
         let mut features = Vec::with_capacity(kept.len());
         for Candidate { seen, bin, rows } in kept {
@@ -92,63 +97,66 @@ impl Vocabulary {
                 Some(centre) => terms.push(&centre.to_string()),
                 None => terms.push(term),
             }
-            idf.push(if groups[group].kind.is_text() { idf_of(summary.rows(), rows) } else { 1.0 });
+            idf.push(match groups[group].kind {
+                Kind::Words(_) | Kind::Characters(_) => idf_of(summary.rows(), rows),
+                Kind::Category => scaling.damping(group, key),
+                Kind::Number => scaling.damping(group, bin.into()),
+            });
         }
-        let vocabulary = Self { groups, centres, group_of, terms, idf };
-        Ok(Chosen { vocabulary, features, nonzeros })
+        let vocabulary = Self { groups, centres, group_of, terms, idf, scales: scaling.scales() };
+        Ok(Chosen { vocabulary, features, nonzeros, typical_norm: scaling.typical_norm() })
     }
 
     /// The vocabulary of one text column that is cut into runs of up to `ngrams` words.
     pub fn of_words(ngrams: u32, terms: Names, idf: Vec<f32>) -> Self {
         let groups = vec![Group { column: String::new(), kind: Kind::Words(ngrams) }];
-        Self { groups, centres: vec![Vec::new()], group_of: vec![0; idf.len()], terms, idf }
+        let (centres, group_of) = (vec![Vec::new()], vec![0; idf.len()]);
+        Self { groups, centres, group_of, terms, idf, scales: Vec::new() }
     }
 
-    /// The squared length of a row in which no column is missing.
-    pub fn typical_norm(&self) -> f32 {
-        let of_group = |(index, group): (usize, &Group)| match group.kind {
-            Kind::Number => SQUARED_LENGTH_OF_A_NUMBER,
-            _ if self.first_of_column(index) == index => 1.0,
-            _ => 0.0,
-        };
-        self.groups.iter().enumerate().map(of_group).sum()
-    }
-
-    /// A column's characters are scaled together with its words, which are the group before.
-    fn first_of_column(&self, group: usize) -> usize {
+    /// The group under which a group's squares are summed. A model without scales brings a column's
+    /// characters to unit length together with its words, which are the group before.
+    fn scaled_with(&self, group: usize) -> usize {
         let follows_words = || matches!(self.groups[group - 1].kind, Kind::Words(_));
         let is_characters = matches!(self.groups[group].kind, Kind::Characters(_));
-        group - usize::from(is_characters && group > 0 && follows_words())
+        group - usize::from(self.scales.is_empty() && is_characters && group > 0 && follows_words())
     }
 
-    /// Turns the counts and numbers of a row into feature values. Each text column becomes tf-idf
-    /// at unit length, a category stays 1, and a number is shared between two bins.
+    /// Turns the counts and numbers of a row into feature values. A group of text becomes tf-idf at
+    /// unit length, a category stays 1, and a number is shared between two bins. Then [`Scaling`]
+    /// applies.
     pub fn weigh(&self, features: &mut Vec<u32>, values: &mut Vec<f32>) {
-        for (value, &feature) in values.iter_mut().zip(&*features) {
-            *value *= self.idf[feature as usize];
-        }
-        let is_one_text = self.first_of_column(self.groups.len() - 1) == 0;
-        if is_one_text && self.groups[0].kind.is_text() {
+        let idf = |feature: u32| self.idf[feature as usize];
+        if self.scaled_with(self.groups.len() - 1) == 0 && self.groups[0].kind.is_text() {
+            values.iter_mut().zip(&*features).for_each(|(value, &feature)| *value *= idf(feature));
             let length = values.iter().map(|value| value * value).sum::<f32>().sqrt();
             return values.iter_mut().for_each(|value| *value /= length);
         }
         let group_of = |feature: u32| usize::from(self.group_of[feature as usize]);
-        let mut squares = vec![0.0_f32; self.groups.len()];
+        let mut lengths = vec![0.0_f32; self.groups.len()];
         for (value, &feature) in values.iter().zip(&*features) {
-            squares[self.first_of_column(group_of(feature))] += value * value;
+            let tf_idf = value * idf(feature);
+            lengths[self.scaled_with(group_of(feature))] += tf_idf * tf_idf;
         }
+        lengths.iter_mut().for_each(|squares| *squares = squares.sqrt());
         for i in 0..features.len() {
-            let group = group_of(features[i]);
-            match &self.centres[group][..] {
-                [] => values[i] /= squares[self.first_of_column(group)].sqrt(),
-                [_] => values[i] = 1.0,
+            let (feature, group) = (features[i], group_of(features[i]));
+            let scale = self.scales.get(group).copied().unwrap_or(1.0);
+            let value = match &self.centres[group][..] {
+                [] if self.groups[group].kind.is_text() => {
+                    values[i] * idf(feature) / lengths[self.scaled_with(group)]
+                }
+                [] | [_] => idf(feature),
                 centres => {
                     let (below, share) = bins::locate(centres, values[i]);
-                    (features[i], values[i]) = (features[i] + below as u32, 1.0 - share);
-                    features.push(features[i] + 1);
-                    values.push(share);
+                    let below = feature + below as u32;
+                    features[i] = below;
+                    features.push(below + 1);
+                    values.push(scale * share * idf(below + 1));
+                    (1.0 - share) * idf(below)
                 }
-            }
+            };
+            values[i] = scale * value;
         }
     }
 
@@ -171,7 +179,8 @@ impl Vocabulary {
         (!self.groups[group].kind.is_text()).then_some(group)
     }
 
-    /// By feature, the inverse document frequency. It is 1 for categories and numbers.
+    /// By feature, the inverse document frequency. For a category or a bin it is a factor of up to
+    /// 1, which is lower the more rows have the feature.
     pub fn idf(&self) -> &[f32] {
         &self.idf
     }
@@ -227,6 +236,7 @@ impl Vocabulary {
         [self.group_of.len(), self.terms.len(), self.idf.len()] == [keys.len(); 3]
             && !self.groups.is_empty()
             && self.centres.len() == self.groups.len()
+            && [0, self.groups.len()].contains(&self.scales.len())
             && self.group_of.iter().all(|&group| usize::from(group) < self.groups.len())
             && self.groups.iter().zip(&self.centres).all(bins_are_there)
     }

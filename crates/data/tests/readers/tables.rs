@@ -52,12 +52,13 @@ fn queries(catalogue: &Catalogue, name: &str, text: &str) -> Result<Vec<Vec<Stri
 fn each_kind_of_column_gives_its_features() {
     let catalogue = catalogue_of(LISTINGS, &listing_options());
     let row = |object| named(&catalogue, &catalogue.encode_json(&object).unwrap());
+    // Half of the rows have the brand, which gives √(0.25 · ½). A quarter have each bin: √(2 · ¾).
     assert_eq!(
         row(json!({"title": "RED cup", "brand": "Acme", "price": 5.5, "sku": 9})),
-        ["brand = Acme:1.00", "cup:0.71", "price near 10:0.25", "price near 4:0.75", "red:0.71"]
+        ["brand = Acme:0.35", "cup:0.71", "price near 10:0.31", "price near 4:0.92", "red:0.71"]
     );
-    assert_eq!(row(json!({"brand": "Zed", "price": "-7e9"})), ["price near 2:1.00"]);
-    assert_eq!(row(json!({"title": null, "price": 1e30})), ["price near 10:1.00"]);
+    assert_eq!(row(json!({"brand": "Zed", "price": "-7e9"})), ["price near 2:1.22"]);
+    assert_eq!(row(json!({"title": null, "price": 1e30})), ["price near 10:1.22"]);
     for (bad, complaint) in [
         (json!({"name": "cup"}), "the row has none of the model's columns, which are title, brand"),
         (json!({"price": "cheap"}), "column `price`: `cheap` is not a number"),
@@ -255,7 +256,8 @@ fn a_number_column_that_nearly_always_has_one_value_tells_the_others_from_it() {
         let catalogue = catalogue_of(&table, &options);
         for refund in [usual, 5, 6, 7] {
             let row = catalogue.encode_json(&json!({"id": null, "refund": refund})).unwrap();
-            assert_eq!(named(&catalogue, &row), [format!("refund near {refund}:1.00")]);
+            let value = if refund == usual { 0.14 } else { 1.41 };
+            assert_eq!(named(&catalogue, &row), [format!("refund near {refund}:{value}")]);
         }
     }
 }

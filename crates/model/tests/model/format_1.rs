@@ -1,4 +1,4 @@
-//! Models that commit 655cc66 wrote still give the answers that it gave.
+//! Models that commits 655cc66 and ef6f374 wrote still give the answers that they gave.
 
 use std::{fs, path::PathBuf};
 
@@ -15,7 +15,8 @@ pub fn fixture(name: &str) -> PathBuf {
 
 #[test]
 fn they_predict_and_evaluate_as_they_did() {
-    for (name, data) in [("numbers", "numbers.svm"), ("text", "text.txt")] {
+    let table = ("../format-2/table", "../format-2/table.csv");
+    for (name, data) in [("numbers", "numbers.svm"), ("text", "text.txt"), table] {
         let (model, data) = (LocalModel::open(&fixture(name), None).unwrap(), [fixture(data)]);
         let batches = Batches::open(&data, Format::Auto, model.catalogue()).unwrap();
         let mut answers = Answers::new(&model, batches, 1);

@@ -9,4 +9,5 @@ mod quality;
 mod resume;
 mod rows;
 mod same_bits;
+mod tables;
 mod warm_start;

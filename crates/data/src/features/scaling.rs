@@ -1,0 +1,264 @@
+//! Decides how long each group of features is in a row.
+//!
+//! One step size and one penalty serve all features. If every column had the same length, those
+//! that say little about the label would take most of each step, and the model would use them to
+//! memorise its rows. So a group's squared length follows its *relevance*: how much more alike two
+//! rows are in that group if they have the same label. `journal/table-scaling.md` has the
+//! measurements.
+//!
+//! Only exactly rounded arithmetic is used, in a fixed order.
+
+use std::collections::BTreeMap;
+
+use rotamax_kernel::ln;
+
+use super::{
+    Group, Kind, bins,
+    class_sample::{ClassSample, SampledRow},
+};
+
+/// A text has its full length from this relevance on. Its terms are many and rare, so even a text
+/// that decides the label has a low relevance.
+const FULL_TEXT_RELEVANCE: f64 = 0.03;
+
+/// The square of a relevant category's value. It is about that of a word in a short text.
+const FULL_CATEGORY: f64 = 0.25;
+
+/// The square of a relevant bin's value. A number is shared between two bins that are common, so
+/// its column has about half of this squared length.
+const FULL_BIN: f64 = 2.0;
+
+/// A group of no measurable relevance keeps about this variance, because the sample may have missed
+/// the classes that it tells apart. So a column that is nearly constant keeps its rare values whole.
+const LEAST_VARIANCE: f64 = 0.0003;
+
+/// With fewer pairs of rows that have the same label, a group is taken to be relevant.
+const LEAST_PAIRS: f64 = 100.0;
+
+/// A value that every sampled row has keeps this share of its square.
+const LEAST_RARITY: f64 = 0.01;
+
+/// Beside runs of characters, a text's words have their full length if a row has this many. One or
+/// two words of full length would let the model memorise short names.
+const FULL_WORDS: usize = 8;
+
+/// A row's features in one group, by key or by the number of the bin.
+type Vector = BTreeMap<u64, f64>;
+
+/// The factors on a row's features.
+pub(super) struct Scaling {
+    /// It is empty if there is only one group, which needs no scale.
+    groups: Vec<GroupScaling>,
+}
+
+impl Scaling {
+    /// `centres` has the centres of each number column's bins, by group.
+    pub fn new(sample: &ClassSample, groups: &[Group], centres: &[Vec<f32>]) -> Self {
+        if groups.len() == 1 {
+            return Self { groups: Vec::new() };
+        }
+        let is_one_text =
+            groups.iter().all(|group| group.kind.is_text() && group.column.is_empty());
+        let scaling_of = |(index, group): (usize, &Group)| {
+            let rows = GroupRows::new(sample, index, &centres[index]);
+            let next_kind = groups.get(index + 1).map(|next| next.kind);
+            match (group.kind, next_kind) {
+                (Kind::Category, _) => GroupScaling::of_values(&rows, FULL_CATEGORY),
+                (Kind::Number, _) => GroupScaling::of_values(&rows, FULL_BIN),
+                (Kind::Words(_), Some(Kind::Characters(_))) => {
+                    let words = rows.mean(|row| row.len().clamp(1, FULL_WORDS) as f64);
+                    GroupScaling::of_text(rows, words / FULL_WORDS as f64, is_one_text)
+                }
+                _ => GroupScaling::of_text(rows, 1.0, is_one_text),
+            }
+        };
+        Self { groups: groups.iter().enumerate().map(scaling_of).collect() }
+    }
+
+    /// By group, the factor on all of its features. It is empty if there is only one group.
+    pub fn scales(&self) -> Vec<f32> {
+        self.groups.iter().map(|group| group.scale as f32).collect()
+    }
+
+    /// A further factor of up to 1 on a category, given by its key, or on a bin, given by its
+    /// number. It is lower the more rows have the feature.
+    pub fn damping(&self, group: usize, feature: u64) -> f32 {
+        let factor = self.groups.get(group).and_then(|group| group.damping.get(&feature));
+        factor.map_or(1.0, |&factor| factor as f32)
+    }
+
+    /// The squared length by which the step and the penalty are divided.
+    ///
+    /// Groups mostly repeat what the others say, so each limits the step less than its length
+    /// suggests. This is the geometric mean of a row's squared length and of its longest group's.
+    pub fn typical_norm(&self) -> f32 {
+        let lengths = || self.groups.iter().map(|group| group.squared_length);
+        let longest = lengths().reduce(f64::max);
+        longest.map_or(1.0, |longest| (longest * lengths().sum::<f64>()).sqrt() as f32)
+    }
+}
+
+struct GroupScaling {
+    scale: f64,
+    /// For the categories or bins that the sample has.
+    damping: Vector,
+    /// What the group adds to the mean squared length of a row.
+    squared_length: f64,
+}
+
+impl GroupScaling {
+    /// For a group of text whose squared length is `full` if it is relevant. A text that is the
+    /// only column counts as relevant.
+    fn of_text(mut rows: GroupRows, full: f64, is_only_column: bool) -> Self {
+        rows.apply_tf_idf();
+        let share = if is_only_column { 1.0 } else { rows.evidence().share(FULL_TEXT_RELEVANCE) };
+        let squared_length = full * share * rows.mean(|row| dot(row, row));
+        Self { scale: (full * share).sqrt(), damping: Vector::new(), squared_length }
+    }
+
+    /// For categories or bins. A value that a share `p` of the rows have has the square
+    ///
+    /// ```text
+    /// full · (1 − p) · min(1, relevance / √p)
+    /// ```
+    ///
+    /// What nearly every row has says little more than the intercept does. A rare value is learnt
+    /// from few rows, so it needs a larger step than a common value of the same column.
+    fn of_values(rows: &GroupRows, full: f64) -> Self {
+        let evidence = rows.evidence();
+        let value = |p: f64| (full * (1.0 - p).max(LEAST_RARITY) * evidence.share(p.sqrt())).sqrt();
+        // A value that the sample missed counts as being in half of one of its rows.
+        let least_share = 0.5 / rows.vectors().count() as f64;
+        let scale = value(least_share);
+        let mut damping = rows.feature_means(|value| value);
+        damping.values_mut().for_each(|p| *p = value(p.max(least_share)) / scale);
+        let damped = |(feature, x): (&u64, &f64)| x * damping[feature] * scale;
+        let squared_length = rows.mean(|row| row.iter().map(damped).map(|x| x * x).sum());
+        Self { scale, damping, squared_length }
+    }
+}
+
+/// What the sample says about one group.
+struct Evidence {
+    /// From 0 to 1. For a category it is Goodman and Kruskal's τ, in whichever direction is larger:
+    /// the share of the column's variance that the label explains, or the reverse.
+    relevance: f64,
+    /// The sum of the variances of the group's features, before they are scaled.
+    variance: f64,
+}
+
+impl Evidence {
+    /// The share of its full squared length that the group gets, if it would get all of it at a
+    /// relevance of `enough`.
+    fn share(&self, enough: f64) -> f64 {
+        (self.relevance / enough + LEAST_VARIANCE / self.variance.max(LEAST_VARIANCE)).min(1.0)
+    }
+}
+
+/// One group's part of the sampled rows, class by class. Each row comes with its number of copies.
+struct GroupRows(Vec<Vec<(f64, Vector)>>);
+
+impl GroupRows {
+    fn new(sample: &ClassSample, group: usize, centres: &[f32]) -> Self {
+        let vector_of = |row: &SampledRow| {
+            let mut vector = Vector::new();
+            for term in row.terms.iter().filter(|term| usize::from(term.group) == group) {
+                let value = f32::from_bits(term.value_bits);
+                match centres {
+                    [] => vector.extend([(term.key, value.into())]),
+                    [_] => vector.extend([(0, 1.0)]),
+                    _ => {
+                        let (below, share) = bins::locate(centres, value);
+                        let (below, share) = (below as u64, f64::from(share));
+                        vector.extend([(below, 1.0 - share), (below + 1, share)]);
+                    }
+                }
+            }
+            (row.copies as f64, vector)
+        };
+        Self(sample.classes().map(|rows| rows.map(vector_of).collect()).collect())
+    }
+
+    fn vectors(&self) -> impl Iterator<Item = &Vector> {
+        self.0.iter().flatten().map(|(_, vector)| vector)
+    }
+
+    /// The mean over the distinct rows.
+    fn mean(&self, of_row: impl Fn(&Vector) -> f64) -> f64 {
+        self.vectors().map(of_row).sum::<f64>() / self.vectors().count() as f64
+    }
+
+    /// By feature, the mean of `of_value` over the distinct rows, counting 0 where it is absent.
+    fn feature_means(&self, of_value: impl Fn(f64) -> f64) -> Vector {
+        let (mut means, rows) = (Vector::new(), self.vectors().count() as f64);
+        for (&feature, &value) in self.vectors().flatten() {
+            *means.entry(feature).or_default() += of_value(value) / rows;
+        }
+        means
+    }
+
+    /// Turns counts into tf-idf at unit length, with the sample's own document frequencies.
+    fn apply_tf_idf(&mut self) {
+        let shares = self.feature_means(|_| 1.0);
+        for (_, vector) in self.0.iter_mut().flatten() {
+            vector.iter_mut().for_each(|(feature, value)| *value *= 1.0 - ln(shares[feature]));
+            let length = dot(vector, vector).sqrt();
+            vector.values_mut().for_each(|value| *value /= length);
+        }
+    }
+
+    /// Compares the mean dot product of two rows of one class with that of rows of two classes.
+    fn evidence(&self) -> Evidence {
+        // Each class counts by its sampled rows but one, so a class of one row does not count, and
+        // a row with very many copies cannot outweigh the other classes.
+        let most_rows = self.0.iter().map(Vec::len).max().unwrap_or(0).max(8) as f64;
+        let (mut with_itself, mut same_class, mut pairs, mut classes) = (0.0, 0.0, 0.0, 0.0);
+        // The weighted sum of the classes' mean rows, and the part of its square that pairs a class
+        // with itself.
+        let (mut all, mut diagonal) = (Vector::new(), 0.0);
+        let (mut weights, mut squared_weights) = (0.0, 0.0);
+        for class in &self.0 {
+            let rows: f64 = class.iter().map(|(copies, _)| copies).sum();
+            let weight = rows.min(most_rows) - 1.0;
+            if weight == 0.0 {
+                continue;
+            }
+            let (mut mean, mut mean_square) = (Vector::new(), 0.0);
+            for (copies, vector) in class {
+                add_to(&mut mean, copies / rows, vector);
+                mean_square += copies / rows * dot(vector, vector);
+            }
+            with_itself += weight * mean_square;
+            same_class += weight * (rows * dot(&mean, &mean) - mean_square) / (rows - 1.0);
+            pairs += weight * (weight + 1.0) / 2.0;
+            classes += 1.0;
+            add_to(&mut all, weight, &mean);
+            diagonal += weight * weight * dot(&mean, &mean);
+            weights += weight;
+            squared_weights += weight * weight;
+        }
+        if classes < 2.0 || pairs < LEAST_PAIRS {
+            // There is too little to compare, so the group keeps its full length.
+            return Evidence { relevance: 1.0, variance: 1.0 };
+        }
+        let same_class = same_class / weights;
+        let other_class = (dot(&all, &all) - diagonal) / (weights * weights - squared_weights);
+        let variance = (with_itself / weights - other_class).max(0.0);
+        // Two standard errors are taken off, so that noise seldom passes for relevance.
+        let error = (other_class.max(1.0 / pairs) * variance / pairs).sqrt();
+        let excess = same_class - other_class - 2.0 * error;
+        let most_excess = variance.min(same_class + (classes - 1.0) * other_class);
+        let relevance = if excess > 0.0 { (excess / most_excess).min(1.0) } else { 0.0 };
+        Evidence { relevance, variance }
+    }
+}
+
+fn dot(a: &Vector, b: &Vector) -> f64 {
+    a.iter().filter_map(|(feature, value)| Some(value * b.get(feature)?)).sum()
+}
+
+fn add_to(sum: &mut Vector, factor: f64, vector: &Vector) {
+    for (&feature, value) in vector {
+        *sum.entry(feature).or_default() += factor * value;
+    }
+}

@@ -1,0 +1,84 @@
+# How long each column is in a row
+
+## The problem
+
+At ef6f374 every text and category column had length 1 in a row, and the step and `C` were divided by the row's squared
+length. Eight constant columns took WordNet from 52.0 to 38.6%. We first guessed that only the step was at fault. But
+`--step 8` won back just half of that, and five columns of random categories cost 19 points at either step: the model used them to
+memorise its rows.
+
+All figures are top-1 in percent, one run each, from `benches/learner/tables.py`. Another seed moves them by about 0.2, and by
+up to 1 on `regions`, which has 4,445 test rows. The rules were chosen on these same tables.
+
+## What we tried
+
+| | + constants | + coins | + dice | + a useful category | `wordnet-12` | `regions-9` |
+|---|---|---|---|---|---|---|
+| Length 1 for every column (text alone gives 52.0) | 38.8 | 36.2 | 32.8 | 61.4 | 48.1 | 49.6 |
+| A category times `√(1 − p)`, where `p` of the rows have it | 39.0 | 36.4 | 33.2 | 61.3 | 48.4 | 50.3 |
+| 0.3 for every category and number | 52.5 | 50.1 | 50.1 | 61.0 | 59.0 | 47.2 |
+| 0.07 for each | 52.2 | 52.2 | 51.9 | 56.6 | 54.5 | 36.1 |
+| The square root of the column's relevance | 52.0 | 52.1 | 52.0 | 61.1 | 59.1 | 50.5 |
+| **The same, with more for rare values** | 52.1 | 52.2 | 52.0 | 61.1 | 58.4 | 52.9 |
+
+No constant serves both a useless column and a useful one, so the scale must come from the labels. *Relevance* compares the dot
+product of two rows of one class with that of rows of two classes. For a category this is Goodman and Kruskal's τ, and the same
+formula serves bins and text. We take the larger of its two directions, because a column with 1,000 values can decide a label with
+two and still have a τ of 0.001 one way.
+
+Relevance alone failed on `code-no-text`, where six category columns hold the first six words of a line: 47.8 against 57.9 at
+ef6f374. Their τ is 0.03, but each rare value says much. So a value's square is the relevance over `√p`, up to a limit, which
+gives 59.6. That costs `wordnet-12` 0.7.
+
+The step and `C` are divided by the geometric mean of the row's squared length and of its longest group's. Dividing by the
+row's own lost 1 to 2.5 points on the tables of cities and 0.1 to 0.5 on those of code, and gained 0.2 on WordNet's.
+
+## The sample
+
+With 80,000 classes, a uniform sample of rows has hardly any two of one class. So the summary keeps the 512 classes with the
+smallest hashes, and 4,096 distinct rows shared equally among them. It counts each row's copies: without that, a table of a few
+small categories has every combination once, and every column looks useless. A row keeps 16 terms of each text, so the
+sample of a title, a brand and a price takes about 2 MB. A column that matters only for classes outside the sample gets a low
+weight, unless it is nearly constant.
+
+## The result
+
+| Case | ef6f374 | Now | The best of the steps 2, 3, 4 and 6 |
+|---|---|---|---|
+| `wordnet` | 51.98 | 51.98 | 52.34 |
+| `wordnet+constants` | 38.62 | 52.06 | 52.37 |
+| `wordnet+coins` | 36.25 | 52.21 | 52.36 |
+| `wordnet+dice` | 32.83 | 52.01 | 52.55 |
+| `wordnet+noise` | 51.1 | 52.25 | 52.37 |
+| `wordnet+shuffled` | 49.99 | 51.91 | 52.43 |
+| `wordnet+file` | 61.36 | 61.07 | 61.23 |
+| `wordnet-12` | 48.01 | 58.37 | 58.48 |
+| `wordnet-20` | 38.82 | 58.72 | 58.73 |
+| `wordnet-no-text` | 22.55 | 23.60 | 23.73 |
+| `regions-1` | 27.78 | 27.78 | 27.76 |
+| `regions-3` | 42.88 | 45.42 | 44.95 |
+| `regions-3+coins` | 31.23 | 44.97 | 44.86 |
+| `regions-9` | 49.61 | 52.85 | 53.25 |
+| `countries-4` | 83.69 | 86.40 | 87.59 |
+| `countries-4+dice` | 79.52 | 85.91 | 87.21 |
+| `code` |  | 51.12 | 51.15 |
+| `code+useless` |  | 51.19 | 51.19 |
+| `code-6` | 65.41 | 68.88 | 69.02 |
+| `code-10` | 68.04 | 72.85 | 72.97 |
+| `code-no-text` | 57.9 | 59.62 | 60.11 |
+
+`countries-4` differs from `countries-4+dice` partly because the bins come from a sample of rows, which other columns change.
+
+## Words beside runs of characters
+
+With `--ngrams 2 --char-ngrams 2-4`:
+
+| | WordNet | places |
+|---|---|---|
+| Each group at length 1 | 58.3 | 41.9 |
+| Words at 0.7 | 57.6 | 45.2 |
+| Words at 0.5 | 56.1 | 46.0 |
+| **The words' squared length is their mean number over 8, up to 1** | 58.7 | 46.0 |
+
+A place's name has one or two words, and at length 1 each is five times as large as a run of characters. The model then learns
+the names by heart.
