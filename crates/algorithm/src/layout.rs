@@ -77,11 +77,22 @@ impl Layout {
         columns: usize,
         blocks: &[BlockContents],
     ) -> Self {
+        Self::with_share_of(blocks.len(), config, shape, columns, blocks)
+    }
+
+    /// Each block may use as many features as if there were `sharing_blocks` of them.
+    fn with_share_of(
+        sharing_blocks: usize,
+        config: &Config,
+        shape: Shape,
+        columns: usize,
+        blocks: &[BlockContents],
+    ) -> Self {
         let block_width = block_width(config, shape);
         let (features, row_bytes) =
             (u64::from(shape.features), max_row_bytes(block_width as usize));
         let most_features =
-            FEATURES_OF_ONE_BLOCK.max(FEATURES_OF_ALL_BLOCKS / blocks.len().max(1) as u64);
+            FEATURES_OF_ONE_BLOCK.max(FEATURES_OF_ALL_BLOCKS / sharing_blocks.max(1) as u64);
         let rows_in_a_part = rows_in_a_part(config, shape);
         let screened = !config.exact && !is_dense(shape);
         let block = |contents: &BlockContents| {
@@ -159,7 +170,9 @@ impl Layout {
         for block in blocks.iter_mut().take(heavy as usize) {
             (block.rows, block.nonzeros) = (shape.rows, block.nonzeros.max(shape.nonzeros));
         }
-        Self::new(config, shape, columns as usize, &blocks)
+        // There are the most blocks if no class is the parent's, but each is largest if all are.
+        let fewest_blocks = shape.classes.div_ceil(width) as usize;
+        Self::with_share_of(fewest_blocks, config, shape, columns as usize, &blocks)
     }
 
     /// How many class blocks there are.
@@ -256,4 +269,54 @@ pub(crate) fn block_width(config: &Config, shape: Shape) -> u32 {
         _ => LANES as u32,
     };
     config.block_width.unwrap_or(default).clamp(1, LANES as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// What admission takes from a layout.
+    fn sizes(layout: &Layout) -> [u64; 6] {
+        let blocks = || 0..layout.class_blocks();
+        let split = || blocks().filter(|&block| layout.block(block).parts > 1);
+        let part_bytes = |it: &BlockLayout| u64::from(it.parts) * it.max_stored_bytes;
+        [
+            layout.class_blocks().into(),
+            layout.max_model_bytes(),
+            layout.runner_bytes(),
+            blocks().map(|block| layout.max_transfer_bytes(block)).max().unwrap_or(0),
+            split().map(|block| layout.combine_bytes(block)).max().unwrap_or(0),
+            split().map(|block| part_bytes(layout.block(block))).sum(),
+        ]
+    }
+
+    proptest! {
+        #[test]
+        fn no_real_layout_is_larger_than_the_worst_case(
+            // For each block: its rows and their length as powers of two, and its parent's size.
+            blocks in prop::collection::vec((0..22_u32, 0..8_u32, prop::option::of(0..25_u32)), 1..200),
+            features in 1..5_000_000_u32,
+            lost_parent_blocks in 0..200_usize,
+            exact: bool,
+        ) {
+            let contents = |&(rows, length, parent): &(u32, u32, Option<u32>)| BlockContents {
+                rows: 32 << rows,
+                nonzeros: 32 << rows << length,
+                inherited_bytes: parent.map_or(0, |bits| 1 << bits),
+            };
+            let blocks = Vec::from_iter(blocks.iter().map(contents));
+            let (rows, nonzeros) =
+                blocks.iter().fold((0, 0), |sum, it| (sum.0 + it.rows, sum.1 + it.nonzeros));
+            let shape = Shape::new(rows, nonzeros, features, 32 * blocks.len() as u32);
+            let config = Config { exact, block_width: Some(32), ..Config::default() };
+            let inherited = blocks.iter().map(|it| it.inherited_bytes).filter(|&bytes| bytes > 0);
+            let parent = Vec::from_iter(inherited.chain(vec![1000; lost_parent_blocks]));
+
+            let real = sizes(&Layout::new(&config, shape, 0, &blocks));
+            let bound = sizes(&Layout::worst_case(&config, shape, 0, &parent));
+            prop_assert!(real.iter().zip(bound).all(|(&real, bound)| real <= bound), "{real:?} {bound:?}");
+        }
+    }
 }

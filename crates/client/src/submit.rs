@@ -8,7 +8,9 @@ use std::{
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rotamax_algorithm::Config;
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
-use rotamax_data::{Bounds, LeastSize, Piece, ReadOptions, locate_error, locate_warning};
+use rotamax_data::{
+    Bounds, LeastSize, Piece, ReadOptions, ReadingNeeds, locate_error, locate_warning,
+};
 use rotamax_model::Folder;
 use rotamax_protocol::{
     Answer, Destination, JobView, Object, Peer, Pin, Priority, Question, Request, Source,
@@ -163,6 +165,7 @@ impl NewJob {
             parent: parent.map(|parent| parent.job),
             uploaded_parent: None,
             validation: Vec::new(),
+            validation_needs: Default::default(),
         })
     }
 }
@@ -280,11 +283,23 @@ impl Upload<'_> {
         };
         let mut submission = self.job.submission(self.key, self.client.runtime.random(), source);
         submission.validation = pieces.take(self.job.validation.len()).collect();
-        if let [catalogue, schedule, ref blocks @ ..] = objects[objects.len() - parent.len()..] {
-            let folder = self.job.parent_folder.as_ref();
-            let catalogue_digest = folder.and_then(|it| it.manifest().catalogue_digest);
-            submission.uploaded_parent =
-                Some(ParentRecord { catalogue, catalogue_digest, schedule, blocks: blocks.into() });
+        for input in self.job.validation.iter().cloned() {
+            let measure = move || ReadingNeeds::measure(&input.piece, || input.open());
+            let needs = self.client.runtime.blocking(measure).await?;
+            submission.validation_needs = submission.validation_needs.and(needs);
+        }
+        if let [catalogue, schedule, ref blocks @ ..] = objects[objects.len() - parent.len()..]
+            && let Some(folder) = &self.job.parent_folder
+        {
+            let rows = folder.manifest().class_blocks.iter().map(|block| block.stored_rows);
+            submission.uploaded_parent = Some(ParentRecord {
+                catalogue,
+                catalogue_digest: folder.manifest().catalogue_digest,
+                schedule,
+                blocks: blocks.into(),
+                shape: folder.catalogue().shape(),
+                most_block_rows: rows.max().unwrap_or(0),
+            });
         }
         let question = Question::Submit(submission);
         for round in 0..MOST_ROUNDS {

@@ -53,6 +53,13 @@ impl KeyMap {
         self.low.len() * size_of::<u32>() + self.high.capacity() * size_of::<(u64, u32)>() * 5 / 4
     }
 
+    /// The most that [`Self::from_pairs`] takes for this many keys.
+    pub fn most_memory_bytes(keys: u64) -> u64 {
+        // Just after it has doubled, a hash table has 16/7 slots of 17 bytes for each key.
+        let (table_bytes, small_array) = (40 * keys, keys * SPARSEST_SMALL as u64);
+        table_bytes + 4 * small_array.min(1 << SMALL_ARRAY_BITS)
+    }
+
     fn high_entry(&mut self, key: u64) -> &mut u32 {
         if self.high.len() > self.review_at {
             self.grow_array();
@@ -118,6 +125,7 @@ mod tests {
             let built = KeyMap::from_pairs(expected.iter().map(|(&key, &count)| (key, count)));
             prop_assert!(keys.iter().all(|&key| built.get(key) == expected[&key]));
             prop_assert!(built.memory_bytes() <= 200 * (expected.len() + 1));
+            prop_assert!(built.memory_bytes() as u64 <= KeyMap::most_memory_bytes(expected.len() as u64));
         }
     }
 }

@@ -54,6 +54,7 @@ pub use options::{CharNgrams, Format, ReadOptions};
 pub use parser::{Chunk, Parser};
 pub use part::{Part, compare_names, list_parts};
 pub use piece::{Piece, cut_pieces, locate_error, locate_warning};
+pub use read::needs::ReadingNeeds;
 pub use read::{RowReader, sniff::decompressor_bytes};
 pub use row::{EncodedRow, RawRow};
 pub use shuffle::{Run, assemble, scatter};

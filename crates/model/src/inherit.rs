@@ -1,6 +1,6 @@
 //! A warm start: a new job's first weights are those of a parent model, matched by name.
 
-use rotamax_algorithm::{ClassBlock, LANES, ParentBlock, Schedule};
+use rotamax_algorithm::{ClassBlock, LANES, ParentBlock, Schedule, Shape};
 use rotamax_base::{Error, Result};
 use rotamax_data::Catalogue;
 
@@ -89,6 +89,17 @@ impl Inheritance {
     /// The memory that it takes.
     pub fn memory_bytes(&self) -> usize {
         size_of_val(&self.child_classes[..]) + size_of_val(&self.child_features[..])
+    }
+
+    /// The same, before it is made, for a parent of this shape.
+    pub fn most_memory_bytes(parent: Shape) -> u64 {
+        (u64::from(parent.classes) + u64::from(parent.features)) * size_of::<u32>() as u64
+    }
+
+    /// The most memory that [`Self::new`] takes besides its result and the two catalogues: a key and
+    /// a pair of numbers for each of the parent's features.
+    pub fn matching_bytes(parent: Shape) -> u64 {
+        16 * u64::from(parent.features)
     }
 
     fn child_class(&self, parent_class: u32) -> Option<u32> {

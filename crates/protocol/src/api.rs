@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use rotamax_algorithm::{Config, Shape};
 use rotamax_base::{Digest, Error};
-use rotamax_data::{Bounds, LeastSize, Piece, ReadOptions};
+use rotamax_data::{Bounds, LeastSize, Piece, ReadOptions, ReadingNeeds};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -118,6 +118,9 @@ pub struct Submission {
     /// Held-out rows to score the finished model on, uploaded as those of [`Source::Uploaded`] are.
     #[serde(default)]
     pub validation: Vec<(Piece, Object)>,
+    /// What reading those rows takes, as the client has measured it.
+    #[serde(default)]
+    pub validation_needs: ReadingNeeds,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

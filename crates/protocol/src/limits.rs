@@ -224,6 +224,7 @@ mod tests {
             parent: None,
             uploaded_parent: None,
             validation: Vec::new(),
+            validation_needs: Default::default(),
         }
     }
 

@@ -130,6 +130,10 @@ pub struct ParentRecord {
     pub catalogue_digest: Option<Digest>,
     pub schedule: Object,
     pub blocks: Vec<Object>,
+    /// The size of the data that it was trained on.
+    pub shape: Shape,
+    /// No class block has weights for more features than this.
+    pub most_block_rows: u32,
 }
 
 impl ParentRecord {

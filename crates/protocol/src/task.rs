@@ -104,6 +104,10 @@ pub struct Validate {
     pub format: rotamax_data::Format,
     /// The model's catalogue.
     pub catalogue: Located,
+    /// The most memory that reading the catalogue takes.
+    pub catalogue_memory_bytes: u64,
+    /// What reading the pieces takes.
+    pub reading: rotamax_data::ReadingNeeds,
     /// The model's class blocks, in order.
     pub blocks: Vec<Located>,
     /// The uploaded rows, in order.
@@ -145,6 +149,8 @@ pub struct ParentModel {
     pub catalogue: Located,
     pub schedule: Located,
     pub blocks: Vec<Located>,
+    /// The most memory that reading and matching the two catalogues takes.
+    pub matching_bytes: u64,
 }
 
 /// Make and save some class blocks of a warm start's epoch 0.

@@ -39,6 +39,7 @@ fn submission(epochs: u32) -> Submission {
         parent: None,
         uploaded_parent: None,
         validation: Vec::new(),
+        validation_needs: Default::default(),
     }
 }
 

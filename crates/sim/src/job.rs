@@ -13,7 +13,7 @@ use rotamax_kernel::mix;
 use rotamax_model::{Inheritance, Partial, Query, score};
 use rotamax_protocol::{
     Object,
-    plan::{Footprint, Measured, Needs},
+    plan::{Footprint, Measured, Needs, StepMemory},
 };
 
 use crate::promises;
@@ -194,6 +194,7 @@ impl JobPlan {
             model_bytes: last.blocks.iter().map(|block| block.as_bytes().len() as u64).sum(),
             example_blocks: stored.iter().map(|block| Digest::of(block.as_bytes())).collect(),
             needs: Needs {
+                steps: StepMemory::new(&admitted, measured),
                 warm_start: parent.is_some(),
                 footprint: Footprint::estimated(Arc::new(admitted)),
                 epochs,

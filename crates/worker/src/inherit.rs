@@ -25,7 +25,7 @@ impl Node {
         parent: &ParentModel,
         lease: &mut Lease,
     ) -> Result<Vec<ParentBlock>, Failure> {
-        let inheritance = self.match_parent(parent).await?;
+        let inheritance = self.match_parent(parent, lease).await?;
         // A schedule takes a few times its stored size once it is read, and so does the result.
         let held_bytes = inheritance.memory_bytes() as u64 + 4 * parent.schedule.object.bytes;
         // All blocks have the same temperature, so the smallest one is read to find it.
@@ -53,9 +53,9 @@ impl Node {
         &self,
         ticket: Ticket,
         step: &Inherit,
-        lease: Lease,
+        mut lease: Lease,
     ) -> Result<Vec<Object>, Failure> {
-        let inheritance = self.match_parent(&step.parent).await?;
+        let inheritance = self.match_parent(&step.parent, &mut lease).await?;
         let schedule = self.fetch(&step.schedule).await?;
         let schedule = self.runtime.blocking(move || Schedule::from_bytes(&schedule)).await?;
         let mut work = Inheriting { schedule, inheritance, lease };
@@ -75,7 +75,12 @@ impl Node {
         Ok(saved)
     }
 
-    async fn match_parent(&self, parent: &ParentModel) -> Result<Inheritance, Failure> {
+    async fn match_parent(
+        &self,
+        parent: &ParentModel,
+        lease: &mut Lease,
+    ) -> Result<Inheritance, Failure> {
+        lease.grow_to(parent.matching_bytes)?;
         let child = self.fetch(&parent.child_catalogue).await?;
         let parent = self.fetch(&parent.catalogue).await?;
         let parse = |bytes: Buffer| Catalogue::from_bytes(&bytes);

@@ -9,20 +9,19 @@ use rotamax_model::{
     Answer, Batch, Batches, BlockSummary, EVALUATED_TOP, Evaluation, Metrics, Partial, ScoreTable,
     TableSize, row_bytes,
 };
-use rotamax_protocol::{Failure, Located, Validate};
+use rotamax_protocol::{
+    Failure, Located, Validate,
+    plan::{
+        VALIDATION_BATCH_BYTES, VALIDATION_CLASS_BYTES, VALIDATION_GROUP_BYTES,
+        VALIDATION_TABLE_BYTES,
+    },
+};
 
 use crate::{Node, memory::Lease};
 
-/// The whole model is fetched for each batch of rows of this size.
-const BATCH_BYTES: usize = 3 << 20;
-/// Class blocks are scored together, which is faster, until they take this many stored bytes.
-const GROUP_BYTES: u64 = 256 << 10;
-/// Parsing a line takes up to about eight times its length.
-const LONGEST_LINE_BYTES: usize = 128 << 10;
-/// A catalogue or a schedule takes up to this many times its stored size while it is being read.
+const BATCH_BYTES: usize = VALIDATION_BATCH_BYTES as usize;
+/// A schedule takes up to this many times its stored size while it is being read.
 const READING_FACTOR: u64 = 8;
-/// What the evaluation keeps for each class, beside its label.
-const BYTES_PER_CLASS: u64 = 128;
 
 /// The step's memory, which grows as the step learns what it needs.
 struct Budget(Mutex<Shares>);
@@ -109,16 +108,19 @@ impl Node {
         mut lease: Lease,
     ) -> Result<Metrics, Failure> {
         lease.grow_to(
-            READING_FACTOR * step.catalogue.object.bytes.max(step.schedule.object.bytes),
+            step.catalogue_memory_bytes.max(READING_FACTOR * step.schedule.object.bytes),
         )?;
         let bytes = self.fetch(&step.schedule).await?;
         let penalty = self.runtime.blocking(move || Schedule::from_bytes(&bytes)).await?.penalty();
         let bytes = self.fetch(&step.catalogue).await?;
         let catalogue =
             Arc::new(self.runtime.blocking(move || Catalogue::from_bytes(&bytes)).await?);
-        let labels = catalogue.labels().iter().map(|it| it.len() as u64 + BYTES_PER_CLASS);
-        let buffers = catalogue.memory_bytes() + BATCH_BYTES + 8 * LONGEST_LINE_BYTES;
-        let fixed_bytes = buffers as u64 + labels.sum::<u64>();
+        let fixed_bytes = catalogue.memory_bytes() as u64
+            + u64::from(catalogue.shape().classes) * VALIDATION_CLASS_BYTES
+            + catalogue.labels().iter().map(|label| label.len() as u64).sum::<u64>()
+            + VALIDATION_BATCH_BYTES
+            + step.reading.line_memory_bytes();
+        let longest_line_bytes = step.reading.longest_line_bytes();
         let budget = Budget::new(lease, fixed_bytes);
         let explain = |error| budget.explain(error);
 
@@ -138,7 +140,7 @@ impl Node {
                     format,
                     catalogue,
                     allowance,
-                    LONGEST_LINE_BYTES,
+                    longest_line_bytes,
                 )?;
                 Ok(Batches::new(rows).labelled())
             };
@@ -182,18 +184,22 @@ impl Node {
             let (queries, held, mut squared_norm) =
                 (queries.clone(), budget.clone(), scoring.squared_norm);
             let add_group = move || {
-                let mut size = TableSize::default();
+                let mut sizes = Vec::new();
                 for block in &blocks {
-                    let summary = BlockSummary::of(block)?;
-                    squared_norm += summary.squared_norm;
-                    size.classes += block.classes().len() as u64;
-                    size.rows += u64::from(summary.rows);
-                    size.nonzeros += summary.nonzeros;
+                    let BlockSummary { rows, nonzeros, squared_norm: norm, .. } =
+                        BlockSummary::of(block)?;
+                    squared_norm += norm;
+                    let classes = block.classes().len() as u64;
+                    sizes.push(TableSize { classes, rows: rows.into(), nonzeros });
                 }
-                held.hold_weights(
-                    stored_bytes + size.table_bytes(blocks[0].features()) + size.building_bytes(),
-                )?;
-                ScoreTable::new(&blocks)?.score(&queries, &mut partials);
+                let bytes = |size: TableSize| {
+                    size.table_bytes(blocks[0].features()) + size.building_bytes()
+                };
+                let most_bytes = bytes(TableSize::default()) + VALIDATION_TABLE_BYTES;
+                for (run, size) in TableSize::group(sizes, |size| bytes(size) <= most_bytes) {
+                    held.hold_weights(stored_bytes + bytes(size))?;
+                    ScoreTable::new(&blocks[run])?.score(&queries, &mut partials);
+                }
                 Ok((partials, squared_norm))
             };
             let added = self.runtime.blocking(add_group).await;
@@ -206,12 +212,12 @@ impl Node {
     }
 }
 
-/// Cuts the blocks into runs of at most [`GROUP_BYTES`], or of one block.
+/// Cuts the blocks into runs of at most [`VALIDATION_GROUP_BYTES`], or of one block.
 fn groups(blocks: &[Located]) -> Vec<&[Located]> {
     let mut used = 0;
     let fits = |before: &Located, next: &Located| {
         used += before.object.bytes;
-        let fits = used + next.object.bytes <= GROUP_BYTES;
+        let fits = used + next.object.bytes <= VALIDATION_GROUP_BYTES;
         if !fits {
             used = 0;
         }

@@ -6,8 +6,8 @@ use rotamax_net::BitRate;
 use rotamax_protocol::{
     NodeSpec, Peer,
     plan::{
-        Candidate, Footprint, Measured, Needs, ORDERING_STEP, Pace, Placement, Problem, Taken,
-        Verdict, Workload, admit, check_step_fits, process_bytes, task_budget_bytes,
+        Candidate, Footprint, Measured, Needs, ORDERING_STEP, Pace, Placement, Problem, StepMemory,
+        Taken, Verdict, Workload, admit, check_step_fits, process_bytes, task_budget_bytes,
     },
 };
 use serde::Serialize;
@@ -107,6 +107,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let RoomArgs { rings, replicas, keep_epochs } = args.room;
     let footprint = Footprint::estimated(Arc::new(Layout::worst_case(&config, shape, 0, &[])));
     let needs = Needs {
+        steps: StepMemory::new(footprint.layout(), Measured::default()),
         warm_start: config.parent.is_some(),
         footprint,
         upload_bytes: args.upload.map_or(0, |size| size.0),

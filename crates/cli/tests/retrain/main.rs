@@ -5,6 +5,7 @@ mod faulty_jobs;
 mod guide;
 mod harness;
 mod jobs;
+mod least_room;
 mod operations;
 mod queries;
 mod recovery;

@@ -344,6 +344,17 @@ impl Catalogue {
         labels + keys.len() * 12 + words + columns + self.feature_by_key.memory_bytes()
     }
 
+    /// The most memory that [`Self::from_bytes`] takes, with the stored bytes themselves, for a
+    /// catalogue of this shape and stored size.
+    pub fn most_memory_bytes(shape: Shape, stored_bytes: u64) -> u64 {
+        let (features, classes) = (u64::from(shape.features), u64::from(shape.classes));
+        2 * stored_bytes
+            + 24 * features
+            + KeyMap::most_memory_bytes(features)
+            + 192 * classes
+            + 4096
+    }
+
     /// Fails only if a text model is given numbers, or the reverse.
     pub fn encode(&self, row: &RawRow) -> Result<EncodedRow> {
         if row.is_text() != self.is_text() {

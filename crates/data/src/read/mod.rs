@@ -2,6 +2,7 @@
 
 pub(crate) mod libsvm;
 mod lines;
+pub(crate) mod needs;
 mod number;
 pub(crate) mod parquet;
 pub(crate) mod rows_file;

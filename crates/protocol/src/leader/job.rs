@@ -16,7 +16,7 @@ use super::{
 use crate::{
     JobId, JobState, Object, Source, Submission,
     limits::printable,
-    plan::{Footprint, Measured, Needs},
+    plan::{Footprint, Measured, Needs, StepMemory},
     record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, ParentRecord, Progress},
 };
 
@@ -145,6 +145,9 @@ impl Job {
             let parent = Vec::from_iter(parent.map(|block| block.bytes));
             Arc::new(Layout::worst_case(config, shape, self.measured().scaled_columns, &parent))
         });
+        let mut steps = StepMemory::new(&layout, self.measured());
+        steps = steps.with_validation(&layout, &self.submission);
+        steps = self.parent.iter().fold(steps, StepMemory::with_parent);
         let footprint = match &self.data {
             Some(data) => {
                 let stored = Vec::from_iter(data.example_blocks.iter().map(|block| block.bytes));
@@ -163,6 +166,7 @@ impl Job {
             upload_bytes,
             reads_files: self.data.is_none() || self.can_read_again(),
             measured: self.measured(),
+            steps,
         }
     }
 
@@ -222,7 +226,10 @@ impl Job {
             self.validating = None;
             return;
         };
-        let validating = self.validating.get_or_insert_with(|| Validating::new(cluster));
+        if self.validating.is_none() {
+            self.validating = Some(Validating::new(cluster, self.needs(data.shape).steps));
+        }
+        let validating = self.validating.as_mut().expect("it has just been started");
         if let Some(result) = validating.advance(cluster, &self.submission, data, schedule, model) {
             (self.progress.validation, self.validating) = (Some(result), None);
             self.save_progress(cluster);
@@ -360,7 +367,10 @@ impl Job {
             }
             return Ok(());
         };
-        let scheduling = self.scheduling.get_or_insert_with(|| Scheduling::new(cluster));
+        if self.scheduling.is_none() {
+            self.scheduling = Some(Scheduling::new(cluster, self.needs(data.shape).steps));
+        }
+        let scheduling = self.scheduling.as_mut().expect("it has just been started");
         let inputs = (data, self.parent.as_ref());
         let made = scheduling.advance(cluster, &self.submission, inputs, self.schedule)?;
         self.waiting_for = scheduling.waiting_for();
@@ -423,15 +433,19 @@ impl Job {
 
     fn advance_inheritance(&mut self, cluster: &mut Cluster) -> Result<(), Error> {
         self.history.inherited.clear();
-        let training = self.training.as_mut().filter(|training| training.inherits());
-        let Some((training, parent)) = training.zip(self.parent.as_ref()) else {
+        let inheriting_training = self.training.as_ref().filter(|training| training.inherits());
+        let Some((training, parent)) = inheriting_training.zip(self.parent.as_ref()) else {
             self.inheriting = None;
             return Ok(());
         };
-        let (schedule, layout) =
-            (self.schedule.expect("training needs it"), training.footprint().layout());
-        let inheriting =
-            self.inheriting.get_or_insert_with(|| Inheriting::new(cluster, schedule, layout));
+        if self.inheriting.is_none() {
+            let schedule = self.schedule.expect("training needs it");
+            let needs = self.needs(training.data().shape);
+            self.inheriting = Some(Inheriting::new(cluster, schedule, &needs));
+        }
+        let (Some(training), Some(inheriting)) = (&mut self.training, &mut self.inheriting) else {
+            unreachable!("both have just been seen")
+        };
         match inheriting.advance(cluster, &self.submission, training.data(), parent)? {
             Some(blocks) => self.history.inherited = blocks,
             None => {

@@ -241,7 +241,13 @@ impl Leader {
         let Some(((model, data), schedule)) = found else {
             return Err(Error::not_found(format!("job {id} has no model {}", fingerprint.short())));
         };
+        let footprint = job.needs(data.shape).footprint;
+        let most_rows = footprint.layout().blocks().iter().map(|block| block.max_features).max();
+        // A row of weights takes at least three bytes.
+        let stored_rows = model.blocks.iter().map(|block| block.object.bytes / 3).max();
         Ok(ParentRecord {
+            shape: data.shape,
+            most_block_rows: u64::from(most_rows.unwrap_or(0)).min(stored_rows.unwrap_or(0)) as u32,
             schedule,
             catalogue: data.catalogue,
             catalogue_digest: Some(data.catalogue_digest),

@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 
 use rotamax_base::{ByteSize, Error};
 
-use super::{Booking, Footprint, Measured, footprint::memory_for_seat, seat_budget_bytes};
+use super::{
+    Booking, Footprint, Measured, StepMemory, footprint::memory_for_seat, seat_budget_bytes,
+    task_budget_bytes,
+};
 use crate::NodeSpec;
 
 #[derive(Clone, Debug)]
@@ -20,6 +23,8 @@ pub struct Needs {
     /// It has its data still to ingest, or may have to again.
     pub reads_files: bool,
     pub measured: Measured,
+    /// What the steps that run on one node need.
+    pub steps: StepMemory,
 }
 
 /// The disk that other jobs take.
@@ -55,7 +60,7 @@ impl Needs {
         let usable = ByteSize(memories.iter().copied().map(seat_budget_bytes).sum());
         let each = footprint.least_seat_bytes()
             + footprint.all_slices_bytes() / (nodes.len() / rings).max(1) as u64;
-        let each = ByteSize(memory_for_seat(each));
+        let each = memory_for_seat(each);
         let enough = std::iter::repeat_n(largest, footprint.example_blocks() as usize);
         let remedy = match footprint.ring_length(enough) {
             Some(length) => format!("{} nodes of {}", length * rings, ByteSize(largest)),
@@ -82,6 +87,10 @@ pub fn admit(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
     }
     if let Some(why) = needs.memory_shortage(nodes) {
         return refuse(why);
+    }
+    let largest = nodes.iter().map(|node| node.memory_bytes).max().unwrap_or(0);
+    if let Err(refusal) = needs.steps.check(task_budget_bytes(largest)) {
+        return Verdict::Never(refusal);
     }
     let (room, booking) = (needs.room_bytes(nodes, |_| 0), needs.booking(nodes));
     let (need, need_of_all) = (booking.bytes(), booking.and(taken.booked).bytes());

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use rotamax_algorithm::{Layout, Normalizer, Tally};
-use rotamax_base::{ByteSize, Error, Result};
+use rotamax_base::ByteSize;
 
 /// What a node keeps for the process itself, unless it is very small or very large.
 const PROCESS_BYTES: u64 = 32 << 20;
@@ -27,18 +27,15 @@ pub fn task_budget_bytes(memory_bytes: u64) -> u64 {
 /// What a refusal calls the step of ingest that puts the classes in order.
 pub const ORDERING_STEP: &str = "grouping its classes";
 
-/// Refuses a job if one of its steps needs more `bytes` than the largest node has for its tasks.
-pub fn check_step_fits(step: &str, bytes: u64, largest_task_bytes: u64) -> Result<()> {
-    if bytes <= largest_task_bytes {
-        return Ok(());
-    }
-    Err(Error::no_room(format!(
-        "the job cannot fit: {step} needs {} of memory on one node, and the largest has {} for all \
-         its work. It would fit with --memory {} on one node",
-        ByteSize(bytes),
-        ByteSize(largest_task_bytes),
-        ByteSize(bytes + process_bytes(2 * bytes).max(process_bytes(1 << 29))),
-    )))
+/// A node with this much memory has a task budget of at least `task_bytes`.
+pub(crate) fn memory_for_task(task_bytes: u64) -> ByteSize {
+    rounded_up(task_bytes + PROCESS_BYTES.max(task_bytes.div_ceil(23)))
+}
+
+/// Advice is printed to a tenth of its unit, and must not be rounded to less than is needed.
+fn rounded_up(bytes: u64) -> ByteSize {
+    let unit = 1_u64 << (bytes.max(1).ilog2() / 10 * 10);
+    ByteSize(bytes.saturating_mul(10).div_ceil(unit).saturating_mul(unit).div_ceil(10))
 }
 
 /// A holder of a slice leaves this much, so that queries, repairs and other jobs' ingest go on beside it.
@@ -52,9 +49,9 @@ pub fn seat_budget_bytes(memory_bytes: u64) -> u64 {
 }
 
 /// A node with this much memory has a seat budget of at least `seat_bytes`.
-pub(crate) fn memory_for_seat(seat_bytes: u64) -> u64 {
+pub(crate) fn memory_for_seat(seat_bytes: u64) -> ByteSize {
     let small = (seat_bytes + PROCESS_BYTES + (8 << 20)) / 15 * 16;
-    small.max(seat_bytes + seat_bytes / 8)
+    rounded_up(small.max(seat_bytes + seat_bytes / 8))
 }
 
 /// How a holder divides the memory that its slice leaves.

@@ -6,13 +6,18 @@ mod cost;
 mod disk;
 mod footprint;
 mod placement;
+mod steps;
 
 pub use admission::{Needs, Taken, Verdict, admit};
 pub use cost::{Pace, Workload};
 pub use disk::{Booking, Measured};
 pub use footprint::{
-    Allowance, Footprint, ORDERING_STEP, check_step_fits, process_bytes, seat_budget_bytes,
-    side_bytes, task_budget_bytes,
+    Allowance, Footprint, ORDERING_STEP, process_bytes, seat_budget_bytes, side_bytes,
+    task_budget_bytes,
 };
 pub use placement::{Candidate, Placement, Problem, SlicePlan};
+pub use steps::{
+    StepMemory, VALIDATION_BATCH_BYTES, VALIDATION_CLASS_BYTES, VALIDATION_GROUP_BYTES,
+    VALIDATION_TABLE_BYTES, check_step_fits,
+};
 pub(crate) use {cost::GROUPS_PER_THREAD, disk::SUMMARY_FAN_IN};

@@ -5,12 +5,12 @@
 
 use std::ops::Range;
 
-use rotamax_algorithm::Layout;
 use rotamax_base::{Error, Result};
 
 use super::{Cluster, Foreman, Slot, Want, Wanted};
 use crate::{
     Durability, IngestStep, Inherit, Object, Outcome, ParentModel, SavedBlock, Submission,
+    plan::{Needs, StepMemory},
     record::{DataRecord, ParentRecord},
 };
 
@@ -19,11 +19,13 @@ pub(in crate::leader) struct Inheriting {
     schedule: Object,
     /// The most that any class block takes.
     block_bytes: u64,
+    memory: StepMemory,
     shares: Vec<(Range<u32>, Slot<Vec<SavedBlock>>)>,
 }
 
 impl Inheriting {
-    pub fn new(cluster: &Cluster, schedule: Object, layout: &Layout) -> Self {
+    pub fn new(cluster: &Cluster, schedule: Object, needs: &Needs) -> Self {
+        let layout = needs.footprint.layout();
         let class_blocks = layout.class_blocks();
         // Each step reads both catalogues, so there are only enough to keep every node busy.
         let each = class_blocks.div_ceil(2 * cluster.circle.len().max(1) as u32);
@@ -31,6 +33,7 @@ impl Inheriting {
         Self {
             foreman: Foreman { admitted: true, ..Foreman::new(cluster) },
             schedule,
+            memory: needs.steps,
             block_bytes: layout.blocks().iter().map(|it| it.max_stored_bytes).max().unwrap_or(0),
             shares: (0..class_blocks).step_by(each as usize).map(share).collect(),
         }
@@ -71,10 +74,7 @@ impl Inheriting {
         data: &DataRecord,
         parent: &ParentRecord,
     ) {
-        let block_bytes = self.block_bytes;
-        let catalogues = data.catalogue.bytes + parent.catalogue.bytes;
-        let largest = parent.blocks.iter().map(|block| block.bytes).max().unwrap_or(0);
-        let memory_bytes = (block_bytes + largest).max(4 * catalogues);
+        let (block_bytes, memory_bytes) = (self.block_bytes, self.memory.inheriting_bytes);
         for (class_blocks, slot) in &mut self.shares {
             if slot.output.is_some() || slot.claim.is_some() {
                 continue;
@@ -85,7 +85,7 @@ impl Inheriting {
             let step = IngestStep::Inherit(Box::new(Inherit {
                 schedule: cluster.locate(self.schedule),
                 class_blocks: class_blocks.clone(),
-                parent: locate_parent(cluster, data, parent),
+                parent: locate_parent(cluster, data, parent, self.memory),
                 to: cluster.destination(
                     &node,
                     block_bytes,
@@ -125,8 +125,10 @@ pub(super) fn locate_parent(
     cluster: &mut Cluster,
     data: &DataRecord,
     parent: &ParentRecord,
+    memory: StepMemory,
 ) -> ParentModel {
     ParentModel {
+        matching_bytes: memory.matching_bytes,
         child_catalogue: cluster.locate(data.catalogue),
         catalogue: cluster.locate(parent.catalogue),
         schedule: cluster.locate(parent.schedule),

@@ -12,21 +12,27 @@ use rotamax_base::{Error, Result};
 use super::{Cluster, Foreman, Slot, Want, Wanted, inherit};
 use crate::{
     Durability, IngestStep, MakeSchedule, Object, Outcome, Submission,
+    plan::StepMemory,
     record::{DataRecord, ParentRecord},
 };
 
-/// Decoded, the tables that a schedule is made from take about this many times their stored size.
+/// Decoded, a schedule takes up to about this many times its stored size.
 const MEMORY_PER_STORED_BYTE: u64 = 8;
 
 /// The step that gives a job its schedule.
 pub(in crate::leader) struct Scheduling {
     foreman: Foreman,
+    memory: StepMemory,
     slot: Slot<(Object, Arc<Layout>)>,
 }
 
 impl Scheduling {
-    pub fn new(cluster: &Cluster) -> Self {
-        Self { foreman: Foreman { admitted: true, ..Foreman::new(cluster) }, slot: Slot::default() }
+    pub fn new(cluster: &Cluster, memory: StepMemory) -> Self {
+        Self {
+            foreman: Foreman { admitted: true, ..Foreman::new(cluster) },
+            memory,
+            slot: Slot::default(),
+        }
     }
 
     /// Returns the schedule and its layout once they are known. `recorded` is the schedule that the
@@ -64,7 +70,10 @@ impl Scheduling {
         }
         let inputs = readable.map_or(inputs, |schedule| vec![schedule]);
         let bytes: u64 = inputs.iter().map(|object| object.bytes).sum();
-        let memory_bytes = MEMORY_PER_STORED_BYTE * bytes;
+        let memory_bytes = match readable {
+            Some(_) => MEMORY_PER_STORED_BYTE * bytes,
+            None => self.memory.scheduling_bytes,
+        };
         let node = self.foreman.pick(cluster, &cluster.circle, memory_bytes);
         let Some(node) = node.filter(|_| inputs.iter().all(|object| cluster.has(object))) else {
             return Ok(None);
@@ -75,7 +84,8 @@ impl Scheduling {
                 config: submission.config.clone(),
                 stats: cluster.locate(data.stats),
                 order: cluster.locate(data.order),
-                parent: parent.map(|parent| inherit::locate_parent(cluster, data, parent)),
+                parent: parent
+                    .map(|parent| inherit::locate_parent(cluster, data, parent, self.memory)),
                 to: cluster.destination(&node, bytes, submission.replicas, Durability::Fsynced),
             })),
         };

@@ -5,23 +5,24 @@ use rotamax_model::Metrics;
 
 use super::{Claim, Cluster, Foreman};
 use crate::{
-    IngestStep, Object, Outcome, Submission, Validate, Validation, leader::history::Committed,
-    limits::printable, record::DataRecord,
+    IngestStep, Object, Outcome, Submission, Validate, Validation,
+    leader::history::Committed,
+    limits::printable,
+    plan::{StepMemory, VALIDATION_BATCH_BYTES},
+    record::DataRecord,
 };
-
-/// What the step starts with. It asks for more if it needs more.
-const FIRST_MEMORY_BYTES: u64 = 8 << 20;
 
 pub(in crate::leader) struct Validating {
     foreman: Foreman,
+    memory: StepMemory,
     claim: Option<Claim>,
 }
 
 impl Validating {
-    pub fn new(cluster: &Cluster) -> Self {
+    pub fn new(cluster: &Cluster, memory: StepMemory) -> Self {
         // The foreman is not marked as admitted, so it gives up on a step that cannot fit or
         // keeps failing.
-        Self { foreman: Foreman::new(cluster), claim: None }
+        Self { foreman: Foreman::new(cluster), memory, claim: None }
     }
 
     /// Starts the step, or starts it again after a fault. Returns its result once there is one.
@@ -67,19 +68,25 @@ impl Validating {
         if !inputs().chain(blocks()).all(|object| cluster.has(object)) {
             return Ok(None);
         }
-        let Some(node) = self.foreman.pick(cluster, &cluster.circle, FIRST_MEMORY_BYTES) else {
+        // Weights are usually far under their bound, so the step asks for more when it has seen them.
+        let memory_bytes = self.memory.catalogue_bytes
+            + VALIDATION_BATCH_BYTES
+            + submission.validation_needs.memory_bytes();
+        let Some(node) = self.foreman.pick(cluster, &cluster.circle, memory_bytes) else {
             return Ok(None);
         };
         let mut locate = |object: &Object| cluster.locate(*object);
         let step = Validate {
             schedule: locate(&schedule),
+            catalogue_memory_bytes: self.memory.catalogue_bytes,
+            reading: submission.validation_needs,
             format: submission.options.format,
             catalogue: locate(&data.catalogue),
             blocks: blocks().map(&mut locate).collect(),
             pieces: submission.validation.iter().map(|(it, at)| (it.clone(), locate(at))).collect(),
         };
         let step = IngestStep::Validate(Box::new(step));
-        self.claim = Some(self.foreman.start(cluster, &node, step, FIRST_MEMORY_BYTES));
+        self.claim = Some(self.foreman.start(cluster, &node, step, memory_bytes));
         Ok(None)
     }
 }

@@ -1,0 +1,107 @@
+//! Measures the memory that reading a piece takes, before a node is asked to read it.
+
+use std::io::{self, BufRead, BufReader, Read};
+
+use rotamax_base::Result;
+use serde::{Deserialize, Serialize};
+
+use super::{Decoder, LONGEST_LINE_BYTES, read_error, rows_file::RowsFile, sniff};
+use crate::{Format, Piece, RawRow};
+
+/// Lines up to this length are always allowed for.
+const LEAST_LINE_BYTES: u64 = 128 << 10;
+/// Parsing a line takes up to about this many times its length.
+const MEMORY_PER_LINE_BYTE: u64 = 8;
+/// A row in a file of rows has at most this many bytes for each non-zero.
+const STORED_NONZERO_BYTES: u64 = 12;
+
+/// What a reader of some pieces must have room for. Parquet's pages are not included, because
+/// they are measured as they are read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadingNeeds {
+    longest_line_bytes: u64,
+    decompressor_bytes: u64,
+}
+
+impl ReadingNeeds {
+    /// Reads a piece through. Each call of `open` must give the bytes that [`Piece::open`] does.
+    pub fn measure(piece: &Piece, open: impl Fn() -> Result<Box<dyn Read + Send>>) -> Result<Self> {
+        let unreadable = |error| read_error(error).at(&piece.name);
+        let (stream, format) = match piece.range {
+            Some(_) => (open()?, piece.format),
+            None => sniff::unwrap(&piece.name, open()?).map_err(unreadable)?,
+        };
+        let longest_line_bytes = match format {
+            Format::Parquet => 0,
+            Format::Rows => longest_row(RowsFile::new(stream)?)?,
+            _ => longest_line(stream, format == Format::Csv).map_err(unreadable)?,
+        };
+        Ok(Self { longest_line_bytes, decompressor_bytes: sniff::decompressor_bytes(open()?) })
+    }
+
+    /// What is needed to read both sets of pieces, one after another.
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            longest_line_bytes: self.longest_line_bytes.max(other.longest_line_bytes),
+            decompressor_bytes: self.decompressor_bytes.max(other.decompressor_bytes),
+        }
+    }
+
+    /// The length of line that the reader must accept.
+    pub fn longest_line_bytes(self) -> usize {
+        self.longest_line_bytes.clamp(LEAST_LINE_BYTES, LONGEST_LINE_BYTES as u64) as usize
+    }
+
+    /// The memory for parsing the longest line.
+    pub fn line_memory_bytes(self) -> u64 {
+        MEMORY_PER_LINE_BYTE * self.longest_line_bytes() as u64
+    }
+
+    /// The same with the decompressor's memory. A client compresses plain text before it sends
+    /// it, so there is room for that too.
+    pub fn memory_bytes(self) -> u64 {
+        self.line_memory_bytes() + self.decompressor_bytes.clamp(1 << 20, 1 << 40)
+    }
+}
+
+/// In CSV, a line break between quotation marks does not end the line.
+fn longest_line(stream: impl Read, is_csv: bool) -> io::Result<u64> {
+    let mut stream = BufReader::new(stream);
+    let (mut longest, mut line, mut is_quoted) = (0, 0, false);
+    loop {
+        let bytes = stream.fill_buf()?;
+        if bytes.is_empty() {
+            return Ok(longest);
+        }
+        for &byte in bytes {
+            is_quoted ^= is_csv && byte == b'"';
+            line = if byte == b'\n' && !is_quoted { 0 } else { line + 1 };
+            longest = longest.max(line);
+        }
+        let used = bytes.len();
+        stream.consume(used);
+    }
+}
+
+fn longest_row(mut file: RowsFile) -> Result<u64> {
+    let (mut row, mut longest) = (RawRow::default(), 0);
+    while file.next_row(&mut row, LONGEST_LINE_BYTES)? {
+        longest =
+            longest.max(row.label.len() as u64 + row.keys.len() as u64 * STORED_NONZERO_BYTES);
+        row.clear();
+    }
+    Ok(longest)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quoted_line_break_joins_two_lines_of_csv_and_of_nothing_else() {
+        let text = b"label,text\na,\"first line\nsecond line\"\nb,short";
+        assert_eq!(longest_line(&text[..], true).unwrap(), 26);
+        assert_eq!(longest_line(&text[..], false).unwrap(), 13);
+    }
+}

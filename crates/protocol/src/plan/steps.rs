@@ -1,0 +1,130 @@
+//! The memory of the steps that run on a single node: making a job's schedule, making a warm
+//! start's first weights, and scoring the held-out rows.
+//!
+//! Admission and the leader get these sizes from the same place. So a step is never given less than
+//! it needs, and a job is never admitted unless some node can run each of its steps.
+
+use rotamax_algorithm::{Layout, Shape};
+use rotamax_base::{ByteSize, Error, Result};
+use rotamax_data::Catalogue;
+use rotamax_model::{Inheritance, TableSize};
+
+use super::{Measured, footprint::memory_for_task};
+use crate::{Submission, record::ParentRecord};
+
+/// Validation scores this many bytes of rows at a time, and fetches the whole model for each batch.
+pub const VALIDATION_BATCH_BYTES: u64 = 3 << 20;
+/// It fetches class blocks together, which is faster, until they take this many stored bytes.
+pub const VALIDATION_GROUP_BYTES: u64 = 256 << 10;
+/// It puts several blocks in one scoring table only if that takes at most this much more memory
+/// than an empty table.
+pub const VALIDATION_TABLE_BYTES: u64 = 2 << 20;
+/// What an evaluation keeps for each class, besides its label.
+pub const VALIDATION_CLASS_BYTES: u64 = 128;
+
+/// The tables that a schedule is made from, the schedule itself and its stored form.
+const SCHEDULING_CLASS_BYTES: u64 = 192;
+const SCHEDULING_BLOCK_BYTES: u64 = 256;
+const SCHEDULING_COLUMN_BYTES: u64 = 64;
+
+/// The most memory that each of a job's single-node steps takes. It is 0 for a step that the job
+/// does not have.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StepMemory {
+    /// Reading the job's catalogue. It is part of the steps that need the catalogue.
+    pub catalogue_bytes: u64,
+    /// Matching the job's features and labels with its parent's. It is part of the next two.
+    pub matching_bytes: u64,
+    /// Making the schedule.
+    pub scheduling_bytes: u64,
+    /// Making class blocks of epoch 0 from the parent's.
+    pub inheriting_bytes: u64,
+    /// Scoring the finished model on the held-out rows.
+    pub validating_bytes: u64,
+}
+
+impl StepMemory {
+    /// For a job with no parent and no held-out rows.
+    pub fn new(layout: &Layout, measured: Measured) -> Self {
+        Self {
+            catalogue_bytes: Catalogue::most_memory_bytes(layout.shape, measured.catalogue_bytes),
+            scheduling_bytes: schedule_bytes(layout.shape, layout.class_blocks().into())
+                + u64::from(measured.scaled_columns) * SCHEDULING_COLUMN_BYTES,
+            ..Self::default()
+        }
+    }
+
+    /// Adds the steps of a warm start.
+    #[must_use]
+    pub fn with_parent(self, parent: &ParentRecord) -> Self {
+        let inheritance_bytes = Inheritance::most_memory_bytes(parent.shape);
+        let matching_bytes = self.catalogue_bytes
+            + Catalogue::most_memory_bytes(parent.shape, parent.catalogue.bytes)
+            + inheritance_bytes
+            + Inheritance::matching_bytes(parent.shape);
+        let block_bytes = parent.blocks.iter().map(|block| block.bytes).max().unwrap_or(0);
+        // Both catalogues have been dropped by the time that any of this is held.
+        let held_bytes = inheritance_bytes + block_bytes + self.scheduling_bytes;
+        let describing_bytes = schedule_bytes(parent.shape, parent.blocks.len() as u64);
+        let converting_bytes = Inheritance::working_bytes(parent.most_block_rows);
+        Self {
+            matching_bytes,
+            scheduling_bytes: matching_bytes.max(held_bytes + describing_bytes),
+            inheriting_bytes: matching_bytes.max(held_bytes + converting_bytes),
+            ..self
+        }
+    }
+
+    /// Adds the scoring of the submission's held-out rows, if it has any.
+    #[must_use]
+    pub fn with_validation(self, layout: &Layout, submission: &Submission) -> Self {
+        let pieces = submission.validation.iter().map(|(_, upload)| upload.bytes);
+        let Some(piece_bytes) = pieces.max() else { return self };
+        let (features, classes) = (layout.shape.features, u64::from(layout.block_width));
+        let table_bytes = |size: TableSize| size.table_bytes(features) + size.building_bytes();
+        let shared_bytes = table_bytes(TableSize::default()) + VALIDATION_TABLE_BYTES;
+        let weight_bytes = layout.blocks().iter().map(|block| {
+            let rows = u64::from(block.max_features);
+            let alone_bytes = table_bytes(TableSize { classes, rows, nonzeros: rows * classes });
+            block.max_stored_bytes.max(VALIDATION_GROUP_BYTES) + alone_bytes.max(shared_bytes)
+        });
+        let scoring_bytes = self.catalogue_bytes
+            + u64::from(layout.shape.classes) * VALIDATION_CLASS_BYTES
+            + VALIDATION_BATCH_BYTES
+            + piece_bytes
+            + submission.validation_needs.memory_bytes()
+            + weight_bytes.max().unwrap_or(0);
+        let reading_schedule = schedule_bytes(layout.shape, layout.class_blocks().into());
+        Self { validating_bytes: scoring_bytes.max(reading_schedule), ..self }
+    }
+
+    /// Refuses a job if the largest node, which has this much for its tasks, cannot run every step.
+    pub(super) fn check(&self, largest_task_bytes: u64) -> Result<()> {
+        let steps = [
+            ("making its schedule", self.scheduling_bytes),
+            ("reading its parent model", self.inheriting_bytes),
+            ("scoring its --validation rows", self.validating_bytes),
+        ];
+        // The largest is named, so that the memory which the refusal advises is enough for them all.
+        let (step, bytes) = steps.into_iter().max_by_key(|step| step.1).expect("there are steps");
+        check_step_fits(step, bytes, largest_task_bytes)
+    }
+}
+
+fn schedule_bytes(shape: Shape, class_blocks: u64) -> u64 {
+    u64::from(shape.classes) * SCHEDULING_CLASS_BYTES + class_blocks * SCHEDULING_BLOCK_BYTES
+}
+
+/// Refuses a job if one of its steps needs more `bytes` than the largest node has for its tasks.
+pub fn check_step_fits(step: &str, bytes: u64, largest_task_bytes: u64) -> Result<()> {
+    if bytes <= largest_task_bytes {
+        return Ok(());
+    }
+    Err(Error::no_room(format!(
+        "the job cannot fit: {step} needs {} of memory on one node, and the largest has {} for all \
+         its work. It would fit with --memory {} on one node",
+        ByteSize(bytes),
+        ByteSize(largest_task_bytes),
+        memory_for_task(bytes),
+    )))
+}
