@@ -3,7 +3,7 @@
 **The question.** On Ray, the obvious way to hand a class block to the next worker is to pass it to
 that worker's actor, and let the object store move it. That would save opening ports of our own.
 
-**The measurement.** `python benches/ray_object_store.py` passes blocks round a ring of four raylets,
+**The measurement.** `python benches/ray_object_store.py` (since deleted; ef6f374 still has it) passes blocks round a ring of four raylets,
 two blocks in flight for each, 4 GB a run, three runs each way in turn. Both ways are unencrypted and
 driven from Python. Ray 2.61, one machine of 32 cores that was badly overloaded (load 68 to 117), so
 trust the CPU figures and not the rates.

@@ -6,7 +6,7 @@ run unchanged in the simulator.
 
 ## What was compared
 
-`cargo run --release -p rotamax-net --example transport` (b805df4) hands on 200 blocks of 6.5 MB,
+`cargo run --release -p rotamax-net --example transport` (b805df4; since deleted, and ef6f374 still has it) hands on 200 blocks of 6.5 MB,
 with both ends on one thread. gRPC is tonic over the very same TLS stream, with 4 MiB windows, big
 frames and the same CRC. The machine was busy (load 21 on 32 cores), hence the spread.
 
