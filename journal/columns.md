@@ -5,7 +5,7 @@ without a word. It did three kinds of harm. The price set `q`, so the words got 
 small. The default `C` is `30/q`, so they got a penalty 50 times too large. And the cap on a row's
 step all but silenced the rows where the price was high.
 
-`benches/columns.py` makes every case below and finds its optimum with L-BFGS. `words` is 201 of
+`benches/learner/columns.py` makes every case below and finds its optimum with L-BFGS. `words` is 201 of
 WordNet's classes, since L-BFGS cannot manage all 2,404. F is scikit-learn's objective **on the data
 as given**, with C = 30 for tf-idf and 1 otherwise. Top-1 is with the default `C`. One run each, of 10
 epochs unless it says otherwise.

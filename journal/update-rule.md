@@ -4,7 +4,7 @@ Holding each example's normalizer still for an epoch makes the classes independe
 lets laps run anywhere. The price is that gradients are computed against a stale denominator. The
 question was which update loses least to ordinary softmax SGD.
 
-All figures are on WordNet (`benches/wordnet.py`) with C = 30 and 10 epochs unless they say
+All figures are on WordNet (from `benches/datasets`) with C = 30 and 10 epochs unless they say
 otherwise, one run each. F is the training objective. 100 epochs reach 0.7790.
 
 ## The design's comparisons, repeated

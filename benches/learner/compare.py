@@ -4,7 +4,7 @@
     compare.py DIR [NAME...]
     compare.py DIR --learner "old=/path/to/rotamax" --learner "new=target/release/rotamax --seed 1"
 
-DIR is where datasets.py wrote. A learner is a name, a binary and options for `train`. Without
+DIR is where benches/datasets wrote. A learner is a name, a binary and options for `train`. Without
 `--learner`, this build's defaults are compared with its `--exact`. The learners take turns on each
 data set, so that a busy machine slows them alike.
 """
@@ -87,7 +87,7 @@ def main() -> None:
     ]
     made = sorted(path.parent.name for path in arguments.root.glob("*/train.svm"))
     if not made:
-        parser.error(f"{arguments.root} has no data sets: run datasets.py first")
+        parser.error(f"{arguments.root} has no data sets: run benches/datasets first")
 
     print("| Data | Learner | Seconds | Top-1 | Macro recall | Log-loss | Model, MB |")
     print("|---|---|---|---|---|---|---|")

@@ -9,6 +9,7 @@ step, and the best top-1 over a grid of steps. README.md describes the tables.
 
 import argparse
 import re
+import sys
 import tempfile
 from collections import Counter
 from pathlib import Path
@@ -16,7 +17,9 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 from compare import ROTAMAX, Learner
-from datasets import linux_files
+
+sys.path.append(str(Path(__file__).parents[1] / "datasets"))
+import linux  # noqa: E402
 
 STEPS = (1, 2, 3, 4, 6, 8, 12)
 CITIES = Path("/usr/share/libtimezonemap/ui/cities15000.txt")
@@ -84,9 +87,7 @@ def countries() -> pd.DataFrame:
 def code() -> pd.DataFrame:
     """A line of Linux's C code, with facts about the line and its file -> its folder."""
     rows, draw = [], np.random.default_rng(0)
-    for path, text in linux_files().items():
-        if not path.endswith(".c"):
-            continue
+    for path, text in linux.files(".c").items():
         lines = text.splitlines()
         licence = re.search(r"Identifier: (\S+)", text[:200])
         year = re.search(r"Copyright.*?((19|20)\d\d)", text[:2000])

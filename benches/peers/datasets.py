@@ -1,7 +1,6 @@
-"""The data sets, and a copy of each in every peer's own format. None of this is timed."""
+"""A copy of each data set of benches/datasets in every peer's own format. None of this is timed."""
 
 import json
-import shutil
 import subprocess
 import sys
 from dataclasses import dataclass
@@ -13,10 +12,6 @@ ROTAMAX = ROOT / "target/release/rotamax"
 
 # Log-loss needs every class's probability, which some peers are slow to give.
 LOSS_ROWS = {"wordnet": 2000, "places": 500, "catalogue": 2000}
-
-SYNTH_OPTIONS = {
-    "catalogue": "--rows 1000000 --features 100000 --classes 4000 --nnz 13",
-}
 
 
 @dataclass(frozen=True)
@@ -44,13 +39,7 @@ class Dataset:
 def prepare(name: str, folder: Path) -> None:
     if (folder / "shape.json").exists():
         return
-    shutil.rmtree(folder, ignore_errors=True)
-    if name not in SYNTH_OPTIONS:
-        subprocess.run([sys.executable, ROOT / f"benches/{name}.py", folder], check=True)
-    else:
-        options = [*SYNTH_OPTIONS[name].split(), "--parts", "1", "--out", folder]
-        subprocess.run([ROTAMAX, "synth", *options], check=True, stdout=sys.stderr)
-        (folder / "train/part-00000.svm").rename(folder / "train.svm")
+    subprocess.run([sys.executable, ROOT / "benches/datasets", folder.parent, name], check=True)
     with open(folder / "test.svm") as test:
         (folder / "loss.svm").write_text("".join(islice(test, LOSS_ROWS[name])))
     shapes = {split: convert(folder / f"{split}.svm") for split in ("train", "test", "loss")}

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Columns of uneven scale: the training objective and top-1, beside the optimum's.
 
-    wordnet.py DIR/wordnet
+    python3 benches/datasets DIR wordnet
     columns.py DIR ROTAMAX [CASE...] [-- TRAIN OPTIONS]
 
 A case named `wordnet` has all 2,404 classes, which is too many for L-BFGS. `words` has 200 of them.
