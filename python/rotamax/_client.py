@@ -235,9 +235,16 @@ class Client:
         opened = json.loads(native.provenance())["epoch"]
         return Model(native, f"{job}@{opened}", reopen=lambda: self._native.model(job, opened))
 
-    def export(self, job: Job | int | str, folder: StrPath, epoch: int | None = None) -> Model:
-        """Writes the very files that `train` would have, and opens them."""
-        self.model(job, epoch).save(folder)
+    def export(
+        self,
+        job: Job | int | str,
+        folder: StrPath,
+        epoch: int | None = None,
+        *,
+        normalizers: bool = True,
+    ) -> Model:
+        """Writes the very files that `train` would have, and opens them. See `Model.save`."""
+        self.model(job, epoch).save(folder, normalizers=normalizers)
         return Model.load(folder)
 
     def _find(self, job: Job | int | str, epoch: int | None) -> tuple[int, int | None]:

@@ -177,9 +177,13 @@ class Model:
         with _inputs.test_files(data, y, [self._reading, new._reading]) as files:
             return Comparison(*self._native.compare(new._native, names, files))
 
-    def save(self, folder: StrPath) -> None:
-        """Writes the model's folder or compact file, which appears whole or not at all."""
-        self._native.save(Path(folder))
+    def save(self, folder: StrPath, *, normalizers: bool = True) -> None:
+        """Writes the model's folder or compact file, which appears whole or not at all.
+
+        The normalizers are most of a large model's folder, and only `rotamax audit` reads them.
+        Without them the model still predicts, and can be the parent of a warm start.
+        """
+        self._native.save(Path(folder), normalizers)
 
     def _best_classes(
         self, X: Any, top: int, threads: int | None

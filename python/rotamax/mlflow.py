@@ -27,7 +27,8 @@ def log_model(model: Model, name: str = "model", *, compact: bool = True, **more
     """Logs the model to the active run, or to a new one.
 
     With `compact`, what is logged is the file that `Model.compact` writes. Otherwise it is the
-    model as it is. `more` goes to `mlflow.pyfunc.log_model`; `registered_model_name` is one use.
+    model as it is, without the normalizers that only an audit reads. `more` goes to
+    `mlflow.pyfunc.log_model`; `registered_model_name` is one use.
     """
     with _arguments(model, compact, more) as arguments:
         logged: ModelInfo = mlflow.pyfunc.log_model(name=name, **arguments)
@@ -47,7 +48,7 @@ def _arguments(model: Model, compact: bool, more: dict[str, Any]) -> Iterator[di
         if compact and model.compaction is None:
             model.compact(data)
         else:
-            model.save(data)
+            model.save(data, normalizers=False)
         identity = {"fingerprint": model.fingerprint, "data_hash": model.data_hash}
         yield {
             "loader_module": __name__,

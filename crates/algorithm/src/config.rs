@@ -7,7 +7,7 @@ use rotamax_kernel::LANES;
 use serde::{Deserialize, Serialize};
 
 /// The version of the arithmetic. Any change to the bits of any model needs a new one.
-pub const RECIPE: u32 = 3;
+pub const RECIPE: u32 = 4;
 
 /// What is stored for a job or a data set starts with [`RECIPE`], and is checked against this.
 pub(crate) const STORED_RECIPE: FormatVersion = FormatVersion::new("the recipe", RECIPE);
@@ -92,7 +92,7 @@ impl Config {
             recipe == RECIPE,
             format!(
                 "this build trains with recipe {RECIPE}, not recipe {recipe}; the last commit of \
-                 rotamax that can train or audit recipes 1 and 2 is 655cc66"
+                 rotamax that can train or audit recipes 1 and 2 is 655cc66, and recipe 3 ef6f374"
             ),
         )?;
         check(

@@ -335,7 +335,8 @@ impl Schedule {
             let (next, loss) =
                 old.next(total, target, self.class_rules[self.class_of(target)].margin);
             sum.add(LossSum((f64::from(loss) * f64::from(target.weight) * LOSS_ONE + 0.5) as u64));
-            next
+            // Screening only estimates a row's mass, so finer normalizers would keep nothing but noise.
+            if self.layout.screened { next.rounded(target) } else { next }
         });
         (next.collect(), sum)
     }

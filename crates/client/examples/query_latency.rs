@@ -49,7 +49,11 @@ fn main() -> Result<()> {
     let answers: Vec<_> = cluster.run(timed.buffer_unordered(MOST_AT_ONCE).try_collect())?;
 
     let scratch = tempfile::tempdir()?;
-    cluster.run(model.export(&scratch.path().join("model"), &|| {}))?;
+    cluster.run(model.export(
+        &scratch.path().join("model"),
+        rotamax_model::Parts::WithoutNormalizers,
+        &|| {},
+    ))?;
     let exported = LocalModel::open(&scratch.path().join("model"), None)?;
     let rows: Vec<_> = answers.iter().map(|(_, _, row, _)| row[0].clone()).collect();
     for ((due, waited, _, answer), expected) in answers.iter().zip(exported.score(&rows, TOP)?) {

@@ -4,7 +4,7 @@ use std::{ops::Deref, path::Path, sync::Arc, time::Duration};
 
 use rotamax_base::{Error, Result};
 use rotamax_data::Catalogue;
-use rotamax_model::{BlockWeights, Partial, Provenance, Query, Scorer};
+use rotamax_model::{BlockWeights, Partial, Parts, Provenance, Query, Scorer};
 use rotamax_net::{ConnectionFile, TokioRuntime};
 use tokio::runtime::{Builder, Runtime};
 
@@ -95,8 +95,9 @@ pub struct ClusterModel {
 }
 
 impl ClusterModel {
-    pub fn export(&self, out: &Path) -> Result<()> {
-        self.cluster.run(self.model.export(out, &|| ())).map(drop)
+    /// Writes the model's folder, as [`Model::export`] does.
+    pub fn export(&self, out: &Path, parts: Parts) -> Result<()> {
+        self.cluster.run(self.model.export(out, parts, &|| ())).map(drop)
     }
 }
 

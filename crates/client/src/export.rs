@@ -5,18 +5,25 @@ use std::{path::Path, sync::Arc};
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::{ClassBlock, fingerprint};
 use rotamax_base::{Error, Result};
-use rotamax_model::{BlockWeights, Manifest, ModelWriter};
+use rotamax_model::{BlockWeights, Manifest, ModelWriter, Parts};
 
 use crate::{Model, normalizers::read_normalizers};
 
-/// The memory for class blocks on their way to the disk.
+/// The memory for class blocks on their way to the disk, and as much again for normalizers.
 const IN_FLIGHT_BYTES: u64 = 256 << 20;
 const MOST_IN_FLIGHT: u64 = 12;
+/// How many epochs' normalizers are fetched side by side.
+const EPOCHS_IN_FLIGHT: usize = 4;
 
 impl Model {
     /// Writes the model's folder. Nothing appears at `out` unless every hash has been verified.
-    /// `written` is called after each class block.
-    pub async fn export(&self, out: &Path, written: &(dyn Fn() + Sync)) -> Result<Manifest> {
+    /// `written` is called after each class block, and after each epoch's normalizers.
+    pub async fn export(
+        &self,
+        out: &Path,
+        parts: Parts,
+        written: &(dyn Fn() + Sync),
+    ) -> Result<Manifest> {
         let view = self.lease.view();
         let digests: Vec<_> = view.blocks.iter().map(|block| block.object.digest).collect();
         if fingerprint(Some(self.catalogue.prediction_digest()), &digests) != view.fingerprint {
@@ -27,18 +34,12 @@ impl Model {
         let (config, schedule) = (&view.config, &self.schedule);
         let writer = ModelWriter::create(out, config, schedule, &self.catalogue, view.data_hash)?;
         let writer = Arc::new(writer);
-        let in_flight = self.blocks_in_flight();
         let blocks = (0..digests.len()).map(|index| self.export_block(&writer, index));
-        let mut blocks = stream::iter(blocks.collect::<Vec<_>>()).buffer_unordered(in_flight);
-        while blocks.try_next().await?.is_some() {
-            written();
-        }
-        drop(blocks);
-        for epoch in 1..=view.epoch {
-            let mut file = writer.normalizers(epoch)?;
-            read_normalizers(&self.lease, epoch, |normalizers| file.push(normalizers)).await?;
-            file.finish()?;
-        }
+        let blocks = stream::iter(Vec::from_iter(blocks)).buffer_unordered(self.blocks_in_flight());
+        let epochs = (1..=view.epoch).filter(|_| parts == Parts::All);
+        let epochs = epochs.map(|epoch| self.export_normalizers(&writer, epoch));
+        let epochs = stream::iter(Vec::from_iter(epochs)).buffer_unordered(EPOCHS_IN_FLIGHT);
+        stream::select(blocks, epochs).map_ok(|()| written()).try_collect::<()>().await?;
         let epochs = view.epochs.iter().take(view.epoch as usize);
         let losses: Vec<f64> = epochs.map(|epoch| epoch.loss).collect();
         let writer = Arc::into_inner(writer).expect("every block has been written");
@@ -72,6 +73,13 @@ impl Model {
             return Err(Error::damaged(format!("{what} is out of place")));
         }
         Ok(block)
+    }
+
+    async fn export_normalizers(&self, writer: &ModelWriter, epoch: u32) -> Result<()> {
+        let (mut file, memory) =
+            (writer.normalizers(epoch)?, IN_FLIGHT_BYTES / EPOCHS_IN_FLIGHT as u64);
+        read_normalizers(&self.lease, epoch, memory, |packed| file.push(packed)).await?;
+        self.lease.client().runtime.blocking(move || file.finish()).await.map(drop)
     }
 
     async fn export_block(&self, writer: &Arc<ModelWriter>, index: usize) -> Result<()> {

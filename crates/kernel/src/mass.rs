@@ -20,6 +20,13 @@ const SCORE: u32 = 1 << 31;
 /// A held-out row's scores, loss and entropy are 16-bit numbers with this many steps to 1.
 const SHORT_ONE: f32 = 256.0;
 
+/// A normalizer's 16-bit code has `ln Z` in its upper 9 bits, from this value up, and `ln Z − ln R`
+/// in the lower 7. Both are in steps of 1 / [`CODE_STEPS`].
+const LEAST_CODED_LOG_TOTAL: f32 = -16.0;
+const CODE_STEPS: f32 = 8.0;
+const GAP_BITS: u32 = 7;
+const LARGEST_GAP: u16 = (1 << GAP_BITS) - 1;
+
 /// One example's softmax denominator, which is held still for an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
@@ -50,6 +57,38 @@ impl Normalizer {
     fn held_out(log_total: f32, loss: f32, entropy: f32) -> Self {
         let short = |x: f32| u32::from((x * SHORT_ONE + 0.5) as u16);
         Self { log_total: log_total.to_bits(), rest: short(entropy) << 16 | short(loss) }
+    }
+
+    /// The nearest normalizer that has a [`code`](Self::code). A held-out row's is left as it is,
+    /// and so is one whose `ln Z` is out of the codes' range.
+    #[inline]
+    pub fn rounded(self, target: Target) -> Self {
+        self.nearest_code().filter(|_| !target.is_held_out()).map_or(self, Self::from_code)
+    }
+
+    /// The two bytes that stand for exactly this normalizer, if any do. They are never `u16::MAX`.
+    #[inline]
+    pub fn code(self) -> Option<u16> {
+        self.nearest_code().filter(|&code| Self::from_code(code) == self)
+    }
+
+    /// Undoes [`Self::code`].
+    #[inline(always)]
+    pub fn from_code(code: u16) -> Self {
+        let log_total = f32::from(code >> GAP_BITS) / CODE_STEPS + LEAST_CODED_LOG_TOTAL;
+        Self::ordinary(log_total, log_total - f32::from(code & LARGEST_GAP) / CODE_STEPS)
+    }
+
+    #[inline(always)]
+    fn nearest_code(self) -> Option<u16> {
+        let steps = |log: f32| (log - LEAST_CODED_LOG_TOTAL) * CODE_STEPS + 0.5;
+        let total = steps(self.log_total());
+        if !(0.0..f32::from(u16::MAX >> GAP_BITS)).contains(&total) {
+            return None;
+        }
+        // At the largest gap the true class's gradient is about 1e-7, so a larger one changes nothing.
+        let gap = (f32::from(total as u16) + 1.0 - steps(f32::from_bits(self.rest))) as u16;
+        Some((total as u16) << GAP_BITS | gap.min(LARGEST_GAP))
     }
 
     /// `ln Z`.

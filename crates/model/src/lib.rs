@@ -21,8 +21,8 @@ pub use evaluate::{
 };
 pub use explain::{Contribution, explain};
 pub use folder::{
-    BlockEntry, DenseBlock, Folder, Manifest, ModelWriter, NormalizerReader, NormalizerWriter,
-    Provenance, StoredBlock,
+    BlockEntry, DenseBlock, Durability, Folder, Manifest, ModelWriter, NormalizerReader,
+    NormalizerWriter, Parts, Provenance, SavedBlocks, StoredBlock,
 };
 pub use inherit::Inheritance;
 pub use local::{LocalModel, default_memory};

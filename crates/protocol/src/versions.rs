@@ -10,4 +10,4 @@ pub const PROTOCOL: FormatVersion = FormatVersion::new("the network protocol", 3
 pub const RECORDS: FormatVersion = FormatVersion::new("the etcd records", 3);
 
 /// A node's folder: the names of its files, their checksums, and the objects in them.
-pub const NODE_FOLDER: FormatVersion = FormatVersion::new("the node folder format", 2);
+pub const NODE_FOLDER: FormatVersion = FormatVersion::new("the node folder format", 3);

@@ -9,8 +9,9 @@ use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::ClusterModel;
 use rotamax_data::{Catalogue, CsrRows, Format, RawRow};
 use rotamax_model::{
-    BlockWeights, CompactModel, Compaction, DEFAULT_PRUNE, LocalModel, Partial, Provenance, Query,
-    Scorer, Weights, compact, compare::compare, evaluate, evaluate_per_class, explain, row_bytes,
+    BlockWeights, CompactModel, Compaction, DEFAULT_PRUNE, LocalModel, Partial, Parts, Provenance,
+    Query, Scorer, Weights, compact, compare::compare, evaluate, evaluate_per_class, explain,
+    row_bytes,
 };
 use serde_json::json;
 
@@ -216,11 +217,12 @@ impl Model {
         })
     }
 
-    fn save(&self, py: Python, folder: PathBuf) -> PyResult<()> {
+    fn save(&self, py: Python, folder: PathBuf, normalizers: bool) -> PyResult<()> {
+        let parts = if normalizers { Parts::All } else { Parts::WithoutNormalizers };
         Task::run(py, 0, None, |_| match &self.0 {
-            Home::Folder(model) => model.folder().copy_to(&folder),
+            Home::Folder(model) => model.folder().copy_to(&folder, parts),
             Home::Compact(model) => model.copy_to(&folder),
-            Home::Cluster(model) => model.get()?.export(&folder),
+            Home::Cluster(model) => model.get()?.export(&folder, parts),
         })
     }
 

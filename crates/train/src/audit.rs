@@ -8,7 +8,6 @@ use std::{
     sync::Arc,
 };
 
-use bytemuck::cast_slice;
 use rotamax_algorithm::{Kernel, Schedule};
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_data::{Dataset, Format, ReadOptions};
@@ -84,6 +83,11 @@ fn check(
     let (manifest, provenance) = (folder.manifest(), &folder.manifest().provenance);
     // This also refuses a model of an older recipe, and names the version that can audit it.
     let stored_schedule = folder.schedule()?;
+    if !folder.has_normalizers() {
+        let problem = "it was saved without its normalizers, which an audit needs; export the job \
+                       again without --no-normalizers";
+        return Err(Error::bad_input(problem).at(model.display()));
+    }
     let checked_blocks = options.sample.choose(stored_schedule.layout().class_blocks())?;
     let parent = open_parent(options.warm_start.as_deref(), provenance.config.parent)?;
     let parent = parent.filter(|_| provenance.config.parent.is_some());
@@ -107,7 +111,7 @@ fn check(
     engine.start(&checked_blocks, &|index| initial_block(&schedule, parent.as_ref(), index))?;
 
     progress(Event::Started { layout, epochs: provenance.epoch, resumed_epoch: 0 })?;
-    let normalizers_checked = train_again(&folder, &data, &mut engine, &checked_blocks, progress)?;
+    let normalizers_checked = train_again(&folder, &mut engine, &checked_blocks, progress)?;
     Ok(AuditReport {
         fingerprint: provenance.fingerprint,
         data_hash: data.hash(),
@@ -122,7 +126,6 @@ fn check(
 /// saved ones are taken on trust.
 fn train_again(
     folder: &Folder,
-    data: &Dataset,
     engine: &mut Engine,
     class_blocks: &[u32],
     progress: Progress,
@@ -136,7 +139,7 @@ fn train_again(
         }
         match is_whole {
             true => check_normalizers(folder, engine, epoch)?,
-            false => adopt_normalizers(folder, data, engine, epoch)?,
+            false => engine.adopt_normalizers(&folder.normalizers(epoch)?)?,
         }
     }
     Ok(is_whole)
@@ -203,8 +206,8 @@ fn check_normalizers(folder: &Folder, engine: &mut Engine, epoch: u32) -> Result
     let (loss, saved) = (engine.finish_epoch()?, folder.normalizers(epoch)?);
     engine.each(folder.manifest().shape.example_blocks as usize, |index| {
         let index = index as u32;
-        let (saved, recomputed) = (saved.read(index)?, engine.normalizers(index)?);
-        if cast_slice::<_, u8>(&saved) != cast_slice::<_, u8>(&recomputed) {
+        let recomputed = engine.normalizers(index)?;
+        if saved.read(index, recomputed.len())? != recomputed {
             return Err(failed(format!(
                 "epoch {epoch}'s normalizers are not what the data and the configuration give"
             )));
@@ -215,18 +218,6 @@ fn check_normalizers(folder: &Folder, engine: &mut Engine, epoch: u32) -> Result
         return Err(failed(format!("epoch {epoch}'s loss was {loss}, not what the manifest says")));
     }
     Ok(())
-}
-
-fn adopt_normalizers(folder: &Folder, data: &Dataset, engine: &Engine, epoch: u32) -> Result<()> {
-    let saved = folder.normalizers(epoch)?;
-    engine.each(folder.manifest().shape.example_blocks as usize, |index| {
-        let index = index as u32;
-        let normalizers = saved.read(index)?;
-        if normalizers.len() != data.block_rows(index) {
-            return Err(failed(format!("epoch {epoch}'s normalizers are for other rows")));
-        }
-        engine.set_normalizers(index, &normalizers)
-    })
 }
 
 /// Holds the recomputed blocks against the manifest.

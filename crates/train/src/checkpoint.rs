@@ -1,9 +1,8 @@
 //! `.MODEL.resume`: what an interrupted job needs in order to carry on.
 //!
 //! ```text
-//! state.json          the job, its finished epochs, and a checksum for each file that it needs
-//! normalizers-E       for every finished epoch, since the model keeps them all
-//! blocks-E            the class blocks of the last finished epoch, each after its length
+//! normalizers-E       for every finished epoch: the very file that the model will have
+//! checkpoint/         a model's folder with the class blocks of one epoch, and the job's progress
 //! ```
 //!
 //! Files are synced only after a long epoch, since that would slow short ones. They are all checked
@@ -11,27 +10,29 @@
 
 use std::{
     fs::{self, File, TryLockError},
-    io::{self, BufRead, BufReader, BufWriter, Read, Write},
+    io,
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
-use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
 use rayon::prelude::*;
-use rotamax_algorithm::{ClassBlock, Config, Normalizer};
-use rotamax_base::{Buffer, Digest, Error, Result};
-use rotamax_data::Dataset;
+use rotamax_algorithm::{Config, Schedule, pack_normalizers};
+use rotamax_base::{Digest, Error, Result};
+use rotamax_model::{Durability, ModelWriter, NormalizerReader, NormalizerWriter, SavedBlocks};
 use serde::{Deserialize, Serialize};
 
-use crate::{EpochReport, at};
+use crate::{
+    EpochReport, at,
+    engine::{each, map},
+    outputs::EpochState,
+};
 
-const STATE: &str = "state.json";
-
-/// The version of the files here. A checkpoint of another version is not resumed.
-const FORMAT: u32 = 2;
+const CHECKPOINT: &str = "checkpoint";
 
 /// From this much work on, a checkpoint is synced before the one that it replaces is removed.
 const SECONDS_WORTH_SYNCING: f64 = 60.0;
+
+/// Each thread packs about this many example blocks' normalizers before they are written.
+const PACKED_PER_THREAD: usize = 4;
 
 /// A checkpoint is of use only to the same job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,23 +44,24 @@ pub(crate) struct Identity {
     pub reference: bool,
 }
 
+/// What a checkpoint holds besides its class blocks.
 #[derive(Serialize, Deserialize)]
-struct Saved {
-    format: u32,
+struct Progress {
     identity: Identity,
     epochs: Vec<EpochReport>,
-    normalizer_checksums: Vec<u32>,
-    blocks_checksum: u32,
+    /// The hash of each epoch's file of normalizers.
+    normalizers: Vec<Digest>,
+    /// Once one checkpoint is safe from a power cut, so must be each that replaces it.
+    is_synced: bool,
 }
 
+/// The folder in which a job keeps its normalizers and its last checkpoint. It is locked while this
+/// lives.
 pub(crate) struct Checkpoint<'a> {
     folder: PathBuf,
-    data: &'a Dataset,
-    identity: Identity,
-    /// The epoch that `state.json` names, or 0 if there is none.
-    saved_epoch: u32,
-    is_synced: bool,
-    normalizer_checksums: Vec<u32>,
+    schedule: &'a Schedule,
+    /// Its `epochs` are those that are saved. Later epochs' normalizers may have been written too.
+    progress: Progress,
     _lock: File,
 }
 
@@ -67,170 +69,103 @@ impl<'a> Checkpoint<'a> {
     /// Returns the finished epochs too, if this job has been run before.
     pub fn open(
         model: &Path,
-        data: &'a Dataset,
+        schedule: &'a Schedule,
         identity: Identity,
     ) -> Result<(Self, Vec<EpochReport>)> {
         let name = model.file_name().unwrap_or_default().to_string_lossy();
         let folder = model.with_file_name(format!(".{name}.resume"));
-        let mut checkpoint = Self {
-            _lock: lock(&folder).map_err(|error| error.at(model.display()))?,
-            folder,
-            data,
-            identity,
-            saved_epoch: 0,
-            is_synced: false,
-            normalizer_checksums: Vec::new(),
-        };
-        let mut epochs = Vec::new();
-        if let Some(saved) = checkpoint.load() {
-            checkpoint.saved_epoch = saved.epochs.len() as u32;
-            checkpoint.normalizer_checksums = saved.normalizer_checksums;
-            epochs = saved.epochs;
-            checkpoint.is_synced = epochs.iter().any(|e| e.seconds >= SECONDS_WORTH_SYNCING);
+        let _lock = lock(&folder).map_err(|error| error.at(model.display()))?;
+        let (epochs, normalizers, is_synced) = Default::default();
+        let progress = Progress { identity, epochs, normalizers, is_synced };
+        let mut checkpoint = Self { folder, schedule, progress, _lock };
+        if checkpoint.folder.join(CHECKPOINT).exists() {
+            match checkpoint.load() {
+                Ok(progress) => checkpoint.progress = progress,
+                Err(why) => tracing::warn!("an interrupted job is not resumed: {why}"),
+            }
         }
         checkpoint.remove_unsaved().map_err(at(&checkpoint.folder))?;
+        let epochs = checkpoint.progress.epochs.clone();
         Ok((checkpoint, epochs))
     }
 
-    fn load(&self) -> Option<Saved> {
-        let json = fs::read(self.folder.join(STATE)).ok()?;
-        let state: serde_json::Value = serde_json::from_slice(&json).ok()?;
-        let format = state["format"].as_u64().unwrap_or(1);
-        if format != u64::from(FORMAT) {
-            tracing::warn!(
-                "an interrupted job left a checkpoint of version {format}, and this build uses \
-                 version {FORMAT}, so it starts again"
-            );
-            return None;
+    fn load(&self) -> Result<Progress> {
+        let saved = self.blocks()?;
+        let progress: Progress =
+            serde_json::from_slice(&saved.progress()?).map_err(Error::damaged)?;
+        if progress.identity != self.progress.identity {
+            return Err(Error::bad_input("it had other data or options"));
         }
-        let saved: Saved = serde_json::from_value(state).ok()?;
-        if saved.identity != self.identity {
-            tracing::warn!("an interrupted job had other data or options, so it is not resumed");
-            return None;
-        }
-        let paths = self.files_of(saved.epochs.len() as u32);
-        let found: io::Result<Vec<_>> = paths.par_iter().map(|path| checksum(path)).collect();
-        if found.ok() != Some([&saved.normalizer_checksums[..], &[saved.blocks_checksum]].concat())
-        {
-            tracing::warn!("the interrupted job's files are damaged, so it starts again");
-            return None;
-        }
-        Some(saved)
+        saved.verify()?;
+        let check = |(index, &digest)| self.open_normalizers(index as u32 + 1, digest).map(drop);
+        progress.normalizers.par_iter().enumerate().try_for_each(check).map(|()| progress)
     }
 
-    /// Returns the file's checksum.
-    fn write_blocks(
-        &self,
-        epoch: u32,
-        blocks: impl Iterator<Item = Result<Arc<ClassBlock>>>,
-    ) -> Result<u32> {
-        let path = self.blocks_path(epoch);
-        let mut file = BufWriter::new(File::create(&path).map_err(at(&path))?);
-        let mut hasher = crc32fast::Hasher::new();
-        for block in blocks {
-            let block = block?;
-            for bytes in [&(block.as_bytes().len() as u64).to_le_bytes(), block.as_bytes()] {
-                hasher.update(bytes);
-                file.write_all(bytes).map_err(at(&path))?;
-            }
-        }
-        file.flush().map_err(at(&path))?;
-        Ok(hasher.finalize())
+    /// The class blocks of the saved epoch.
+    pub fn blocks(&self) -> Result<SavedBlocks> {
+        SavedBlocks::open(&self.folder.join(CHECKPOINT))
     }
 
-    /// Passes each class block of the saved epoch to `each`.
-    pub fn read_blocks(&self, mut each: impl FnMut(ClassBlock) -> Result<()>) -> Result<()> {
-        let path = self.blocks_path(self.saved_epoch);
-        let mut file = BufReader::new(File::open(&path).map_err(at(&path))?);
-        while !file.fill_buf().map_err(at(&path))?.is_empty() {
-            let mut length = [0; 8];
-            file.read_exact(&mut length).map_err(at(&path))?;
-            let mut bytes = Buffer::zeroed(u64::from_le_bytes(length) as usize);
-            file.read_exact(&mut bytes).map_err(at(&path))?;
-            each(ClassBlock::from_buffer(bytes)?)?;
+    /// The normalizers that a finished epoch ended with.
+    pub fn normalizers(&self, epoch: u32) -> Result<NormalizerReader> {
+        self.open_normalizers(epoch, self.normalizer_file(epoch).1)
+    }
+
+    /// The path and the hash of a finished epoch's normalizers.
+    pub fn normalizer_file(&self, epoch: u32) -> (PathBuf, Digest) {
+        (self.normalizers_path(epoch), self.progress.normalizers[epoch as usize - 1])
+    }
+
+    /// Must be called at the end of each epoch in turn.
+    pub fn write_normalizers(&mut self, state: &EpochState) -> Result<()> {
+        let (epoch, shape) = (self.progress.normalizers.len() + 1, self.schedule.layout().shape);
+        let mut file = NormalizerWriter::create(&self.normalizers_path(epoch as u32), shape)?;
+        let pack = |&block: &u32| Ok(pack_normalizers(&(state.normalizers)(block)?));
+        let all = Vec::from_iter(0..shape.example_blocks);
+        for blocks in all.chunks(PACKED_PER_THREAD * state.workers) {
+            map(state.workers, blocks, pack)?.iter().try_for_each(|packed| file.push(packed))?;
         }
+        self.progress.normalizers.push(file.finish()?);
         Ok(())
     }
 
-    /// Must be called for each epoch in turn.
-    pub fn write_normalizers(
-        &mut self,
-        epoch: u32,
-        of_block: &dyn Fn(u32) -> Result<Vec<Normalizer>>,
-    ) -> Result<()> {
-        let path = self.normalizers_path(epoch);
-        let mut file = BufWriter::new(File::create(&path).map_err(at(&path))?);
-        let mut hasher = crc32fast::Hasher::new();
-        for example_block in 0..self.data.catalogue().shape().example_blocks {
-            let normalizers = of_block(example_block)?;
-            hasher.update(cast_slice(&normalizers));
-            file.write_all(cast_slice(&normalizers)).map_err(at(&path))?;
-        }
-        self.normalizer_checksums.push(hasher.finalize());
-        file.flush().map_err(at(&path))
-    }
-
-    /// Passes each example block's normalizers to `each`, in order.
-    pub fn read_normalizers(
-        &self,
-        epoch: u32,
-        mut each: impl FnMut(u32, &[Normalizer]) -> Result<()>,
-    ) -> Result<()> {
-        let path = self.normalizers_path(epoch);
-        let mut file = BufReader::new(File::open(&path).map_err(at(&path))?);
-        (0..self.data.catalogue().shape().example_blocks).try_for_each(|example_block| {
-            let mut normalizers = vec![Normalizer::zeroed(); self.data.block_rows(example_block)];
-            file.read_exact(cast_slice_mut(&mut normalizers)).map_err(at(&path))?;
-            each(example_block, &normalizers)
-        })
-    }
-
     /// Makes the last of `epochs`, whose normalizers have been written, the one to resume from.
-    pub fn save(
-        &mut self,
-        epochs: &[EpochReport],
-        blocks: impl Iterator<Item = Result<Arc<ClassBlock>>>,
-    ) -> Result<()> {
-        let saved = Saved {
-            format: FORMAT,
-            identity: self.identity.clone(),
-            epochs: epochs.to_vec(),
-            normalizer_checksums: self.normalizer_checksums.clone(),
-            blocks_checksum: self.write_blocks(epochs.len() as u32, blocks)?,
-        };
-        let (draft, path) = (self.folder.join("state.new"), self.folder.join(STATE));
-        let json = serde_json::to_vec(&saved).expect("its keys are strings");
-        fs::write(&draft, json).map_err(at(&path))?;
-        let seconds: f64 = epochs.iter().skip(self.saved_epoch as usize).map(|e| e.seconds).sum();
-        // Once one is safe from a power cut, so must be each that replaces it.
-        self.is_synced |= seconds >= SECONDS_WORTH_SYNCING;
-        if self.is_synced {
-            let mut paths = self.files_of(epochs.len() as u32);
-            paths.extend([draft.clone(), self.folder.clone()]);
-            paths.push(self.folder.join(".."));
-            paths.par_iter().try_for_each(|path| sync(path))?;
+    pub fn save(&mut self, epochs: &[EpochReport], state: &EpochState) -> Result<()> {
+        let seconds: f64 = epochs[self.progress.epochs.len()..].iter().map(|it| it.seconds).sum();
+        let is_synced = self.progress.is_synced || seconds >= SECONDS_WORTH_SYNCING;
+        if is_synced {
+            let sync = |path: PathBuf| File::open(&path)?.sync_all();
+            let paths = (1..=epochs.len() as u32).map(|epoch| self.normalizers_path(epoch));
+            paths.par_bridge().try_for_each(sync).map_err(at(&self.folder))?;
         }
-        fs::rename(&draft, &path).map_err(at(&path))?;
-        if self.is_synced {
-            sync(&self.folder)?;
-        }
-        let replaced = std::mem::replace(&mut self.saved_epoch, epochs.len() as u32);
-        if replaced > 0 {
-            fs::remove_file(self.blocks_path(replaced)).map_err(at(&self.folder))?;
-        }
+        let Progress { identity, normalizers, .. } = &self.progress;
+        let (identity, normalizers) = (identity.clone(), normalizers.clone());
+        let progress = Progress { identity, epochs: epochs.to_vec(), normalizers, is_synced };
+        let durability = if is_synced { Durability::Synced } else { Durability::Unsynced };
+        let writer = ModelWriter::checkpoint(
+            (&self.folder.join(CHECKPOINT), durability),
+            &progress.identity.config,
+            self.schedule,
+            progress.identity.data_hash,
+            &serde_json::to_vec(&progress).expect("its keys are strings"),
+        )?;
+        each(state.workers, self.schedule.layout().class_blocks() as usize, |_, index| {
+            writer.write_block(&*(state.block)(index as u32)?).map(drop)
+        })?;
+        writer.commit(&Vec::from_iter(epochs.iter().map(|epoch| epoch.loss)))?;
+        self.progress = progress;
         Ok(())
     }
 
     /// The job is done. With no saved epoch to keep, dropping it removes everything.
     pub fn discard(mut self) {
-        self.saved_epoch = 0;
+        self.progress.epochs.clear();
     }
 
     fn remove_unsaved(&self) -> io::Result<()> {
-        let mut needed: Vec<_> = (1..=self.saved_epoch).map(|e| self.normalizers_path(e)).collect();
-        if self.saved_epoch > 0 {
-            needed.extend([self.folder.join(STATE), self.blocks_path(self.saved_epoch)]);
-        }
+        let saved_epoch = self.progress.epochs.len() as u32;
+        let mut needed = Vec::from_iter((1..=saved_epoch).map(|it| self.normalizers_path(it)));
+        needed.extend((saved_epoch > 0).then(|| self.folder.join(CHECKPOINT)));
         needed.sort();
         for entry in fs::read_dir(&self.folder)? {
             match entry?.path() {
@@ -242,18 +177,12 @@ impl<'a> Checkpoint<'a> {
         Ok(())
     }
 
-    /// All that resuming after this epoch reads.
-    fn files_of(&self, epoch: u32) -> Vec<PathBuf> {
-        let normalizers = (1..=epoch).map(|epoch| self.normalizers_path(epoch));
-        normalizers.chain([self.blocks_path(epoch)]).collect()
+    fn open_normalizers(&self, epoch: u32, digest: Digest) -> Result<NormalizerReader> {
+        NormalizerReader::open(&self.normalizers_path(epoch), digest, self.schedule.layout().shape)
     }
 
     fn normalizers_path(&self, epoch: u32) -> PathBuf {
         self.folder.join(format!("normalizers-{epoch}"))
-    }
-
-    fn blocks_path(&self, epoch: u32) -> PathBuf {
-        self.folder.join(format!("blocks-{epoch}"))
     }
 }
 
@@ -274,17 +203,4 @@ fn lock(folder: &Path) -> Result<File> {
         // Where folders cannot be locked at all, it is better to train than to refuse.
         _ => Ok(handle),
     }
-}
-
-fn sync(path: &Path) -> Result<()> {
-    File::open(path).and_then(|file| file.sync_all()).map_err(at(path))
-}
-
-fn checksum(path: &Path) -> io::Result<u32> {
-    let (mut file, mut hasher) = (File::open(path)?, crc32fast::Hasher::new());
-    let mut chunk = vec![0; 64 << 10];
-    while let read @ 1.. = file.read(&mut chunk)? {
-        hasher.update(&chunk[..read]);
-    }
-    Ok(hasher.finalize())
 }

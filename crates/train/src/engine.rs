@@ -20,6 +20,7 @@ use rotamax_algorithm::{
 };
 use rotamax_base::Result;
 use rotamax_data::Dataset;
+use rotamax_model::NormalizerReader;
 
 use crate::{
     Event, Progress,
@@ -120,7 +121,15 @@ impl<'a> Engine<'a> {
         self.normalizers.read(example_block)
     }
 
-    pub fn set_normalizers(&self, example_block: u32, values: &[Normalizer]) -> Result<()> {
+    /// Takes the normalizers that some epoch ended with from a file.
+    pub fn adopt_normalizers(&self, saved: &NormalizerReader) -> Result<()> {
+        self.each(self.schedule.layout().shape.example_blocks as usize, |index| {
+            let index = index as u32;
+            self.set_normalizers(index, &saved.read(index, self.data.block_rows(index))?)
+        })
+    }
+
+    fn set_normalizers(&self, example_block: u32, values: &[Normalizer]) -> Result<()> {
         self.normalizers.write(example_block, values)
     }
 

@@ -10,6 +10,7 @@ use std::{
 use rotamax_algorithm::{Config, Kernel, Schedule, reference};
 use rotamax_base::Result;
 use rotamax_data::{Bounds, CsrRows, Dataset, IngestOptions, ReadOptions, ingest, ingest_rows};
+use rotamax_model::StoredBlock;
 
 use crate::{
     EpochReport, Event, Options, Progress, Report, at,
@@ -143,9 +144,13 @@ impl Job<'_> {
         outputs.start_clock();
         match outputs.checkpoint.as_ref().zip(outputs.epochs.last()) {
             Some((checkpoint, last)) => {
-                checkpoint.read_blocks(|block| engine.set_block(block))?;
-                checkpoint
-                    .read_normalizers(last.epoch, |i, saved| engine.set_normalizers(i, saved))?;
+                let (blocks, normalizers) =
+                    (checkpoint.blocks()?, checkpoint.normalizers(last.epoch)?);
+                engine.each(class_blocks.len(), |index| match blocks.block(index as u32)? {
+                    StoredBlock::Sparse(block) => engine.set_block(block),
+                    StoredBlock::Dense(_) => unreachable!("format 1 had no such checkpoints"),
+                })?;
+                engine.adopt_normalizers(&normalizers)?;
             }
             None => {
                 engine.start(&class_blocks, &|i| initial_block(self.schedule, self.parent, i))?

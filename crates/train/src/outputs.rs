@@ -1,7 +1,7 @@
 //! What becomes of each epoch: models, a checkpoint, validation, and a line in the report.
 
 use std::{
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -30,7 +30,7 @@ const CHECKPOINT_SPEED: f64 = 1e9;
 pub(crate) struct EpochState<'a> {
     pub loss: f64,
     pub block: &'a (dyn Fn(u32) -> Result<Arc<ClassBlock>> + Sync),
-    pub normalizers: &'a dyn Fn(u32) -> Result<Vec<Normalizer>>,
+    pub normalizers: &'a (dyn Fn(u32) -> Result<Vec<Normalizer>> + Sync),
     /// The size of all class blocks together.
     pub model_bytes: u64,
     /// How many threads may each hold a class block at the same time.
@@ -48,6 +48,8 @@ pub(crate) struct Outputs<'a> {
     pub epochs: Vec<EpochReport>,
     epoch_started: Instant,
     last_checkpoint: Instant,
+    /// The folder of the last epoch that this run has kept.
+    last_kept: Option<PathBuf>,
 }
 
 impl<'a> Outputs<'a> {
@@ -69,7 +71,7 @@ impl<'a> Outputs<'a> {
         };
         let (checkpoint, epochs) = match options.home() {
             Some(model) => {
-                let (checkpoint, epochs) = Checkpoint::open(model, data, identity)?;
+                let (checkpoint, epochs) = Checkpoint::open(model, schedule, identity)?;
                 (Some(checkpoint), epochs)
             }
             None => (None, Vec::new()),
@@ -85,6 +87,7 @@ impl<'a> Outputs<'a> {
             epochs,
             epoch_started,
             last_checkpoint,
+            last_kept: None,
         })
     }
 
@@ -103,15 +106,19 @@ impl<'a> Outputs<'a> {
         let (epoch, class_blocks) = (self.epoch(), self.schedule.layout().class_blocks());
         let is_last = epoch == self.schedule.epochs();
         if let Some(checkpoint) = &mut self.checkpoint {
-            checkpoint.write_normalizers(epoch, state.normalizers)?;
+            checkpoint.write_normalizers(state)?;
         }
         let evaluate = |rows: &Validation| rows.evaluate(self.schedule, state);
         let validation = self.validation.as_ref().map(evaluate).transpose()?;
 
-        let kept = self.options.keep_epochs.as_ref().map(|all| all.join(format!("epoch-{epoch}")));
         let mut model_name = None;
-        for path in kept.iter().chain(self.options.out.as_ref().filter(|_| is_last)) {
-            model_name = Some(self.save_model(path, state)?);
+        if let Some(all) = &self.options.keep_epochs {
+            let path = all.join(format!("epoch-{epoch}"));
+            model_name = Some(self.save_model(&path, self.last_kept.as_deref(), state)?);
+            self.last_kept = Some(path);
+        }
+        if let Some(path) = self.options.out.as_ref().filter(|_| is_last) {
+            model_name = Some(self.save_model(path, None, state)?);
         }
         if is_last && model_name.is_none() {
             let digest = |&index: &u32| Ok((state.block)(index)?.digest());
@@ -137,7 +144,7 @@ impl<'a> Outputs<'a> {
             && !is_last
             && !self.options.reference
         {
-            checkpoint.save(&self.epochs, (0..class_blocks).map(state.block))?;
+            checkpoint.save(&self.epochs, state)?;
             self.last_checkpoint = Instant::now();
         }
         Ok(self.epochs.last().expect("it was just pushed"))
@@ -150,8 +157,13 @@ impl<'a> Outputs<'a> {
         self.epochs
     }
 
-    /// Returns the model's fingerprint.
-    fn save_model(&self, path: &Path, state: &EpochState) -> Result<Digest> {
+    /// Returns the model's fingerprint. It shares the normalizers that `sibling` has too.
+    fn save_model(
+        &self,
+        path: &Path,
+        sibling: Option<&Path>,
+        state: &EpochState,
+    ) -> Result<Digest> {
         let (catalogue, data_hash) = (self.data.catalogue(), self.data.hash());
         let writer = ModelWriter::create(path, self.config, self.schedule, catalogue, data_hash)?;
         let history = self.checkpoint.as_ref().expect("a job that saves models has a checkpoint");
@@ -160,10 +172,8 @@ impl<'a> Outputs<'a> {
         each(state.workers, epochs + class_blocks, |_, task| match task.checked_sub(epochs) {
             Some(class_block) => writer.write_block(&*block(class_block as u32)?).map(drop),
             None => {
-                let mut file = writer.normalizers(task as u32 + 1)?;
-                history
-                    .read_normalizers(task as u32 + 1, |_, normalizers| file.push(normalizers))?;
-                file.finish()
+                let epoch = task as u32 + 1;
+                writer.link_normalizers(epoch, history.normalizer_file(epoch), sibling)
             }
         })?;
         let losses = Vec::from_iter(self.epochs.iter().map(|epoch| epoch.loss).chain([state.loss]));

@@ -1,49 +1,51 @@
 //! One epoch on one holder: the normalizers that its tiles read, and the mass that they find.
 
-use std::sync::{
-    Arc, Mutex,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    ops::Range,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
-use bytemuck::cast_slice;
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use rotamax_algorithm::{Mass, Normalizer, Normalizers, Tally};
-use rotamax_base::{Buffer, Sabotage};
-use rotamax_protocol::{Failure, Open, Ticket};
+use futures::{StreamExt, TryStreamExt, stream};
+use rotamax_algorithm::{
+    Mass, Normalizers, Tally, add_packed_tallies, pack_tallies, unpack_normalizers,
+};
+use rotamax_base::{Error, Result, Sabotage};
+use rotamax_protocol::{Failure, Located, Open, Span, Ticket};
 
 use crate::{Node, slice::HeldSlice, transfer::staggered};
 
-/// How often each class block's mass has been added to one example block's sum.
-///
-/// There is one byte for each class block. Every one must be 1 when the sum becomes normalizers.
+/// The mass that some class blocks have found for one example block.
 #[derive(Clone)]
-pub(crate) struct Counts(Vec<u8>);
-
-impl Counts {
-    pub fn new(class_blocks: u32) -> Self {
-        Self(vec![0; class_blocks as usize])
-    }
-
-    /// Adds the bytes of another accumulator's counts. False if they are for another job.
-    pub fn add(&mut self, other: &[u8]) -> bool {
-        self.0
-            .iter_mut()
-            .zip(other)
-            .for_each(|(count, other)| *count = count.saturating_add(*other));
-        self.0.len() == other.len()
-    }
-
-    /// What is wrong, unless every class block is counted once.
-    pub fn problem(&self) -> Option<String> {
-        let class_block = self.0.iter().position(|&count| count != 1)?;
-        let how = if self.0[class_block] == 0 { "not counted" } else { "counted twice" };
-        Some(format!("the mass of class block {class_block} was {how}"))
-    }
+pub(crate) struct Sum {
+    /// By class block, how often its mass has been added.
+    counts: Vec<u8>,
+    /// By row.
+    tallies: Vec<Tally>,
 }
 
-struct Sum {
-    counts: Counts,
-    tallies: Vec<Tally>,
+impl Sum {
+    /// Adds another accumulator's sum for the same example block.
+    pub fn add_packed(&mut self, packed: &[u8]) -> Result<()> {
+        let (counts, tallies) = packed
+            .split_at_checked(self.counts.len())
+            .ok_or_else(|| Error::damaged("a holder's mass is for another job"))?;
+        for (count, &other) in self.counts.iter_mut().zip(counts) {
+            *count = count.saturating_add(other);
+        }
+        add_packed_tallies(&mut self.tallies, tallies)
+    }
+
+    /// The tallies if every class block is counted exactly once, and otherwise what is wrong.
+    pub fn complete_tallies(&self) -> Result<&[Tally], String> {
+        let Some(class_block) = self.counts.iter().position(|&count| count != 1) else {
+            return Ok(&self.tallies);
+        };
+        let how = if self.counts[class_block] == 0 { "not counted" } else { "counted twice" };
+        Err(format!("the mass of class block {class_block} was {how}"))
+    }
 }
 
 /// The normalizers and the mass of a slice, for one epoch.
@@ -81,7 +83,7 @@ impl Accumulator {
     /// Adds the mass of one tile.
     pub fn add(&self, class_block: u32, example_block: u32, mass: &[Mass]) {
         let mut sum = self.sums[self.slice.place_of(example_block)].lock().unwrap();
-        let count = &mut sum.counts.0[class_block as usize];
+        let count = &mut sum.counts[class_block as usize];
         *count = count.saturating_add(1);
         Tally::add_mass(&mut sum.tallies, mass);
         if Sabotage::MassTwice.is_on() && class_block == 0 {
@@ -89,23 +91,29 @@ impl Accumulator {
         }
     }
 
-    /// The lengths of what [`Self::copy_sum`] gives.
-    pub fn sum_lengths(&self, example_block: u32) -> [u64; 2] {
-        let class_blocks = self.slice.schedule().layout().class_blocks();
-        [
-            class_blocks.into(),
-            (self.slice.examples(example_block).rows() * size_of::<Tally>()) as u64,
-        ]
+    /// A copy of one example block's sum.
+    pub fn sum(&self, example_block: u32) -> Sum {
+        self.sums[self.slice.place_of(example_block)].lock().unwrap().clone()
     }
 
-    /// The bytes of one example block's [`Counts`], and of its tallies.
-    pub fn copy_sum(&self, example_block: u32) -> [Buffer; 2] {
-        let sum = self.sums[self.slice.place_of(example_block)].lock().unwrap();
-        [Buffer::copy_of(&sum.counts.0), Buffer::copy_of(cast_slice(&sum.tallies))]
+    /// Each of these example blocks' sums, in the form that [`Sum::add_packed`] takes.
+    pub fn packed_sums(&self, blocks: Range<u32>) -> Vec<Vec<u8>> {
+        let mut bytes = Vec::new();
+        let pack = |block| {
+            let sum = self.sums[self.slice.place_of(block)].lock().unwrap();
+            bytes.clone_from(&sum.counts);
+            pack_tallies(&sum.tallies, &mut bytes);
+            bytes.clone()
+        };
+        blocks.map(pack).collect()
     }
 }
 
+/// An example block's number, and its part of an accumulator.
+type Prepared = (u32, (Normalizers, Mutex<Sum>));
+
 impl Node {
+    /// Makes an empty accumulator. Each span of normalizers is unpacked as soon as it has arrived.
     pub(crate) async fn open_epoch(
         &self,
         ticket: Ticket,
@@ -114,37 +122,47 @@ impl Node {
         let Open { hold, epoch, normalizers: spans } = open;
         let slice = self.tasks.slices.get(hold)?;
         self.note_epoch(slice.job(), epoch);
-        let reads = staggered(spans.iter().map(|span| self.read_normalizers(span, &slice)), ticket);
-        let mut read: Vec<(u32, Vec<Vec<Normalizer>>)> =
-            stream::iter(reads).buffer_unordered(self.calls_at_once()).try_collect().await?;
-        read.sort_by_key(|(first, _)| *first);
-        let stored = Vec::from_iter(read.into_iter().flat_map(|(_, blocks)| blocks));
-        assert!(
-            spans.is_empty() || stored.len() == slice.blocks().len(),
-            "the spans cover the slice"
-        );
-        let (blocks, mut stored) = (Vec::from_iter(slice.blocks()), stored.into_iter());
-        let prepare_run = |run: &[u32]| {
-            let run = Vec::from_iter(run.iter().map(|&block| (block, stored.next())));
-            let slice = slice.clone();
-            self.runtime
-                .blocking(move || Vec::from_iter(run.into_iter().map(|it| prepare(&slice, it))))
+        let Range { start, end } = slice.blocks();
+        let runs: Vec<(Range<u32>, Option<&Span<Located>>)> = if spans.is_empty() {
+            let length = (end - start).div_ceil(self.spec.threads);
+            let run = |first: u32| (first..end.min(first + length), None);
+            (start..end).step_by(length as usize).map(run).collect()
+        } else {
+            let within = |blocks: &Range<u32>| blocks.start.max(start)..blocks.end.min(end);
+            spans.iter().map(|span| (within(&span.blocks), Some(span))).collect()
         };
-        let runs = blocks.chunks(blocks.len().div_ceil(self.spec.threads as usize));
-        let prepared = join_all(Vec::from_iter(runs.map(prepare_run))).await;
-        let (normalizers, sums) = prepared.into_iter().flatten().unzip();
+        let runs = runs.into_iter().map(|(blocks, span)| self.prepare_run(&slice, blocks, span));
+        let runs = stream::iter(staggered(runs, ticket)).buffer_unordered(self.calls_at_once());
+        let mut prepared: Vec<Prepared> = runs.try_concat().await?;
+        prepared.sort_by_key(|&(block, _)| block);
+        assert!(prepared.iter().map(|it| it.0).eq(start..end), "the spans cover the slice");
+        let (normalizers, sums) = prepared.into_iter().map(|(_, parts)| parts).unzip();
         Ok(Accumulator { epoch, slice, normalizers, sums, is_released: AtomicBool::new(false) })
     }
-}
 
-/// With no `stored` normalizers, an example block has those that every job starts from.
-fn prepare(
-    slice: &HeldSlice,
-    (block, stored): (u32, Option<Vec<Normalizer>>),
-) -> (Normalizers, Mutex<Sum>) {
-    let (schedule, examples) = (slice.schedule(), slice.examples(block));
-    let values = stored.unwrap_or_else(|| schedule.initial_normalizers(examples));
-    let counts = Counts::new(schedule.layout().class_blocks());
-    let sum = Sum { counts, tallies: vec![Tally::default(); examples.rows()] };
-    (Normalizers::new(examples, values), Mutex::new(sum))
+    /// With no `span`, the example blocks have the normalizers that every job starts from.
+    async fn prepare_run(
+        &self,
+        slice: &Arc<HeldSlice>,
+        blocks: Range<u32>,
+        span: Option<&Span<Located>>,
+    ) -> Result<Vec<Prepared>, Failure> {
+        let stored = match span {
+            Some(span) => Some(self.read_sections(span, blocks.clone()).await?),
+            None => None,
+        };
+        let slice = slice.clone();
+        let prepare = move |(place, block)| {
+            let (schedule, examples) = (slice.schedule(), slice.examples(block));
+            let values = match &stored {
+                Some(sections) => unpack_normalizers(sections.get(place)?, examples.rows())?,
+                None => schedule.initial_normalizers(examples),
+            };
+            let counts = vec![0; schedule.layout().class_blocks() as usize];
+            let sum = Sum { counts, tallies: vec![Tally::default(); examples.rows()] };
+            Ok((block, (Normalizers::new(examples, values), Mutex::new(sum))))
+        };
+        let prepare_all = move || blocks.enumerate().map(prepare).collect::<Result<_>>();
+        Ok(self.runtime.blocking(prepare_all).await?)
+    }
 }

@@ -57,10 +57,10 @@ impl Node {
             },
             Pull::Mass { accumulator, blocks } => match self.tasks.accumulators.get(accumulator) {
                 Ok(held) if blocks.clone().all(|block| held.slice().blocks().contains(&block)) => {
-                    let lengths =
-                        blocks.clone().flat_map(|block| held.sum_lengths(block)).collect();
-                    let sums = blocks.flat_map(|block| held.copy_sum(block));
-                    return self.send_pulled(connection, lengths, sums).await;
+                    let pack = self.runtime.blocking(move || held.packed_sums(blocks));
+                    let sums = connection.keep_waiting(pack).await?;
+                    let lengths = sums.iter().map(|sum| sum.len() as u64).collect();
+                    return self.send_pulled(connection, lengths, sums.into_iter()).await;
                 }
                 _ => self.reject(format!("a transfer of the mass of accumulator {accumulator}")),
             },

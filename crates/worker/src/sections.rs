@@ -4,11 +4,11 @@
 
 use std::ops::Range;
 
-use rotamax_algorithm::Normalizer;
-use rotamax_base::Buffer;
+use bytemuck::cast_slice;
+use rotamax_base::{Buffer, Error, Result};
 use rotamax_protocol::{Failure, Located, Span};
 
-use crate::{Node, slice::HeldSlice};
+use crate::Node;
 
 pub(crate) const OFFSET_BYTES: usize = size_of::<u64>();
 
@@ -36,33 +36,51 @@ pub(crate) fn body_mut(object: &mut Buffer) -> &mut [u8] {
     &mut object[first as usize..]
 }
 
+/// Some consecutive sections that have been read from an object.
+pub(crate) struct Sections {
+    /// Where each one starts in the object, and where the last one ends.
+    offsets: Vec<u64>,
+    /// The object's bytes from `first_byte` on.
+    bytes: Buffer,
+    first_byte: u64,
+}
+
+impl Sections {
+    /// The section at this place among those that were read.
+    pub fn get(&self, place: usize) -> Result<&[u8]> {
+        let offset = |place: usize| self.offsets.get(place)?.checked_sub(self.first_byte);
+        let section = || self.bytes.get(offset(place)? as usize..offset(place + 1)? as usize);
+        section().ok_or_else(garbled)
+    }
+}
+
+fn garbled() -> Error {
+    Error::damaged("an object's sections are not where its index says")
+}
+
 impl Node {
-    /// The normalizers that a span has for the slice, by example block, and the first block's number.
-    pub(crate) async fn read_normalizers(
+    /// Reads a span's sections for these example blocks. A whole span takes only one call.
+    pub(crate) async fn read_sections(
         &self,
         span: &Span<Located>,
-        slice: &HeldSlice,
-    ) -> Result<(u32, Vec<Vec<Normalizer>>), Failure> {
-        let Range { start, end } = slice.blocks();
-        let blocks = span.blocks.start.max(start)..span.blocks.end.min(end);
-        let bytes_of = |block| slice.examples(block).rows() * size_of::<Normalizer>();
-        let bytes: usize = blocks.clone().map(bytes_of).sum();
-        let first = if blocks.start == span.blocks.start {
-            index_range(0..span.blocks.len() as u32).end
-        } else {
-            let offset = index_range(blocks.start - span.blocks.start..0).start;
-            let range = offset..offset + OFFSET_BYTES as u64;
-            let entry = self.read_part(&span.object, range, Buffer::zeroed(OFFSET_BYTES)).await?;
-            bytemuck::pod_read_unaligned(&entry)
+        blocks: Range<u32>,
+    ) -> Result<Sections, Failure> {
+        let read = |range: Range<u64>| {
+            let into = Buffer::zeroed((range.end - range.start) as usize);
+            self.read_part(&span.object, range, into)
         };
-        let body = self
-            .read_part(&span.object, first..first + bytes as u64, Buffer::zeroed(bytes))
-            .await?;
-        let mut rest = &body[..];
-        let section = |block| {
-            let section = rest.split_off(..bytes_of(block)).expect("the lengths add up");
-            bytemuck::cast_slice(section).to_vec()
-        };
-        Ok((blocks.start, blocks.map(section).collect()))
+        let index = index_range(blocks.start - span.blocks.start..blocks.end - span.blocks.start);
+        let object_bytes = span.object.object.bytes;
+        if blocks == span.blocks {
+            let bytes = read(0..object_bytes).await?;
+            let index = bytes.get(..index.end as usize).ok_or_else(garbled)?;
+            return Ok(Sections { offsets: cast_slice(index).to_vec(), bytes, first_byte: 0 });
+        }
+        let offsets: Vec<u64> = cast_slice(&read(index).await?).to_vec();
+        let (first_byte, end) = (offsets[0], offsets[blocks.len()]);
+        if first_byte > end || end > object_bytes {
+            return Err(garbled().into());
+        }
+        Ok(Sections { offsets, bytes: read(first_byte..end).await?, first_byte })
     }
 }

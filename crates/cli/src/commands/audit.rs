@@ -6,6 +6,7 @@ use std::{
 
 use rotamax_base::Result;
 use rotamax_data::Format;
+use rotamax_model::Parts;
 use rotamax_train::{AuditOptions, AuditReport, Sample, Source, audit};
 use serde::Serialize;
 use tempfile::TempDir;
@@ -65,8 +66,11 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         u32::MAX => (Sample::All, None),
         blocks => (Sample::Random { blocks, seed }, Some(seed)),
     };
-    let (model, _exported) = as_folder(args.model, global)?;
-    let parent = args.warm_start.map(|parent| as_folder(parent, global)).transpose()?;
+    let (model, _exported) = as_folder(args.model, Parts::All, global)?;
+    let parent = args
+        .warm_start
+        .map(|parent| as_folder(parent, Parts::WithoutNormalizers, global))
+        .transpose()?;
     let (warm_start, _exported_parent) = parent.unzip();
     let (format, machine) = (args.format, args.machine.into());
     let options = AuditOptions { sample, format, machine, warm_start };
@@ -80,14 +84,14 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
 
 /// The folder of a MODEL argument. A job is exported to a temporary one, which lasts as long as
 /// the second result.
-fn as_folder(model: PathBuf, global: &Global) -> Result<(PathBuf, Option<TempDir>)> {
+fn as_folder(model: PathBuf, parts: Parts, global: &Global) -> Result<(PathBuf, Option<TempDir>)> {
     if !global.names_job(&model) {
         return Ok((model, None));
     }
     let job = crate::models::find_model(&global.connect()?, &model)?;
     let scratch = tempfile::tempdir()?;
     let folder = scratch.path().join("model");
-    export(global, job, &folder)?;
+    export(global, job, &folder, parts)?;
     Ok((folder, Some(scratch)))
 }
 

@@ -2,7 +2,7 @@ use std::path::{Path, PathBuf};
 
 use rotamax_base::Result;
 use rotamax_client::ModelName;
-use rotamax_model::{ModelWriter, Provenance};
+use rotamax_model::{ModelWriter, Parts, Provenance};
 use serde_json::json;
 
 use crate::{Global, job_view::progress_bar};
@@ -15,21 +15,27 @@ pub struct Args {
     /// The model's folder. A model that is there already is replaced, once the new one is whole
     #[arg(long, value_name = "MODEL")]
     out: PathBuf,
+    /// Leave out the normalizers, which are most of the bytes and which only `audit` reads
+    #[arg(long)]
+    no_normalizers: bool,
 }
 
-pub fn run(Args { job, out }: Args, global: &Global) -> Result<()> {
+pub fn run(Args { job, out, no_normalizers }: Args, global: &Global) -> Result<()> {
     let job = global.connect()?.find_model(&job)?;
-    let Provenance { epoch, fingerprint, .. } = export(global, job, &out)?;
+    let parts = if no_normalizers { Parts::WithoutNormalizers } else { Parts::All };
+    let Provenance { epoch, fingerprint, .. } = export(global, job, &out, parts)?;
     let (name, out) = (ModelName { epoch: Some(epoch), ..job }, out.display().to_string());
     let report = json!({ "job": job.job, "epoch": epoch, "fingerprint": fingerprint, "out": out });
     global.report(&report, |_| format!("wrote {name} to {out}\nfingerprint {fingerprint}"))
 }
 
-pub fn export(global: &Global, job: ModelName, out: &Path) -> Result<Provenance> {
+/// Writes a job's model to a folder, with a progress bar.
+pub fn export(global: &Global, job: ModelName, out: &Path, parts: Parts) -> Result<Provenance> {
     ModelWriter::check_destination(out)?;
     let cluster = global.connect()?;
     let model = cluster.run(cluster.model(job))?;
-    let template = "exporting [{bar:30}] {pos} of {len} class blocks (left: {eta})";
-    let bar = progress_bar(model.layout().class_blocks().into(), template);
-    Ok(cluster.run(model.export(out, &|| bar.inc(1)))?.provenance)
+    let template = "exporting [{bar:30}] {pos} of {len} parts (left: {eta})";
+    let epochs = if parts == Parts::All { model.provenance().epoch } else { 0 };
+    let bar = progress_bar((model.layout().class_blocks() + epochs).into(), template);
+    Ok(cluster.run(model.export(out, parts, &|| bar.inc(1)))?.provenance)
 }

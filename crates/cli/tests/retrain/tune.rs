@@ -101,7 +101,10 @@ fn a_name_means_the_newest_job_of_that_name_that_is_done() {
     assert_eq!(fingerprint("weekly"), second["fingerprint"]);
     cluster.text(&format!("cancel {}", running["job"]));
     assert_eq!(fingerprint("weekly@1"), second["epochs"][0]["fingerprint"]);
-    assert_eq!(cluster.json("export weekly --out copy")["job"], 2);
+    assert_eq!(cluster.json("export weekly --out copy --no-normalizers")["job"], 2);
+    assert_eq!(fs::read_dir(cluster.path("copy/normalizers")).unwrap().count(), 0);
+    assert_eq!(fingerprint("copy"), second["fingerprint"]);
+    assert!(cluster.error(2, "audit copy data/train").contains("without --no-normalizers"));
     let warm = cluster.json("submit data/train --warm-start weekly --epochs 1 --wait");
     let expected = cluster.json("train data/train --warm-start copy --epochs 1 --no-save");
     assert_eq!(warm["fingerprint"], expected["fingerprint"]);

@@ -14,7 +14,8 @@ pub use self::{
     block::{DenseBlock, StoredBlock},
     manifest::{BlockEntry, Manifest, Provenance},
     normalizers::{NormalizerReader, NormalizerWriter},
-    reader::Folder,
+    reader::{Folder, SavedBlocks},
+    staging::Durability,
     writer::ModelWriter,
 };
 
@@ -27,10 +28,31 @@ const WORDS: &str = "words.json";
 const SCHEDULE: &str = "schedule.bin";
 const WEIGHTS: &str = "weights";
 const NORMALIZERS: &str = "normalizers";
+/// Only a checkpoint has it.
+const PROGRESS: &str = "progress.json";
 
 /// Everything that a model's folder may hold at its top.
-const ENTRIES: [&str; 9] =
-    [MANIFEST, CHECKSUMS, CATALOGUE, LABELS, FEATURES, WORDS, SCHEDULE, WEIGHTS, NORMALIZERS];
+const ENTRIES: [&str; 10] = [
+    MANIFEST,
+    CHECKSUMS,
+    CATALOGUE,
+    LABELS,
+    FEATURES,
+    WORDS,
+    SCHEDULE,
+    WEIGHTS,
+    NORMALIZERS,
+    PROGRESS,
+];
+
+/// Which of a model's files to write. Only an audit reads the normalizers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Parts {
+    /// Every file.
+    All,
+    /// All that predictions and warm starts need.
+    WithoutNormalizers,
+}
 
 fn weights_name(file: u32) -> String {
     format!("{WEIGHTS}/blocks-{file}.bin")
@@ -42,7 +64,7 @@ fn dense_block_name(class_block: u32) -> String {
 }
 
 fn normalizers_name(epoch: u32) -> String {
-    format!("{NORMALIZERS}/epoch-{epoch:04}.safetensors")
+    format!("{NORMALIZERS}/epoch-{epoch:04}.bin")
 }
 
 /// Names the file in an error from reading or writing it.

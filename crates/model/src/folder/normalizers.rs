@@ -1,5 +1,7 @@
-//! One epoch's normalizers, example block after example block. With them and the data, any one
-//! class block can be trained again alone.
+//! One epoch's normalizers. With them and the data, any one class block can be trained again alone.
+//!
+//! The file has a section for each example block, as [`rotamax_algorithm::pack_normalizers`] makes
+//! it, and then the offset at which each section ends, as a `u64`.
 
 use std::{
     fs::File,
@@ -7,47 +9,39 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
-use rotamax_algorithm::{Normalizer, Shape};
-use rotamax_base::{Error, Result};
-use safetensors::Dtype;
+use bytemuck::{cast_slice, cast_slice_mut};
+use rotamax_algorithm::{Normalizer, Shape, unpack_normalizers};
+use rotamax_base::{Digest, Error, Result};
 
-use super::{at, staging::NewFile, tensors};
+use super::{at, staging::NewFile};
 
-const NORMALIZER_BYTES: u64 = size_of::<Normalizer>() as u64;
-
-fn header(shape: Shape) -> Vec<u8> {
-    tensors::header(&[
-        ("normalizers", Dtype::F32, &[shape.rows as usize, 2]),
-        ("block_starts", Dtype::U64, &[shape.example_blocks as usize + 1]),
-    ])
-}
-
+/// Writes one epoch's file: inside a new model, or alone so that models can link to it later.
 pub struct NormalizerWriter {
     file: NewFile,
-    shape: Shape,
-    block_starts: Vec<u64>,
-    rows: u64,
+    example_blocks: u32,
+    ends: Vec<u64>,
 }
 
 impl NormalizerWriter {
-    pub(super) fn new(mut file: NewFile, shape: Shape) -> Result<Self> {
-        file.write(&header(shape))?;
-        Ok(Self { file, shape, block_starts: vec![0], rows: 0 })
+    /// Starts a file that is part of no model yet. It is not synced until a model links to it.
+    pub fn create(path: &Path, shape: Shape) -> Result<Self> {
+        NewFile::alone(path).map(|file| Self::new(file, shape))
     }
 
-    /// Adds the next example block's normalizers, even if it is empty.
-    pub fn push(&mut self, normalizers: &[Normalizer]) -> Result<()> {
-        self.rows += normalizers.len() as u64;
-        self.block_starts.push(self.rows);
-        self.file.write(cast_slice(normalizers))
+    pub(super) fn new(file: NewFile, shape: Shape) -> Self {
+        Self { file, example_blocks: shape.example_blocks, ends: Vec::new() }
     }
 
-    pub fn finish(mut self) -> Result<()> {
-        if !fits(&self.block_starts, self.shape) {
-            return Err(Error::damaged("an epoch's normalizers do not match the data set's rows"));
-        }
-        self.file.write(cast_slice(&self.block_starts))?;
+    /// Adds the next example block's packed normalizers, even if it has no rows.
+    pub fn push(&mut self, packed: &[u8]) -> Result<()> {
+        self.ends.push(self.ends.last().unwrap_or(&0) + packed.len() as u64);
+        self.file.write(packed)
+    }
+
+    /// Returns the hash of the file.
+    pub fn finish(mut self) -> Result<Digest> {
+        assert_eq!(self.ends.len(), self.example_blocks as usize, "a section for each block");
+        self.file.write(cast_slice(&self.ends))?;
         self.file.finish()
     }
 }
@@ -57,35 +51,37 @@ impl NormalizerWriter {
 pub struct NormalizerReader {
     path: PathBuf,
     file: File,
-    header_bytes: u64,
-    block_starts: Vec<u64>,
+    /// Where each section starts, and where the last one ends.
+    starts: Vec<u64>,
 }
 
 impl NormalizerReader {
-    pub(super) fn new(path: &Path, file: File, shape: Shape) -> Result<Self> {
-        let header_bytes = header(shape).len() as u64;
-        let mut block_starts = vec![0; shape.example_blocks as usize + 1];
-        let offset = header_bytes + shape.rows * NORMALIZER_BYTES;
-        file.read_exact_at(cast_slice_mut(&mut block_starts), offset).map_err(at(path))?;
-        if !fits(&block_starts, shape) {
-            return Err(Error::damaged("it does not match the data set's rows").at(path.display()));
+    /// Opens a file that [`NormalizerWriter::create`] began, and checks that it has this hash.
+    pub fn open(path: &Path, digest: Digest, shape: Shape) -> Result<Self> {
+        let mut file = File::open(path).map_err(at(path))?;
+        if super::reader::hash(&mut file, path, |_| Ok(()))? != digest {
+            return Err(Error::damaged("it does not match its hash").at(path.display()));
         }
-        Ok(Self { path: path.to_owned(), file, header_bytes, block_starts })
+        Self::new(path, file, shape)
     }
 
-    pub fn read(&self, example_block: u32) -> Result<Vec<Normalizer>> {
-        let [start, end] = [0, 1].map(|i| self.block_starts[example_block as usize + i]);
-        let mut normalizers = vec![Normalizer::zeroed(); (end - start) as usize];
-        let offset = self.header_bytes + start * NORMALIZER_BYTES;
-        self.file
-            .read_exact_at(cast_slice_mut(&mut normalizers), offset)
-            .map_err(at(&self.path))?;
-        Ok(normalizers)
+    pub(super) fn new(path: &Path, file: File, shape: Shape) -> Result<Self> {
+        let garbled = || Error::damaged("it is not this data's normalizers").at(path.display());
+        let mut starts = vec![0; shape.example_blocks as usize + 1];
+        let (index, bytes) = (&mut starts[1..], file.metadata().map_err(at(path))?.len());
+        let end = bytes.checked_sub(size_of_val(index) as u64).ok_or_else(garbled)?;
+        file.read_exact_at(cast_slice_mut(index), end).map_err(at(path))?;
+        if !starts.is_sorted() || starts.last() != Some(&end) {
+            return Err(garbled());
+        }
+        Ok(Self { path: path.to_owned(), file, starts })
     }
-}
 
-fn fits(block_starts: &[u64], shape: Shape) -> bool {
-    block_starts.len() == shape.example_blocks as usize + 1
-        && block_starts.is_sorted()
-        && block_starts.last() == Some(&shape.rows)
+    /// The normalizers of an example block that has so many rows.
+    pub fn read(&self, example_block: u32, rows: usize) -> Result<Vec<Normalizer>> {
+        let [start, end] = [0, 1].map(|i| self.starts[example_block as usize + i]);
+        let mut packed = vec![0; (end - start) as usize];
+        self.file.read_exact_at(&mut packed, start).map_err(at(&self.path))?;
+        unpack_normalizers(&packed, rows).map_err(at(&self.path))
+    }
 }

@@ -13,40 +13,124 @@ use rotamax_base::{Buffer, Digest, Error, Hasher, Result};
 use rotamax_data::Catalogue;
 
 use super::{
-    CATALOGUE, CHECKSUMS, DenseBlock, MANIFEST, Manifest, NormalizerReader, SCHEDULE, StoredBlock,
-    at, checksums::Checksums, dense_block_name, normalizers_name, staging::Staging, weights_name,
+    CATALOGUE, CHECKSUMS, DenseBlock, Durability, MANIFEST, Manifest, NORMALIZERS,
+    NormalizerReader, PROGRESS, Parts, SCHEDULE, StoredBlock, at, checksums::Checksums,
+    dense_block_name, normalizers_name, staging::Staging, weights_name,
 };
 use crate::{Inheritance, Weights};
 
 /// A model's folder. Opening it reads the manifest and the catalogue, and no weights.
 #[derive(Debug)]
 pub struct Folder {
-    files: Files,
-    manifest: Manifest,
+    saved: SavedBlocks,
     catalogue: Catalogue,
 }
 
 impl Folder {
     pub fn open(path: &Path) -> Result<Self> {
-        let files = Files::open(path)?;
-        let manifest = files.parse(MANIFEST, |bytes| Manifest::parse(&bytes))?;
+        let saved = SavedBlocks::open(path)?;
+        let SavedBlocks { files, manifest } = &saved;
         let catalogue = files.parse(CATALOGUE, |bytes| match Catalogue::from_bytes(&bytes)? {
             catalogue if catalogue.shape() == manifest.shape => Ok(catalogue),
             _ => Err(Error::damaged("it is another model's")),
         })?;
-        Ok(Self { files, manifest, catalogue })
+        Ok(Self { saved, catalogue })
     }
 
     pub fn path(&self) -> &Path {
-        &self.files.path
+        &self.saved.files.path
     }
 
     pub fn manifest(&self) -> &Manifest {
-        &self.manifest
+        &self.saved.manifest
     }
 
     pub fn catalogue(&self) -> &Catalogue {
         &self.catalogue
+    }
+
+    /// Reads one class block, and checks it against the manifest.
+    pub fn block(&self, class_block: u32) -> Result<StoredBlock> {
+        self.saved.block(class_block)
+    }
+
+    /// The schedule that the model was trained with. For a model of another recipe, the error says
+    /// which version of rotamax can train it again.
+    pub fn schedule(&self) -> Result<Schedule> {
+        self.saved.manifest.provenance.config.validate().map_err(at(self.path()))?;
+        self.saved.files.parse(SCHEDULE, |bytes| Schedule::from_bytes(&bytes))
+    }
+
+    /// Describes this model's blocks for a warm start's [`Schedule::new`]. Each thread of the current
+    /// rayon pool reads one block at a time.
+    pub fn parent_blocks(&self, inheritance: &Inheritance) -> Result<Vec<ParentBlock>> {
+        let describe = |(index, entry): (usize, &super::BlockEntry)| {
+            let block = self.block(index as u32)?;
+            Ok(inheritance.parent_block(block.classes(), entry.bytes, block.temperature()))
+        };
+        self.saved.manifest.class_blocks.par_iter().enumerate().map(describe).collect()
+    }
+
+    /// False if the model was saved [without them](Parts::WithoutNormalizers).
+    pub fn has_normalizers(&self) -> bool {
+        self.saved.files.checksums.0.keys().any(|name| name.starts_with(NORMALIZERS))
+    }
+
+    /// The normalizers that `epoch` ended with, from 1.
+    pub fn normalizers(&self, epoch: u32) -> Result<NormalizerReader> {
+        let name = normalizers_name(epoch);
+        let file = self.saved.files.stream(&name, |_| Ok(()))?;
+        NormalizerReader::new(&self.path().join(name), file, self.saved.manifest.shape)
+    }
+
+    /// Checks every file against its checksum.
+    pub fn verify(&self) -> Result<()> {
+        self.saved.verify()
+    }
+
+    /// Makes a checked copy, which appears whole or not at all, as a new model does.
+    pub fn copy_to(&self, destination: &Path, parts: Parts) -> Result<()> {
+        let staging = Staging::begin(destination, Durability::Synced)?;
+        let names = self.saved.files.checksums.0.par_iter().map(|(name, _)| name);
+        let wanted = names.filter(|name| parts == Parts::All || !name.starts_with(NORMALIZERS));
+        wanted.try_for_each(|name| {
+            let mut copy = staging.create(name)?;
+            self.saved.files.stream(name, |bytes| copy.write(bytes))?;
+            copy.finish().map(drop)
+        })?;
+        staging.commit()
+    }
+}
+
+/// The manifest and the class blocks, which a model's folder and a checkpoint both have.
+#[derive(Debug)]
+pub struct SavedBlocks {
+    files: Files,
+    manifest: Manifest,
+}
+
+impl SavedBlocks {
+    /// Reads the manifest.
+    pub fn open(path: &Path) -> Result<Self> {
+        let files = Files::open(path)?;
+        let manifest = files.parse(MANIFEST, |bytes| Manifest::parse(&bytes))?;
+        Ok(Self { files, manifest })
+    }
+
+    /// What the folder says about itself.
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// What was given to [`ModelWriter::checkpoint`](super::ModelWriter::checkpoint).
+    pub fn progress(&self) -> Result<Buffer> {
+        self.files.parse(PROGRESS, Ok)
+    }
+
+    /// Checks every file against its checksum.
+    pub fn verify(&self) -> Result<()> {
+        let check = |(name, _): (&String, _)| self.files.stream(name, |_| Ok(())).err();
+        self.files.checksums.0.par_iter().find_map_first(check).map_or(Ok(()), Err)
     }
 
     /// Reads one class block, and checks it against the manifest.
@@ -59,7 +143,7 @@ impl Folder {
                 |bytes| DenseBlock::parse(bytes, classes, entry.stored_rows, shape.features);
             return self.files.parse(&dense_block_name(class_block), parse).map(StoredBlock::Dense);
         }
-        let path = self.path().join(weights_name(entry.file));
+        let path = self.files.path.join(weights_name(entry.file));
         let mismatch = || {
             let problem = format!("class block {class_block} does not match {MANIFEST}");
             self.files.if_replaced().unwrap_or_else(|| damaged(&path, &problem))
@@ -77,47 +161,6 @@ impl Folder {
             && block.classes().len() == entry.classes as usize
             && block.classes().iter().all(|&class| class < shape.classes);
         if belongs { Ok(StoredBlock::Sparse(block)) } else { Err(mismatch()) }
-    }
-
-    /// The schedule that the model was trained with. For a model of another recipe, the error says
-    /// which version of rotamax can train it again.
-    pub fn schedule(&self) -> Result<Schedule> {
-        self.manifest.provenance.config.validate().map_err(at(self.path()))?;
-        self.files.parse(SCHEDULE, |bytes| Schedule::from_bytes(&bytes))
-    }
-
-    /// Describes this model's blocks for a warm start's [`Schedule::new`]. Each thread of the current
-    /// rayon pool reads one block at a time.
-    pub fn parent_blocks(&self, inheritance: &Inheritance) -> Result<Vec<ParentBlock>> {
-        let describe = |(index, entry): (usize, &super::BlockEntry)| {
-            let block = self.block(index as u32)?;
-            Ok(inheritance.parent_block(block.classes(), entry.bytes, block.temperature()))
-        };
-        self.manifest.class_blocks.par_iter().enumerate().map(describe).collect()
-    }
-
-    /// The normalizers that `epoch` ended with, from 1.
-    pub fn normalizers(&self, epoch: u32) -> Result<NormalizerReader> {
-        let name = normalizers_name(epoch);
-        let file = self.files.stream(&name, |_| Ok(()))?;
-        NormalizerReader::new(&self.path().join(name), file, self.manifest.shape)
-    }
-
-    /// Checks every file against its checksum.
-    pub fn verify(&self) -> Result<()> {
-        let check = |(name, _): (&String, _)| self.files.stream(name, |_| Ok(())).err();
-        self.files.checksums.0.par_iter().find_map_first(check).map_or(Ok(()), Err)
-    }
-
-    /// Makes a checked copy, which appears whole or not at all, as a new model does.
-    pub fn copy_to(&self, destination: &Path) -> Result<()> {
-        let staging = Staging::begin(destination)?;
-        self.files.checksums.0.par_iter().try_for_each(|(name, _)| {
-            let mut copy = staging.create(name)?;
-            self.files.stream(name, |bytes| copy.write(bytes))?;
-            copy.finish()
-        })?;
-        staging.commit()
     }
 }
 
@@ -150,15 +193,10 @@ impl Files {
     }
 
     /// Passes a file of any size through `each`, and returns it if it was sound.
-    fn stream(&self, name: &str, mut each: impl FnMut(&[u8]) -> Result<()>) -> Result<File> {
+    fn stream(&self, name: &str, each: impl FnMut(&[u8]) -> Result<()>) -> Result<File> {
         let path = self.path.join(name);
         let mut file = self.open_file(&path)?;
-        let (mut hasher, mut chunk) = (Hasher::default(), vec![0; 64 << 10]);
-        while let read @ 1.. = file.read(&mut chunk).map_err(at(&path))? {
-            hasher.update(&chunk[..read]);
-            each(&chunk[..read])?;
-        }
-        self.check(name, hasher.finish()).map(|()| file)
+        self.check(name, hash(&mut file, &path, each)?).map(|()| file)
     }
 
     fn open_file(&self, path: &Path) -> Result<File> {
@@ -179,6 +217,20 @@ impl Files {
         let replaced = Self::open(&self.path).ok()?.checksums.0 != self.checksums.0;
         replaced.then(|| Error::unavailable(problem).at(self.path.display()))
     }
+}
+
+/// Passes a whole file through `each`, and returns its hash.
+pub(super) fn hash(
+    file: &mut File,
+    path: &Path,
+    mut each: impl FnMut(&[u8]) -> Result<()>,
+) -> Result<Digest> {
+    let (mut hasher, mut chunk) = (Hasher::default(), vec![0; 64 << 10]);
+    while let read @ 1.. = file.read(&mut chunk).map_err(at(path))? {
+        hasher.update(&chunk[..read]);
+        each(&chunk[..read])?;
+    }
+    Ok(hasher.finish())
 }
 
 fn damaged(path: &Path, problem: &str) -> Error {

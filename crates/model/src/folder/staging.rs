@@ -11,7 +11,7 @@ use std::{
     },
 };
 
-use rotamax_base::{Error, Hasher, Result};
+use rotamax_base::{Digest, Error, Hasher, Result};
 use rustix::fs::{AtFlags, CWD, RenameFlags, StatxAttributes, StatxFlags, renameat_with, statx};
 
 use super::{CHECKSUMS, ENTRIES, NORMALIZERS, WEIGHTS, at, checksums::Checksums};
@@ -19,7 +19,17 @@ use super::{CHECKSUMS, ENTRIES, NORMALIZERS, WEIGHTS, at, checksums::Checksums};
 const NEW: &str = "new";
 const OLD: &str = "old";
 
+/// Whether new files are made safe from a power cut before they count as written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Durability {
+    /// They are synced.
+    Synced,
+    /// A power cut may damage them, which their hashes will show.
+    Unsynced,
+}
+
 pub(super) struct Staging {
+    durability: Durability,
     destination: PathBuf,
     /// `.NAME.partial`. Its name is fixed, so that the next writer clears up after a killed one.
     workshop: PathBuf,
@@ -29,14 +39,14 @@ pub(super) struct Staging {
 }
 
 impl Staging {
-    pub fn begin(destination: &Path) -> Result<Self> {
+    pub fn begin(destination: &Path, durability: Durability) -> Result<Self> {
         let destination = resolve(destination)?;
         check_replaceable(&destination)?;
         let name = destination.file_name().unwrap_or_default().to_string_lossy();
         let workshop = destination.with_file_name(format!(".{name}.partial"));
         let _lock = lock(&workshop).map_err(at(&destination))?;
         let (checksums, scratch_files) = Default::default();
-        let staging = Self { destination, workshop, checksums, scratch_files, _lock };
+        let staging = Self { durability, destination, workshop, checksums, scratch_files, _lock };
         staging.clear().map_err(at(&staging.destination))?;
         Ok(staging)
     }
@@ -53,9 +63,27 @@ impl Staging {
     pub fn create(&self, name: &str) -> Result<NewFile> {
         let shown = self.destination.join(name);
         let file = File::create(self.workshop.join(NEW).join(name)).map_err(at(&shown))?;
-        let hashed = Hashed { file, hasher: Hasher::default() };
-        let out = BufWriter::with_capacity(64 << 10, hashed);
-        Ok(NewFile { checksums: self.checksums.clone(), shown, name: name.to_owned(), out })
+        let entry = Some((self.checksums.clone(), name.to_owned()));
+        Ok(NewFile { entry, durability: self.durability, shown, out: Hashed::buffered(file) })
+    }
+
+    /// Adds a file whose hash is known, as a hard link to the first of `sources` that can be linked.
+    /// Failing that, it copies the last.
+    pub fn link(&self, name: &str, sources: &[PathBuf], digest: Digest) -> Result<()> {
+        let (path, shown) = (self.workshop.join(NEW).join(name), self.destination.join(name));
+        if !sources.iter().any(|source| fs::hard_link(source, &path).is_ok()) {
+            fs::copy(sources.last().expect("there is a source"), &path).map_err(at(&shown))?;
+        }
+        self.sync(&path).map_err(at(&shown))?;
+        self.checksums.lock().expect("no writer panicked").0.insert(name.to_owned(), digest);
+        Ok(())
+    }
+
+    fn sync(&self, path: &Path) -> io::Result<()> {
+        match self.durability {
+            Durability::Synced => File::open(path)?.sync_all(),
+            Durability::Unsynced => Ok(()),
+        }
     }
 
     /// A file on the same disk that has no name, and so disappears when it is closed.
@@ -69,7 +97,7 @@ impl Staging {
     pub fn write(&self, name: &str, parts: &[&[u8]]) -> Result<()> {
         let mut file = self.create(name)?;
         parts.iter().try_for_each(|part| file.write(part))?;
-        file.finish()
+        file.finish().map(drop)
     }
 
     pub fn has(&self, name: &str) -> bool {
@@ -84,7 +112,7 @@ impl Staging {
     }
 
     fn swap_in(&self) -> io::Result<()> {
-        let new = self.workshop.join(NEW);
+        let (new, sync) = (self.workshop.join(NEW), |path: &Path| self.sync(path));
         [new.join(WEIGHTS), new.join(NORMALIZERS), new.clone()].iter().try_for_each(|f| sync(f))?;
         if !self.destination.try_exists()? {
             fs::rename(&new, &self.destination)?;
@@ -175,30 +203,39 @@ fn lock(workshop: &Path) -> Result<File> {
     is_current.then_some(folder).ok_or_else(busy)
 }
 
-fn sync(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
-}
-
-/// A file in a [`Staging`], which counts once it is finished.
+/// A file that is hashed as it is written, and counts once it is finished.
 pub(super) struct NewFile {
-    checksums: Arc<Mutex<Checksums>>,
+    /// The list of the [`Staging`] that it is in, if any, and its name there.
+    entry: Option<(Arc<Mutex<Checksums>>, String)>,
+    durability: Durability,
     /// Its path once the folder is in place.
     shown: PathBuf,
-    name: String,
     out: BufWriter<Hashed>,
 }
 
 impl NewFile {
+    /// A file outside any folder. It must not exist, since a model may be linked to an old one.
+    pub fn alone(path: &Path) -> Result<Self> {
+        let out = Hashed::buffered(File::create_new(path).map_err(at(path))?);
+        Ok(Self { entry: None, durability: Durability::Unsynced, shown: path.to_owned(), out })
+    }
+
     pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
         self.out.write_all(bytes).map_err(|error| self.blame(error))
     }
 
-    pub fn finish(mut self) -> Result<()> {
-        let synced = self.out.flush().and_then(|()| self.out.get_ref().file.sync_all());
-        synced.map_err(|error| self.blame(error))?;
-        let mut checksums = self.checksums.lock().expect("no writer panicked");
-        checksums.0.insert(self.name, self.out.get_ref().hasher.finish());
-        Ok(())
+    /// Returns the file's hash.
+    pub fn finish(mut self) -> Result<Digest> {
+        self.out.flush().map_err(|error| self.blame(error))?;
+        let Hashed { file, hasher } = self.out.get_ref();
+        if self.durability == Durability::Synced {
+            file.sync_all().map_err(|error| self.blame(error))?;
+        }
+        let digest = hasher.finish();
+        if let Some((checksums, name)) = self.entry {
+            checksums.lock().expect("no writer panicked").0.insert(name, digest);
+        }
+        Ok(digest)
     }
 
     /// Names this file in an error.
@@ -210,6 +247,12 @@ impl NewFile {
 struct Hashed {
     file: File,
     hasher: Hasher,
+}
+
+impl Hashed {
+    fn buffered(file: File) -> BufWriter<Self> {
+        BufWriter::with_capacity(64 << 10, Self { file, hasher: Hasher::default() })
+    }
 }
 
 impl Write for Hashed {

@@ -13,11 +13,11 @@ use rotamax_data::Catalogue;
 use safetensors::Dtype;
 
 use super::{
-    BlockEntry, CATALOGUE, FEATURES, LABELS, MANIFEST, Manifest, NormalizerWriter, Provenance,
-    SCHEDULE, WORDS,
+    BlockEntry, CATALOGUE, FEATURES, LABELS, MANIFEST, Manifest, NormalizerWriter, PROGRESS,
+    Provenance, SCHEDULE, WORDS,
     manifest::FORMAT,
     normalizers_name,
-    staging::{Staging, check_replaceable, resolve},
+    staging::{Durability, Staging, check_replaceable, resolve},
     tensors,
     weights_file::WeightsFile,
 };
@@ -33,7 +33,8 @@ pub struct ModelWriter {
     staging: Staging,
     config: Config,
     data_hash: Digest,
-    catalogue_digest: Digest,
+    /// `None` for a checkpoint, which has no catalogue.
+    catalogue_digest: Option<Digest>,
     shape: Shape,
     block_width: u32,
     /// By class block.
@@ -63,12 +64,35 @@ impl ModelWriter {
         catalogue: &Catalogue,
         data_hash: Digest,
     ) -> Result<Self> {
-        let staging = Staging::begin(destination)?;
+        let staging = Staging::begin(destination, Durability::Synced)?;
         let (written, catalogue_digest) = rayon::join(
             || write_descriptions(&staging, schedule, catalogue),
             || catalogue.prediction_digest(),
         );
-        written?;
+        written.map(|()| Self::new(staging, config, schedule, Some(catalogue_digest), data_hash))
+    }
+
+    /// Begins a checkpoint: a folder with only the manifest, the class blocks and the trainer's own
+    /// account of its `progress`. [`SavedBlocks`](super::SavedBlocks) reads it.
+    pub fn checkpoint(
+        (destination, durability): (&Path, Durability),
+        config: &Config,
+        schedule: &Schedule,
+        data_hash: Digest,
+        progress: &[u8],
+    ) -> Result<Self> {
+        let staging = Staging::begin(destination, durability)?;
+        staging.write(PROGRESS, &[progress])?;
+        Ok(Self::new(staging, config, schedule, None, data_hash))
+    }
+
+    fn new(
+        staging: Staging,
+        config: &Config,
+        schedule: &Schedule,
+        catalogue_digest: Option<Digest>,
+        data_hash: Digest,
+    ) -> Self {
         let layout = schedule.layout();
         let count = layout.class_blocks();
         let blocks_per_file = count.div_ceil(WEIGHTS_FILES);
@@ -76,7 +100,7 @@ impl ModelWriter {
             let blocks = number * blocks_per_file..count.min((number + 1) * blocks_per_file);
             Mutex::new(WeightsFile::new(number, blocks))
         };
-        Ok(Self {
+        Self {
             files: (0..count.div_ceil(blocks_per_file)).map(file).collect(),
             staging,
             config: config.clone(),
@@ -88,7 +112,7 @@ impl ModelWriter {
             blocks_per_file,
             penalty: schedule.penalty(),
             blocks: Mutex::new(vec![None; count as usize]),
-        })
+        }
     }
 
     /// Takes a finished block, and returns its digest. Each block must be given once. It is fastest
@@ -101,7 +125,11 @@ impl ModelWriter {
         if !belongs {
             return Err(Error::damaged(format!("class block {index} is another model's")));
         }
-        let BlockSummary { rows, nonzeros, squared_norm } = BlockSummary::of(block)?;
+        let BlockSummary { rows, nonzeros, squared_norm } = match self.catalogue_digest {
+            Some(_) => BlockSummary::of(block)?,
+            // A checkpoint is never scored, so it is not worth reading every weight for its figures.
+            None => BlockSummary { rows: block.features_used(), nonzeros: 0, squared_norm: 0.0 },
+        };
         if !(squared_norm.is_finite() && block.intercepts().iter().all(|c| c.is_finite())) {
             return Err(Error::damaged(format!("class block {index} holds a NaN or an infinity")));
         }
@@ -125,10 +153,25 @@ impl ModelWriter {
     /// For the normalizers that `epoch` ended with. Those of epoch 0 follow from the data.
     pub fn normalizers(&self, epoch: u32) -> Result<NormalizerWriter> {
         assert!(epoch > 0, "the initial normalizers are not stored");
-        NormalizerWriter::new(self.staging.create(&normalizers_name(epoch))?, self.shape)
+        Ok(NormalizerWriter::new(self.staging.create(&normalizers_name(epoch))?, self.shape))
+    }
+
+    /// Takes an epoch's normalizers from the `file` that [`NormalizerWriter::create`] began. It is a
+    /// hard link where the file system allows, so it costs no writing and no space. `sibling` is an
+    /// earlier model that may have the same file, in case `file` is on another file system.
+    pub fn link_normalizers(
+        &self,
+        epoch: u32,
+        (file, digest): (PathBuf, Digest),
+        sibling: Option<&Path>,
+    ) -> Result<()> {
+        let name = normalizers_name(epoch);
+        let twin = sibling.map(|folder| folder.join(&name));
+        self.staging.link(&name, &Vec::from_iter(twin.into_iter().chain([file])), digest)
     }
 
     /// Puts the model in place, durably. `losses` has one mean loss for each epoch that was run.
+    /// The normalizers must have been given for every epoch, or for none.
     pub fn commit(self, losses: &[f64]) -> Result<Manifest> {
         let epoch = losses.len() as u32;
         let blocks = self.blocks.into_inner().expect("no writer panicked");
@@ -140,17 +183,21 @@ impl ModelWriter {
                 (block.offset, end) = (end, end + block.bytes);
             }
         }
-        assert!((1..=epoch).all(|e| self.staging.has(&normalizers_name(e))), "every epoch");
+        let has = |epoch| self.staging.has(&normalizers_name(epoch));
+        assert!(
+            (1..=epoch).all(|epoch| has(epoch) == has(1)),
+            "every epoch's normalizers, or none"
+        );
         let digests: Vec<_> = class_blocks.iter().map(|block| block.digest).collect();
         let manifest = Manifest {
             format: FORMAT,
             provenance: Provenance {
-                fingerprint: fingerprint(Some(self.catalogue_digest), &digests),
+                fingerprint: fingerprint(self.catalogue_digest, &digests),
                 epoch,
                 data_hash: self.data_hash,
                 config: self.config,
             },
-            catalogue_digest: Some(self.catalogue_digest),
+            catalogue_digest: self.catalogue_digest,
             shape: self.shape,
             block_width: self.block_width,
             penalty: self.penalty,

@@ -102,7 +102,7 @@ impl Fixture {
         for epoch in 1..=EPOCHS {
             let mut normalizers = writer.normalizers(epoch)?;
             for index in 0..self.data.catalogue().shape().example_blocks {
-                normalizers.push(&self.normalizers(index))?;
+                normalizers.push(&rotamax_algorithm::pack_normalizers(&self.normalizers(index)))?;
             }
             normalizers.finish()?;
         }

@@ -5,11 +5,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use bytemuck::cast_slice;
 use rotamax_algorithm::fingerprint;
 use rotamax_base::ErrorKind;
 use rotamax_kernel::hash_words;
-use rotamax_model::{Folder, StoredBlock};
+use rotamax_model::{Folder, Parts, StoredBlock};
 
 use crate::fixture::{EPOCHS, Fixture};
 
@@ -48,12 +47,9 @@ fn what_is_written_is_read_back() {
     let normalizers = folder.normalizers(EPOCHS).unwrap();
     for index in 0..manifest.shape.example_blocks {
         let expected = fixture.normalizers(index);
-        assert_eq!(
-            cast_slice::<_, u8>(&normalizers.read(index).unwrap()),
-            cast_slice::<_, u8>(&expected)
-        );
+        assert_eq!(normalizers.read(index, expected.len()).unwrap(), expected);
     }
-    folder.copy_to(&fixture.path("copy")).unwrap();
+    folder.copy_to(&fixture.path("copy"), Parts::All).unwrap();
     assert_eq!(files(&fixture.path("copy")), files(folder.path()));
 }
 
@@ -103,9 +99,9 @@ fn damaged_weights_and_normalizers_are_never_returned() {
     let fixture = Fixture::random(10, 20, 4, 0);
     fixture.write(&fixture.path("model")).unwrap();
     let folder = Folder::open(&fixture.path("model")).unwrap();
-    for name in ["weights/blocks-1.bin", "normalizers/epoch-0001.safetensors"] {
+    for name in ["weights/blocks-1.bin", "normalizers/epoch-0001.bin"] {
         let mut bytes = fs::read(folder.path().join(name)).unwrap();
-        bytes[260] ^= 1;
+        bytes[100] ^= 1;
         fs::write(folder.path().join(name), bytes).unwrap();
     }
     assert_eq!(folder.block(1).unwrap_err().kind, ErrorKind::Damaged);
@@ -119,7 +115,7 @@ fn a_full_disk_leaves_the_old_model_and_nothing_else() {
     let model = old.path("model");
     old.write(&model).unwrap();
     let before = files(old.scratch.path());
-    let late_files = ["weights/blocks-1.bin", "normalizers/epoch-0002.safetensors"];
+    let late_files = ["weights/blocks-1.bin", "normalizers/epoch-0002.bin"];
     for name in late_files.into_iter().chain(["manifest.json", "checksums.b3"]) {
         let writer = new.writer(&model).unwrap();
         symlink("/dev/full", old.path(".model.partial/new").join(name)).unwrap();

@@ -63,6 +63,9 @@ fn an_audit_is_told_which_version_to_use() {
 #[test]
 fn they_can_be_copied() {
     let scratch = tempfile::TempDir::new().unwrap();
-    Folder::open(&fixture("text")).unwrap().copy_to(&scratch.path().join("copy")).unwrap();
+    Folder::open(&fixture("text"))
+        .unwrap()
+        .copy_to(&scratch.path().join("copy"), rotamax_model::Parts::All)
+        .unwrap();
     Folder::open(&scratch.path().join("copy")).unwrap().verify().unwrap();
 }

@@ -1,6 +1,6 @@
 //! An audit catches a forger, who keeps the model's checksums in step with each change.
 
-use std::{fs, path::Path};
+use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use rotamax_algorithm::{ClassBlock, Config, Normalizer, Schedule};
 use rotamax_base::{ErrorKind, Result};
@@ -67,9 +67,10 @@ fn forge(bench: &Bench, change: impl Fn(Part)) {
         let (saved, mut file) =
             (folder.normalizers(epoch).unwrap(), writer.normalizers(epoch).unwrap());
         for example_block in 0..manifest.shape.example_blocks {
-            let mut normalizers = saved.read(example_block).unwrap();
+            let mut normalizers =
+                saved.read(example_block, data.block_rows(example_block)).unwrap();
             change(Part::Normalizers(epoch, &mut normalizers));
-            file.push(&normalizers).unwrap();
+            file.push(&rotamax_algorithm::pack_normalizers(&normalizers)).unwrap();
         }
         file.finish().unwrap();
     }
@@ -87,6 +88,16 @@ fn an_honest_model_passes_at_any_epoch() {
         let all = run(&bench, model, Sample::All, None).unwrap();
         assert_eq!((all.checked_blocks.len(), all.normalizers_checked), (7, true));
     }
+}
+
+#[test]
+fn kept_epochs_share_their_normalizers_on_disk() {
+    let bench = Bench::small();
+    let options = Options { keep_epochs: Some(bench.path("kept")), ..bench.saving("model") };
+    bench.train(&epochs(3), &options).unwrap();
+    let first = fs::metadata(bench.path("kept/epoch-1/normalizers/epoch-0001.bin")).unwrap();
+    assert_eq!(first.nlink(), 4, "three kept epochs and the model");
+    assert!(first.len() < 2000 * 5 / 2, "{} bytes for 2,000 rows", first.len());
 }
 
 #[test]

@@ -66,7 +66,12 @@ fn another_jobs_checkpoint_is_not_used() {
 #[test]
 fn a_damaged_checkpoint_is_not_used() {
     let bench = Bench::small();
-    for file in ["blocks-2", "normalizers-1", "normalizers-2"] {
+    for file in [
+        "checkpoint/weights/blocks-1.bin",
+        "checkpoint/progress.json",
+        "normalizers-1",
+        "normalizers-2",
+    ] {
         interrupt(&bench, &epochs(4), 3);
         let path = bench.path(".model.resume").join(file);
         let mut bytes = fs::read(&path).unwrap();

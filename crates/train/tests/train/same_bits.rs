@@ -134,7 +134,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["95ae97f7afd1", "881e9ea70a48", "95f2a567c863", "820572addcb9", "cbede1641d9e"]
+        ["ec6dece18a0b", "2165d0248fc4", "95f2a567c863", "820572addcb9", "cbede1641d9e"]
     );
 }
 

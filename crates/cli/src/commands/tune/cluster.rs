@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, num::NonZero};
 use rotamax_base::{Error, Result};
 use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
 use rotamax_data::ReadOptions;
-use rotamax_model::Scorer;
+use rotamax_model::{Parts, Scorer};
 use rotamax_protocol::{JobId, Source};
 
 use super::{
@@ -126,7 +126,8 @@ impl Jobs<'_> {
             outcome(&follow(&self.cluster, job, Until::Ended)?)?;
         }
         self.disposable.remove(&job);
-        let fingerprint = export(global, ModelName { job, epoch: None }, &sweep.out)?.fingerprint;
+        let fingerprint =
+            export(global, ModelName { job, epoch: None }, &sweep.out, Parts::All)?.fingerprint;
         Ok(results.report(&sweep.out, fingerprint, Some(job)))
     }
 

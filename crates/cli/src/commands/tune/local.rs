@@ -13,7 +13,7 @@ use std::{
 
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_data::Dataset;
-use rotamax_model::{Folder, LocalModel, ModelWriter, default_memory};
+use rotamax_model::{Folder, LocalModel, ModelWriter, Parts, default_memory};
 use rotamax_train::{Event, Machine, Options, Source, read_data, train};
 
 use super::{
@@ -66,7 +66,7 @@ pub fn run(sweep: &Sweep, machine: Machine) -> Result<Report> {
         train(Source::Files(&sweep.data), config, &options, &|event| view.show(event))?.fingerprint
     } else {
         let model = Folder::open(&scratch.path().join(best.to_string()))?;
-        model.copy_to(&sweep.out)?;
+        model.copy_to(&sweep.out, Parts::All)?;
         model.manifest().provenance.fingerprint
     };
     Ok(results.report(&sweep.out, fingerprint, None))
