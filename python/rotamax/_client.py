@@ -44,6 +44,10 @@ class Job:
     """The first few files or folders of its data."""
     validation: dict[str, float] | None = field(repr=False)
     """What `Model.evaluate` would say of the `validation` files, once they are scored."""
+    bad_rows: int = field(repr=False)
+    """How many rows were skipped under `max_bad_rows`."""
+    first_bad_rows: list[dict[str, Any]] = field(repr=False)
+    """The `file`, `line` and `reason` of the first hundred. `Client.jobs` leaves them out."""
 
     @classmethod
     def _of(cls, view: dict[str, Any]) -> "Job":
@@ -56,6 +60,8 @@ class Job:
             id=view["job"],
             error=error,
             kept=view["kept"],
+            bad_rows=view["bad_rows"],
+            first_bad_rows=view["first_bad_rows"],
             submitted_at=_time(view["submitted_at"]),
             ended_at=_time(view["ended_at"]),
             options=view["options"],
@@ -189,7 +195,7 @@ class Client:
             rows = prepared.shared_paths() if shared or local_parts is not None else prepared.rows
             keys = _data.options_json(prepared.options)
             view = json.loads(self._native.submit(rows, keys, _data.to_json(submission), show))
-            prepared.warn(view["warnings"])
+            prepared.warn(view)
         return self.wait(view["job"], progress=progress) if wait else Job._of(view)
 
     def wait(self, job: Job | int, *, progress: bool = True) -> Job:

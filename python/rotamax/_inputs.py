@@ -48,8 +48,12 @@ class Prepared:
             raise BadInputError("only files can be shared, not a matrix or a table in memory")
         return [path if "://" in path else os.path.abspath(path) for path in self.rows]
 
-    def warn(self, messages: Sequence[str]) -> None:
-        """Shows the warnings about the data."""
+    def warn(self, report: Mapping[str, Any]) -> None:
+        """Shows a job's warnings about the data, and one more for the rows that it skipped."""
+        messages = list(report["warnings"])
+        if report["bad_rows"]:
+            rows = ["{file}:{line}: {reason}".format(**row) for row in report["first_bad_rows"]]
+            messages.append("\n".join([f"bad rows were skipped: {report['bad_rows']}", *rows]))
         for message in messages:
             warnings.warn(_in_rows(message, self.table_file), UserWarning, stacklevel=3)
 
@@ -132,7 +136,7 @@ def _add_labels_and_weights(
     features = features or ["text"]
     table.require(features)
     if y is not None:
-        table.columns[label] = _data.checked_labels(y)
+        table.columns[label] = y if options.get("max_bad_rows") else _data.checked_labels(y)
     options["label_column"] = label
 
     weight = options.get("weight_column") or inherited.get("weight_column")

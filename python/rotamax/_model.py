@@ -268,7 +268,8 @@ def train(
         given = _inputs.training_data(data, y, sample_weight, feature_names, options, parent)
         with given as prepared, progress_bar(progress) as show:
             keys = _data.options_json(prepared.options)
-            prepared.warn(_native.train(prepared.rows, keys, _data.to_json(place), show))
+            report = _native.train(prepared.rows, keys, _data.to_json(place), show)
+            prepared.warn(json.loads(report))
 
     if out is None:
         return Model._temporary(write)

@@ -207,6 +207,22 @@ def test_validation_rows_can_be_in_memory(client, catalogue):
         assert job.validation == client.model(job).evaluate(X[:9], y[:9])
 
 
+def test_bad_rows_are_skipped_here_and_there(client):
+    frame = {"title": ["red mug", "red kite"] * 9, "price": [1, "free", *range(16)]}
+    labels = ["cup", "toy", None, "toy"] + ["cup", "toy"] * 7
+    options = {"text_column": "title", "number_column": "price", "max_bad_rows": 2}
+    listed = (
+        "skipped: 2\nrow 1: column `price`: `free` is not a number\nrow 2: the row has no label"
+    )
+    with pytest.warns(UserWarning, match=listed):
+        here = rotamax.train(frame, labels, **options)
+    with pytest.warns(UserWarning, match=listed):
+        there = client.submit(frame, labels, wait=True, **options)
+    assert (there.fingerprint, there.bad_rows) == (here.fingerprint, 2)
+    with pytest.raises(errors.BadInputError, match="row 2: .* --max-bad-rows 1 allows"):
+        rotamax.train(frame, labels, **options | {"max_bad_rows": 1})
+
+
 def test_a_job_keeps_its_options_times_and_validation(client, catalogue):
     job = client.submit(catalogue.train, name="<b>", validation=catalogue.test, epochs=2, C=3)
     job = client.wait(job, progress=False)

@@ -8,6 +8,7 @@ use std::{
 use indicatif::{ProgressBar, ProgressStyle};
 use rotamax_base::{ByteSize, Digest, Error, Result};
 use rotamax_client::{Blocking, Until};
+use rotamax_data::BadRows;
 use rotamax_protocol::{
     EpochView, JobId, JobState, JobView, OptionValue, Priority, SliceView, Validation,
 };
@@ -17,6 +18,12 @@ use crate::Global;
 /// A thousand nodes make too many slices and holders to read.
 const SLICES_SHOWN: usize = 8;
 const HOLDERS_SHOWN: usize = 6;
+
+/// What a user should be told about a job's data, as lines.
+pub fn warnings(job: &JobView) -> impl Iterator<Item = String> {
+    let bad_rows = BadRows { count: job.bad_rows, first: job.first_bad_rows.clone() };
+    Vec::from_iter(bad_rows.lines()).into_iter().chain(job.warnings.iter().cloned())
+}
 
 impl Global {
     pub fn connect(&self) -> Result<Blocking> {
@@ -128,6 +135,12 @@ impl fmt::Display for Status<'_> {
         }
         for warning in &job.warnings {
             writeln!(f, "warning      {warning}")?;
+        }
+        if job.bad_rows > 0 {
+            writeln!(f, "bad rows     {} skipped", job.bad_rows)?;
+        }
+        for row in &job.first_bad_rows {
+            writeln!(f, "             {row}")?;
         }
         if let Some(submitted) = job.submitted_at.map(utc_time) {
             let took = time_taken(job).map(|took| format!(", and ended {took} later"));

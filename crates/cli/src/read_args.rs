@@ -33,6 +33,9 @@ pub struct ReadArgs {
     /// Drop features that fewer rows have [default: 2 for text and categories, otherwise 1]
     #[arg(long, value_name = "ROWS")]
     min_count: Option<u64>,
+    /// Skip up to N rows that cannot be read, and report them [default: 0]
+    #[arg(long, value_name = "N")]
+    max_bad_rows: Option<u64>,
     /// In LIBSVM or fastText's format, train on the first label of a row that has several
     #[arg(long)]
     first_label: bool,
@@ -56,6 +59,7 @@ impl ReadArgs {
             ngrams: self.ngrams.or(file.ngrams),
             char_ngrams: self.char_ngrams.or(file.char_ngrams),
             min_count: self.min_count.or(file.min_count),
+            max_bad_rows: self.max_bad_rows.or(file.max_bad_rows),
             first_label: self.first_label || file.first_label,
             label_column: self.label_column.clone().or(file.label_column),
             weight_column: self.weight_column.clone().or(file.weight_column),

@@ -16,7 +16,7 @@ use tempfile::NamedTempFile;
 
 /// A submission lists its pieces, and must fit in one request to etcd.
 const LIST_BYTES: usize = 900_000;
-const LIST_BYTES_PER_PIECE: usize = 200;
+const LIST_BYTES_PER_PIECE: usize = 230;
 
 /// Pieces are small enough to spread over the nodes, and large enough to be worth a task.
 const FEWEST_PIECES: u64 = 96;
@@ -119,25 +119,25 @@ impl Input {
         matches!(self.content, Content::Text)
     }
 
-    /// Reads it through to name it by its hash. It blocks.
-    pub(crate) fn measure(mut self) -> Result<(Self, Object)> {
-        let mut reader = self.open()?;
+    /// Reads it through to name it by its hash, and to count its line feeds. It blocks.
+    pub(crate) fn measure(mut self) -> Result<(Self, Object, u64)> {
+        let mut reader = CountsLineFeeds { reader: self.open()?, line_feeds: 0 };
         if self.piece.bytes <= HELD_BYTES {
             let mut bytes = Vec::new();
             let read = match self.content {
-                Content::Text => zstd::stream::copy_encode(reader, &mut bytes, ZSTD_LEVEL),
+                Content::Text => zstd::stream::copy_encode(&mut reader, &mut bytes, ZSTD_LEVEL),
                 _ => reader.read_to_end(&mut bytes).map(drop),
             };
             read.map_err(|error| piece_error(&self.piece, error))?;
             let object = Object::of(&bytes);
             self.content = Content::Memory(Arc::new(bytes));
-            return Ok((self, object));
+            return Ok((self, object, reader.line_feeds));
         }
         let (mut hasher, mut bytes) = (Hasher::default(), 0);
         loop {
             let chunk = next_chunk(&mut reader).map_err(|e| piece_error(&self.piece, e))?;
             if chunk.is_empty() {
-                return Ok((self, Object { digest: hasher.finish(), bytes }));
+                return Ok((self, Object { digest: hasher.finish(), bytes }, reader.line_feeds));
             }
             hasher.update(&chunk);
             bytes += chunk.len() as u64;
@@ -154,6 +154,19 @@ impl Input {
             },
             Content::Spooled(spool) => Box::new(File::open(spool.path())?),
         })
+    }
+}
+
+struct CountsLineFeeds<R> {
+    reader: R,
+    line_feeds: u64,
+}
+
+impl<R: Read> Read for CountsLineFeeds<R> {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        let count = self.reader.read(out)?;
+        self.line_feeds += memchr::memchr_iter(b'\n', &out[..count]).count() as u64;
+        Ok(count)
     }
 }
 

@@ -8,9 +8,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rotamax_algorithm::Config;
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
-use rotamax_data::{
-    Bounds, LeastSize, Piece, ReadOptions, ReadingNeeds, locate_error, locate_warning,
-};
+use rotamax_data::{Bounds, LeastSize, ReadOptions, ReadingNeeds, number_lines};
 use rotamax_model::Folder;
 use rotamax_protocol::{
     Answer, Destination, JobView, Object, Peer, Pin, Priority, Question, Request, Source,
@@ -52,24 +50,6 @@ impl Data {
             Self::Streamed(inputs) => inputs,
             Self::InPlace(_) => &[],
         }
-    }
-
-    /// Turns a node's complaint about a line of a piece into one about a line of the file.
-    pub fn locate(&self, error: Error) -> Error {
-        locate_error(&self.pieces(), error)
-    }
-
-    /// Does the same for the error and the warnings of a job.
-    pub fn locate_in(&self, view: JobView) -> JobView {
-        let pieces = self.pieces();
-        let error = view.error.map(|error| locate_error(&pieces, error));
-        let warnings = view.warnings.into_iter().map(|it| locate_warning(&pieces, it)).collect();
-        JobView { error, warnings, ..view }
-    }
-
-    fn pieces(&self) -> Vec<Piece> {
-        let Self::Streamed(inputs) = self else { return Vec::new() };
-        inputs.iter().map(|input| input.piece.clone()).collect()
     }
 }
 
@@ -273,10 +253,12 @@ impl Upload<'_> {
         sent: &(dyn Fn(u64) + Sync),
     ) -> Result<JobView> {
         let inputs = &[data.inputs(), &self.job.validation, parent].concat();
-        let objects = self.store_all(inputs.clone(), sent).await;
-        let objects = objects.map_err(|error| self.explain(error, inputs))?;
-        let mut pieces =
-            inputs.iter().map(|input| input.piece.clone()).zip(objects.iter().copied());
+        let stored = self.store_all(inputs.clone(), sent).await;
+        let (objects, line_feeds): (Vec<_>, Vec<_>) =
+            stored.map_err(|error| self.explain(error, inputs))?.into_iter().unzip();
+        let mut pieces = Vec::from_iter(inputs.iter().map(|input| input.piece.clone()));
+        number_lines(pieces.iter_mut().zip(line_feeds));
+        let mut pieces = pieces.into_iter().zip(objects.iter().copied());
         let source = match data {
             Data::Streamed(own) => Source::Uploaded(pieces.by_ref().take(own.len()).collect()),
             Data::InPlace(source) => source.clone(),
@@ -351,11 +333,12 @@ impl Upload<'_> {
         }
     }
 
+    /// Returns each input's object, and how many line feeds the input has.
     async fn store_all(
         &self,
         inputs: Vec<Input>,
         sent: &(dyn Fn(u64) + Sync),
-    ) -> Result<Vec<Object>> {
+    ) -> Result<Vec<(Object, u64)>> {
         let total_bytes: u64 = inputs.iter().map(|input| input.piece.bytes).sum();
         let places = self.places(inputs.len(), total_bytes / inputs.len().max(1) as u64).await?;
         let mut stores = Vec::new();
@@ -363,16 +346,17 @@ impl Upload<'_> {
             inputs.into_iter().zip(places.into_iter().cycle()).enumerate()
         {
             stores.push(async move {
-                let (input, object) = self.client.runtime.blocking(|| input.measure()).await?;
+                let (input, object, line_feeds) =
+                    self.client.runtime.blocking(|| input.measure()).await?;
                 self.store(&input, object, place).await?;
                 sent(input.piece.bytes);
-                Ok::<_, Error>((index, object))
+                Ok::<_, Error>((index, (object, line_feeds)))
             });
         }
         let mut stored: Vec<_> =
             stream::iter(stores).buffer_unordered(PARALLEL_PIECES).try_collect().await?;
         stored.sort_unstable();
-        Ok(stored.into_iter().map(|(_, object)| object).collect())
+        Ok(stored.into_iter().map(|(_, measured)| measured).collect())
     }
 
     async fn store(&self, input: &Input, object: Object, place: Destination) -> Result<()> {

@@ -7,9 +7,10 @@ use crate::{
     features::{ClassSample, NumberSamples},
     key_map::KeyMap,
     names::Names,
+    place::Place,
     sample::Sample,
     summary::{LabelKey, LabelTotal, is_unit_length, label_key, norm_bucket},
-    warnings::Suspect,
+    warnings::{Irregularities, Suspect},
 };
 
 /// Keys are counted in batches, so that the cache misses of a large vocabulary overlap.
@@ -35,13 +36,14 @@ pub struct Census {
     index_names: Names,
     suspects: Vec<(String, Suspect)>,
     suspect_bytes: usize,
+    pub irregular: Irregularities,
     /// Scratch space for one feature's name.
     name: String,
 }
 
 impl Census {
     /// `place` gives the row's file and line. It is seldom called.
-    pub fn add(&mut self, row: &RawRow, place: impl FnOnce() -> String) {
+    pub fn add(&mut self, row: &RawRow, place: impl FnOnce() -> Place) {
         if self.numeric_rows + self.text_rows == u32::MAX {
             self.earlier = std::mem::take(self).finish();
         }
@@ -103,6 +105,7 @@ impl Census {
             + samples
             + self.index_names.memory_bytes()
             + self.suspect_bytes
+            + self.irregular.memory_bytes()
             + self.earlier.memory_bytes()
     }
 
@@ -125,6 +128,7 @@ impl Census {
             by_class: self.by_class,
             index_names: self.index_names,
             suspects: self.suspects.into_iter().collect(),
+            irregular: self.irregular,
         });
         self.earlier.clear_suspects();
         self.earlier
@@ -140,7 +144,7 @@ mod tests {
         let row = RawRow::from_pairs("a", [(7, 1.0)]).unwrap();
         let mut census = Census { numeric_rows: u32::MAX - 1, ..Census::default() };
         *census.features.entry(7) = u32::MAX - 1;
-        (0..3).for_each(|_| census.add(&row, String::new));
+        (0..3).for_each(|_| census.add(&row, || unreachable!("the row is ordinary")));
         let summary = census.finish();
         assert_eq!((summary.rows(), summary.features), ((1 << 32) + 1, vec![(7, (1 << 32) + 1)]));
     }

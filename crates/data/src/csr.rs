@@ -9,8 +9,10 @@ use rotamax_base::{Error, Result};
 
 use crate::{
     RawRow,
+    bad_rows::ReadError,
     cell::Cell,
     names::Names,
+    place::{Place, Position},
     read::{RowSource, rows_file::MAGIC},
     record,
 };
@@ -38,12 +40,16 @@ impl<'a> CsrRows<'a> {
 
     /// Overwrites `row` with the row at `index`.
     pub fn read_row(&self, index: usize, row: &mut RawRow) -> Result<()> {
+        self.decode(index, row).map_err(|error| error.at(format_args!("row {index}")))
+    }
+
+    fn decode(&self, index: usize, row: &mut RawRow) -> Result<()> {
         row.clear();
         row.text = None;
         let label = self.fill(index, row);
         let label = label.ok_or_else(|| Error::bad_input("the arrays do not fit together"));
-        let labelled = label.and_then(|label| label.write_label(&mut row.label));
-        labelled.and_then(|()| row.tidy()).map_err(|error| error.at(format_args!("row {index}")))
+        label?.write_label(&mut row.label)?;
+        row.tidy()
     }
 
     /// Fills in all but the label, and returns that.
@@ -105,12 +111,15 @@ struct CsrSource<'a> {
 }
 
 impl RowSource for CsrSource<'_> {
-    fn next_row(&mut self, row: &mut RawRow) -> Result<bool> {
-        self.range.next().map_or(Ok(false), |index| self.rows.read_row(index, row).map(|()| true))
+    fn next_row(&mut self, row: &mut RawRow) -> Result<bool, ReadError> {
+        let Some(index) = self.range.next() else { return Ok(false) };
+        self.rows.decode(index, row)?;
+        Ok(true)
     }
 
-    fn place(&self) -> String {
-        format!("row {}", self.range.start - 1)
+    fn place(&self) -> Place {
+        let position = Position::Row(self.range.start as u64 - 1);
+        Place { file: String::new(), position }
     }
 
     fn take_index_names(&mut self) -> Option<Names> {

@@ -119,6 +119,12 @@ fn window_at(pieces: &[Piece], mut start: u64, bytes: u64) -> Option<Piece> {
     })?;
     let can_be_cut = piece.range.is_some() || sniff::cuttable(&piece.name).ok()?.is_some();
     let (bytes, start) = (bytes.min(piece.bytes - start), piece.start() + start);
-    let window = Piece { range: Some((start, start + bytes)), bytes, ..piece.clone() };
+    // Errors in a window are not shown, so the lines before it must not be counted for them.
+    let window = Piece {
+        range: Some((start, start + bytes)),
+        bytes,
+        lines_before: Some(0),
+        ..piece.clone()
+    };
     (can_be_cut && piece.format != Format::Parquet).then_some(window)
 }

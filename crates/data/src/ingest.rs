@@ -13,9 +13,9 @@ use rotamax_algorithm::{ClassOrder, ExampleBlock, Sampler};
 use rotamax_base::{Buffer, ByteSize, Digest, Error, Result};
 
 use crate::{
-    Bounds, Catalogue, CsrRows, Format, Parser, Piece, ReadOptions, Summary, assemble,
+    Bounds, Catalogue, CsrRows, Format, Parser, Piece, ReadOptions, ReadReport, Summary, assemble,
     bounds::ExcessSearch,
-    cut_pieces, data_hash, list_parts, locate_warning,
+    cut_pieces, data_hash, list_parts,
     record::Record,
     scatter,
     shelf::{Item, Shelf},
@@ -62,7 +62,7 @@ pub struct Dataset {
     hash: Digest,
     blocks: Vec<Block>,
     shelf: Shelf,
-    warnings: Vec<String>,
+    report: ReadReport,
 }
 
 struct Block {
@@ -98,9 +98,9 @@ impl Dataset {
         self.hash
     }
 
-    /// What looks like a mistake in the rows. Show these to the user.
-    pub fn warnings(&self) -> &[String] {
-        &self.warnings
+    /// What looks like a mistake in the rows, and which were skipped. Show it to the user.
+    pub fn report(&self) -> &ReadReport {
+        &self.report
     }
 
     /// Shared if it is in memory, and otherwise read from disk afresh.
@@ -149,9 +149,9 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
     }
     let names: Vec<_> = paths.iter().take(3).map(|p| p.as_ref().display().to_string()).collect();
     let place = names.join(", ") + if paths.len() > names.len() { ", ..." } else { "" };
-    let warnings = summary.warnings().into_iter().map(|it| locate_warning(&pieces, it)).collect();
+    let report = summary.report(&options.read)?;
     let catalogue = Catalogue::from_summary(summary, &options.read).map_err(|e| e.at(place))?;
-    Ok(Dataset { warnings, ..job.shuffle(chunks, catalogue)? })
+    Ok(Dataset { report, ..job.shuffle(chunks, catalogue)? })
 }
 
 /// Gives the same data set as the same rows in files would.
@@ -170,11 +170,8 @@ pub fn ingest_rows(rows: CsrRows, options: &IngestOptions) -> Result<Dataset> {
     if let Some((piece, row, error)) = job.first_excess(&chunks, &summary)? {
         return Err(error.at(format_args!("row {}", (piece * share) as u64 + row)));
     }
-    let warnings = summary.warnings();
-    Ok(Dataset {
-        warnings,
-        ..job.shuffle(chunks, Catalogue::from_summary(summary, &options.read)?)?
-    })
+    let report = summary.report(&options.read)?;
+    Ok(Dataset { report, ..job.shuffle(chunks, Catalogue::from_summary(summary, &options.read)?)? })
 }
 
 /// Adds to an error the file and line of a piece's row, which is counted from 0.
@@ -339,7 +336,7 @@ impl<'a> Ingest<'a> {
         runs.into_par_iter().for_each(drop);
         let digests: Vec<_> = blocks.iter().map(|block| block.digest).collect();
         let hash = data_hash(catalogue.digest(), &digests);
-        Ok(Dataset { catalogue, class_order, hash, blocks, shelf, warnings: Vec::new() })
+        Ok(Dataset { catalogue, class_order, hash, blocks, shelf, report: ReadReport::default() })
     }
 
     /// Fails if the classes cannot be put in order even on one thread.

@@ -13,6 +13,7 @@
 //! pieces, chunks or formats. [`ingest`] runs the steps on one machine, and a cluster runs the same.
 
 mod allowance;
+mod bad_rows;
 mod bounds;
 mod catalogue;
 mod cell;
@@ -30,6 +31,7 @@ mod options;
 mod parser;
 mod part;
 mod piece;
+mod place;
 mod read;
 mod record;
 mod rescaler;
@@ -44,6 +46,7 @@ pub mod synth;
 mod warnings;
 
 pub use allowance::{Allowance, StoredBytes};
+pub use bad_rows::{BadRow, BadRows};
 pub use bounds::Bounds;
 pub use catalogue::{Catalogue, Renumbering, data_hash};
 pub use cell::standard_label;
@@ -53,9 +56,10 @@ pub use ingest::{Dataset, IngestOptions, Spill, Step, ingest, ingest_rows};
 pub use options::{CharNgrams, Format, ReadOptions};
 pub use parser::{Chunk, Parser};
 pub use part::{Part, compare_names, list_parts};
-pub use piece::{Piece, cut_pieces, locate_error, locate_warning};
+pub use piece::{Piece, cut_pieces, number_lines};
 pub use read::needs::ReadingNeeds;
 pub use read::{RowReader, sniff::decompressor_bytes};
 pub use row::{EncodedRow, RawRow};
 pub use shuffle::{Run, assemble, scatter};
 pub use summary::Summary;
+pub use warnings::ReadReport;

@@ -117,6 +117,8 @@ pub struct ReadOptions {
     /// Features in fewer rows than this are dropped. By default it is 2 for text and categories,
     /// and 1 for numbered features.
     pub min_count: Option<u64>,
+    /// How many rows that cannot be read may be skipped. By default the first one is an error.
+    pub max_bad_rows: Option<u64>,
     /// Train on the first label of a row that has several, instead of refusing the row.
     pub first_label: bool,
     /// The column of a table that holds the label. By default it is `label`.
@@ -168,11 +170,12 @@ fn one_or_many<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Err
 
 impl ReadOptions {
     /// The keys that a user may write in a job file or give to Python.
-    pub const KEYS: [&str; 13] = [
+    pub const KEYS: [&str; 14] = [
         "format",
         "ngrams",
         "char_ngrams",
         "min_count",
+        "max_bad_rows",
         "first_label",
         "label_column",
         "weight_column",
@@ -319,6 +322,8 @@ impl ReadOptions {
             self.list_flag().filter(|_| format == Format::Csv && !self.remembered),
             self.text_flag()
                 .filter(|_| matches!(format, Format::Auto | Format::Libsvm | Format::Rows)),
+            (self.bad_row_limit() > 0 && format == Format::Rows && !self.remembered)
+                .then_some("--max-bad-rows"),
             (self.first_label && !has_label_lists && !self.remembered).then_some("--first-label"),
         ];
         match misplaced.into_iter().flatten().next() {
@@ -332,6 +337,10 @@ impl ReadOptions {
         [&self.text_columns, &self.category_columns, &self.number_columns]
             .iter()
             .any(|names| !names.is_empty())
+    }
+
+    pub(crate) fn bad_row_limit(&self) -> u64 {
+        self.max_bad_rows.unwrap_or(0)
     }
 
     pub(crate) fn label_name(&self) -> &str {

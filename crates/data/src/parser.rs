@@ -6,6 +6,7 @@ use rotamax_base::{Error, Result};
 
 use crate::{
     Allowance, Piece, RawRow, ReadOptions, StoredBytes, Summary,
+    bad_rows::{BadRowLog, ReadError},
     census::Census,
     read::{PieceReader, Purpose, RowSource},
     record,
@@ -23,6 +24,8 @@ pub struct Parser<'a> {
     row: RawRow,
     /// See [`ReadOptions::hold_out`].
     hold_out: Option<u32>,
+    bad_rows: BadRowLog,
+    bad_row_limit: u64,
     pub(crate) census: Census,
 }
 
@@ -33,7 +36,7 @@ impl<'a> Parser<'a> {
     }
 
     /// Reads what [`Piece::open`] gave on another machine, and never touches the piece's path.
-    /// That machine can put a true line number into an error with [`crate::locate_error`].
+    /// Errors name the file's own lines if that machine has used [`crate::number_lines`].
     pub fn from_reader(
         piece: &Piece,
         bytes: impl Read + Send + 'a,
@@ -68,6 +71,8 @@ impl<'a> Parser<'a> {
             source: Box::new(source),
             row: RawRow::default(),
             hold_out: options.hold_out,
+            bad_rows: BadRowLog::default(),
+            bad_row_limit: options.bad_row_limit(),
             census: Census::default(),
         }
     }
@@ -84,14 +89,9 @@ impl<'a> Parser<'a> {
         if let Some(names) = self.source.take_index_names() {
             self.census.name_indices(names);
         }
-        let (mut chunk, row) = (Chunk::default(), &mut self.row);
-        while (chunk.rows == 0 || chunk.bytes.len() < max_bytes) && self.source.next_row(row)? {
-            if row.label.is_empty() {
-                return Err(self.source.blame(Error::bad_input("the row has no label")));
-            }
-            if row.is_held_out(self.hold_out) {
-                continue;
-            }
+        let mut chunk = Chunk::default();
+        while (chunk.rows == 0 || chunk.bytes.len() < max_bytes) && self.next_row()? {
+            let row = &self.row;
             self.census.add(row, || self.source.place());
             record::write(
                 &mut chunk.bytes,
@@ -112,12 +112,30 @@ impl<'a> Parser<'a> {
         &mut self,
         mut check: impl FnMut(&RawRow) -> Result<()>,
     ) -> Result<()> {
-        while self.source.next_row(&mut self.row)? {
-            if !self.row.is_held_out(self.hold_out) {
-                check(&self.row).map_err(|error| self.source.blame(error))?;
-            }
+        while self.next_row()? {
+            check(&self.row).map_err(|error| self.source.blame(error))?;
         }
         Ok(())
+    }
+
+    /// Reads on to the next row that is to be trained on. It is false at the end of the piece.
+    fn next_row(&mut self) -> Result<bool> {
+        loop {
+            let error = match self.source.next_row(&mut self.row) {
+                Ok(true) if self.row.label.is_empty() => {
+                    ReadError::BadRow(Error::bad_input("the row has no label"))
+                }
+                Ok(true) if self.row.is_held_out(self.hold_out) => continue,
+                Ok(true) => return Ok(true),
+                Ok(false) => break,
+                Err(error) => error,
+            };
+            self.source.skip(error, &mut self.bad_rows, self.bad_row_limit)?;
+        }
+        self.census
+            .irregular
+            .add_piece(self.source.end_of_piece(), std::mem::take(&mut self.bad_rows));
+        Ok(false)
     }
 
     /// About how much memory the summary takes so far. It grows with the number of distinct features.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Format, Part,
+    place::Position,
     read::{parquet, table},
     store::{self, Stream},
 };
@@ -21,6 +22,8 @@ pub struct Piece {
     pub bytes: u64,
     /// What the start of the part suggests, since a piece from the middle cannot look.
     pub format: Format,
+    /// How many lines of the part come before it, if they have been counted. See [`number_lines`].
+    pub lines_before: Option<u64>,
 }
 
 /// Cuts plain text and Parquet into pieces of about `target_bytes`, in row order. It reads nothing.
@@ -39,6 +42,7 @@ pub fn cut_pieces(parts: &[Part], target_bytes: u64) -> Vec<Piece> {
             range: Some((cut(i), cut(i + 1))),
             bytes: cut(i + 1) - cut(i),
             format,
+            lines_before: None,
         }));
     }
     pieces
@@ -46,7 +50,7 @@ pub fn cut_pieces(parts: &[Part], target_bytes: u64) -> Vec<Piece> {
 
 impl Piece {
     pub fn whole(name: &str, bytes: u64) -> Self {
-        Self { name: name.to_owned(), range: None, bytes, format: Format::Auto }
+        Self { name: name.to_owned(), range: None, bytes, format: Format::Auto, lines_before: None }
     }
 
     /// The bytes that [`crate::Parser::from_reader`] needs: whole lines, a table's records with
@@ -74,20 +78,16 @@ impl Piece {
         self.range.map_or(0, |(start, _)| start)
     }
 
-    /// Names a line, counted from 1 at the piece's first.
-    pub(crate) fn place(&self, line: u64) -> String {
-        format!("{}{line}", self.place_prefix())
-    }
-
-    fn place_prefix(&self) -> String {
-        match self.start() {
-            0 => format!("{}:", self.name),
-            start => format!("{} (from byte {start}):", self.name),
+    /// The position of a line that is counted from 1 at the piece's first.
+    pub(crate) fn position_of(&self, line: u64) -> Position {
+        match self.lines_before {
+            Some(before) => Position::Line { from_byte: 0, line: line.saturating_add(before) },
+            None => Position::Line { from_byte: self.start(), line },
         }
     }
 
-    /// Lines are counted only once there is an error to explain, so it costs good data nothing.
-    fn lines_before(&self) -> Option<u64> {
+    /// Reads the part up to the piece. That is slow, so it is done only to explain an error.
+    pub(crate) fn count_lines_before(&self) -> Option<u64> {
         let start = match self.format {
             Format::Csv => table::record_start(&self.name, self.start()).ok()?,
             _ => self.start(),
@@ -107,21 +107,17 @@ impl Piece {
     }
 }
 
-/// Rewrites an error from the middle of a part to give the line's number in the whole part.
-/// Call it where the parts can be read. Any other error is returned as it is.
-pub fn locate_error(pieces: &[Piece], error: Error) -> Error {
-    let located = pieces.iter().filter(|piece| piece.start() > 0).find_map(|piece| {
-        let (before, after) = error.message.split_once(&piece.place_prefix())?;
-        let (line, rest) = after.split_once(':')?;
-        let line = line.parse::<u64>().ok()?.checked_add(piece.lines_before()?)?;
-        Some(Error::new(error.kind, format!("{before}{}:{line}:{rest}", piece.name)))
-    });
-    located.unwrap_or(error)
-}
-
-/// Does for one of [`crate::Summary::warnings`] what [`locate_error`] does for an error.
-pub fn locate_warning(pieces: &[Piece], warning: String) -> String {
-    locate_error(pieces, Error::bad_input(warning)).message
+/// Fills in [`Piece::lines_before`], so that a machine which cannot open the files can still name
+/// their lines. The pieces are in order, each with the number of line feeds that it gave when opened.
+pub fn number_lines<'a>(pieces: impl IntoIterator<Item = (&'a mut Piece, u64)>) {
+    let mut lines = 0;
+    for (piece, line_feeds) in pieces {
+        let is_first = piece.start() == 0;
+        lines = if is_first { 0 } else { lines };
+        piece.lines_before = piece.range.map(|_| lines);
+        let has_copy_of_header = !is_first && piece.format == Format::Csv;
+        lines += line_feeds.saturating_sub(has_copy_of_header.into());
+    }
 }
 
 /// Gives `left` bytes, and then the rest of the line that they end in.

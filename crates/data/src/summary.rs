@@ -10,7 +10,7 @@ use crate::{
     labels::Labels,
     names::Names,
     sample::Sample,
-    warnings::Suspect,
+    warnings::{Irregularities, Suspect},
 };
 
 /// Sample weights are added in units of 2^-48.
@@ -67,6 +67,7 @@ pub struct Summary {
     pub(crate) index_names: Names,
     /// By label, for labels that only one row has.
     pub(crate) suspects: BTreeMap<String, Suspect>,
+    pub(crate) irregular: Irregularities,
 }
 
 impl Summary {
@@ -97,6 +98,7 @@ impl Summary {
         if other.index_names > self.index_names {
             self.index_names = other.index_names;
         }
+        self.irregular.merge(other.irregular);
         self.suspects.extend(other.suspects);
         self.clear_suspects();
     }
@@ -130,6 +132,7 @@ impl Summary {
         tables
             + names
             + suspects
+            + self.irregular.memory_bytes()
             + self.sample.memory_bytes()
             + self.numbers.memory_bytes()
             + self.by_class.memory_bytes()

@@ -1,40 +1,92 @@
 //! Things in the training data that are allowed but are probably mistakes.
 
+use rotamax_base::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::{RawRow, Summary, message::excerpt};
+use crate::{
+    BadRows, RawRow, ReadOptions, Summary,
+    bad_rows::BadRowLog,
+    message::excerpt,
+    place::{LineCounts, Place},
+};
 
 /// A cluster keeps the warnings of every job, so there are few.
 const MOST_ROWS_NAMED: usize = 2;
 /// A tiny example has few rows in each class whatever its labels are.
 const FEWEST_ROWS_TO_JUDGE: u64 = 20;
 
+/// What a user should be told about the rows of a data set.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadReport {
+    /// A few sentences, each about one probable mistake.
+    pub warnings: Vec<String>,
+    /// The rows that could not be read.
+    pub bad_rows: BadRows,
+}
+
+impl ReadReport {
+    /// All of it, as lines for a user.
+    pub fn lines(&self) -> impl Iterator<Item = String> {
+        self.bad_rows.lines().chain(self.warnings.iter().cloned())
+    }
+}
+
+/// The bad rows of some pieces, and the counts of lines that locate them and the suspect rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Irregularities {
+    bad_rows: BadRowLog,
+    lines: LineCounts,
+}
+
+impl Irregularities {
+    /// Records a piece that has been read to its end. `end` is the place after its last row.
+    pub fn add_piece(&mut self, end: Option<Place>, bad_rows: BadRowLog) {
+        end.into_iter().for_each(|end| self.lines.add(end));
+        self.bad_rows.merge(bad_rows);
+    }
+
+    /// Associative and commutative.
+    pub fn merge(&mut self, other: Self) {
+        self.lines.merge(other.lines);
+        self.bad_rows.merge(other.bad_rows);
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.bad_rows.memory_bytes() + self.lines.memory_bytes()
+    }
+}
+
 /// A row that is probably junk if no other row has its label.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Suspect {
-    /// The row's file and line.
-    place: String,
+    place: Place,
     may_be_header: bool,
 }
 
 impl Suspect {
     /// `None` for an ordinary row.
-    pub fn of(row: &RawRow, place: impl FnOnce() -> String) -> Option<Self> {
+    pub fn of(row: &RawRow, place: impl FnOnce() -> Place) -> Option<Self> {
         let may_be_header = row.may_be_header;
         (may_be_header || row.keys.is_empty()).then(|| Self { place: place(), may_be_header })
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.place.len() + 128
+        self.place.file.len() + 128
     }
 }
 
 impl Summary {
-    /// A few sentences for the user, each about one probable mistake. The summary must cover the
-    /// whole data set. [`crate::locate_warning`] corrects the line numbers of files that were cut.
-    pub fn warnings(&self) -> Vec<String> {
+    /// Fails if there are more bad rows than the options allow. The summary must cover the whole
+    /// data set.
+    pub fn report(&self, options: &ReadOptions) -> Result<ReadReport> {
+        let Irregularities { bad_rows, lines } = &self.irregular;
+        bad_rows.check(options.bad_row_limit(), lines)?;
+        Ok(ReadReport { warnings: self.warnings(), bad_rows: bad_rows.report(lines) })
+    }
+
+    fn warnings(&self) -> Vec<String> {
         let describe = |(label, Suspect { place, may_be_header }): (&String, &Suspect)| {
-            let label = excerpt(label.as_bytes());
+            let (label, place) = (excerpt(label.as_bytes()), self.irregular.lines.locate(place));
             let advice = match may_be_header {
                 true => {
                     "if the line is a header, name its columns with --label-column and --text-column"

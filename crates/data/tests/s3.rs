@@ -80,7 +80,8 @@ fn objects_give_the_same_data_as_files() {
         ("s3://nowhere/train", "s3://nowhere/train: no such bucket"),
         (
             "s3://data/bad-label.parquet",
-            "s3://data/bad-label.parquet, row 2500: the row has no label",
+            "s3://data/bad-label.parquet, row 2500: the row has no label (--max-bad-rows N skips up \
+             to N such rows)",
         ),
     ] {
         let error = hash(address.as_ref()).unwrap_err();

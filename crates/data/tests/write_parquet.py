@@ -75,6 +75,12 @@ write("listings", listings, row_group_size=700)
 prices = pa.array([amount and Decimal(amount) / 100 for amount in cents], pa.decimal128(9, 2))
 write("listings-decimal", {**listings, "price": prices})
 
+good = {
+    "label": labels,
+    "indices": [[1, 2 + row % 7] for row in range(ROWS)],
+    "values": [[1.0, 2.0 + row] for row in range(ROWS)],
+}
+write("mended", {key: cells[:2499] + cells[2500:] for key, cells in good.items()})
 for name, column, wrong in [
     ("label", "label", None),
     ("nan", "values", [float("nan")] * 2),
@@ -82,7 +88,7 @@ for name, column, wrong in [
     ("short", "values", [1.0]),
     ("negative", "indices", [1, -2]),
 ]:
-    columns = {"label": list(labels), "indices": [[1, 2]] * ROWS, "values": [[1.0, 2.0]] * ROWS}
+    columns = {key: list(cells) for key, cells in good.items()}
     columns[column][2499] = wrong
     write(f"bad-{name}", columns, row_group_size=700)
 write("bad-type", {"label": labels, "indices": values})

@@ -174,6 +174,10 @@ pub struct JobView {
     pub error: Option<Error>,
     /// What looks like a mistake in its data.
     pub warnings: Vec<String>,
+    /// How many rows of its data could not be read, and were skipped.
+    pub bad_rows: u64,
+    /// The first hundred of those. A list of jobs leaves them out.
+    pub first_bad_rows: Vec<rotamax_data::BadRow>,
     pub shape: Option<Shape>,
     pub planned_epochs: u32,
     pub committed_epoch: u32,

@@ -4,6 +4,7 @@
 use std::{fmt::Display, ops::RangeInclusive};
 
 use rotamax_base::{Error, Result, UserCertificate};
+use rotamax_data::{BadRow, BadRows};
 use serde_json::Value;
 
 use crate::{AdminChange, Question, Request, ScoreWork, Source, Submission};
@@ -18,6 +19,7 @@ pub const MAX_USER_NAME_CHARS: usize = 64;
 const MAX_TEXT_CHARS: usize = 4096;
 /// The most bytes of an error message that are kept with a job.
 const MAX_ERROR_BYTES: usize = 1000;
+const MAX_BAD_ROW_FIELD_BYTES: usize = 300;
 /// Every leader keeps every job's submission in memory.
 const MAX_SUBMISSION_BYTES: usize = 1 << 20;
 /// Far above the size of any real file, and low enough that sums of sizes cannot overflow.
@@ -132,6 +134,21 @@ impl Source {
 /// Makes a message safe to store and to print: control characters are escaped, and the middle of
 /// a long message is left out.
 pub fn printable(message: &str) -> String {
+    printable_within(message, MAX_ERROR_BYTES)
+}
+
+/// Does the same for the files and reasons of bad rows. A job's record holds up to a hundred, so
+/// each is cut shorter.
+pub fn printable_rows(rows: &BadRows) -> BadRows {
+    let shorten = |row: &BadRow| BadRow {
+        file: printable_within(&row.file, MAX_BAD_ROW_FIELD_BYTES),
+        line: row.line,
+        reason: printable_within(&row.reason, MAX_BAD_ROW_FIELD_BYTES),
+    };
+    BadRows { count: rows.count, first: rows.first.iter().map(shorten).collect() }
+}
+
+fn printable_within(message: &str, most_bytes: usize) -> String {
     let mut text = String::new();
     for character in message.chars() {
         match is_control(character) {
@@ -139,9 +156,9 @@ pub fn printable(message: &str) -> String {
             false => text.push(character),
         }
     }
-    if text.len() > MAX_ERROR_BYTES {
-        let start = text.floor_char_boundary(MAX_ERROR_BYTES / 2);
-        let end = text.ceil_char_boundary(text.len() - MAX_ERROR_BYTES / 2);
+    if text.len() > most_bytes {
+        let start = text.floor_char_boundary(most_bytes / 2);
+        let end = text.ceil_char_boundary(text.len() - most_bytes / 2);
         text.replace_range(start..end, " ... ");
     }
     text

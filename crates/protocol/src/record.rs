@@ -87,6 +87,9 @@ pub struct Progress {
     /// What looks like a mistake in the data. It is saved when the job is admitted.
     #[serde(default)]
     pub warnings: Vec<String>,
+    /// The rows of the data that were skipped. They are saved with the warnings.
+    #[serde(default)]
+    pub bad_rows: rotamax_data::BadRows,
     /// Seconds since 1970, by the leader's clock.
     #[serde(default)]
     pub submitted_at: Option<u64>,

@@ -290,8 +290,8 @@ pub enum Outcome {
     Sampled(LeastSize),
     Parsed(Parsed),
     Combined(Table),
-    /// With the warnings about the data.
-    Catalogued(Catalogued, Vec<String>),
+    /// With what the user should be told about the data.
+    Catalogued(Catalogued, Box<rotamax_data::ReadReport>),
     /// No catalogue was made, because the data passes a declared bound.
     PassedBounds,
     /// The first piece with which it does, and the summary of those before.

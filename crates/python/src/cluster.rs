@@ -133,7 +133,7 @@ impl Cluster {
             if task.carry_on().is_err() && submission.key.is_none() {
                 self.abandon(job);
             }
-            admitted.map(|view| to_json(&data.locate_in(view))).map_err(|error| data.locate(error))
+            admitted.map(|view| to_json(&view))
         })
     }
 

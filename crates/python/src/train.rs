@@ -47,7 +47,7 @@ struct Place {
     memory: Option<String>,
 }
 
-/// Returns the warnings about the data.
+/// Returns the report as JSON.
 #[pyfunction]
 pub fn train(
     py: Python,
@@ -55,7 +55,7 @@ pub fn train(
     options: &str,
     place: &str,
     on_progress: Option<Py<PyAny>>,
-) -> PyResult<Vec<String>> {
+) -> PyResult<String> {
     let source = data.source()?;
     Task::run(py, 1, on_progress.as_ref(), |task| {
         let (config, read, bounds) = parse_options(options)?;
@@ -69,7 +69,7 @@ pub fn train(
             show(task, event, &epochs);
             task.carry_on()
         };
-        rotamax_train::train(source, &config, &options, &progress).map(|report| report.warnings)
+        rotamax_train::train(source, &config, &options, &progress).map(|report| to_json(&report))
     })
 }
 

@@ -51,7 +51,7 @@ impl Source<'_> {
             Self::Rows(rows) => ingest_rows(rows, &options)?,
             Self::Read(data) => return Ok(data.clone()),
         };
-        data.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
+        data.report().lines().for_each(|line| tracing::warn!("{line}"));
         Ok(Arc::new(data))
     }
 }
@@ -207,7 +207,8 @@ impl Job<'_> {
             c: self.schedule.c(),
             resumed_epoch,
             ingest_seconds,
-            warnings: self.data.warnings().to_vec(),
+            warnings: self.data.report().warnings.clone(),
+            bad_rows: self.data.report().bad_rows.clone(),
             epochs,
         }
     }

@@ -125,5 +125,8 @@ pub struct Report {
     pub ingest_seconds: f64,
     /// What looks like a mistake in the data.
     pub warnings: Vec<String>,
+    /// The rows that could not be read.
+    #[serde(flatten)]
+    pub bad_rows: rotamax_data::BadRows,
     pub epochs: Vec<EpochReport>,
 }

@@ -175,13 +175,13 @@ impl Step {
                 return Ok(None);
             }
             self.lease.grow_to(summary.catalogue_building_bytes())?;
-            let warnings = summary.warnings();
+            let report = Box::new(summary.report(&options)?);
             let catalogue = Catalogue::from_summary(summary, &options)?;
             let stats = postcard::to_stdvec(catalogue.stats()).expect("stats are plain data");
             let digests = (catalogue.digest(), catalogue.prediction_digest());
-            Ok(Some((self, catalogue.to_bytes(), stats, digests, catalogue, warnings)))
+            Ok(Some((self, catalogue.to_bytes(), stats, digests, catalogue, report)))
         };
-        let Some((step, bytes, stats, (digest, prediction_digest), catalogue, warnings)) =
+        let Some((step, bytes, stats, (digest, prediction_digest), catalogue, report)) =
             node.runtime.blocking(make).await?
         else {
             return Ok(Outcome::PassedBounds);
@@ -208,7 +208,7 @@ impl Step {
                 shape: catalogue.shape(),
                 scaled_columns: catalogue.stats().columns.len() as u32,
             },
-            warnings,
+            report,
         ))
     }
 }

@@ -3,9 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use rotamax_base::{Error, Result};
-use rotamax_data::{
-    Allowance, Chunk, Parser, StoredBytes, Summary, decompressor_bytes, locate_error,
-};
+use rotamax_data::{Allowance, Chunk, Parser, StoredBytes, Summary, decompressor_bytes};
 use rotamax_protocol::{Failure, Object, Outcome, Parse, Parsed, StoredCopy, Ticket};
 
 use crate::{Node, ingest::unreadable, memory::Lease, store::Reader};
@@ -157,7 +155,7 @@ impl Parsing {
                 let verified = self.node.store.reader_of(copy).and_then(|reader| reader.verify());
                 verified.err().unwrap_or(error).into()
             }
-            None => locate_error(std::slice::from_ref(&self.step.piece), error).into(),
+            None => error.into(),
         }
     }
 }

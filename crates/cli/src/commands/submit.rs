@@ -127,8 +127,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
 
     let until = if args.wait { Until::Ended } else { Until::Admitted };
     let view = follow(&cluster, submitted?.job, until)?;
-    let view = data.locate_in(view);
-    view.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
+    crate::job_view::warnings(&view).for_each(|warning| tracing::warn!("{warning}"));
     if global.json || outcome(&view).is_ok() {
         global.report_job(&view)?;
     }

@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use crate::harness::{Cluster, TINY};
+use serde_json::Value;
+
+use crate::harness::{Cluster, TINY, eventually};
 
 const JOB_FILE: &str = r#"
 epochs = 2
@@ -64,9 +66,60 @@ fn a_junk_line_is_warned_about_with_its_place() {
     let cluster = Cluster::start(TINY, 3, "--memory 256MiB");
     let rows = "a 1:1 2:0.5 3:0.25\nb 4:1 5:0.5 6:0.25\n".repeat(40_000);
     fs::write(cluster.path("junk.svm"), format!("{rows}END\n{rows}")).unwrap();
-    for command in ["train junk.svm --no-save --epochs 1", "submit junk.svm --epochs 1"] {
-        let said = String::from_utf8(cluster.exits(0, command).stderr).unwrap();
+    for command in ["train junk.svm --no-save", "submit junk.svm", "submit junk.svm --shared"] {
+        let output = cluster.exits(0, &format!("{command} --epochs 1"));
+        let said = String::from_utf8(output.stderr).unwrap();
         assert!(said.contains("junk.svm:80001: the label `END` occurs only here"), "{said}");
     }
-    assert!(cluster.text("status 1").contains("the label `END`"));
+    assert!(cluster.text("status 1").contains("junk.svm:80001: the label `END`"));
+}
+
+#[test]
+fn the_same_bad_rows_are_skipped_and_named_everywhere() {
+    let cluster = Cluster::start(TINY, 3, "--memory 256MiB");
+    fs::write(cluster.path("job.toml"), JOB_FILE).unwrap();
+    let (clean, mut dirty, mut lines) = (listings(1), String::new(), Vec::new());
+    let mut bad = ["x,c1,\"stray,,b1,3\n", "x,c1,a,b,c,d,e\n", "x,c1,a,,b1,free\n"].into_iter();
+    for (number, line) in (1..).zip(clean.split_inclusive('\n')) {
+        if ["S15000,", "S25000,", "S39000,"].iter().any(|sku| line.starts_with(sku)) {
+            dirty += bad.next().unwrap();
+            lines.push(number + lines.len());
+        }
+        dirty += line;
+    }
+    fs::write(cluster.path("clean.csv"), clean).unwrap();
+    fs::write(cluster.path("dirty.csv"), dirty).unwrap();
+
+    let names_a_bad_line =
+        |text: &str| lines.iter().any(|line| text.contains(&format!("dirty.csv:{line}: ")));
+    let expected = cluster.json("train clean.csv --config job.toml --no-save");
+    assert_eq!(expected["bad_rows"], 0);
+    for job in ["train --out model", "submit --wait", "submit --shared --wait"] {
+        let command = |limit| format!("{job} dirty.csv --config job.toml --max-bad-rows {limit}");
+        // Nodes read their pieces side by side, so any bad row may be the first to stop the job.
+        let refusal = cluster.error(2, &command(0));
+        assert!(names_a_bad_line(&refusal) && refusal.contains("--max-bad-rows N"), "{refusal}");
+        let refusal = cluster.error(2, &command(2));
+        assert!(refusal.contains(&format!("dirty.csv:{}: ", lines[2])), "{refusal}");
+        let done = cluster.json(&command(3));
+        assert_eq!(done["fingerprint"], expected["fingerprint"], "{job}");
+        assert_eq!(done["bad_rows"], 3);
+        let listed = done["first_bad_rows"].as_array().unwrap();
+        assert!(listed.iter().map(|row| &row["line"]).eq(&lines), "{listed:?}");
+        assert_eq!(listed[2]["reason"], "column `price`: `free` is not a number");
+    }
+    cluster.exits(0, "audit model dirty.csv --blocks 1");
+
+    // The cluster's own record has the true line, for those who did not submit the job.
+    let place = format!("dirty.csv:{}: ", lines[0]);
+    assert!(
+        names_a_bad_line(&cluster.text("status 1")) && cluster.text("status 3").contains(&place)
+    );
+    let job = cluster.submit("clean.csv --config job.toml --validation dirty.csv");
+    let ended = eventually(|| {
+        let status = cluster.command(&format!("status {job} --json")).output().unwrap().stdout;
+        let status: Value = serde_json::from_slice(&status).unwrap();
+        if status["validation"] == "pending" { Err(status.to_string()) } else { Ok(status) }
+    });
+    assert!(ended["validation"].to_string().contains(&place), "{ended}");
 }

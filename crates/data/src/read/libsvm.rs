@@ -2,7 +2,7 @@
 
 use rotamax_base::{Error, Result};
 
-use super::{Decoder, Position, lines::Lines, number};
+use super::{Decoder, Position, ReadError, lines::Lines, number};
 use crate::{RawRow, ReadOptions, cell::Cell, message::excerpt};
 
 pub struct Libsvm<'a> {
@@ -17,7 +17,7 @@ impl<'a> Libsvm<'a> {
 }
 
 impl Decoder for Libsvm<'_> {
-    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool> {
+    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool, ReadError> {
         row.text = None;
         loop {
             let is_first = self.lines.next_number_in_file() == Some(1);
@@ -26,7 +26,7 @@ impl Decoder for Libsvm<'_> {
             if line.is_empty() || line[0] == b'#' || (is_first && is_size_header(line)) {
                 continue;
             }
-            read_line(line, self.first_label, row)?;
+            read_line(line, self.first_label, row).map_err(ReadError::BadRow)?;
             return Ok(true);
         }
     }

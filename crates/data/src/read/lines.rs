@@ -5,7 +5,7 @@ use std::io::{ErrorKind, Read};
 use rotamax_base::{ByteSize, Error, Result};
 
 use super::read_error;
-use crate::store::Stream;
+use crate::{bad_rows::ReadError, store::Stream};
 
 pub const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 /// The buffer starts small, for tiny inputs, and stops at a size that stays in the L2 cache.
@@ -19,52 +19,98 @@ pub struct Lines<'a> {
     start: usize,
     end: usize,
     finished: bool,
+    /// How many lines have been used up.
+    used: u64,
+    /// See [`Self::number`].
     number: u64,
     from_top: bool,
+    /// Where [`Self::rewind`] goes back to: a place in the buffer, and the lines used before it.
+    mark: Option<(usize, u64)>,
 }
 
 impl<'a> Lines<'a> {
     /// `from_top` says that the stream begins where its file does.
     pub fn new(stream: Stream<'a>, from_top: bool) -> Self {
         let buffer = vec![0; FIRST_BUFFER_BYTES];
-        Self { stream, buffer, start: 0, end: 0, finished: false, number: 0, from_top }
+        Self {
+            stream,
+            buffer,
+            start: 0,
+            end: 0,
+            finished: false,
+            used: 0,
+            number: 0,
+            from_top,
+            mark: None,
+        }
     }
 
-    /// The line that was given out last, or that could not be read, from 1.
+    /// The line that was given out last, or that could not be read, from 1. At the end of the
+    /// stream it is one more than there are.
     pub fn number(&self) -> u64 {
         self.number
     }
 
     /// The next line's number in its file, from 1, unless the stream begins in the middle.
     pub fn next_number_in_file(&self) -> Option<u64> {
-        self.from_top.then_some(self.number + 1)
+        self.from_top.then_some(self.used + 1)
+    }
+
+    /// The next line's number in the stream, from 1.
+    pub fn next_number(&self) -> u64 {
+        self.used + 1
+    }
+
+    /// Keeps the lines from here on, until [`rewind`](Self::rewind) or [`unmark`](Self::unmark).
+    pub fn mark(&mut self) {
+        self.mark = Some((self.start, self.used));
+    }
+
+    pub fn unmark(&mut self) {
+        self.mark = None;
+    }
+
+    /// The length of the lines that have been used since the mark, with their endings.
+    pub fn bytes_since_mark(&self) -> usize {
+        self.mark.map_or(0, |(start, _)| self.start - start)
+    }
+
+    /// Makes the lines since the mark come again.
+    pub fn rewind(&mut self) {
+        (self.start, self.used) = self.mark.take().expect("a line is marked");
     }
 
     /// The next line, without its ending.
-    pub fn next(&mut self, longest: usize) -> Result<Option<&[u8]>> {
-        self.number += 1;
-        let mut searched = 0;
+    #[inline]
+    pub fn next(&mut self, longest: usize) -> Result<Option<&[u8]>, ReadError> {
+        self.number = self.used + 1;
+        let (mut searched, mut has_zero) = (0, false);
         let length = loop {
             let unsearched = &self.buffer[self.start + searched..self.end];
             let found = memchr::memchr2(b'\n', 0, unsearched);
-            if found.is_some_and(|at| unsearched[at] == 0) {
-                return Err(Error::bad_input(
-                    "this is binary data or UTF-16, not text; only gzip, zstd and bzip2 are unpacked",
-                ));
+            let is_zero = found.is_some_and(|at| unsearched[at] == 0);
+            if is_zero && self.next_number_in_file() == Some(1) {
+                return Err(not_text().into());
             }
-            searched += found.unwrap_or(unsearched.len());
+            has_zero |= is_zero;
+            searched += found.unwrap_or(unsearched.len()) + usize::from(is_zero);
+            // This is no bad row, because how long a line may be depends on the machine.
             if searched > longest {
                 let longest = ByteSize(longest as u64);
-                return Err(Error::bad_input(format!("the line is longer than {longest}")));
+                return Err(Error::bad_input(format!("the line is longer than {longest}")).into());
             }
             match (found, self.finished) {
+                _ if is_zero => {}
                 (None, false) => self.fill()?,
                 (None, true) if searched == 0 => return Ok(None),
                 _ => break searched,
             }
         };
         let line = &self.buffer[self.start..self.start + length];
-        self.start = (self.start + length + 1).min(self.end);
+        (self.start, self.used) = ((self.start + length + 1).min(self.end), self.number);
+        if has_zero {
+            return Err(ReadError::BadRow(not_text()));
+        }
         // Any line may have a mark, since files that had one get concatenated.
         let line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line);
         Ok(Some(line.strip_suffix(b"\r").unwrap_or(line)))
@@ -84,9 +130,11 @@ impl<'a> Lines<'a> {
 
     fn fill(&mut self) -> Result<()> {
         let was_full = self.end == self.buffer.len();
-        if self.start > 0 {
-            self.buffer.copy_within(self.start..self.end, 0);
-            (self.start, self.end) = (0, self.end - self.start);
+        let unwanted = self.mark.map_or(self.start, |(start, _)| start);
+        if unwanted > 0 {
+            self.buffer.copy_within(unwanted..self.end, 0);
+            (self.start, self.end) = (self.start - unwanted, self.end - unwanted);
+            self.mark = self.mark.map(|(_, used)| (0, used));
         }
         if self.end == self.buffer.len() || (was_full && self.buffer.len() < FULL_BUFFER_BYTES) {
             self.buffer.resize(self.buffer.len() * 2, 0);
@@ -98,4 +146,10 @@ impl<'a> Lines<'a> {
         }
         Ok(())
     }
+}
+
+fn not_text() -> Error {
+    Error::bad_input(
+        "this is binary data or UTF-16, not text; only gzip, zstd and bzip2 are unpacked",
+    )
 }

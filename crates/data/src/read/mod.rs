@@ -17,12 +17,14 @@ use rotamax_base::{Error, Result};
 use crate::{
     Allowance, Catalogue, EncodedRow, Format, Piece, RawRow, ReadOptions, Renumbering, StoredBytes,
     allowance::InOrder,
+    bad_rows::{BadRowLog, ReadError},
     cell::Cell,
     cut_pieces,
     features::Featuriser,
-    list_parts, locate_error,
+    list_parts,
     message::name_list,
     names::Names,
+    place::{self, Place},
     store::{self, Stream},
 };
 
@@ -37,15 +39,27 @@ pub(crate) enum Purpose {
     },
 }
 
-/// Whatever a parser can take rows from. Its errors say where they happened.
+/// Whatever a parser can take rows from.
 pub(crate) trait RowSource: Send {
     /// Overwrites `row`, or returns false at the end.
-    fn next_row(&mut self, row: &mut RawRow) -> Result<bool>;
-    /// Where the last row was. Its line is counted from the start of its piece.
-    fn place(&self) -> String;
+    fn next_row(&mut self, row: &mut RawRow) -> Result<bool, ReadError>;
+    /// Where the last row was.
+    fn place(&self) -> Place;
+    /// Once all rows are read: the line after the last, if other pieces need it to number theirs.
+    fn end_of_piece(&self) -> Option<Place> {
+        None
+    }
     /// Attributes an error to the last row.
     fn blame(&self, error: Error) -> Error {
         error.at(self.place())
+    }
+    /// Logs the last row if it is a bad one within the limit. Otherwise it is blamed for the error.
+    fn skip(&self, error: ReadError, log: &mut BadRowLog, limit: u64) -> Result<()> {
+        match error {
+            ReadError::BadRow(error) => log.add(self.place(), error, limit),
+            ReadError::Fatal(error) => Err(error),
+        }
+        .map_err(|error| self.blame(error))
     }
     /// The names of a matrix's columns, if this source has them and no row has been read yet.
     fn take_index_names(&mut self) -> Option<Names>;
@@ -54,7 +68,7 @@ pub(crate) trait RowSource: Send {
 
 /// One format's reader, which leaves it to [`PieceReader`] to check rows and to place errors.
 trait Decoder: Send {
-    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool>;
+    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool, ReadError>;
     /// Where the last row was.
     fn position(&self) -> Position;
     fn take_index_names(&mut self) -> Option<Names> {
@@ -179,6 +193,7 @@ fn decoder<'a>(
     let lines = |stream| lines::Lines::new(stream, piece.start() == 0);
     Ok(match format {
         Format::Csv => {
+            let (end, stream) = table::take_end(stream, piece)?;
             let mut lines = lines(stream);
             let is_stated = options.format == Format::Csv || sniff::extension(&piece.name) == "csv";
             if purpose == (Purpose::Query { text: false }) {
@@ -198,7 +213,7 @@ fn decoder<'a>(
                     _ => error,
                 };
                 return Ok(
-                    match table::Table::open(lines, piece, options, purpose).map_err(advise)? {
+                    match table::Table::open(lines, end, piece, options, purpose).map_err(advise)? {
                         Some(table) => Box::new(table),
                         None => Box::new(NoRows),
                     },
@@ -223,7 +238,7 @@ fn decoder<'a>(
 struct NoRows;
 
 impl Decoder for NoRows {
-    fn next_row(&mut self, _: &mut RawRow, _: usize) -> Result<bool> {
+    fn next_row(&mut self, _: &mut RawRow, _: usize) -> Result<bool, ReadError> {
         Ok(false)
     }
 
@@ -233,20 +248,25 @@ impl Decoder for NoRows {
 }
 
 impl RowSource for PieceReader<'_> {
-    fn next_row(&mut self, row: &mut RawRow) -> Result<bool> {
+    fn next_row(&mut self, row: &mut RawRow) -> Result<bool, ReadError> {
         row.clear();
-        match self.decoder.next_row(row, self.longest_line) {
-            Ok(true) => row.tidy().map(|()| true),
-            other => other,
+        let is_row = self.decoder.next_row(row, self.longest_line)?;
+        if is_row {
+            row.tidy().map_err(ReadError::BadRow)?;
         }
-        .map_err(|error| self.blame(error))
+        Ok(is_row)
     }
 
-    fn place(&self) -> String {
-        match self.decoder.position() {
-            Position::LineOfPiece(line) => self.piece.place(line),
-            Position::RowOfPart(row) => format!("{}, row {row}", self.piece.name),
-        }
+    fn place(&self) -> Place {
+        let position = match self.decoder.position() {
+            Position::LineOfPiece(line) => self.piece.position_of(line),
+            Position::RowOfPart(row) => place::Position::Row(row),
+        };
+        Place { file: self.piece.name.clone(), position }
+    }
+
+    fn end_of_piece(&self) -> Option<Place> {
+        (self.piece.range.is_some() && self.piece.lines_before.is_none()).then(|| self.place())
     }
 
     fn take_index_names(&mut self) -> Option<Names> {
@@ -254,8 +274,14 @@ impl RowSource for PieceReader<'_> {
     }
 
     fn blame(&self, error: Error) -> Error {
-        let error = error.at(self.place());
-        if self.reachable { locate_error(std::slice::from_ref(&self.piece), error) } else { error }
+        let mut place = self.place();
+        if let place::Position::Line { from_byte: 1.., line } = place.position
+            && self.reachable
+            && let Some(before) = self.piece.count_lines_before()
+        {
+            place.position = place::Position::Line { from_byte: 0, line: before + line };
+        }
+        error.at(place)
     }
 
     fn set_longest_line(&mut self, bytes: usize) {
@@ -374,7 +400,9 @@ impl<'a> RowReader<'a> {
     pub fn next_row(&mut self) -> Result<Option<EncodedRow>> {
         loop {
             if let Some(reader) = &mut self.current
-                && reader.next_row(&mut self.row)?
+                && reader
+                    .next_row(&mut self.row)
+                    .map_err(|(ReadError::BadRow(e) | ReadError::Fatal(e))| reader.blame(e))?
             {
                 if self.only_held_out && !self.row.is_held_out(self.options.hold_out) {
                     continue;

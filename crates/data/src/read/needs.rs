@@ -6,7 +6,7 @@ use rotamax_base::Result;
 use serde::{Deserialize, Serialize};
 
 use super::{Decoder, LONGEST_LINE_BYTES, read_error, rows_file::RowsFile, sniff};
-use crate::{Format, Piece, RawRow};
+use crate::{Format, Piece, RawRow, bad_rows::ReadError};
 
 /// Lines up to this length are always allowed for.
 const LEAST_LINE_BYTES: u64 = 128 << 10;
@@ -86,7 +86,7 @@ fn longest_line(stream: impl Read, is_csv: bool) -> io::Result<u64> {
 
 fn longest_row(mut file: RowsFile) -> Result<u64> {
     let (mut row, mut longest) = (RawRow::default(), 0);
-    while file.next_row(&mut row, LONGEST_LINE_BYTES)? {
+    while file.next_row(&mut row, LONGEST_LINE_BYTES).map_err(ReadError::into_error)? {
         longest =
             longest.max(row.label.len() as u64 + row.keys.len() as u64 * STORED_NONZERO_BYTES);
         row.clear();

@@ -5,7 +5,7 @@ use std::io::{self, BufReader, Read};
 
 use rotamax_base::{Error, FormatVersion, Result};
 
-use super::{Decoder, Position, read_error};
+use super::{Decoder, Position, ReadError, read_error};
 use crate::{
     RawRow,
     cell::Cell,
@@ -55,11 +55,11 @@ impl<'a> RowsFile<'a> {
 }
 
 impl Decoder for RowsFile<'_> {
-    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool> {
+    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool, ReadError> {
         if self.position == self.rows {
             return match self.stream.read(&mut [0]).map_err(read_error)? {
                 0 => Ok(false),
-                _ => Err(Error::bad_input("the file goes on after its last row")),
+                _ => Err(Error::bad_input("the file goes on after its last row").into()),
             };
         }
         self.position += 1;
@@ -67,7 +67,7 @@ impl Decoder for RowsFile<'_> {
         self.stream.read_exact(&mut header).map_err(cut_short)?;
         let length: usize = record::lengths(&header).map_err(Error::bad_input)?.iter().sum();
         if length > longest_line {
-            return Err(Error::bad_input("the row is too long"));
+            return Err(Error::bad_input("the row is too long").into());
         }
         self.record.clear();
         self.record.extend(header);

@@ -2,7 +2,7 @@
 
 use rotamax_base::{Error, Result};
 
-use super::{Decoder, Position, Purpose, lines::Lines, number::any_value};
+use super::{Decoder, Position, Purpose, ReadError, lines::Lines, number::any_value};
 use crate::{Format, RawRow, ReadOptions, cell::Cell, features::Featuriser, message::excerpt};
 
 pub const LABEL_PREFIX: &[u8] = b"__label__";
@@ -54,7 +54,7 @@ impl<'a> Text<'a> {
 }
 
 impl Decoder for Text<'_> {
-    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool> {
+    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool, ReadError> {
         loop {
             let number = self.lines.next_number_in_file();
             let Some(line) = self.lines.next(longest_line)? else { return Ok(false) };
@@ -62,7 +62,7 @@ impl Decoder for Text<'_> {
                 if number == Some(1) {
                     continue;
                 }
-                return Err(repeated_header());
+                return Err(ReadError::BadRow(repeated_header()));
             }
             if number == Some(1) && self.format == Format::Tsv {
                 row.may_be_header = reads_like_header(line, self.is_guessed)?;
@@ -72,11 +72,14 @@ impl Decoder for Text<'_> {
                 continue;
             }
             let (name, text) = if self.format == Format::Fasttext {
-                (take_labels(line, self.first_label, &mut self.unlabelled)?, &self.unlabelled[..])
+                let name = take_labels(line, self.first_label, &mut self.unlabelled);
+                (name.map_err(ReadError::BadRow)?, &self.unlabelled[..])
             } else if let Some(tab) = memchr::memchr(b'\t', line) {
                 (&line[..tab], &line[tab + 1..])
             } else if self.purpose == Purpose::Training {
-                return Err(Error::bad_input("expected a label, a tab, and then text"));
+                return Err(ReadError::BadRow(Error::bad_input(
+                    "expected a label, a tab, and then text",
+                )));
             } else {
                 (&[][..], line)
             };
@@ -85,9 +88,10 @@ impl Decoder for Text<'_> {
                 return Err(Error::bad_input(
                     "the row looks like a table of numbers, not text; give it a header and name \
                      its columns with --number-column, or insist with --format tsv",
-                ));
+                )
+                .into());
             }
-            Cell::Text(name).write_label(&mut row.label)?;
+            Cell::Text(name).write_label(&mut row.label).map_err(ReadError::BadRow)?;
             self.featuriser.fill_with_text(text, row)?;
             return Ok(true);
         }

@@ -6,7 +6,9 @@ use rotamax_data::{
     ingest_rows, scatter,
 };
 
-use crate::{Folder, bzip2, gzip, load, load_bytes, load_with, synthetic, upload, zstd};
+use crate::{
+    Folder, SKIP_ADVICE, bzip2, gzip, load, load_bytes, load_with, synthetic, upload, zstd,
+};
 
 #[test]
 fn a_bad_line_is_named_with_its_fix() {
@@ -38,7 +40,7 @@ fn a_bad_line_is_named_with_its_fix() {
         ),
     ] {
         let path = folder.write("a.svm", [b"# comment\na 1:1\n", line, b"\nc 1:1\n"].concat());
-        assert_eq!(folder.refusal(load(path)), format!("a.svm:3: {complaint}"));
+        assert_eq!(folder.refusal(load(path)), format!("a.svm:3: {complaint}{SKIP_ADVICE}"));
     }
 }
 

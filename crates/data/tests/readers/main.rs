@@ -1,6 +1,7 @@
 //! Files go in through the public interface, and rows or errors come out.
 
 mod bad_input;
+mod bad_rows;
 mod bounds;
 mod fuzz;
 mod libsvm;
@@ -20,8 +21,11 @@ use std::{
 use rotamax_base::{Digest, ErrorKind, Result};
 use rotamax_data::{
     Catalogue, Dataset, IngestOptions, Parser, Piece, ReadOptions, Summary, assemble, cut_pieces,
-    data_hash, ingest, list_parts, locate_error, scatter,
+    data_hash, ingest, list_parts, number_lines, scatter,
 };
+
+/// How the error for a bad row ends.
+const SKIP_ADVICE: &str = " (--max-bad-rows N skips up to N such rows)";
 
 struct Folder(tempfile::TempDir);
 
@@ -98,10 +102,16 @@ impl rotamax_data::Allowance for AtMost {
 /// The four steps as a cluster takes them: through bytes, and merging in the reverse order.
 fn upload(path: &Path, piece_bytes: u64, chunk_bytes: usize, read: &ReadOptions) -> Result<Digest> {
     let parts = Vec::from_iter(list_parts(&[path])?.into_iter().map(|part| part.read_with(read)));
-    let pieces = cut_pieces(&parts, piece_bytes);
+    let mut pieces = cut_pieces(&parts, piece_bytes);
+    let line_feeds = |piece: &Piece| {
+        let bytes = piece.open().into_iter().flat_map(|it| std::io::BufReader::new(it).bytes());
+        bytes.map_while(Result::ok).filter(|&byte| byte == b'\n').count() as u64
+    };
+    let counts = Vec::from_iter(pieces.iter().map(line_feeds));
+    number_lines(pieces.iter_mut().zip(counts));
     let (mut chunks, mut summaries) = (Vec::new(), Vec::new());
     for piece in &pieces {
-        let mut parse = |piece: &Piece| {
+        let mut parse = |piece: &Piece| -> Result<_> {
             let mut sent = Vec::new();
             piece.open()?.read_to_end(&mut sent)?;
             let mut parser =
@@ -111,7 +121,7 @@ fn upload(path: &Path, piece_bytes: u64, chunk_bytes: usize, read: &ReadOptions)
             }
             Ok(parser.finish().to_bytes())
         };
-        summaries.push(parse(piece).map_err(|error| locate_error(&pieces, error))?);
+        summaries.push(parse(piece)?);
     }
     let mut summary = Summary::default();
     for bytes in summaries.iter().rev() {

@@ -5,7 +5,7 @@ use std::{fs, process::Command, sync::Arc};
 use proptest::prelude::*;
 use rotamax_data::{Parser, Piece, ReadOptions, RowReader, cut_pieces, list_parts};
 
-use crate::{AtMost, Folder, fuzz, gzip, load, load_with, upload};
+use crate::{AtMost, Folder, SKIP_ADVICE, fuzz, gzip, load, load_with, upload};
 
 fn files() -> Folder {
     let folder = Folder::new();
@@ -110,7 +110,15 @@ fn a_bad_row_is_named() {
     ] {
         let name = format!("bad-{name}.parquet");
         let result = upload(&folder.path().join(&name), 900, 999, &ReadOptions::default());
-        assert_eq!(folder.refusal(result), name + complaint);
+        if !complaint.starts_with(", row") {
+            assert_eq!(folder.refusal(result), name + complaint);
+            continue;
+        }
+        assert_eq!(folder.refusal(result), format!("{name}{complaint}{SKIP_ADVICE}"));
+        let skipping = ReadOptions { max_bad_rows: Some(1), ..ReadOptions::default() };
+        let skipped = load_with(folder.path().join(&name), &skipping).unwrap();
+        assert_eq!(skipped.hash(), load(folder.path().join("mended.parquet")).unwrap().hash());
+        assert_eq!(skipped.report().bad_rows.first[0].line, 2500);
     }
 }
 

@@ -1,6 +1,6 @@
 use rotamax_data::{RawRow, ReadOptions, RowReader};
 
-use crate::{Folder, load, load_bytes, load_with, upload};
+use crate::{Folder, SKIP_ADVICE, load, load_bytes, load_with, upload};
 
 const TITLES: &str =
     "Home > Cups\tRed cup, red lid\nHome > Cups\tblue CUP\ntoys\tred ball 12:30\ntoys\t\n";
@@ -95,7 +95,13 @@ fn text_and_numbers_are_not_mistaken_for_each_other() {
 fn lines_without_exactly_one_label_are_refused() {
     let folder = Folder::new();
     let refusal = |text| folder.refusal(load(folder.write("a", text)));
-    assert_eq!(refusal("x\tred cup\nblue cup\n"), "a:2: expected a label, a tab, and then text");
-    assert_eq!(refusal("__label__x cup\nblue cup\n"), "a:2: the row has no label");
+    assert_eq!(
+        refusal("x\tred cup\nblue cup\n"),
+        format!("a:2: expected a label, a tab, and then text{SKIP_ADVICE}")
+    );
+    assert_eq!(
+        refusal("__label__x cup\nblue cup\n"),
+        format!("a:2: the row has no label{SKIP_ADVICE}")
+    );
     assert!(refusal("__label__x __label__y cup\n").starts_with("a:1: the row has several labels"));
 }

@@ -40,7 +40,9 @@ fn a_tsv_is_read_by_its_named_columns_and_not_by_its_first() {
     let named = options(json!({"label_column": "category", "text_column": "title"}));
     assert_eq!(load_with(&path, &named).unwrap().catalogue().labels(), ["0", "1", "2"]);
     let insisting = load_with(&path, &options(json!({"format": "tsv"}))).unwrap();
-    let [header, identifiers] = insisting.warnings() else { panic!("{:?}", insisting.warnings()) };
+    let [header, identifiers] = &insisting.report().warnings[..] else {
+        panic!("{:?}", insisting.report().warnings)
+    };
     assert!(header.contains("a.tsv:1: the label `sku` occurs only here"), "{header}");
     assert!(identifiers.starts_with("the 31 rows have 31 different labels"), "{identifiers}");
 }
@@ -65,9 +67,9 @@ fn a_lone_label_without_features_is_warned_about_with_its_line() {
     let (folder, good) = (Folder::new(), synthetic(6000));
     let path = folder.write("a.svm", [b"empty\n", &good[..], b"EOF\n", &good, b"empty\n"].concat());
     let data = load(path).unwrap();
-    let [warning] = data.warnings() else { panic!("{:?}", data.warnings()) };
+    let [warning] = &data.report().warnings[..] else { panic!("{:?}", data.report().warnings) };
     assert!(warning.contains("a.svm:6002: the label `EOF` occurs only here"), "{warning}");
-    assert!(load_bytes("a.svm", good).warnings().is_empty());
+    assert!(load_bytes("a.svm", good).report().warnings.is_empty());
 }
 
 #[test]

@@ -101,6 +101,9 @@ impl Job {
         let spans = (shape.rows >> 19).clamp(nodes, nodes * MAX_MERGES_PER_HOLDER);
         let each =
             EPOCH_BYTES + class_blocks * SAVED_BLOCK_BYTES + example_blocks.min(spans) * SPAN_BYTES;
-        u64::from(epochs) * each + example_blocks * OBJECT_BYTES
+        let bad_rows = self.progress.bad_rows.first.iter();
+        let bad_rows =
+            bad_rows.map(|row| (row.file.len() + row.reason.len()) as u64 + OBJECT_BYTES);
+        u64::from(epochs) * each + example_blocks * OBJECT_BYTES + bad_rows.sum::<u64>()
     }
 }

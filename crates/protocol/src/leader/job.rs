@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     JobId, JobState, Object, Source, Submission,
-    limits::printable,
+    limits::{printable, printable_rows},
     plan::{Footprint, Measured, Needs, StepMemory},
     record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, ParentRecord, Progress},
 };
@@ -332,7 +332,9 @@ impl Job {
         let Some(ingest) = &mut self.ingest else { return Ok(()) };
         let data = ingest.advance(cluster, &self.submission, &self.progress)?;
         if ingest.shape().is_some() && self.progress.shape.is_none() {
-            self.progress.warnings = ingest.warnings().iter().map(|it| printable(it)).collect();
+            let report = ingest.report();
+            self.progress.warnings = report.warnings.iter().map(|it| printable(it)).collect();
+            self.progress.bad_rows = printable_rows(&report.bad_rows);
         }
         if self.progress.started || ingest.shape().is_none() {
             self.waiting_for = ingest.waiting_for.clone();

@@ -36,6 +36,8 @@ impl Job {
             },
             error: self.progress.failure.clone(),
             warnings: self.progress.warnings.clone(),
+            bad_rows: self.progress.bad_rows.count,
+            first_bad_rows: self.progress.bad_rows.first.clone(),
             shape: self.shape(),
             planned_epochs: self.planned_epochs(),
             committed_epoch: self.progress.committed_epoch,
@@ -114,6 +116,7 @@ impl Leader {
         for job in jobs.iter_mut().rev().skip(MAX_DESCRIBED_JOBS) {
             (job.options, job.sources) = Default::default();
         }
+        jobs.iter_mut().for_each(|job| job.first_bad_rows = Vec::new());
         let older = jobs.len().saturating_sub(MAX_JOBS_LISTED_IN_FULL);
         for job in &mut jobs[..older] {
             (job.options, job.sources, job.warnings) = Default::default();

@@ -156,8 +156,8 @@ impl Jobs<'_> {
             false => Data::Streamed(Input::list(paths, &job.options)?),
         };
         let id = self.submit(&job, &data)?;
-        let view = data.locate_in(follow(&self.cluster, id, Until::Admitted)?);
-        view.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
+        let view = follow(&self.cluster, id, Until::Admitted)?;
+        crate::job_view::warnings(&view).for_each(|warning| tracing::warn!("{warning}"));
         outcome(&view).map(|()| id)
     }
 

@@ -107,6 +107,13 @@ impl Columns<usize> {
     }
 }
 
+impl<T> Columns<T> {
+    pub fn all_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        let Self { label, weight, inputs, indices, values } = self;
+        [label, weight, indices, values].into_iter().flatten().chain(inputs)
+    }
+}
+
 impl Role {
     fn scalar(flag: &'static str) -> Self {
         let kinds = &[Text, Integer, Float, Boolean];

@@ -19,7 +19,10 @@ use super::{
     failure,
     pages::{CheckedPages, Meter},
 };
-use crate::cell::{Cell, MICROSECONDS_IN_A_DAY};
+use crate::{
+    bad_rows::ReadError,
+    cell::{Cell, MICROSECONDS_IN_A_DAY},
+};
 
 /// Long rows are read fewer at a time, so that a batch stays small.
 const BATCH_ROWS: i64 = 256;
@@ -150,6 +153,7 @@ pub struct Column {
     repeated: Vec<i16>,
     levels: Range<usize>,
     next_value: usize,
+    rows_read: u64,
 }
 
 impl Column {
@@ -190,14 +194,18 @@ impl Column {
             repeated: vec![],
             levels: 0..0,
             next_value: 0,
+            rows_read: 0,
         })
     }
 
     /// The next row's values: none for a null or an empty list. `None` for a null list.
-    pub fn next_row(&mut self) -> Result<Option<impl ExactSizeIterator<Item = Cell<'_>>>> {
+    pub fn next_row(
+        &mut self,
+    ) -> Result<Option<impl ExactSizeIterator<Item = Cell<'_>>>, ReadError> {
         if self.levels.is_empty() {
             self.refill()?;
         }
+        self.rows_read += 1;
         let start = self.levels.start;
         let rest = self.repeated.get(start + 1..).unwrap_or_default();
         self.levels.start += 1 + rest.iter().take_while(|&&level| level > 0).count();
@@ -209,9 +217,9 @@ impl Column {
                     [level] if level + 1 == element => 0,
                     [level] if level < element || element == 0 => return Ok(None),
                     _ => {
-                        return Err(
-                            Error::bad_input("a list has a null in it").at(self.about.path())
-                        );
+                        self.next_value += levels.iter().filter(|&&it| it == present).count();
+                        let error = Error::bad_input("a list has a null in it");
+                        return Err(ReadError::BadRow(error.at(self.about.path())));
                     }
                 }
             }
@@ -223,8 +231,18 @@ impl Column {
     }
 
     /// The next row's value.
-    pub fn next_scalar(&mut self) -> Result<Cell<'_>> {
+    pub fn next_scalar(&mut self) -> Result<Cell<'_>, ReadError> {
         Ok(self.next_row()?.and_then(|mut values| values.next()).unwrap_or(Cell::Missing))
+    }
+
+    /// Passes over rows, good or bad, until this many of the group have been read.
+    pub fn skip_to(&mut self, rows: u64) -> Result<()> {
+        while self.rows_read < rows {
+            if let Err(ReadError::Fatal(error)) = self.next_row() {
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 
     fn refill(&mut self) -> Result<()> {

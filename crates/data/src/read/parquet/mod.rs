@@ -17,7 +17,7 @@ use parquet::{
 use rotamax_base::{Error, Result};
 
 use self::{choice::Columns, column::Column};
-use super::{Decoder, Position, Purpose, read_error, weight_of};
+use super::{Decoder, Position, Purpose, ReadError, read_error, weight_of};
 use crate::{Format, Piece, RawRow, ReadOptions, cell::Cell, features::Featuriser, store::Stream};
 pub use source::Source;
 
@@ -35,8 +35,10 @@ struct Parquet {
     untyped_cells: bool,
     groups: Range<usize>,
     columns: Option<Columns<Column>>,
-    /// The last row's number in the whole part, and that of its group's last.
+    /// The last row's number in the whole part, and how many rows come before its group
+    /// and before the next one.
     row: u64,
+    group_start: u64,
     group_end: u64,
 }
 
@@ -71,6 +73,7 @@ pub(super) fn decoder(
             groups,
             columns: None,
             row,
+            group_start: row,
             group_end: row,
         }) as _)
     })
@@ -86,7 +89,7 @@ pub fn extract(name: &str, range: Range<u64>) -> Result<Stream<'static>> {
         let rows = spans.reduce(hull).unwrap_or(0..0);
         Ok(source.excerpts([rows, source.len() - footer_bytes(&source)?..source.len()]))
     });
-    excerpts.map_err(|error| error.at(name))
+    excerpts.map_err(|error: Error| error.at(name))
 }
 
 /// With its tail.
@@ -118,29 +121,27 @@ fn rows(group: &RowGroupMetaData) -> u64 {
 }
 
 impl Decoder for Parquet {
-    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool> {
+    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool, ReadError> {
         guarded(|| {
             while self.row == self.group_end {
                 let Some(index) = self.groups.next() else { return Ok(false) };
                 let meter = &self.source.meter;
                 meter.set_longest_line(longest_line);
                 let group = self.file.get_row_group(index).map_err(failure)?;
+                self.group_start = self.row;
                 self.group_end += rows(group.metadata());
                 let open = |index| Column::open(&*group, index, meter.clone(), self.untyped_cells);
                 self.columns = Some(self.chosen.open(open)?);
             }
             self.row += 1;
             let columns = self.columns.as_mut().expect("a group is open");
-            read_label_and_weight(columns, row)?;
-            if columns.inputs.is_empty() {
-                return read_lists(columns, row).map(|()| true);
+            let decoded = decode(columns, &mut self.featuriser, row);
+            if let Err(ReadError::BadRow(_)) = decoded {
+                // Some columns have not given their value for this row yet.
+                let rows = self.row - self.group_start;
+                columns.all_mut().try_for_each(|column| column.skip_to(rows))?;
             }
-            self.featuriser.begin(row);
-            for (input, column) in columns.inputs.iter_mut().enumerate() {
-                self.featuriser.add(input, column.next_scalar()?, row)?;
-            }
-            self.featuriser.finish(row);
-            Ok(true)
+            decoded.map(|()| true)
         })
     }
 
@@ -149,21 +150,35 @@ impl Decoder for Parquet {
     }
 }
 
-fn read_label_and_weight(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<()> {
+/// Reads one row from the columns.
+fn decode(
+    columns: &mut Columns<Column>,
+    featuriser: &mut Featuriser,
+    row: &mut RawRow,
+) -> Result<(), ReadError> {
     if let Some(column) = &mut columns.label {
         match column.next_scalar()? {
             Cell::Float(number) if number.is_infinite() => {}
-            other => other.write_label(&mut row.label)?,
+            other => other.write_label(&mut row.label).map_err(ReadError::BadRow)?,
         }
     }
     if let Some(column) = &mut columns.weight {
-        row.weight = weight_of(column.next_scalar()?)?;
+        row.weight = weight_of(column.next_scalar()?).map_err(ReadError::BadRow)?;
     }
+    if columns.inputs.is_empty() {
+        return read_lists(columns, row);
+    }
+    featuriser.begin(row);
+    for (input, column) in columns.inputs.iter_mut().enumerate() {
+        featuriser.add(input, column.next_scalar()?, row).map_err(ReadError::BadRow)?;
+    }
+    featuriser.finish(row);
     Ok(())
 }
 
 /// Values without indices are a dense row. Indices without a values column all have the value 1.
-fn read_lists(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<()> {
+fn read_lists(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<(), ReadError> {
+    let bad_row = |problem: String| Err(ReadError::BadRow(Error::bad_input(problem)));
     row.text = None;
     if let Some(column) = &mut columns.values {
         let number = |cell: Cell| cell.number().ok().flatten().unwrap_or(f32::NAN);
@@ -177,7 +192,7 @@ fn read_lists(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<()> {
     for index in indices {
         match index {
             Cell::Integer(index @ 0..) => row.keys.push(index as u64),
-            _ => return Err(Error::bad_input("an index is negative")),
+            _ => return bad_row("an index is negative".into()),
         }
     }
     if columns.values.is_none() {
@@ -185,14 +200,14 @@ fn read_lists(columns: &mut Columns<Column>, row: &mut RawRow) -> Result<()> {
     }
     if row.keys.len() != row.values.len() {
         let (indices, values) = (row.keys.len(), row.values.len());
-        return Err(Error::bad_input(format!("there are {indices} indices but {values} values")));
+        return bad_row(format!("there are {indices} indices but {values} values"));
     }
     Ok(())
 }
 
 /// The `parquet` crate panics on some damaged files. That is bad input, so the program's panic
 /// hook, which would print a trace or end a node, must not hear of it.
-fn guarded<T>(read: impl FnOnce() -> Result<T>) -> Result<T> {
+fn guarded<T, E: From<Error>>(read: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
     thread_local!(static GUARDED: cell::Cell<bool> = const { cell::Cell::new(false) });
     static WRAP_HOOK: Once = Once::new();
     WRAP_HOOK.call_once(|| {
@@ -206,7 +221,7 @@ fn guarded<T>(read: impl FnOnce() -> Result<T>) -> Result<T> {
     GUARDED.set(true);
     let result = panic::catch_unwind(panic::AssertUnwindSafe(read));
     GUARDED.set(false);
-    result.unwrap_or_else(|_| Err(Error::bad_input("the Parquet data is damaged")))
+    result.unwrap_or_else(|_| Err(Error::bad_input("the Parquet data is damaged").into()))
 }
 
 fn failure(error: ParquetError) -> Error {

@@ -7,6 +7,10 @@
 //! A wrong guess cannot give wrong rows. The pieces on both sides of a cut make the same guess, the
 //! first piece starts at a true record, and a piece that ends inside quotes is an error. So if no
 //! piece fails, every piece began at a true record.
+//!
+//! With `--max-bad-rows`, a line whose quote is not properly closed within [`WINDOW_BYTES`] is a bad
+//! row, and reading goes on with the next line. A piece that ends inside quotes may do the same only
+//! if the bytes after it could not close them, which its [`End`] says.
 
 use std::{
     io::{self, BufRead, BufReader, Cursor, Read},
@@ -15,29 +19,59 @@ use std::{
 
 use rotamax_base::{Error, Result};
 
-use super::{read_header, record::Quoting, separator_of};
-use crate::store::{self, Stream};
+use super::{
+    read_header,
+    record::{Closing, Quoting, closing_quote},
+    separator_of,
+};
+use crate::{
+    Piece,
+    read::read_error,
+    store::{self, Stream},
+};
 
 pub(super) const LONGEST_HEADER_BYTES: usize = 1 << 20;
 /// How far a guess looks. A quoted field that is longer than this may be cut wrongly.
-const WINDOW_BYTES: u64 = 256 << 10;
+pub(super) const WINDOW_BYTES: u64 = 256 << 10;
 
-/// The header line, and then the records that start in `range`.
+/// What follows the last line of a piece.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum End {
+    /// Nothing, because the piece is a whole file.
+    OfFile,
+    /// Bytes that could not close a quote which is open there.
+    SafeCut,
+    /// Bytes that could.
+    DoubtfulCut,
+}
+
+/// Reads the first byte of what [`open_range`] gave, if the piece is not a whole file.
+pub(crate) fn take_end<'a>(mut stream: Stream<'a>, piece: &Piece) -> Result<(End, Stream<'a>)> {
+    let mut end = [End::OfFile as u8];
+    if piece.range.is_some() {
+        stream.read_exact(&mut end).map_err(read_error)?;
+    }
+    let known = [End::OfFile, End::SafeCut].into_iter().find(|&it| it as u8 == end[0]);
+    Ok((known.unwrap_or(End::DoubtfulCut), stream))
+}
+
+/// One byte for the [`End`], the header line, and then the records that start in `range`.
 pub(crate) fn open_range(name: &str, range: Range<u64>) -> Result<Stream<'static>> {
     let header = header_line(name)?;
     let [start, end] = [range.start, range.end].map(|offset| start_after(name, &header, offset));
-    let (start, end) = (start?, end?);
+    let ((start, _), (end, kind)) = (start?, end?);
     let bytes = end.checked_sub(start).ok_or_else(|| {
         Error::bad_input("its quotes are too irregular to cut it; compress it or use Parquet")
             .at(name)
     })?;
     let records = Exactly(store::open(name, start)?.take(bytes));
-    Ok(Box::new(Cursor::new(if start > 0 { header } else { Vec::new() }).chain(records)))
+    let header = Cursor::new(if start > 0 { header } else { Vec::new() });
+    Ok(Box::new(Cursor::new([kind as u8]).chain(header).chain(records)))
 }
 
 /// Where the first record at or after `offset` starts.
 pub(crate) fn record_start(name: &str, offset: u64) -> Result<u64> {
-    start_after(name, &header_line(name)?, offset)
+    start_after(name, &header_line(name)?, offset).map(|(start, _)| start)
 }
 
 /// With its line ending.
@@ -48,8 +82,8 @@ fn header_line(name: &str) -> Result<Vec<u8>> {
     Ok(header)
 }
 
-fn start_after(name: &str, header: &[u8], offset: u64) -> Result<u64> {
-    let Some(before) = offset.checked_sub(1) else { return Ok(0) };
+fn start_after(name: &str, header: &[u8], offset: u64) -> Result<(u64, End)> {
+    let Some(before) = offset.checked_sub(1) else { return Ok((0, End::SafeCut)) };
     let at_file = |error: io::Error| Error::from(error).at(name);
     let mut stream = BufReader::new(store::open(name, before)?);
     let skipped = stream.skip_until(b'\n').map_err(at_file)?;
@@ -58,18 +92,18 @@ fn start_after(name: &str, header: &[u8], offset: u64) -> Result<u64> {
     }
     let (line_start, separator) = (before + skipped as u64, separator_of(name, header));
     if separator == b'\t' {
-        return Ok(line_start);
+        return Ok((line_start, End::SafeCut));
     }
     let mut window = Vec::new();
     stream.take(WINDOW_BYTES).read_to_end(&mut window).map_err(at_file)?;
-    if !window.contains(&b'"') {
-        return Ok(line_start);
+    if !window.contains(&b'"') || closing_quote(&window, separator) != Closing::Proper {
+        return Ok((line_start, End::SafeCut));
     }
     let (_, names) = read_header(name, header.trim_ascii_end()).map_err(|error| error.at(name))?;
     let [outside, inside] = [Quoting::FieldStart, Quoting::Quoted]
         .map(|state| Reading::of(&window, state, separator, names.len()));
     let rest_of_record = inside.first_record_bytes.filter(|_| inside.faults < outside.faults);
-    Ok(line_start + rest_of_record.unwrap_or(0) as u64)
+    Ok((line_start + rest_of_record.unwrap_or(0) as u64, End::DoubtfulCut))
 }
 
 /// What comes of reading some bytes from a given state.

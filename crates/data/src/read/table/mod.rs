@@ -5,9 +5,12 @@ mod record;
 
 use rotamax_base::{Error, Result};
 
-pub(crate) use self::cut::{open_range, record_start};
-use self::record::{Record, separator_of};
-use super::{Decoder, Position, Purpose, lines::Lines, no_such_column, text};
+pub(crate) use self::cut::{open_range, record_start, take_end};
+use self::{
+    cut::End,
+    record::{Record, separator_of},
+};
+use super::{Decoder, Position, Purpose, ReadError, lines::Lines, no_such_column, text};
 use crate::{Format, Piece, RawRow, ReadOptions, cell::Cell, features::Featuriser};
 
 pub(super) struct Table<'a> {
@@ -21,7 +24,9 @@ pub(super) struct Table<'a> {
     featuriser: Featuriser,
     /// Whether a blank line is a row whose only field is missing.
     keeps_blank_lines: bool,
-    is_cut: bool,
+    end: End,
+    /// Whether bad rows are skipped, which limits how long a record of several lines may be.
+    skips_bad_rows: bool,
     /// A piece from the middle of a file starts with a copy of the header, which is not its line.
     added_lines: u64,
     record_line: u64,
@@ -31,11 +36,13 @@ impl<'a> Table<'a> {
     /// Reads the header and finds the columns in it. It is `None` for an empty file.
     pub fn open(
         mut lines: Lines<'a>,
+        end: End,
         piece: &Piece,
         options: &ReadOptions,
         purpose: Purpose,
     ) -> Result<Option<Self>> {
-        let Some(line) = lines.next(cut::LONGEST_HEADER_BYTES)? else { return Ok(None) };
+        let line = lines.next(cut::LONGEST_HEADER_BYTES).map_err(ReadError::into_error)?;
+        let Some(line) = line else { return Ok(None) };
         let (record, header) = read_header(&piece.name, line)?;
         let find = |name: &str, flag: &str, required: bool| {
             let mut places = (0..header.len()).filter(|&field| header[field] == name.as_bytes());
@@ -58,7 +65,8 @@ impl<'a> Table<'a> {
         let inputs = inputs.filter_map(Result::transpose).collect::<Result<_>>()?;
         Ok(Some(Self {
             keeps_blank_lines: !training && header.len() == 1,
-            is_cut: piece.range.is_some(),
+            end,
+            skips_bad_rows: options.bad_row_limit() > 0,
             added_lines: (piece.start() > 0).into(),
             record_line: 1,
             lines,
@@ -72,53 +80,68 @@ impl<'a> Table<'a> {
     }
 
     /// Reads lines until they make a whole record. It is false at the end of the data.
-    fn next_record(&mut self, longest_line: usize) -> Result<bool> {
+    fn next_record(&mut self, longest_line: usize) -> Result<bool, ReadError> {
         self.record.clear();
         loop {
-            if !self.record.is_open() {
-                self.record_line = self.lines.number() + 1;
-            }
-            let Some(line) = self.lines.next(longest_line)? else {
-                return if self.record.is_open() { Err(self.open_quote()) } else { Ok(false) };
-            };
-            if line.is_empty() && !self.record.is_open() && !self.keeps_blank_lines {
-                continue;
-            }
-            self.record.push_line(line)?;
-            if !self.record.is_open() {
-                return Ok(true);
-            }
-            if self.record.bytes() > longest_line {
-                return Err(self.open_quote());
+            self.record_line = self.lines.next_number();
+            let Some(line) = self.lines.next(longest_line)? else { return Ok(false) };
+            if !line.is_empty() || self.keeps_blank_lines {
+                self.record.push_line(line)?;
+                break;
             }
         }
+        if self.record.is_open() {
+            // If the quote was opened by mistake, then only its own line is bad.
+            self.lines.mark();
+            self.close_record(longest_line).inspect_err(|_| self.lines.rewind())?;
+            self.lines.unmark();
+        }
+        Ok(true)
     }
 
-    fn open_quote(&self) -> Error {
-        let other_cause = match self.is_cut {
-            true => {
-                "; if it is closed, the file could not be cut here, so compress it or use Parquet"
-            }
-            false => "",
+    /// Reads the further lines of a record whose first line ends inside quotes.
+    fn close_record(&mut self, longest_line: usize) -> Result<(), ReadError> {
+        let not_closed = |more: &str| {
+            Error::bad_input(format!("a quote opens in this row and is not closed{more}"))
         };
-        Error::bad_input(format!("a quote opens in this row and is not closed{other_cause}"))
+        while self.record.is_open() {
+            let Some(line) = self.lines.next(longest_line)? else {
+                let miscut = "; if it is closed, the file could not be cut here, so compress it or \
+                              use Parquet";
+                return Err(match (self.end, self.skips_bad_rows) {
+                    (End::DoubtfulCut, _) => not_closed(miscut).into(),
+                    (End::SafeCut, false) => ReadError::BadRow(not_closed(miscut)),
+                    _ => ReadError::BadRow(not_closed("")),
+                });
+            };
+            // A piece may end before the misplaced quote, and must still report the same reason.
+            let reason = |error| if self.skips_bad_rows { not_closed("") } else { error };
+            self.record.push_line(line).map_err(|error| ReadError::BadRow(reason(error)))?;
+            if self.skips_bad_rows && self.lines.bytes_since_mark() as u64 > cut::WINDOW_BYTES {
+                return Err(ReadError::BadRow(not_closed("")));
+            }
+            if self.lines.bytes_since_mark() > longest_line {
+                return Err(not_closed("").into());
+            }
+        }
+        self.check_field_count().map_err(ReadError::BadRow)
     }
-}
 
-impl Decoder for Table<'_> {
-    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool> {
-        if !self.next_record(longest_line)? {
-            return Ok(false);
+    fn check_field_count(&self) -> Result<()> {
+        let (expected, found) = (self.header.len(), self.record.len());
+        if found == expected {
+            return Ok(());
         }
+        let advice = self.record.quoting_advice();
+        Err(Error::bad_input(format!(
+            "the header has {expected} fields but this row has {found}; {advice}"
+        )))
+    }
+
+    /// Fills the row from the record that was read last.
+    fn decode(&mut self, row: &mut RawRow) -> Result<()> {
         let record = &self.record;
-        if record.len() != self.header.len() {
-            return Err(Error::bad_input(format!(
-                "the header has {} fields but this row has {}; {}",
-                self.header.len(),
-                record.len(),
-                record.quoting_advice()
-            )));
-        }
+        self.check_field_count()?;
         let repeats_header = |field: usize| record.field(field).trim_ascii() == self.header[field];
         if record.len() > 1 && (0..record.len()).all(repeats_header) {
             return Err(text::repeated_header());
@@ -134,7 +157,16 @@ impl Decoder for Table<'_> {
             self.featuriser.add(input, Cell::Text(record.field(field)), row)?;
         }
         self.featuriser.finish(row);
-        Ok(true)
+        Ok(())
+    }
+}
+
+impl Decoder for Table<'_> {
+    fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool, ReadError> {
+        if !self.next_record(longest_line)? {
+            return Ok(false);
+        }
+        self.decode(row).map(|()| true).map_err(ReadError::BadRow)
     }
 
     fn position(&self) -> Position {

@@ -38,6 +38,31 @@ impl Quoting {
     }
 }
 
+/// How a quoted value ends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Closing {
+    /// No quote closes it.
+    Absent,
+    /// A quote closes it at the end of a field.
+    Proper,
+    /// A quote closes it in the middle of a field. A quote that was opened by mistake swallows rows
+    /// until the next one, which is seldom at the end of a field, and so gives the mistake away.
+    Misplaced,
+}
+
+/// How the quoted value that is open at the start of `bytes` ends within them.
+pub(super) fn closing_quote(bytes: &[u8], separator: u8) -> Closing {
+    let mut state = Quoting::Quoted;
+    for &byte in bytes {
+        state = match state.step(byte, separator) {
+            (_, true) => return Closing::Misplaced,
+            (Quoting::FieldStart, _) => return Closing::Proper,
+            (next, _) => next,
+        };
+    }
+    if state == Quoting::Quoted { Closing::Absent } else { Closing::Proper }
+}
+
 /// One record, built from one line, or from several if a quoted field has line breaks in it.
 pub(super) struct Record {
     separator: u8,
@@ -68,6 +93,9 @@ impl Record {
 
     pub fn clear(&mut self) {
         (self.used_bytes, self.fields) = (0, 0);
+        if std::mem::take(&mut self.is_open) {
+            self.reader.reset();
+        }
     }
 
     /// Whether the last line ended inside quotes, so that the record needs another.
@@ -77,10 +105,6 @@ impl Record {
 
     pub fn len(&self) -> usize {
         self.fields
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.used_bytes
     }
 
     pub fn field(&self, index: usize) -> &[u8] {
@@ -100,7 +124,12 @@ impl Record {
     pub fn push_line(&mut self, line: &[u8]) -> Result<()> {
         self.text.resize(self.text.len().max(self.used_bytes + line.len() + 2), 0);
         if self.is_open {
-            self.check_closing_quote(line)?;
+            if closing_quote(line, self.separator) == Closing::Misplaced {
+                return Err(Error::bad_input(
+                    "a quote opens in this row, and closes in the middle of a value on a later \
+                     line; inside quotes, write a quote as \"\"",
+                ));
+            }
         } else if !line.contains(&b'"') || (self.separator == b'\t' && !self.is_well_quoted(line)) {
             // Most programs write tab-separated text without quoting it, so there a quote that
             // does not enclose a whole field is an ordinary character.
@@ -148,24 +177,5 @@ impl Record {
             (!is_fault).then_some(next)
         });
         end.is_some_and(|state| state != Quoting::Quoted)
-    }
-
-    /// A quote that was opened by mistake swallows rows until the next one. That next quote is
-    /// seldom at the end of a field, which gives the mistake away.
-    fn check_closing_quote(&self, line: &[u8]) -> Result<()> {
-        let mut state = Quoting::Quoted;
-        for &byte in line {
-            state = match state.step(byte, self.separator) {
-                (_, true) => {
-                    return Err(Error::bad_input(
-                        "a quote opens in this row, and closes in the middle of a value on a later \
-                         line; inside quotes, write a quote as \"\"",
-                    ));
-                }
-                (Quoting::FieldStart, _) => break,
-                (next, _) => next,
-            };
-        }
-        Ok(())
     }
 }

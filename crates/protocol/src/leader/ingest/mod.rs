@@ -17,7 +17,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rotamax_algorithm::Shape;
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_data::{LeastSize, Piece, data_hash};
+use rotamax_data::{LeastSize, Piece, ReadReport, data_hash};
 
 pub(super) use self::{inherit::Inheriting, scheduling::Scheduling, validate::Validating};
 use self::{
@@ -117,7 +117,7 @@ pub(super) struct Ingest {
     ended_at: BTreeMap<IngestPhase, Duration>,
     pub waiting_for: Option<String>,
     /// What looks like a mistake in the data. It is known once the catalogue is.
-    warnings: Vec<String>,
+    report: ReadReport,
 }
 
 impl Ingest {
@@ -136,7 +136,7 @@ impl Ingest {
             example_blocks: Vec::new(),
             ended_at: BTreeMap::new(),
             waiting_for: None,
-            warnings: Vec::new(),
+            report: ReadReport::default(),
         }
     }
 
@@ -149,8 +149,8 @@ impl Ingest {
         self.sampling.least_size()
     }
 
-    pub fn warnings(&self) -> &[String] {
-        &self.warnings
+    pub fn report(&self) -> &ReadReport {
+        &self.report
     }
 
     /// The steps that have ended, each with the seconds from `start` to its end.

@@ -20,8 +20,8 @@ impl Ingest {
             }
         }
         match self.foreman.collect(cluster, &mut self.catalogue.claim)? {
-            Some(Outcome::Catalogued(catalogued, warnings)) => {
-                (self.catalogue.output, self.warnings) = (Some(catalogued), warnings);
+            Some(Outcome::Catalogued(catalogued, report)) => {
+                (self.catalogue.output, self.report) = (Some(catalogued), *report);
             }
             Some(Outcome::PassedBounds) => self.excess = Some(Slot::default()),
             _ => {}

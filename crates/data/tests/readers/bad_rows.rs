@@ -1,0 +1,135 @@
+//! `--max-bad-rows`: which rows are skipped, and how they are reported.
+
+use std::path::Path;
+
+use proptest::prelude::*;
+use rotamax_base::Result;
+use rotamax_data::{Parser, ReadOptions, ReadReport, Summary, cut_pieces, list_parts};
+use serde_json::json;
+
+use crate::{Folder, load_with, rows_of, tables::options, upload};
+
+fn skipping(limit: u64, options: &ReadOptions) -> ReadOptions {
+    ReadOptions { max_bad_rows: Some(limit), ..options.clone() }
+}
+
+/// The report of nodes that each read one piece of a shared file.
+fn shared_report(path: &Path, piece_bytes: u64, options: &ReadOptions) -> Result<ReadReport> {
+    let parts = Vec::from_iter(list_parts(&[path])?.into_iter().map(|it| it.read_with(options)));
+    let mut summary = Summary::default();
+    for piece in cut_pieces(&parts, piece_bytes).iter().rev() {
+        let mut parser = Parser::open(piece, options)?;
+        while parser.next_chunk(99)?.is_some() {}
+        summary.merge(parser.finish());
+    }
+    summary.report(options)
+}
+
+/// Lines that start with `!` are bad. However the file is cut, they must be reported with their
+/// numbers, and the data must be that of the other lines.
+fn check(name: &str, lines: &[&[u8]], options: &ReadOptions) {
+    let folder = Folder::new();
+    let is_bad = |line: &[u8]| line.starts_with(b"!");
+    let good = Vec::from_iter(lines.iter().copied().filter(|line| !is_bad(line)));
+    let clean = load_with(folder.write(&format!("clean/{name}"), good.join(&b'\n')), options);
+    let all = Vec::from_iter(lines.iter().map(|line| &line[is_bad(line).into()..])).join(&b'\n');
+    let bad = Vec::from_iter((1..).zip(lines).filter(|it| is_bad(it.1)).map(|it| it.0));
+
+    let (path, enough) = (folder.write(name, &all), skipping(bad.len() as u64, options));
+    let whole = load_with(&path, &enough).unwrap();
+    assert_eq!(whole.hash(), clean.unwrap().hash());
+    assert_eq!(Vec::from_iter(whole.report().bad_rows.first.iter().map(|row| row.line)), bad);
+    assert_eq!(whole.report().bad_rows.count, bad.len() as u64);
+    for piece_bytes in 5..all.len() as u64 {
+        assert_eq!(upload(&path, piece_bytes, 99, &enough), Ok(whole.hash()), "{piece_bytes}");
+        assert_eq!(shared_report(&path, piece_bytes, &enough).as_ref(), Ok(whole.report()));
+        let limit = bad.len() - 1;
+        let one_short = shared_report(&path, piece_bytes, &skipping(limit as u64, options));
+        let message = folder.refusal(one_short);
+        assert!(message.starts_with(&format!("{name}:{}: ", bad[limit])), "{message}");
+        assert!(message.contains(&format!("--max-bad-rows {limit}")), "{message}");
+    }
+}
+
+#[test]
+fn the_same_rows_of_a_table_are_skipped_however_it_is_cut() {
+    let lines: [&[u8]; _] = [
+        b"label,title,price",
+        b"cup,\"red,",
+        b"red\",1",
+        b"!cup,red, blue,2",
+        b"!toy,\"red ball,3",
+        b"toy,red kite,4",
+        b"",
+        b"toy,\"red, kite\",5",
+        b"!,red,6",
+        b"!toy,red,cheap",
+        b"!label,title,price",
+        b"!caf\xe9,red,7",
+        b"!cup,\0\0\0,7",
+        b"!toy,\"ball,8",
+        b"cup,red lid,9",
+        b"junk,,",
+    ];
+    check("a.csv", &lines, &options(json!({"text_column": "title", "number_column": "price"})));
+}
+
+#[test]
+fn bad_lines_of_text_and_libsvm_are_skipped() {
+    let none = ReadOptions::default();
+    check("a.tsv", &[b"a\tred cup", b"!no tab", b"b\tred ball", b"!\tred", b"a\tred"], &none);
+    check("a.svm", &[b"a 1:1", b"!b 1:x", b"# c", b"!b 1:1 1:2", b"b 2:1", b"EOF", b"!3:1"], &none);
+    check("a.txt", &[b"__label__a x", b"!__label__a __label__b x", b"!x", b"__label__b x"], &none);
+}
+
+#[test]
+fn only_the_first_hundred_are_listed() {
+    let folder = Folder::new();
+    let path = folder.write("a.svm", "a 1:1\nb 2:1\nb 2:x\n".repeat(150));
+    let report = shared_report(&path, 200, &skipping(150, &ReadOptions::default())).unwrap();
+    assert_eq!(report.bad_rows.count, 150);
+    assert!(report.bad_rows.first.iter().map(|row| row.line).eq((3..=300).step_by(3)));
+}
+
+#[test]
+fn a_quote_that_is_never_closed_costs_one_row_of_a_long_file() {
+    let (folder, rows) = (Folder::new(), "a,red cup\nb,red kite\n".repeat(20_000));
+    let path =
+        folder.write("a.csv", format!("label,text\na,\"cup\n{rows}b,27\"\nb,\"kite\n{rows}"));
+    for piece_bytes in [100_000, u64::MAX] {
+        let report = shared_report(&path, piece_bytes, &skipping(2, &ReadOptions::default()));
+        let report = report.map(|it| Vec::from_iter(it.bad_rows.first.iter().map(|row| row.line)));
+        assert_eq!(report, Ok(vec![2, 40_004]), "{piece_bytes}");
+    }
+}
+
+#[test]
+fn a_line_that_is_too_long_for_one_machine_is_never_skipped() {
+    let folder = Folder::new();
+    let parts = list_parts(&[folder.write("a.svm", "a 1:1\nb 1:1 2:1 3:1\n")]).unwrap();
+    let parser = Parser::open(&cut_pieces(&parts, 99)[0], &skipping(9, &ReadOptions::default()));
+    let refusal = folder.refusal(parser.unwrap().with_longest_line(9).next_chunk(99));
+    assert!(refusal.starts_with("a.svm:2: the line is longer"), "{refusal}");
+}
+
+proptest! {
+    /// Random quotes can make a cut impossible. That must then be an error, and never other rows.
+    #[test]
+    fn a_cut_never_changes_which_rows_are_skipped(
+        lines in prop::collection::vec("[ab\"]{0,3},[ab,\"]{1,3}", 1..12),
+        piece_bytes in 1..40_u64,
+    ) {
+        let folder = Folder::new();
+        let path = folder.write("a.csv", format!("label,x\nc,a\nd,a\n{}", lines.join("\n")));
+        let options = options(json!({"category_column": "x", "min_count": 1, "max_bad_rows": 99}));
+        let whole = load_with(&path, &options).unwrap();
+        prop_assert!(rows_of(&whole).len() >= 2);
+        match shared_report(&path, piece_bytes, &options) {
+            Ok(report) => {
+                prop_assert_eq!(&report, whole.report());
+                prop_assert_eq!(upload(&path, piece_bytes, 1, &options), Ok(whole.hash()));
+            }
+            Err(error) => prop_assert!(error.message.contains("could not be cut") || error.message.contains("too irregular"), "{}", error),
+        }
+    }
+}
