@@ -165,8 +165,7 @@ impl ShuffleStep {
             let mut fetched = fetched.into_iter();
             let stats = fetched.next().expect("they were fetched first");
             let stats: DataStats = postcard::from_bytes(&stats).map_err(Error::damaged)?;
-            let profiles = fetched.map(|bytes| bytes.to_vec());
-            Ok((ClassOrder::from_profiles(&stats, profiles, false)?.to_bytes(), lease))
+            Ok((ClassOrder::from_profiles(&stats, fetched, false)?.to_bytes(), lease))
         };
         let (order, _lease) = node.runtime.blocking(make).await?;
         node.save(Arc::new(order), to, ticket).await.map(Outcome::Made)

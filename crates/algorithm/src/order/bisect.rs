@@ -6,7 +6,7 @@ use std::sync::Mutex;
 
 use rotamax_kernel::{LANES, mix};
 
-use super::sample::Profiles;
+use super::sample::{Entry, unpack};
 
 const MAX_ITERATIONS: usize = 8;
 
@@ -23,35 +23,47 @@ const PARALLEL_FROM: usize = 256;
 type Centroids = Vec<[f32; 2]>;
 
 /// Returns the numbers of all classes, with similar ones next to each other.
-pub(super) fn order(mut profiles: Profiles, features: u32, parallel: bool) -> Vec<u32> {
+pub(super) fn order(mut profiles: Vec<&mut [Entry]>, features: u32, parallel: bool) -> Vec<u32> {
     let features = keep_shared_features(&mut profiles, features);
-    let mut members = Vec::from_iter((0..profiles.ends.len() as u32).map(Member::new));
+    let mut members = Vec::from_iter((0..profiles.len() as u32).map(Member::new));
     Splitter { profiles, features, parallel, spare: Mutex::default() }.order(&mut members, 0);
     members.iter().map(|member| member.class).collect()
 }
 
 /// Removes the features that only one profile has, since they make no two classes similar, and
 /// renumbers the others from 0. Returns how many are left.
-fn keep_shared_features(profiles: &mut Profiles, features: u32) -> usize {
-    const REMOVED: u32 = u32::MAX;
-    let mut numbers = vec![0_u32; features as usize];
-    profiles.entries.iter().for_each(|&(feature, _)| numbers[feature as usize] += 1);
-    let mut shared = 0;
-    for number in &mut numbers {
-        let is_shared = *number > 1;
-        *number = if is_shared { shared } else { REMOVED };
-        shared += u32::from(is_shared);
+fn keep_shared_features(profiles: &mut [&mut [Entry]], features: u32) -> usize {
+    /// Which of 32 features are in one profile or more, and in two or more.
+    #[derive(Clone, Copy, Default)]
+    struct Word {
+        seen: u32,
+        shared: u32,
+        shared_before: u32,
     }
-    let (mut start, mut kept) = (0, 0);
-    for end in &mut profiles.ends {
-        for entry in start..*end {
-            let (feature, value) = profiles.entries[entry];
-            profiles.entries[kept] = (numbers[feature as usize], value);
-            kept += usize::from(numbers[feature as usize] != REMOVED);
+    let mut words = vec![Word::default(); features.div_ceil(32) as usize];
+    let place = |entry: &Entry| (unpack(entry).0 as usize / 32, 1_u32 << (unpack(entry).0 % 32));
+    for (word, bit) in profiles.iter().flat_map(|profile| profile.iter().map(place)) {
+        words[word].shared |= words[word].seen & bit;
+        words[word].seen |= bit;
+    }
+    let mut all_shared = 0;
+    for word in &mut words {
+        word.shared_before = all_shared;
+        all_shared += word.shared.count_ones();
+    }
+    for profile in profiles {
+        let mut kept = 0;
+        for index in 0..profile.len() {
+            let (word, bit) = place(&profile[index]);
+            let Word { shared, shared_before, .. } = words[word];
+            let number = shared_before + (shared & (bit - 1)).count_ones();
+            profile[kept] = profile[index];
+            profile[kept][..4].copy_from_slice(&number.to_le_bytes());
+            kept += usize::from(shared & bit != 0);
         }
-        start = std::mem::replace(end, kept);
+        *profile = &mut std::mem::take(profile)[..kept];
     }
-    shared as usize
+    all_shared as usize
 }
 
 #[derive(Clone, Copy)]
@@ -69,15 +81,16 @@ impl Member {
     }
 }
 
-struct Splitter {
-    profiles: Profiles,
+struct Splitter<'a> {
+    /// By class.
+    profiles: Vec<&'a mut [Entry]>,
     features: usize,
     parallel: bool,
     /// Tables that are all zero, for reuse.
     spare: Mutex<Vec<Centroids>>,
 }
 
-impl Splitter {
+impl Splitter<'_> {
     fn order(&self, members: &mut [Member], seed: u64) {
         if members.len() <= SMALLEST_GROUP {
             return;
@@ -155,11 +168,11 @@ impl Splitter {
                 let centroid = centroids[feature as usize];
                 dots[sum] = [0, 1].map(|side| dots[sum][side] + value * centroid[side]);
             };
-            for &[even, odd] in pairs {
-                add(0, even);
-                add(1, odd);
+            for [even, odd] in pairs {
+                add(0, unpack(even));
+                add(1, unpack(odd));
             }
-            last.iter().for_each(|&entry| add(0, entry));
+            last.iter().for_each(|entry| add(0, unpack(entry)));
             let [to_left, to_right] =
                 [0, 1].map(|side| (dots[0][side] + dots[1][side]) * scales[side]);
             member.leaning = to_right - to_left;
@@ -175,7 +188,7 @@ impl Splitter {
     /// Adds `sign` times a class's profile to one centroid. Returns the change in its squared length.
     fn add(&self, centroids: &mut Centroids, class: u32, side: usize, sign: f32) -> f64 {
         let mut change = 0.0;
-        for &(feature, value) in self.profile(class) {
+        for (feature, value) in self.profile(class).iter().map(unpack) {
             let (sum, value) = (&mut centroids[feature as usize][side], sign * value);
             change += value * (2.0 * *sum + value);
             *sum += value;
@@ -184,12 +197,12 @@ impl Splitter {
     }
 
     fn clear(&self, centroids: &mut Centroids, class: u32) {
-        self.profile(class).iter().for_each(|&(feature, _)| centroids[feature as usize] = [0.0; 2]);
+        for (feature, _) in self.profile(class).iter().map(unpack) {
+            centroids[feature as usize] = [0.0; 2];
+        }
     }
 
-    fn profile(&self, class: u32) -> &[(u32, f32)] {
-        let ends = &self.profiles.ends;
-        let start = class.checked_sub(1).map_or(0, |before| ends[before as usize]);
-        &self.profiles.entries[start..ends[class as usize]]
+    fn profile(&self, class: u32) -> &[Entry] {
+        self.profiles[class as usize]
     }
 }

@@ -12,6 +12,8 @@
 mod bisect;
 mod sample;
 
+use std::ops::DerefMut;
+
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -31,12 +33,13 @@ impl ClassOrder {
     /// set, the current rayon pool is used. The order is the same either way.
     pub fn from_profiles(
         stats: &DataStats,
-        profiles: impl IntoIterator<Item = impl AsRef<[u8]>>,
+        profiles: impl IntoIterator<Item = impl DerefMut<Target = [u8]>>,
         parallel: bool,
     ) -> Result<Self> {
+        let mut profiles = Vec::from_iter(profiles);
         let mut all = sample::Profiles::default();
-        for bytes in profiles {
-            all.append(bytes.as_ref(), stats.shape.features)?;
+        for bytes in &mut profiles {
+            all.append(bytes, stats.shape.features)?;
         }
         if all.nonzeros.len() != stats.classes.len() {
             return Err(Error::damaged("the classes' profiles do not cover every class once"));
@@ -48,7 +51,7 @@ impl ClassOrder {
             *count =
                 (u128::from(*count) * u128::from(stats.shape.nonzeros) / estimated.max(1)) as u64;
         }
-        Ok(Self { classes: bisect::order(all, stats.shape.features, parallel), nonzeros })
+        Ok(Self { classes: bisect::order(all.entries, stats.shape.features, parallel), nonzeros })
     }
 
     /// Runs all three steps on one thread, for example blocks that were made by hand.

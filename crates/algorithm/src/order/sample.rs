@@ -4,6 +4,7 @@
 
 use std::cmp::Reverse;
 
+use foldhash::HashMap;
 use rotamax_base::{Error, Result};
 use rotamax_kernel::mix;
 
@@ -22,6 +23,9 @@ const MOST_FEATURES_OF_A_CLASS: u32 = 128;
 /// A range of classes has about this many sampled non-zeros.
 const RANGE_NONZEROS: u64 = 1 << 18;
 
+/// The sum of one feature over a class's sampled rows, in a hash table that has just doubled.
+const SUM_BYTES: u64 = 32;
+
 /// A row or a profile is scaled to this length before its values are rounded to integers.
 const LENGTH: f32 = i16::MAX as f32;
 
@@ -32,10 +36,19 @@ const RECORD_HEADER_BYTES: usize = 16;
 /// An entry is a feature (4 bytes) and a value (2).
 const ENTRY_BYTES: usize = 6;
 
+/// One feature of a sampled row or of a profile, with its value.
+pub(super) type Entry = [u8; ENTRY_BYTES];
+
+/// An entry's feature, and its value in a profile of length 1.
+#[inline(always)]
+pub(super) fn unpack(&[a, b, c, d, e, f]: &Entry) -> (u32, f32) {
+    (u32::from_le_bytes([a, b, c, d]), f32::from(i16::from_le_bytes([e, f])) / LENGTH)
+}
+
 struct Record<'a> {
     class: u32,
     nonzeros: u64,
-    entries: &'a [[u8; ENTRY_BYTES]],
+    entries: &'a [Entry],
 }
 
 impl<'a> Record<'a> {
@@ -150,7 +163,7 @@ impl Sampler {
     /// About how much memory [`Self::profiles`] takes with its sections, if rows are of even length.
     pub fn profile_memory_bytes(&self) -> u64 {
         let sections = self.sample_bytes().div_ceil(self.ranges().into());
-        4 * sections + 4 * u64::from(self.features) + (1 << 20)
+        4 * sections + SUM_BYTES * self.rows_wanted * self.mean_nonzeros + (1 << 20)
     }
 
     /// The most memory that [`super::ClassOrder::from_profiles`] takes on one thread, with its inputs.
@@ -197,18 +210,15 @@ impl Sampler {
             }
         }
 
-        let (mut sums, mut largest, mut profiles) =
-            (vec![0_i32; self.features as usize], Vec::new(), Vec::new());
+        let (mut sums, mut largest, mut profiles) = (HashMap::default(), Vec::new(), Vec::new());
         for (class, rows) in classes.zip(rows_by_class) {
             for (feature, value) in rows.iter().flat_map(Record::entries) {
-                let sum = sums.get_mut(feature as usize).ok_or_else(damaged)?;
+                let sum: &mut i32 = sums.entry(feature).or_default();
                 *sum = sum.wrapping_add(value.into());
             }
+            // The table's order is arbitrary, but the selection and the sort below leave no ties.
             largest.clear();
-            for (feature, _) in rows.iter().flat_map(Record::entries) {
-                let sum = std::mem::take(&mut sums[feature as usize]);
-                largest.extend((sum != 0).then_some((feature, sum)));
-            }
+            largest.extend(sums.drain().filter(|&(_, sum)| sum != 0));
             if largest.len() > self.features_kept {
                 let by_size = |&(feature, sum): &(u32, i32)| (Reverse(sum.unsigned_abs()), feature);
                 largest.select_nth_unstable_by_key(self.features_kept, by_size);
@@ -231,37 +241,35 @@ impl Sampler {
     }
 }
 
-/// The memory to order classes whose profiles have so many entries in all.
+/// The memory to order classes whose profiles have so many entries in all. That is the profiles
+/// themselves, three bits for each feature, and two sums for each feature that two profiles share.
 fn order_memory_bytes(entries: u64, classes: u64, features: u64) -> u64 {
-    14 * entries + 96 * classes + 4 * features + 8 * entries.min(features)
+    ENTRY_BYTES as u64 * entries + 128 * classes + features * 3 / 8 + 8 * features.min(entries / 2)
 }
 
-/// The profiles of the first so many classes.
+/// The profiles of the first so many classes. They stay in the bytes that they came in.
 #[derive(Default)]
-pub(super) struct Profiles {
+pub(super) struct Profiles<'a> {
     /// By class, an estimate of the non-zeros in all its rows.
     pub nonzeros: Vec<u64>,
-    /// By class, where its entries end.
-    pub ends: Vec<usize>,
-    /// Features and values. Each class's have a length of 1.
-    pub entries: Vec<(u32, f32)>,
+    /// By class.
+    pub entries: Vec<&'a mut [Entry]>,
 }
 
-impl Profiles {
+impl<'a> Profiles<'a> {
     /// Adds the result of [`Sampler::profiles`] for the next range.
-    pub fn append(&mut self, mut bytes: &[u8], features: u32) -> Result<()> {
-        self.entries.reserve_exact(bytes.len() / ENTRY_BYTES);
+    pub fn append(&mut self, mut bytes: &'a mut [u8], features: u32) -> Result<()> {
         while !bytes.is_empty() {
-            let profile = Record::take(&mut bytes)?;
-            let is_sound = profile.class as usize == self.ends.len()
+            let profile = Record::take(&mut &*bytes)?;
+            let is_sound = profile.class as usize == self.entries.len()
                 && profile.entries().all(|(feature, _)| feature < features);
             if !is_sound {
                 return Err(Error::damaged("the classes' profiles are damaged or out of order"));
             }
-            self.entries
-                .extend(profile.entries().map(|(feature, x)| (feature, f32::from(x) / LENGTH)));
-            self.ends.push(self.entries.len());
             self.nonzeros.push(profile.nonzeros);
+            let length = RECORD_HEADER_BYTES + size_of_val(profile.entries);
+            let record = bytes.split_off_mut(..length).expect("it has just been read");
+            self.entries.push(record[RECORD_HEADER_BYTES..].as_chunks_mut().0);
         }
         Ok(())
     }
