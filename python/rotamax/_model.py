@@ -42,7 +42,7 @@ class Comparison(dict[str, Any]):
     def _repr_html_(self) -> str:
         test = self["test"] or {"gained": [], "lost": []}
         movers = sum(min(len(test[kind]), 20) + 3 for kind in ("gained", "lost") if test[kind])
-        rows = 8 + len(self["differences"]) + (10 + movers if self["test"] else 0)
+        rows = 8 + len(self["differences"]) + (20 + movers if self["test"] else 0)
         return _display.page(self.html, height=min(36 * rows, 900))
 
 
@@ -136,24 +136,60 @@ class Model:
         options = json.loads(native.read_options())
         return _inputs.Reading(options, native.input_columns(), native.index_names())
 
-    def predict(self, X: Any, top: int = 5, *, threads: int | None = None) -> Predictions:
+    def predict(
+        self,
+        X: Any,
+        top: int = 5,
+        *,
+        min_probability: float | None = None,
+        label_separator: str | None = None,
+        threads: int | None = None,
+    ) -> Predictions:
         """The `top` likeliest labels of each row.
 
         `X` is of the kind that the model was trained on: a table with its columns, a list of
-        strings, or a matrix.
+        strings, or a matrix. A row whose best label is less likely than `min_probability` gets
+        `None` for its labels. If labels are paths with `label_separator` between their parts, such
+        a row first gets the deepest ancestor whose classes together are likely enough.
         """
-        classes, probabilities = self._best_classes(X, top, threads)
-        return Predictions(self.labels[classes], probabilities)
+        places, probabilities, others = self._best(
+            X, top, threads, min_probability, label_separator
+        )
+        labels = (
+            self.labels if min_probability is None else np.append(self.labels, np.array(others))
+        )
+        return Predictions(labels[places], probabilities)
 
-    def evaluate(self, data: Any, y: ArrayLike | None = None) -> dict[str, float]:
-        """What `rotamax evaluate` measures. `data` and `y` are as for `rotamax.train`."""
+    def predict_frame(self, X: Any, top: int = 1, **options: Any) -> Any:
+        """What `predict` gives with these options, as a pandas DataFrame with the index of `X`.
+
+        Its columns are `label` and `probability`, then `label_2`, `probability_2` and so on.
+        """
+        import pandas as pd
+
+        labels, probabilities = self.predict(X, top, **options)
+        columns = {}
+        for rank in range(labels.shape[1]):
+            suffix = f"_{rank + 1}" if rank else ""
+            columns[f"label{suffix}"] = labels[:, rank]
+            columns[f"probability{suffix}"] = probabilities[:, rank]
+        index = X.index if isinstance(X, pd.DataFrame | pd.Series) else None
+        return pd.DataFrame(columns, index=index)
+
+    def evaluate(
+        self, data: Any, y: ArrayLike | None = None, *, label_separator: str | None = None
+    ) -> dict[str, Any]:
+        """What `rotamax evaluate --json` prints. `data` and `y` are as for `rotamax.train`.
+
+        With `label_separator`, labels are paths, and `levels` has the accuracy at each level.
+        """
         with _inputs.test_files(data, y, [self._reading]) as files:
-            return dict(json.loads(self._native.evaluate(files)))
+            return dict(json.loads(self._native.evaluate(files, False, label_separator)))
 
     def evaluate_per_class(self, data: Any, y: ArrayLike | None = None) -> list[dict[str, Any]]:
         """What `rotamax evaluate --per-class` says of each label. `pandas.DataFrame` takes it."""
         with _inputs.test_files(data, y, [self._reading]) as files:
-            return list(json.loads(self._native.evaluate_per_class(files)))
+            return list(json.loads(self._native.evaluate(files, True, None))["classes"])
 
     def explain(self, X: Any, features: int = 8) -> list[dict[str, Any]]:
         """For each row, its best `label` and the `explanation` that `predict --explain` gives."""
@@ -185,16 +221,22 @@ class Model:
         """
         self._native.save(Path(folder), normalizers)
 
-    def _best_classes(
-        self, X: Any, top: int, threads: int | None
-    ) -> tuple[NDArray[np.uint32], NDArray[np.float64]]:
+    def _best(
+        self,
+        X: Any,
+        top: int,
+        threads: int | None,
+        min_probability: float | None = None,
+        label_separator: str | None = None,
+    ) -> tuple[NDArray[np.uint32], NDArray[np.float64], list[str | None]]:
+        """Each label is a place among the model's own, followed by the list of others."""
         if top < 1:
             raise BadInputError(f"top is {top}; it must be at least 1")
         top = min(top, len(self.labels))
-        classes, probabilities = self._native.predict(
-            _inputs.queries(X, self._reading), top, threads or 0
+        places, probabilities, others = self._native.predict(
+            _inputs.queries(X, self._reading), top, threads or 0, min_probability, label_separator
         )
-        return classes.reshape(-1, top), probabilities.reshape(-1, top)
+        return places.reshape(-1, top), probabilities.reshape(-1, top), others
 
     def __repr__(self) -> str:
         return f"<Model {self.fingerprint[:12]}: {len(self.labels)} classes, epoch {self.epoch}>"

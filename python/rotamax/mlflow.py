@@ -22,6 +22,12 @@ from ._native import __version__
 
 __all__ = ["log_model", "save_model"]
 
+_PARAMETERS = [
+    ParamSpec("top", "long", 1),
+    ParamSpec("min_probability", "double", 0.0),
+    ParamSpec("label_separator", "string", ""),
+]
+
 
 def log_model(model: Model, name: str = "model", *, compact: bool = True, **more: Any) -> ModelInfo:
     """Logs the model to the active run, or to a new one.
@@ -55,7 +61,7 @@ def _arguments(model: Model, compact: bool, more: dict[str, Any]) -> Iterator[di
             "data_path": str(data),
             "pip_requirements": [f"rotamax[mlflow]=={__version__}"],
             # MLflow passes on only the parameters that a signature declares.
-            "signature": ModelSignature(params=ParamSchema([ParamSpec("top", "long", 1)])),
+            "signature": ModelSignature(params=ParamSchema(_PARAMETERS)),
             **more,
             "metadata": {**identity, **(more.get("metadata") or {})},
         }
@@ -71,17 +77,17 @@ class _Pyfunc:
         return self._model
 
     def predict(self, data: Any, params: Mapping[str, Any] | None = None) -> pd.DataFrame:
-        """Gives `label` and `probability`, then `label_2`, `probability_2` and so on."""
-        top = int((params or {}).get("top", 1))
-        labels, probabilities = self._model.predict(_rows(data), top)
-        columns = {}
-        for rank in range(labels.shape[1]):
-            suffix = f"_{rank + 1}" if rank else ""
-            columns[f"label{suffix}"] = labels[:, rank]
-            columns[f"probability{suffix}"] = probabilities[:, rank]
+        """Gives what `Model.predict_frame` does."""
+        params = params or {}
+        least, separator = params.get("min_probability"), params.get("label_separator")
+        frame: pd.DataFrame = self._model.predict_frame(
+            _rows(data),
+            int(params.get("top", 1)),
+            min_probability=least or None,
+            label_separator=separator or None,
+        )
         # pandas matches rows by index when the result is assigned to the caller's frame.
-        index = data.index if isinstance(data, pd.DataFrame | pd.Series) else None
-        return pd.DataFrame(columns, index=index)
+        return frame.set_axis(data.index) if isinstance(data, pd.DataFrame | pd.Series) else frame
 
 
 def _rows(data: Any) -> Any:

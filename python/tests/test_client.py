@@ -226,7 +226,8 @@ def test_bad_rows_are_skipped_here_and_there(client):
 def test_a_job_keeps_its_options_times_and_validation(client, catalogue):
     job = client.submit(catalogue.train, name="<b>", validation=catalogue.test, epochs=2, C=3)
     job = client.wait(job, progress=False)
-    assert job.validation == client.model(job).evaluate(catalogue.test)
+    evaluated = client.model(job).evaluate(catalogue.test)
+    assert "top1" in job.validation and job.validation.items() <= evaluated.items()
     assert job.options == {"C": 3, "epochs": 2}
     assert job.submitted_at <= job.ended_at
     html = job._repr_html_()

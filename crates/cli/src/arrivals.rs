@@ -11,7 +11,7 @@ use std::{
 
 use rotamax_base::Result;
 use rotamax_data::{Catalogue, Format, RowReader};
-use rotamax_model::{Query, row_bytes};
+use rotamax_model::{Batch, BatchRow};
 
 /// The receiving end. If it is dropped early, the thread lasts until the process ends.
 pub struct Arrivals(Arc<Shared>);
@@ -24,7 +24,7 @@ struct Shared {
 
 #[derive(Default)]
 struct Pending {
-    queries: Vec<Query>,
+    batch: Batch,
     bytes: usize,
     /// How the reading ended, once it has.
     end: Option<Result<()>>,
@@ -35,6 +35,7 @@ impl Arrivals {
     pub fn start(
         paths: Vec<PathBuf>,
         format: Format,
+        id_column: Option<String>,
         catalogue: Catalogue,
         bytes: usize,
         top: u32,
@@ -43,14 +44,17 @@ impl Arrivals {
         let receiver = Self(shared.clone());
         thread::spawn(move || {
             let read = || {
-                let mut reader = RowReader::open(&paths, &catalogue)?.with_format(format);
+                let mut reader = RowReader::open(&paths, &catalogue)?
+                    .with_format(format)
+                    .with_id_column(id_column);
                 while let Some(row) = reader.next_row()? {
+                    let row = BatchRow::new(reader.raw_row(), row);
                     let pending = shared.pending.lock().unwrap();
                     let is_full = |pending: &mut Pending| pending.bytes >= bytes;
                     let mut pending = shared.changed.wait_while(pending, is_full).unwrap();
-                    pending.bytes += row_bytes(row.features.len(), top);
-                    pending.queries.push(row.into());
-                    if pending.queries.len() == 1 {
+                    pending.bytes += row.bytes(top);
+                    pending.batch.push(row);
+                    if pending.batch.queries.len() == 1 {
                         shared.changed.notify_all();
                     }
                 }
@@ -64,15 +68,16 @@ impl Arrivals {
     }
 
     /// Waits for a row, and returns all that have arrived. An error comes after the rows before it.
-    pub fn next_batch(&self) -> Result<Option<Vec<Query>>> {
-        let is_idle = |pending: &mut Pending| pending.queries.is_empty() && pending.end.is_none();
+    pub fn next_batch(&self) -> Result<Option<Batch>> {
+        let is_idle =
+            |pending: &mut Pending| pending.batch.queries.is_empty() && pending.end.is_none();
         let pending = self.0.pending.lock().unwrap();
         let mut pending = self.0.changed.wait_while(pending, is_idle).unwrap();
-        if let (Some(end), []) = (&pending.end, &pending.queries[..]) {
+        if let (Some(end), []) = (&pending.end, &pending.batch.queries[..]) {
             return end.clone().map(|()| None);
         }
         pending.bytes = 0;
         self.0.changed.notify_all();
-        Ok(Some(std::mem::take(&mut pending.queries)))
+        Ok(Some(std::mem::take(&mut pending.batch)))
     }
 }

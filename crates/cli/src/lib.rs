@@ -26,7 +26,7 @@ use tracing_subscriber::EnvFilter;
 #[derive(Parser)]
 #[command(name = "rotamax", bin_name = "rotamax", version, max_term_width = 100)]
 #[command(after_help = "Exit status: 0 done, 2 bad usage or bad input, 3 refused for lack of \
-                        room, 4 an audit failed, 1 anything else.")]
+                        room, 4 an audit failed, 5 the new model is worse, 1 anything else.")]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,
@@ -74,7 +74,7 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>) -> u8 {
     };
     log_to_stderr();
     match cli.command.run(&cli.global) {
-        Ok(()) => 0,
+        Ok(status) => status,
         Err(error) if error == output::reader_left() => 0,
         Err(error) => {
             let _ = writeln!(io::stderr(), "error: {error}");

@@ -3,7 +3,10 @@
 
 use std::{
     fmt::Display,
+    fs::{File, Permissions},
     io::{self, Write},
+    os::unix::fs::PermissionsExt,
+    path::Path,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -25,6 +28,22 @@ impl Global {
             print_line(text(value).to_string().trim_end())
         }
     }
+}
+
+/// Has `write` fill a new file, and then gives it the name `path`. So a failure leaves the old file,
+/// and never half of the new one. A device or a link is just written to.
+pub fn replace_file<T>(path: &Path, write: impl FnOnce(&File) -> Result<T>) -> Result<T> {
+    let at_path = |error: io::Error| Error::from(error).at(path.display());
+    if path.is_symlink() || (path.exists() && !path.is_file()) {
+        return write(&File::create(path).map_err(at_path)?);
+    }
+    let file = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(0o666))
+        .tempfile_in(path.parent().unwrap_or(path))
+        .map_err(at_path)?;
+    let result = write(file.as_file())?;
+    file.as_file().sync_all().map_err(at_path)?;
+    file.persist(path).map(|_| result).map_err(|failure| at_path(failure.error))
 }
 
 /// Lines up the columns of some rows under a header.

@@ -59,7 +59,7 @@ pub use part::{Part, compare_names, list_parts};
 pub use piece::{Piece, cut_pieces, number_lines};
 pub use read::needs::ReadingNeeds;
 pub use read::{RowReader, sniff::decompressor_bytes};
-pub use row::{EncodedRow, RawRow};
+pub use row::{EncodedRow, RawRow, RowId};
 pub use shuffle::{Run, assemble, scatter};
 pub use summary::Summary;
 pub use warnings::ReadReport;

@@ -149,6 +149,9 @@ pub struct ReadOptions {
     /// The model was trained by rotamax 0.2.0 or earlier, which made features from a cell as it
     /// was spelt and read Parquet's dates as integers. Its queries are read in that way still.
     pub untyped_cells: bool,
+    /// The column of a table that identifies each row to be predicted. A model never keeps it.
+    #[serde(skip)]
+    pub id_column: Option<String>,
 }
 
 /// Lets a job file say `text_column = "title"` as well as `text_column = ["title", "notes"]`.
@@ -294,7 +297,9 @@ impl ReadOptions {
 
     /// The format to read a file in, given the one that its name and first bytes suggest.
     pub(crate) fn format_of(&self, name: &str, seen: Format) -> Format {
-        let names_a_table = self.has_feature_columns() || self.given_column_flag().is_some();
+        let names_a_table = self.has_feature_columns()
+            || self.given_column_flag().is_some()
+            || self.id_column.is_some();
         let has_tsv_name = crate::read::sniff::extension(name) == "tsv";
         match (self.format, seen) {
             (Format::Tsv, _) | (Format::Auto, Format::Auto | Format::Tsv) if names_a_table => {

@@ -1,10 +1,12 @@
 //! One row, as a file has it and as a model sees it.
 
+use std::borrow::Cow;
+
 use bytemuck::cast_slice;
 use rotamax_base::{Error, Result};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::features::Terms;
+use crate::{cell::Cell, features::Terms};
 
 /// Weights are totalled in fixed point, which needs a bound.
 const LARGEST_WEIGHT: f32 = 1e12;
@@ -25,6 +27,43 @@ pub struct RawRow {
     pub(crate) text: Option<Terms>,
     /// The row is a file's first line, and reads like the names of columns.
     pub(crate) may_be_header: bool,
+    /// The value of [`crate::ReadOptions::id_column`].
+    pub id: RowId,
+    /// If this is `Some`, a reader leaves the row's texts here, each with its place among the
+    /// featuriser's inputs, so that another thread can cut them into terms.
+    pub(crate) deferred_texts: Option<Vec<(usize, Vec<u8>)>>,
+}
+
+/// What identifies a row in the user's table. It keeps its type, so that it can be joined on.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum RowId {
+    /// The cell is null, or no column was asked for.
+    #[default]
+    Missing,
+    /// A value of a Parquet column of integers.
+    Integer(i128),
+    /// Any other value, exactly as the file has it.
+    Text(Vec<u8>),
+}
+
+impl RowId {
+    /// The id as a CSV file would have it.
+    pub fn to_bytes(&self) -> Cow<'_, [u8]> {
+        match self {
+            Self::Missing => Cow::Borrowed(&[]),
+            Self::Integer(number) => number.to_string().into_bytes().into(),
+            Self::Text(text) => text.into(),
+        }
+    }
+
+    pub(crate) fn of(cell: Cell) -> Self {
+        match cell {
+            Cell::Missing => Self::Missing,
+            Cell::Integer(number) => Self::Integer(number),
+            Cell::Text(text) => Self::Text(text.to_vec()),
+            other => Self::Text(other.to_string().into()),
+        }
+    }
 }
 
 /// A row in a catalogue's numbers, without the features that the catalogue does not know.
@@ -70,6 +109,8 @@ impl RawRow {
         self.label.clear();
         self.weight = 1.0;
         self.may_be_header = false;
+        self.id = RowId::Missing;
+        self.deferred_texts.iter_mut().for_each(Vec::clear);
         self.keys.clear();
         self.values.clear();
     }

@@ -2,11 +2,13 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, path::Path};
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Digest, Error, Result};
 use rotamax_data::Format;
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Answers, Batches, Scorer};
+use crate::{
+    Answer, Answers, Batches, Coverage, CoverageCurve, LevelAccuracy, Scorer, taxonomy::Taxonomy,
+};
 
 /// How many classes an answer must rank to be evaluated.
 pub const EVALUATED_TOP: u32 = 5;
@@ -54,25 +56,81 @@ pub struct Confusion {
     pub rows: u64,
 }
 
-/// Measures a model on labelled rows.
-pub fn evaluate(model: &dyn Scorer, data: &[impl AsRef<Path>], format: Format) -> Result<Metrics> {
-    measure(model, data, format, |_| ())
+/// All that `rotamax evaluate` says about a model.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// The model's fingerprint.
+    pub fingerprint: Digest,
+    /// The epoch after which the model was saved.
+    pub epoch: u32,
+    /// The figures for all rows.
+    #[serde(flatten)]
+    pub metrics: Metrics,
+    /// The thresholds for precisions of 90, 95 and 99%.
+    pub coverage: [Coverage; 3],
+    /// Empty without [`ReportOptions::label_separator`].
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub levels: Vec<LevelAccuracy>,
+    /// Empty without [`ReportOptions::per_class`]. The labels with most mistakes come first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub classes: Vec<ClassMetrics>,
 }
 
-/// [`evaluate`], and the figures of each label in the data. Those with most mistakes come first.
-pub fn evaluate_per_class(
-    model: &dyn Scorer,
-    data: &[impl AsRef<Path>],
-    format: Format,
-) -> Result<(Metrics, Vec<ClassMetrics>)> {
+/// The parts of a [`Report`] that are made only on request.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReportOptions<'a> {
+    /// Give the figures of each label in the data.
+    pub per_class: bool,
+    /// Labels are paths with this between their parts. Give the accuracy at each level.
+    pub label_separator: Option<&'a str>,
+}
+
+/// For each true label, how many of its rows were given each class.
+type ConfusionMatrix = BTreeMap<String, BTreeMap<u32, u64>>;
+
+/// Measures a model on labelled rows. [`Report::measure`] says more.
+pub fn evaluate(model: &dyn Scorer, data: &[impl AsRef<Path>], format: Format) -> Result<Metrics> {
+    let rows = Batches::open(data, format, model.catalogue())?;
+    Report::measure(model, rows, ReportOptions::default()).map(|report| report.metrics)
+}
+
+impl Report {
+    /// Scores `rows`, which must all have labels.
+    pub fn measure(model: &dyn Scorer, rows: Batches, options: ReportOptions) -> Result<Self> {
+        let labels = model.catalogue().labels();
+        let taxonomy = options.label_separator.map(|it| Taxonomy::new(it, labels)).transpose()?;
+        let mut answers = Answers::new(model, rows.labelled(), EVALUATED_TOP);
+        let (mut evaluation, mut curve) = (Evaluation::default(), CoverageCurve::default());
+        let mut confusions = ConfusionMatrix::new();
+        while let Some(answer) = answers.next_answer()? {
+            curve.add(answer.best_probability(), answer.is_in_top(1));
+            if options.per_class || taxonomy.is_some() {
+                let given = confusions.entry(answer.label.clone()).or_default();
+                *given.entry(answer.partial.best()[0].class).or_default() += 1;
+            }
+            evaluation.add(answer);
+        }
+        let cells = confusions.iter().flat_map(|(truth, given)| {
+            given.iter().map(move |(&class, &rows)| (&**truth, &*labels[class as usize], rows))
+        });
+        Ok(Self {
+            fingerprint: model.provenance().fingerprint,
+            epoch: model.provenance().epoch,
+            metrics: evaluation.finish(model.penalty() * model.squared_norm()? / 2.0)?,
+            coverage: curve.at_usual_precisions(),
+            levels: taxonomy.map(|it| it.accuracy_by_level(cells)).unwrap_or_default(),
+            classes: if options.per_class { class_metrics(model, confusions) } else { Vec::new() },
+        })
+    }
+}
+
+/// The figures of each label in the data. Those with most mistakes come first.
+fn class_metrics(model: &dyn Scorer, confusions: ConfusionMatrix) -> Vec<ClassMetrics> {
     let labels = model.catalogue().labels();
     let mut predicted = vec![0; labels.len()];
-    let mut answers_by_label = BTreeMap::<String, BTreeMap<u32, u64>>::new();
-    let metrics = measure(model, data, format, |answer| {
-        let class = answer.partial.best()[0].class;
-        predicted[class as usize] += 1;
-        *answers_by_label.entry(answer.label.clone()).or_default().entry(class).or_default() += 1;
-    })?;
+    for (&class, rows) in confusions.values().flatten() {
+        predicted[class as usize] += rows;
+    }
     let describe = |(label, mut answers): (String, BTreeMap<u32, u64>)| {
         let (rows, class) = (answers.values().sum::<u64>(), model.catalogue().class_of(&label));
         let right = class.and_then(|class| answers.remove(&class)).unwrap_or(0);
@@ -91,25 +149,9 @@ pub fn evaluate_per_class(
         };
         (rows - right, metrics)
     };
-    let mut classes: Vec<_> = answers_by_label.into_iter().map(describe).collect();
+    let mut classes: Vec<_> = confusions.into_iter().map(describe).collect();
     classes.sort_by_key(|&(mistakes, _)| Reverse(mistakes));
-    Ok((metrics, classes.into_iter().map(|(_, class)| class).collect()))
-}
-
-fn measure(
-    model: &dyn Scorer,
-    data: &[impl AsRef<Path>],
-    format: Format,
-    mut observe: impl FnMut(&Answer),
-) -> Result<Metrics> {
-    let batches = Batches::open(data, format, model.catalogue())?.labelled();
-    let mut answers = Answers::new(model, batches, EVALUATED_TOP);
-    let mut evaluation = Evaluation::default();
-    while let Some(answer) = answers.next_answer()? {
-        observe(&answer);
-        evaluation.add(answer);
-    }
-    evaluation.finish(model.penalty() * model.squared_norm()? / 2.0)
+    classes.into_iter().map(|(_, class)| class).collect()
 }
 
 /// Takes answers in the order of their rows, which fixes the bits of the sums.

@@ -6,18 +6,22 @@
 mod block_weights;
 mod compact;
 pub mod compare;
+mod coverage;
 mod evaluate;
 mod explain;
 mod folder;
 mod inherit;
 mod local;
+mod predict;
 mod scorer;
 mod scoring;
+mod taxonomy;
 
 pub use block_weights::{BlockWeights, Weight};
 pub use compact::{CompactModel, Compaction, DEFAULT_PRUNE, compact};
+pub use coverage::{Coverage, CoverageCurve};
 pub use evaluate::{
-    ClassMetrics, Confusion, EVALUATED_TOP, Evaluation, Metrics, evaluate, evaluate_per_class,
+    ClassMetrics, Confusion, EVALUATED_TOP, Evaluation, Metrics, Report, ReportOptions, evaluate,
 };
 pub use explain::{Contribution, explain};
 pub use folder::{
@@ -26,8 +30,10 @@ pub use folder::{
 };
 pub use inherit::Inheritance;
 pub use local::{LocalModel, default_memory};
-pub use scorer::{Answer, Answers, Batch, Batches, Scorer, row_bytes, score_all_classes};
+pub use predict::{Abstention, Prediction, predict};
+pub use scorer::{Answer, Answers, Batch, BatchRow, Batches, Scorer, row_bytes, score_all_classes};
 pub use scoring::{
     BlockSummary, Partial, Query, ReadAt, Row, ScoreTable, Scored, Selection, TableSize, Weights,
     score, squared_norm, streamed_squared_norm,
 };
+pub use taxonomy::{LevelAccuracy, Taxonomy};

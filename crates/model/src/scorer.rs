@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use rotamax_base::{Error, Result};
-use rotamax_data::{Catalogue, Format, RowReader};
+use rotamax_data::{Catalogue, EncodedRow, Format, RawRow, RowId, RowReader};
 
 use crate::{BlockWeights, Compaction, Partial, Provenance, Query, Scored};
 
@@ -44,13 +44,42 @@ pub fn score_all_classes(model: &dyn Scorer, queries: &[Query], top: u32) -> Res
 pub struct Batch {
     /// As the file has them, whether or not the model knows them. Empty where a row has none.
     pub labels: Vec<String>,
+    /// Each row's value in the id column, if one was asked for.
+    pub ids: Vec<RowId>,
     pub queries: Vec<Query>,
+}
+
+/// One row of a [`Batch`].
+pub struct BatchRow {
+    label: String,
+    id: RowId,
+    query: Query,
+}
+
+impl BatchRow {
+    /// Joins a row's features with its label and its id.
+    pub fn new(raw: &RawRow, encoded: EncodedRow) -> Self {
+        Self { label: raw.label.clone(), id: raw.id.clone(), query: encoded.into() }
+    }
+
+    /// About how much memory it takes, together with an answer of `top` classes.
+    pub fn bytes(&self, top: u32) -> usize {
+        self.label.len() + self.id.to_bytes().len() + row_bytes(self.query.nonzeros.len(), top)
+    }
+}
+
+impl Batch {
+    /// Adds a row at the end.
+    pub fn push(&mut self, row: BatchRow) {
+        self.labels.push(row.label);
+        self.ids.push(row.id);
+        self.queries.push(row.query);
+    }
 }
 
 /// Rows from files and folders, in the order given, a batch at a time.
 pub struct Batches<'a> {
     reader: RowReader<'a>,
-    needs_labels: bool,
 }
 
 impl<'a> Batches<'a> {
@@ -64,36 +93,29 @@ impl<'a> Batches<'a> {
 
     /// Takes its rows from a reader that is open already.
     pub fn new(reader: RowReader<'a>) -> Self {
-        Self { reader, needs_labels: false }
+        Self { reader }
     }
 
     /// Reads rows whose feature indices are those of another model.
     pub fn numbered_for(self, other: &Catalogue) -> Result<Self> {
-        Ok(Self { reader: self.reader.numbered_for(other)?, ..self })
+        Ok(Self { reader: self.reader.numbered_for(other)? })
     }
 
     /// Makes a row without a label an error.
     #[must_use]
     pub fn labelled(self) -> Self {
-        Self { needs_labels: true, ..self }
+        Self { reader: self.reader.labelled() }
     }
 
     /// The next rows, which take about `bytes` together with answers of `top` classes.
     pub fn next_batch(&mut self, bytes: usize, top: u32) -> Result<Option<Batch>> {
-        let (mut batch, mut used) = (Batch::default(), 0);
-        while let Some(row) = self.reader.next_row()? {
-            let (label, query) = (self.reader.raw_row().label.clone(), Query::from(row));
-            if self.needs_labels && label.is_empty() {
-                let problem = "the row has no label to check the model's answer against";
-                return Err(self.reader.blame(Error::bad_input(problem)));
-            }
-            used += label.len() + row_bytes(query.nonzeros.len(), top);
-            batch.labels.push(label);
-            batch.queries.push(query);
-            if used >= bytes {
-                break;
-            }
-        }
+        let rows = self.reader.next_rows(bytes, |raw, encoded| {
+            let row = BatchRow::new(raw, encoded);
+            let bytes = row.bytes(top);
+            (row, bytes)
+        })?;
+        let mut batch = Batch::default();
+        rows.for_each(|row| batch.push(row));
         Ok((!batch.queries.is_empty()).then_some(batch))
     }
 }
@@ -113,6 +135,11 @@ pub struct Answer {
 }
 
 impl Answer {
+    /// The probability of the best class.
+    pub fn best_probability(&self) -> f64 {
+        self.partial.probability(self.partial.best()[0])
+    }
+
     pub fn is_in_top(&self, top: usize) -> bool {
         self.partial.best().iter().take(top).any(|best| Some(best.class) == self.class)
     }

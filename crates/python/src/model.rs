@@ -9,9 +9,9 @@ use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::ClusterModel;
 use rotamax_data::{Catalogue, CsrRows, Format, RawRow};
 use rotamax_model::{
-    BlockWeights, CompactModel, Compaction, DEFAULT_PRUNE, LocalModel, Partial, Parts, Provenance,
-    Query, Scorer, Weights, compact, compare::compare, evaluate, evaluate_per_class, explain,
-    row_bytes,
+    Abstention, Batches, BlockWeights, CompactModel, Compaction, DEFAULT_PRUNE, LocalModel,
+    Partial, Parts, Provenance, Query, Report, ReportOptions, Scorer, Taxonomy, Weights, compact,
+    compare::compare, explain, predict, row_bytes,
 };
 use serde_json::json;
 
@@ -48,6 +48,7 @@ enum RowsRef<'a> {
 }
 
 type Array<'py, T> = Bound<'py, PyArray1<T>>;
+type OtherLabels<'a> = Vec<Option<&'a str>>;
 
 #[pymethods]
 impl Model {
@@ -99,37 +100,46 @@ impl Model {
         (0..catalogue.shape().features).map(|feature| catalogue.feature_name(feature)).collect()
     }
 
-    /// Each row's `top` best classes and their probabilities, row after row.
+    /// `top` labels and their probabilities for each row, row after row. A label is a place among
+    /// the model's labels followed by the list that is returned, which has `None` and the ancestors.
     fn predict<'py>(
         &self,
         py: Python<'py>,
         rows: Rows,
         top: u32,
         threads: usize,
-    ) -> PyResult<(Array<'py, u32>, Array<'py, f64>)> {
+        min_probability: Option<f64>,
+        label_separator: Option<&str>,
+    ) -> PyResult<(Array<'py, u32>, Array<'py, f64>, OtherLabels<'_>)> {
         let rows = rows.view()?;
-        let (mut classes, mut probabilities) = (Vec::new(), Vec::new());
-        let mut keep = |partials: Vec<Partial>| {
-            for partial in partials {
-                classes.extend(partial.best().iter().map(|best| best.class));
-                probabilities.extend(partial.best().iter().map(|&best| partial.probability(best)));
+        let taxonomy = label_separator.map(|it| Taxonomy::new(it, self.labels()));
+        let taxonomy = taxonomy.transpose().map_err(exception)?;
+        let abstention = Abstention::new(min_probability, taxonomy.as_ref()).map_err(exception)?;
+        let (mut places, mut probabilities, mut others) = (Vec::new(), Vec::new(), vec![None]);
+        let mut answer = |queries: &[Query]| {
+            for row in predict(self, queries, top, abstention)? {
+                for best in (0..top as usize).map(|rank| row.get(rank)) {
+                    let other = best.filter(|it| it.class.is_none()).and_then(|it| it.label);
+                    others.extend(other.map(Some));
+                    let other = self.labels().len() + other.map_or(0, |_| others.len() - 1);
+                    places.push(best.and_then(|it| it.class).unwrap_or(other as u32));
+                    probabilities.push(best.map_or(f64::NAN, |it| it.probability));
+                }
             }
+            Ok(())
         };
         let is_small = rows.len() * self.labels().len() <= SCORES_PER_THREAD;
         match &self.0 {
             // Starting a thread would take many times longer than the scoring.
             Home::Folder(model) if is_small && model.is_loaded() => {
-                let score = || {
-                    let queries = (0..rows.len()).map(|row| rows.query(row, self.catalogue()));
-                    model.score_on_this_thread(&queries.collect::<Result<Vec<_>>>()?, top)
-                };
-                keep(py.detach(score).map_err(exception)?);
+                let queries = (0..rows.len()).map(|row| rows.query(row, self.catalogue()));
+                py.detach(|| answer(&queries.collect::<Result<Vec<_>>>()?)).map_err(exception)?;
             }
             _ => Task::run(py, self.threads_for(rows, threads), None, |_| {
-                self.each_batch(rows, top, |_, queries| self.score(queries, top).map(&mut keep))
+                self.each_batch(rows, top, |_, queries| answer(queries))
             })?,
         }
-        Ok((classes.into_pyarray(py), probabilities.into_pyarray(py)))
+        Ok((places.into_pyarray(py), probabilities.into_pyarray(py), others))
     }
 
     /// Fills `table`, which has a row for each row and a column for each class.
@@ -180,12 +190,18 @@ impl Model {
         })
     }
 
-    fn evaluate(&self, py: Python, data: Vec<PathBuf>) -> PyResult<String> {
-        Task::run(py, 0, None, |_| Ok(to_json(&evaluate(self, &data, Format::Auto)?)))
-    }
-
-    fn evaluate_per_class(&self, py: Python, data: Vec<PathBuf>) -> PyResult<String> {
-        Task::run(py, 0, None, |_| Ok(to_json(&evaluate_per_class(self, &data, Format::Auto)?.1)))
+    /// What `rotamax evaluate --json` prints.
+    fn evaluate(
+        &self,
+        py: Python,
+        data: Vec<PathBuf>,
+        per_class: bool,
+        label_separator: Option<&str>,
+    ) -> PyResult<String> {
+        Task::run(py, 0, None, |_| {
+            let rows = Batches::open(&data, Format::Auto, self.catalogue())?;
+            Ok(to_json(&Report::measure(self, rows, ReportOptions { per_class, label_separator })?))
+        })
     }
 
     /// For each row, as JSON: its best class, and the `most` features that counted most for it.
@@ -301,7 +317,11 @@ impl Scorer for Model {
 
     fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
         carry_on()?;
-        self.scorer()?.score(queries, top)
+        match (&self.0, rayon::current_thread_index()) {
+            // Outside a task's pool, rayon would start a global one, which does not survive a fork.
+            (Home::Folder(model), None) => model.score_on_this_thread(queries, top),
+            _ => self.scorer()?.score(queries, top),
+        }
     }
 
     fn squared_norm(&self) -> Result<f64> {

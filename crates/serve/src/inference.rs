@@ -12,7 +12,7 @@ use crate::{
     budget::Reservation,
     predict::{Answer, check_row_bytes, check_rows},
     refusal::Refusal,
-    served::{Model, Predictions},
+    served::{Model, Predictions, Wanted},
     tensor::{Datatype, Elements},
 };
 
@@ -37,9 +37,11 @@ pub(crate) struct Request<'a> {
 }
 
 /// Those of a request, an input or an output. Clients add their own, so unknown ones are allowed.
-#[derive(Clone, Copy, Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 struct Parameters {
     top: Option<u32>,
+    min_probability: Option<f64>,
+    label_separator: Option<String>,
     binary_data_output: Option<bool>,
     binary_data_size: Option<usize>,
     binary_data: Option<bool>,
@@ -131,8 +133,13 @@ impl<'a> Request<'a> {
         self.inputs[0].shape[0]
     }
 
-    pub fn top(&self) -> u32 {
-        self.parameters.and_then(|parameters| parameters.top).unwrap_or(1)
+    pub fn wanted(&self) -> Wanted<'_> {
+        let parameters = self.parameters.as_ref();
+        Wanted {
+            top: parameters.and_then(|it| it.top).unwrap_or(1),
+            min_probability: parameters.and_then(|it| it.min_probability),
+            label_separator: parameters.and_then(|it| it.label_separator.as_deref()),
+        }
     }
 
     fn is_whole_rows(&self) -> bool {
@@ -147,7 +154,7 @@ impl<'a> Request<'a> {
     ) -> Result<Answer, Refusal> {
         let (outputs, tensors) = (self.outputs()?, self.tensors(memory)?);
         let encode = |row| self.encode(model, &tensors, row);
-        let predictions = model.predict(self.rows(), encode, self.top(), memory)?;
+        let predictions = model.predict(self.rows(), encode, self.wanted(), memory)?;
 
         let identity = model.identity();
         let mut head = json!({
@@ -172,14 +179,14 @@ impl<'a> Request<'a> {
             bytes.extend((place > 0).then_some(b','));
             if is_binary {
                 let before = binary.len();
-                write_binary(output, model, &predictions, &mut binary);
+                write_binary(output, &predictions, &mut binary);
                 tensor["parameters"] = json!({ "binary_data_size": binary.len() - before });
                 serde_json::to_writer(&mut bytes, &tensor)?;
             } else {
                 serde_json::to_writer(&mut bytes, &tensor)?;
                 bytes.pop();
                 bytes.extend(br#","data":["#);
-                write_json(output, model, &predictions, &mut bytes)?;
+                write_json(output, &predictions, &mut bytes)?;
                 bytes.extend(b"]}");
             }
         }
@@ -191,13 +198,14 @@ impl<'a> Request<'a> {
 
     /// Each output that is wanted, and whether it is wanted as binary data.
     fn outputs(&self) -> Result<Vec<(Output, bool)>, Refusal> {
-        let all_binary = self.parameters.and_then(|it| it.binary_data_output).unwrap_or(false);
+        let all_binary =
+            self.parameters.as_ref().and_then(|it| it.binary_data_output).unwrap_or(false);
         let Some(requested @ [_, ..]) = self.outputs.as_deref() else {
             return Ok(vec![(Output::Labels, all_binary), (Output::Probabilities, all_binary)]);
         };
         let mut outputs = Vec::new();
         for RequestedOutput { name, parameters } in requested {
-            let parameters = parameters.unwrap_or_default();
+            let parameters = parameters.clone().unwrap_or_default();
             if parameters.classification.is_some_and(|classes| classes > 0) {
                 return Err(Refusal::bad_request("use the parameter `top`, not `classification`"));
             }
@@ -213,7 +221,7 @@ impl<'a> Request<'a> {
         let mut binary = self.binary;
         let mut read = |input: &Input<'a>| {
             let count = input.shape.iter().product();
-            match (input.data, input.parameters.and_then(|it| it.binary_data_size)) {
+            match (input.data, input.parameters.as_ref().and_then(|it| it.binary_data_size)) {
                 (Some(data), None) => Elements::from_json(data, count, memory),
                 (None, Some(size)) if size <= binary.len() => {
                     let bytes;
@@ -260,30 +268,35 @@ impl<'a> Request<'a> {
     }
 }
 
+/// The elements of both outputs. A tensor has no nulls, so an absent label is an empty string, and
+/// an absent probability is zero.
+fn elements<'a>(predictions: &Predictions<'a>) -> impl Iterator<Item = (&'a str, f32)> {
+    predictions.best.iter().map(|best| {
+        best.map_or(("", 0.0), |it| (it.label.unwrap_or_default(), it.probability as f32))
+    })
+}
+
 fn write_json(
     output: Output,
-    model: &Model,
     predictions: &Predictions,
     bytes: &mut Vec<u8>,
 ) -> Result<(), Refusal> {
-    for (place, &(class, probability)) in predictions.best.iter().enumerate() {
+    for (place, (label, probability)) in elements(predictions).enumerate() {
         bytes.extend((place > 0).then_some(b','));
         match output {
-            Output::Labels => bytes.extend(model.quoted_label(class).as_bytes()),
+            Output::Labels => serde_json::to_writer(&mut *bytes, label)?,
             Output::Probabilities => serde_json::to_writer(&mut *bytes, &probability)?,
         }
     }
     Ok(())
 }
 
-fn write_binary(output: Output, model: &Model, predictions: &Predictions, bytes: &mut Vec<u8>) {
-    let labels = model.scorer().catalogue().labels();
-    for &(class, probability) in &predictions.best {
+fn write_binary(output: Output, predictions: &Predictions, bytes: &mut Vec<u8>) {
+    for (label, probability) in elements(predictions) {
         match output {
             Output::Labels => {
-                let label = labels[class as usize].as_bytes();
                 bytes.extend((label.len() as u32).to_le_bytes());
-                bytes.extend(label);
+                bytes.extend(label.as_bytes());
             }
             Output::Probabilities => bytes.extend(probability.to_le_bytes()),
         }

@@ -1,6 +1,6 @@
 //! `POST /predict`, and what it shares with the Open Inference Protocol.
 
-use std::{fmt, io::Write};
+use std::fmt;
 
 use rotamax_base::{ByteSize, Error, Result};
 use serde::{
@@ -9,7 +9,11 @@ use serde::{
 };
 use serde_json::{Value, value::RawValue};
 
-use crate::{budget::Reservation, refusal::Refusal, served::Model};
+use crate::{
+    budget::Reservation,
+    refusal::Refusal,
+    served::{Model, Wanted},
+};
 
 /// A row takes many times its size while it is turned into features, so its size has a bound.
 const LONGEST_ROW_BYTES: usize = 256 << 10;
@@ -30,6 +34,8 @@ pub(crate) struct Request<'a> {
     #[serde(borrow)]
     rows: Rows<'a>,
     top: Option<u32>,
+    min_probability: Option<f64>,
+    label_separator: Option<String>,
 }
 
 /// The rows of a request, not yet parsed. Those after [`MOST_ROWS`] are only counted.
@@ -48,24 +54,30 @@ impl<'a> Request<'a> {
         self.rows.count
     }
 
-    pub fn top(&self) -> u32 {
-        self.top.unwrap_or(1)
+    pub fn wanted(&self) -> Wanted<'_> {
+        let label_separator = self.label_separator.as_deref();
+        Wanted {
+            top: self.top.unwrap_or(1),
+            min_probability: self.min_probability,
+            label_separator,
+        }
     }
 
     pub fn answer(&self, model: &Model, memory: &mut Reservation) -> Result<Answer, Refusal> {
         let catalogue = model.scorer().catalogue();
         let encode = |row: usize| catalogue.encode_json(&parse_value(self.rows.kept[row])?);
-        let predictions = model.predict(self.rows(), encode, self.top(), memory)?;
+        let predictions = model.predict(self.rows(), encode, self.wanted(), memory)?;
 
         let mut bytes = serde_json::to_vec(&model.identity())?;
         bytes.pop();
         bytes.extend(br#","predictions":["#);
         for (row, best) in predictions.best.chunks(predictions.top).enumerate() {
             bytes.extend(if row == 0 { &b"["[..] } else { b",[" });
-            for (rank, &(class, probability)) in best.iter().enumerate() {
-                let (comma, label) = (if rank == 0 { "" } else { "," }, model.quoted_label(class));
-                write!(bytes, r#"{comma}{{"label":{label},"probability":"#).map_err(Error::from)?;
-                serde_json::to_writer(&mut bytes, &probability)?;
+            for (rank, prediction) in best.iter().flatten().enumerate() {
+                bytes.extend(if rank == 0 { &br#"{"label":"#[..] } else { br#",{"label":"# });
+                serde_json::to_writer(&mut bytes, &prediction.label)?;
+                bytes.extend(br#","probability":"#);
+                serde_json::to_writer(&mut bytes, &(prediction.probability as f32))?;
                 bytes.push(b'}');
             }
             bytes.push(b']');

@@ -22,7 +22,7 @@ use crate::{
     pools::Pool,
     predict::{self, Answer},
     refusal::{Refusal, json_response},
-    served::{Model, Served, Source},
+    served::{Model, Served, Source, Wanted},
 };
 
 /// A request is small if it is within all three of these. Any other is a batch.
@@ -152,13 +152,17 @@ impl Protocol {
         if body.len() > SMALL_BODY_BYTES {
             return Ok(false);
         }
-        let (rows, top) = match self {
-            Self::Predict => predict::Request::parse(body).map(|it| (it.rows(), it.top()))?,
-            Self::Inference { json_bytes } => {
-                inference::Request::parse(body, json_bytes).map(|it| (it.rows(), it.top()))?
-            }
+        // The search for an ancestor may have to rank every class.
+        let is_small = |rows, Wanted { top, label_separator, .. }: Wanted| {
+            rows <= SMALL_ROWS && top <= SMALL_TOP && label_separator.is_none()
         };
-        Ok(rows <= SMALL_ROWS && top <= SMALL_TOP)
+        match self {
+            Self::Predict => {
+                predict::Request::parse(body).map(|it| is_small(it.rows(), it.wanted()))
+            }
+            Self::Inference { json_bytes } => inference::Request::parse(body, json_bytes)
+                .map(|it| is_small(it.rows(), it.wanted())),
+        }
     }
 
     fn answer(

@@ -18,7 +18,10 @@ use std::{
 use rayon::prelude::*;
 use rotamax_base::{ByteSize, Digest, Error, Result};
 use rotamax_data::EncodedRow;
-use rotamax_model::{CompactModel, LocalModel, Query, Scorer, score_all_classes};
+use rotamax_model::{
+    Abstention, CompactModel, LocalModel, Prediction, Query, Scorer, Taxonomy, predict,
+    score_all_classes,
+};
 use serde::Serialize;
 
 use crate::{budget::Reservation, metrics::Metrics, pools::Pool, refusal::Refusal};
@@ -49,8 +52,8 @@ pub enum Source {
 pub struct Model {
     scorer: SharedScorer,
     identity: Identity,
-    /// Each class's label as a JSON string.
-    quoted_labels: Vec<String>,
+    /// The taxonomy for the last label separator that a request gave.
+    taxonomy: Mutex<Option<Arc<Taxonomy>>>,
     /// Whether the last [`probe`](Self::probe) succeeded.
     is_answering: AtomicBool,
 }
@@ -65,12 +68,20 @@ pub(crate) struct Identity {
     pub checksum: Option<Digest>,
 }
 
-/// The best classes of some rows.
-pub(crate) struct Predictions {
-    /// How many classes each row has.
+/// What a request asks of each row.
+pub(crate) struct Wanted<'a> {
+    pub top: u32,
+    pub min_probability: Option<f64>,
+    pub label_separator: Option<&'a str>,
+}
+
+/// The best labels of some rows.
+pub(crate) struct Predictions<'a> {
+    /// How many places each row has in `best`.
     pub top: usize,
-    /// The class and its probability, row after row and best first.
-    pub best: Vec<(u32, f32)>,
+    /// Row after row, and best first. A row that is under the minimum probability fills only its
+    /// first place.
+    pub best: Vec<Option<Prediction<'a>>>,
 }
 
 impl Model {
@@ -87,9 +98,12 @@ impl Model {
             epoch: scorer.provenance().epoch,
             checksum: scorer.compaction().map(|compaction| compaction.checksum),
         };
-        let quote = |label: &String| serde_json::to_string(label).expect("it is a string");
-        let quoted_labels = scorer.catalogue().labels().iter().map(quote).collect();
-        Ok(Self { scorer, identity, quoted_labels, is_answering: AtomicBool::new(true) })
+        Ok(Self {
+            scorer,
+            identity,
+            taxonomy: Mutex::default(),
+            is_answering: AtomicBool::new(true),
+        })
     }
 
     /// Scores an empty row, and remembers whether that worked. The log says when that changes.
@@ -116,8 +130,12 @@ impl Model {
         self.identity
     }
 
-    pub(crate) fn quoted_label(&self, class: u32) -> &str {
-        &self.quoted_labels[class as usize]
+    fn taxonomy(&self, separator: &str) -> Result<Arc<Taxonomy>> {
+        let mut last = self.taxonomy.lock().unwrap();
+        if let Some(same) = last.as_ref().filter(|it| it.separator() == separator) {
+            return Ok(same.clone());
+        }
+        Ok(last.insert(Taxonomy::new(separator, self.scorer.catalogue().labels())?.into()).clone())
     }
 
     /// Scores the rows that `encode` gives, and reserves the memory for their answer.
@@ -125,13 +143,15 @@ impl Model {
         &self,
         rows: usize,
         encode: impl Fn(usize) -> Result<EncodedRow> + Sync,
-        top: u32,
+        Wanted { top, min_probability, label_separator }: Wanted,
         memory: &mut Reservation,
-    ) -> Result<Predictions, Refusal> {
+    ) -> Result<Predictions<'_>, Refusal> {
         if top == 0 {
             return Err(Refusal::bad_request("top must be at least 1"));
         }
-        let top = top.min(self.quoted_labels.len() as u32);
+        let taxonomy = label_separator.map(|it| self.taxonomy(it)).transpose()?;
+        let abstention = Abstention::new(min_probability, taxonomy.as_deref())?;
+        let top = top.min(self.scorer.catalogue().shape().classes);
         memory.add(rows.saturating_mul(top as usize * BYTES_PER_PREDICTION))?;
         let mut best = Vec::with_capacity(rows * top as usize);
         for first in (0..rows).step_by(ROWS_AT_ONCE) {
@@ -140,12 +160,11 @@ impl Model {
             // Collected in two steps, so that the error is always that of the first bad row.
             let queries: Vec<_> = range.with_min_len(ROWS_PER_TASK).map(query).collect();
             let queries = queries.into_iter().collect::<Result<Vec<_>>>()?;
-            for partial in score_all_classes(&*self.scorer, &queries, top)? {
-                let pair = |&it| (it, partial.probability(it) as f32);
-                best.extend(partial.best().iter().map(pair).map(|(it, share)| (it.class, share)));
+            for row in predict(&*self.scorer, &queries, top, abstention)? {
+                best.extend((0..top as usize).map(|rank| row.get(rank).copied()));
             }
         }
-        memory.add(best.iter().map(|&(class, _)| self.quoted_label(class).len()).sum())?;
+        memory.add(best.iter().flatten().filter_map(|it| it.label).map(str::len).sum())?;
         Ok(Predictions { top: top as usize, best })
     }
 }

@@ -167,7 +167,7 @@ impl Node {
         budget: &Arc<Budget>,
         scoring: &mut Scoring,
     ) -> Result<(), Failure> {
-        let Batch { labels, queries } = std::mem::take(&mut scoring.batch);
+        let Batch { labels, queries, .. } = std::mem::take(&mut scoring.batch);
         if queries.is_empty() {
             return Ok(());
         }

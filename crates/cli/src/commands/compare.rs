@@ -1,15 +1,13 @@
-use std::{
-    fs::Permissions,
-    io::{self, Write},
-    os::unix::fs::PermissionsExt,
-    path::{Path, PathBuf},
-};
+use std::{io::Write, path::PathBuf};
 
 use rotamax_base::{Error, Result};
 use rotamax_data::Format;
 use rotamax_model::compare::{Comparison, compare};
 
-use crate::{Global, models::ScoreArgs};
+use crate::{Global, models::ScoreArgs, output};
+
+/// The exit status when `--fail-if-worse` finds the new model worse.
+const WORSE_STATUS: u8 = 5;
 
 /// Say whether two models are the same, why not, and which does better
 ///
@@ -26,11 +24,15 @@ pub struct Args {
     /// Also write the report as one self-contained web page
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
+    /// Exit with status 5 if top-1, macro recall or log-loss is worse beyond its confidence interval
+    #[arg(long, requires = "data")]
+    fail_if_worse: bool,
     #[command(flatten)]
     scoring: ScoreArgs,
 }
 
-pub fn run(args: Args, global: &Global) -> Result<()> {
+/// Returns the exit status.
+pub fn run(args: Args, global: &Global) -> Result<u8> {
     if args.data.is_empty() && args.scoring.format != Format::Auto {
         return Err(Error::bad_input("--format applies to test rows, and none were given"));
     }
@@ -38,19 +40,18 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         compare((&args.old, old), (&args.new, new), &args.data, args.scoring.format)
     })?;
     if let Some(path) = &args.html {
-        replace(path, &comparison.to_html()).map_err(|e| Error::from(e).at(path.display()))?;
+        output::replace_file(path, |mut file| {
+            let page = comparison.to_html();
+            file.write_all(page.as_bytes()).map_err(|e| Error::from(e).at(path.display()))
+        })?;
     }
-    global.report(&comparison, Comparison::to_string)
-}
-
-/// Leaves the old file or the new one, never half of either. A device is just written to.
-fn replace(path: &Path, text: &str) -> io::Result<()> {
-    if path.is_symlink() || (path.exists() && !path.is_file()) {
-        return std::fs::write(path, text);
+    let printed = global.report(&comparison, Comparison::to_string);
+    // The verdict stands even if nobody reads the report, as with `| head`.
+    match comparison.why_worse().filter(|_| args.fail_if_worse) {
+        Some(reason) => {
+            let _ = writeln!(std::io::stderr(), "error: {reason}");
+            Ok(WORSE_STATUS)
+        }
+        None => printed.map(|()| 0),
     }
-    let mut file = tempfile::Builder::new()
-        .permissions(Permissions::from_mode(0o666))
-        .tempfile_in(path.parent().unwrap_or(path))?;
-    file.write_all(text.as_bytes())?;
-    file.persist(path).map(drop).map_err(|failure| failure.error)
 }

@@ -1,14 +1,17 @@
 use std::{fmt, path::PathBuf};
 
-use rotamax_base::{Digest, Result};
-use rotamax_model::{ClassMetrics, Metrics, evaluate, evaluate_per_class};
-use serde::Serialize;
+use rotamax_base::Result;
+use rotamax_model::{
+    Batches, ClassMetrics, Coverage, LevelAccuracy, Metrics, Report, ReportOptions,
+};
 
 use crate::{Global, models::ScoreArgs};
 
 /// Measure a model on labelled rows
 ///
 /// A row whose label the model does not have is a wrong answer, and is left out of the log-loss.
+/// For precisions of 90, 95 and 99%, it gives the --min-probability with which `predict` reaches
+/// them, and the share of rows that are then answered.
 #[derive(clap::Args)]
 pub struct Args {
     /// A model's folder, a compact file or, with a cluster, JOB or JOB@EPOCH
@@ -20,47 +23,52 @@ pub struct Args {
     /// most mistakes come first
     #[arg(long)]
     per_class: bool,
+    /// Labels are paths in a taxonomy, with this between their parts, such as ' > '. Also give the
+    /// accuracy at each level
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    label_separator: Option<String>,
     #[command(flatten)]
     scoring: ScoreArgs,
 }
 
-#[derive(Serialize)]
-struct Report {
-    fingerprint: Digest,
-    epoch: u32,
-    #[serde(flatten)]
-    metrics: Metrics,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    classes: Vec<ClassMetrics>,
-}
-
 pub fn run(args: Args, global: &Global) -> Result<()> {
+    let options = ReportOptions {
+        per_class: args.per_class,
+        label_separator: args.label_separator.as_deref(),
+    };
     let report = args.scoring.with_models([&args.model], global, |[model]| {
-        let (metrics, classes) = match args.per_class {
-            true => evaluate_per_class(model, &args.data, args.scoring.format)?,
-            false => (evaluate(model, &args.data, args.scoring.format)?, Vec::new()),
-        };
-        let of = model.provenance();
-        Ok(Report { fingerprint: of.fingerprint, epoch: of.epoch, metrics, classes })
+        let rows = Batches::open(&args.data, args.scoring.format, model.catalogue())?;
+        Report::measure(model, rows, options)
     })?;
-    global.report(&report, Report::to_string)
+    global.report(&report, |report| fmt::from_fn(|f| write_report(f, report)).to_string())
 }
 
-impl fmt::Display for Report {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Metrics { rows, unknown_label_rows, log_loss, objective, .. } = self.metrics;
-        writeln!(f, "model         {} at epoch {}", self.fingerprint.short(), self.epoch)?;
-        write!(f, "rows          {rows}")?;
-        if unknown_label_rows > 0 {
-            write!(f, " ({unknown_label_rows} with a label that the model lacks)")?;
-        }
-        writeln!(f, "\ntop-1         {:.2}%", 100.0 * self.metrics.top1)?;
-        writeln!(f, "top-5         {:.2}%", 100.0 * self.metrics.top5)?;
-        writeln!(f, "macro recall  {:.2}%", 100.0 * self.metrics.macro_recall)?;
-        writeln!(f, "log-loss      {log_loss:.4}")?;
-        writeln!(f, "objective     {objective:.4}")?;
-        write_classes(f, &self.classes)
+fn write_report(f: &mut fmt::Formatter<'_>, report: &Report) -> fmt::Result {
+    let Metrics { rows, unknown_label_rows, top1, top5, macro_recall, log_loss, objective } =
+        report.metrics;
+    writeln!(f, "model         {} at epoch {}", report.fingerprint.short(), report.epoch)?;
+    write!(f, "rows          {rows}")?;
+    if unknown_label_rows > 0 {
+        write!(f, " ({unknown_label_rows} with a label that the model lacks)")?;
     }
+    writeln!(f, "\ntop-1         {:.2}%", 100.0 * top1)?;
+    writeln!(f, "top-5         {:.2}%", 100.0 * top5)?;
+    writeln!(f, "macro recall  {:.2}%", 100.0 * macro_recall)?;
+    writeln!(f, "log-loss      {log_loss:.4}")?;
+    writeln!(f, "objective     {objective:.4}")?;
+
+    writeln!(f, "\nprecision  --min-probability  rows answered")?;
+    for Coverage { precision, threshold, share } in report.coverage {
+        let threshold = threshold.map_or("none gives it".to_owned(), |it| it.to_string());
+        writeln!(f, "{:>8.0}%  {threshold:<17}  {:>12.2}%", 100.0 * precision, 100.0 * share)?;
+    }
+    if !report.levels.is_empty() {
+        writeln!(f, "\nlevel       rows  accuracy")?;
+    }
+    for LevelAccuracy { level, rows, accuracy } in &report.levels {
+        writeln!(f, "{level:>5} {rows:>10} {:>8.2}%", 100.0 * accuracy)?;
+    }
+    write_classes(f, &report.classes)
 }
 
 fn write_classes(f: &mut fmt::Formatter<'_>, classes: &[ClassMetrics]) -> fmt::Result {

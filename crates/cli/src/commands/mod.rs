@@ -80,14 +80,15 @@ impl Command {
         }
     }
 
-    pub fn run(self, global: &Global) -> Result<()> {
-        match self {
+    /// Returns the exit status of a command that did its work.
+    pub fn run(self, global: &Global) -> Result<u8> {
+        let done = match self {
             Self::Synth(args) => synth::run(args, global),
             Self::Train(args) => train::run(args, global),
             Self::Tune(args) => tune::run(args, global),
             Self::Predict(args) => predict::run(args, global),
             Self::Evaluate(args) => evaluate::run(args, global),
-            Self::Compare(args) => compare::run(args, global),
+            Self::Compare(args) => return compare::run(args, global),
             Self::Compact(args) => compact::run(args, global),
             Self::Serve(args) => serve::run(args, global),
             Self::Audit(args) => audit::run(args, global),
@@ -108,6 +109,7 @@ impl Command {
             Self::Etcd(args) => etcd::run(args, global),
             Self::Credentials(args) => credentials::run(args, global),
             Self::Completions(args) => completions::run(args, global),
-        }
+        };
+        done.map(|()| 0)
     }
 }

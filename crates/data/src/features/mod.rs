@@ -209,6 +209,12 @@ impl Featuriser {
 
     /// Adds the features of one cell. `input` is the cell's place among the inputs.
     pub fn add(&mut self, input: usize, cell: Cell, row: &mut RawRow) -> Result<()> {
+        if let (Some(deferred), Cell::Text(text)) = (&mut row.deferred_texts, cell)
+            && self.inputs[input].kind.is_text()
+        {
+            deferred.push((input, text.to_vec()));
+            return Ok(());
+        }
         let terms = row.text.as_mut().expect("the row was begun");
         for group in self.inputs[input].groups.clone() {
             self.add_to_group(group, cell, terms)
@@ -267,6 +273,24 @@ impl Featuriser {
             row.values.push(same[0].value * same.len() as f32);
             terms.places.push((same[0].group, same[0].span.clone()));
         }
+    }
+
+    /// Adds the texts that were deferred to a finished row. The row is then the same as if they
+    /// had been cut into terms at once.
+    pub fn add_deferred_texts(&mut self, row: &mut RawRow) -> Result<()> {
+        let texts = row.deferred_texts.take().filter(|texts| !texts.is_empty());
+        let (Some(texts), Some(terms)) = (texts, &mut row.text) else { return Ok(()) };
+        let others = row.keys.drain(..).zip(row.values.drain(..)).zip(terms.places.drain(..));
+        self.found.clear();
+        self.found.extend(others.map(|((key, value), (group, span))| Found {
+            key,
+            group,
+            span,
+            value,
+        }));
+        texts.iter().try_for_each(|(input, text)| self.add(*input, Cell::Text(text), row))?;
+        self.finish(row);
+        Ok(())
     }
 
     /// All three steps for a row that is one text. See [`reads_one_text`](Self::reads_one_text).

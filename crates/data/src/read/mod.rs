@@ -4,6 +4,7 @@ pub(crate) mod libsvm;
 mod lines;
 pub(crate) mod needs;
 mod number;
+mod parallel;
 pub(crate) mod parquet;
 pub(crate) mod rows_file;
 pub(crate) mod sniff;
@@ -190,6 +191,9 @@ fn decoder<'a>(
     if piece.range.is_some() && (format == Format::Csv) != (seen == Format::Csv) {
         return Err(Error::bad_input("the file is not in the format that the options ask for"));
     }
+    if options.id_column.is_some() && !matches!(format, Format::Csv | Format::Parquet) {
+        return Err(Error::bad_input("--id-column needs a table with a header, or Parquet"));
+    }
     let lines = |stream| lines::Lines::new(stream, piece.start() == 0);
     Ok(match format {
         Format::Csv => {
@@ -313,7 +317,7 @@ fn no_such_column(
 ) -> Error {
     let present = name_list(present);
     Error::bad_input(match (purpose, flag) {
-        (Purpose::Query { .. }, _) => {
+        (Purpose::Query { .. }, _) if flag != "--id-column" => {
             format!("the model reads a column `{name}`, but the table has only {present}")
         }
         (_, "--text-column") if name == crate::options::DEFAULT_TEXT_COLUMN => format!(
@@ -326,13 +330,14 @@ fn no_such_column(
 
 /// Streams rows to a model: the paths in the order given, and each folder's files by name.
 pub struct RowReader<'a> {
-    catalogue: Box<dyn Deref<Target = Catalogue> + Send + 'a>,
+    catalogue: Arc<dyn Deref<Target = Catalogue> + Send + Sync + 'a>,
     options: ReadOptions,
     waiting: std::vec::IntoIter<Piece>,
     current: Option<PieceReader<'static>>,
     row: RawRow,
     renumbering: Option<Renumbering>,
     only_held_out: bool,
+    needs_labels: bool,
 }
 
 impl<'a> RowReader<'a> {
@@ -343,13 +348,14 @@ impl<'a> RowReader<'a> {
         }
         let options = catalogue.options().clone();
         Ok(Self {
-            catalogue: Box::new(catalogue),
+            catalogue: Arc::new(catalogue),
             options,
             waiting: pieces.into_iter(),
             current: None,
             row: RawRow::default(),
             renumbering: None,
             only_held_out: false,
+            needs_labels: false,
         })
     }
 
@@ -368,13 +374,14 @@ impl<'a> RowReader<'a> {
         let mut reader = PieceReader::from_stored(piece, upload, &options, purpose, allowance)?;
         reader.set_longest_line(longest_line);
         Ok(Self {
-            catalogue: Box::new(catalogue),
+            catalogue: Arc::new(catalogue),
             options,
             waiting: Vec::new().into_iter(),
             current: Some(reader),
             row: RawRow::default(),
             renumbering: None,
             only_held_out: false,
+            needs_labels: false,
         })
     }
 
@@ -382,6 +389,19 @@ impl<'a> RowReader<'a> {
     pub fn with_format(mut self, format: Format) -> Self {
         self.options.format = format;
         self
+    }
+
+    /// Reads each row's [`RawRow::id`] from this column, if there is one.
+    #[must_use]
+    pub fn with_id_column(mut self, name: Option<String>) -> Self {
+        self.options.id_column = name;
+        self
+    }
+
+    /// Makes a row without a label an error.
+    #[must_use]
+    pub fn labelled(self) -> Self {
+        Self { needs_labels: true, ..self }
     }
 
     /// Gives only the rows that the model's training left out. See [`ReadOptions::hold_out`].
@@ -398,6 +418,11 @@ impl<'a> RowReader<'a> {
 
     /// The next row, in the catalogue's numbers.
     pub fn next_row(&mut self) -> Result<Option<EncodedRow>> {
+        self.advance()?.then(|| self.catalogue.encode(&self.row)).transpose()
+    }
+
+    /// Reads the next row into `self.row`, and checks it. It is false at the end of the data.
+    fn advance(&mut self) -> Result<bool> {
         loop {
             if let Some(reader) = &mut self.current
                 && reader
@@ -421,9 +446,17 @@ impl<'a> RowReader<'a> {
                 if let Some(renumbering) = &self.renumbering {
                     renumbering.apply(&mut self.row.keys);
                 }
-                return self.catalogue.encode(&self.row).map(Some).map_err(|e| reader.blame(e));
+                if self.row.is_text() && !self.catalogue.is_text() {
+                    let problem = "the model reads numbers, but was given text";
+                    return Err(reader.blame(Error::bad_input(problem)));
+                }
+                if self.needs_labels && self.row.label.is_empty() {
+                    let problem = "the row has no label to check the model's answer against";
+                    return Err(reader.blame(Error::bad_input(problem)));
+                }
+                return Ok(true);
             }
-            let Some(piece) = self.waiting.next() else { return Ok(None) };
+            let Some(piece) = self.waiting.next() else { return Ok(false) };
             let purpose = Purpose::Query { text: self.catalogue.is_text() };
             self.current = Some(PieceReader::open(&piece, &self.options, purpose, None)?);
         }

@@ -6,6 +6,7 @@ use super::{
     ClassChange, Comparison, Estimate, Identity, TestSet,
     report::{INTERVALS, Metric},
 };
+use crate::CoverageCurve;
 
 const CLASSES_SHOWN: usize = 20;
 
@@ -76,8 +77,48 @@ fn test_set(test: &TestSet) -> Markup {
         }
         p { (test.churn()) }
         p.quiet { (INTERVALS) }
+        h2 { "Precision against coverage " span.quiet { "if only the surest rows are answered" } }
+        div.coverage {
+            (coverage_plot(test))
+            table {
+                tr { th { "rows answered" } th.old { "old" } th.new { "new" } }
+                @for cells in test.coverage_cells() { tr { @for cell in cells { td { (cell) } } } }
+            }
+        }
         @for (title, classes, mistake) in test.movers() {
             @if !classes.is_empty() { (movers(title, classes, mistake, largest.unwrap_or(1))) }
+        }
+    }
+}
+
+/// Each model's precision, by the share of rows that it answers.
+fn coverage_plot(test: &TestSet) -> Markup {
+    let (left, right, top, bottom) = (48.0, 440.0, 10.0, 220.0);
+    // The precision is lowest, but for luck, when every row is answered. That is the top-1.
+    let least_top1 = test.top1.old.value.min(test.top1.new.value);
+    let floor = ((least_top1 * 20.0).floor() / 20.0).min(0.95);
+    let x = |share: f64| format!("{:.1}", left + (right - left) * share);
+    let y = |precision: f64| {
+        format!("{:.1}", bottom - (bottom - top) * (precision.max(floor) - floor) / (1.0 - floor))
+    };
+    let line = |curve: &CoverageCurve| {
+        let mut points = Vec::from_iter(curve.points().map(|it| (x(it.share), y(it.precision))));
+        points.dedup_by(|a, b| a.0 == b.0);
+        Vec::from_iter(points.iter().map(|(x, y)| format!("{x},{y}"))).join(" ")
+    };
+    let percent = |share: f64| format!("{:.0}%", 100.0 * share);
+    html! {
+        svg viewBox="0 0 470 262" role="img" aria-label="Precision against coverage" {
+            @for step in (0..=5).map(|step| f64::from(step) / 5.0) {
+                @let precision = floor + (1.0 - floor) * step;
+                line x1=(left) x2=(right) y1=(y(precision)) y2=(y(precision)) {}
+                text x=(left - 6.0) y=(y(precision)) dy="4" text-anchor="end" { (percent(precision)) }
+                text x=(x(step)) y=(bottom + 18.0) text-anchor="middle" { (percent(step)) }
+            }
+            text x=(x(0.5)) y=(bottom + 38.0) text-anchor="middle" { "rows answered" }
+            @for (name, curve) in ["old", "new"].into_iter().zip(&test.curves) {
+                polyline class=(name) points=(line(curve)) { title { (name) } }
+            }
         }
     }
 }

@@ -15,7 +15,7 @@ use serde::Serialize;
 pub use self::{
     estimate::{Estimate, Paired},
     identity::{Difference, Identity, Input, Side},
-    test_set::{ClassChange, TestSet},
+    test_set::{ClassChange, OldAndNew, TestSet},
 };
 use crate::Scorer;
 

@@ -5,6 +5,7 @@ use std::fmt;
 use serde_json::Value;
 
 use super::{ClassChange, Comparison, Difference, Estimate, Identity, Input, Paired, TestSet};
+use crate::Coverage;
 
 const CLASSES_SHOWN: usize = 10;
 
@@ -64,6 +65,8 @@ impl Difference {
 }
 
 pub(super) struct Metric {
+    /// Its key in JSON.
+    pub key: &'static str,
     pub name: &'static str,
     pub paired: Paired,
     /// A share, of which more is better. Otherwise it is a loss.
@@ -96,11 +99,34 @@ impl Metric {
 
 impl TestSet {
     pub(super) fn metrics(&self) -> Vec<Metric> {
-        let shares =
-            [("top-1", self.top1), ("top-5", self.top5), ("macro recall", self.macro_recall)];
-        let shares = shares.map(|(name, paired)| Metric { name, paired, is_share: true });
-        let loss = self.log_loss.map(|paired| Metric { name: "log-loss", paired, is_share: false });
-        shares.into_iter().chain(loss).collect()
+        let all = [
+            ("top1", "top-1", Some(self.top1), true),
+            ("top5", "top-5", Some(self.top5), true),
+            ("macro_recall", "macro recall", Some(self.macro_recall), true),
+            ("log_loss", "log-loss", self.log_loss, false),
+        ];
+        all.into_iter()
+            .filter_map(|(key, name, paired, is_share)| {
+                Some(Metric { key, name, paired: paired?, is_share })
+            })
+            .collect()
+    }
+
+    /// The metrics on which the new model fails the gate. Top-5 is not one of those that count.
+    pub(super) fn worse_metrics(&self) -> impl Iterator<Item = Metric> + use<> {
+        self.metrics().into_iter().filter(|it| it.key != "top5" && it.verdict() == "worse")
+    }
+
+    /// For each usual precision, the share of rows that each model answers, and its threshold.
+    pub(super) fn coverage_cells(&self) -> impl Iterator<Item = [String; 3]> {
+        let cell = |it: &Coverage| match it.threshold {
+            Some(threshold) => format!("{:.2}% (threshold {threshold})", 100.0 * it.share),
+            None => "none".to_owned(),
+        };
+        let pairs = self.coverage.old.iter().zip(&self.coverage.new);
+        pairs.map(move |(old, new)| {
+            [format!("at {:.0}% precision", 100.0 * old.precision), cell(old), cell(new)]
+        })
     }
 
     pub(super) fn churn(&self) -> String {
@@ -115,6 +141,17 @@ impl TestSet {
     /// A title, the classes, and the heading of their `confused_with` column.
     pub(super) fn movers(&self) -> [(&'static str, &[ClassChange], &'static str); 2] {
         [("Gained most", &self.gained, "was taken for"), ("Lost most", &self.lost, "now taken for")]
+    }
+}
+
+impl Comparison {
+    /// If the new model is worse on the test rows, a sentence that says in what and by how much.
+    pub fn why_worse(&self) -> Option<String> {
+        let reasons = Vec::from_iter(self.test.as_ref()?.worse_metrics().map(|metric| {
+            let [(old, _), (new, _), (change, interval)] = metric.cells();
+            format!("{} went from {old} to {new}, a change of {change} {interval}", metric.name)
+        }));
+        (!reasons.is_empty()).then(|| format!("the new model is worse: {}", reasons.join("; ")))
     }
 }
 
@@ -150,6 +187,8 @@ impl fmt::Display for TestSet {
             [metric.name.to_owned(), old, new, change, metric.verdict().to_owned()]
         });
         table(f, [&format!("{} rows", self.rows), "old", "new", "change", ""], "<<<<<", rows)?;
+        writeln!(f)?;
+        table(f, ["rows answered", "old", "new"], "<<<", self.coverage_cells())?;
         writeln!(f, "\n{}", self.churn())?;
         for (title, classes, mistake) in self.movers().into_iter().filter(|m| !m.1.is_empty()) {
             let rows = classes.iter().take(CLASSES_SHOWN).map(|class| {

@@ -7,7 +7,7 @@ use rotamax_data::Format;
 use serde::Serialize;
 
 use super::estimate::{Estimate, Paired, Pairs};
-use crate::{Answer, Answers, Batches, EVALUATED_TOP, Scorer};
+use crate::{Answer, Answers, Batches, Coverage, CoverageCurve, EVALUATED_TOP, Scorer};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct TestSet {
@@ -18,6 +18,13 @@ pub struct TestSet {
     pub macro_recall: Paired,
     /// Over the rows whose label both models have, if there are any.
     pub log_loss: Option<Paired>,
+    /// Those of `top1`, `macro_recall` and `log_loss` whose change is worse beyond its interval.
+    pub worse: Vec<&'static str>,
+    /// Each model's thresholds for precisions of 90, 95 and 99%.
+    pub coverage: OldAndNew<[Coverage; 3]>,
+    /// What every threshold gives, for the page to plot.
+    #[serde(skip)]
+    pub(super) curves: [CoverageCurve; 2],
     /// The share of rows whose best label changed.
     pub changed: Estimate,
     /// Rows that went from wrong to right.
@@ -28,6 +35,15 @@ pub struct TestSet {
     pub gained: Vec<ClassChange>,
     /// Every class with fewer, the largest loss first.
     pub lost: Vec<ClassChange>,
+}
+
+/// The same figures for each of the two models.
+#[derive(Clone, Debug, Serialize)]
+pub struct OldAndNew<T> {
+    /// Those of the model that was named first.
+    pub old: T,
+    /// Those of the model that was named second.
+    pub new: T,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -88,6 +104,7 @@ struct Counts<'a> {
     top5: Pairs,
     loss: Pairs,
     changed: u64,
+    curves: [CoverageCurve; 2],
     by_label: BTreeMap<String, LabelCounts<'a>>,
 }
 
@@ -106,6 +123,9 @@ impl<'a> Counts<'a> {
         let [old_label, new_label] = answers.map(|(model, answer)| {
             model.catalogue().labels()[answer.partial.best()[0].class as usize].as_str()
         });
+        for (curve, (_, answer)) in self.curves.iter_mut().zip(answers) {
+            curve.add(answer.best_probability(), answer.is_in_top(1));
+        }
         let [(_, old), (_, new)] = answers;
         self.top1.add(old.is_in_top(1), new.is_in_top(1));
         self.top5.add(old.is_in_top(5), new.is_in_top(5));
@@ -140,7 +160,8 @@ impl<'a> Counts<'a> {
             moved.sort_by_key(|class| (Reverse(class.change() * sign), class.rows));
             moved
         };
-        Ok(TestSet {
+        let [old, new] = self.curves.each_ref().map(CoverageCurve::at_usual_precisions);
+        let mut test = TestSet {
             rows,
             top1: self.top1.shares(),
             top5: self.top5.shares(),
@@ -151,7 +172,12 @@ impl<'a> Counts<'a> {
             broken_rows: self.by_label.values().flat_map(|label| label.broken.values()).sum(),
             gained: ranked(1),
             lost: ranked(-1),
-        })
+            worse: Vec::new(),
+            coverage: OldAndNew { old, new },
+            curves: self.curves,
+        };
+        test.worse = test.worse_metrics().map(|metric| metric.key).collect();
+        Ok(test)
     }
 }
 

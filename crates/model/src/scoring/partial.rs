@@ -74,7 +74,7 @@ impl Partial {
 
     /// Takes in what other class blocks found. Neither order nor grouping changes the result.
     pub fn merge(&mut self, other: &Self) {
-        other.best.iter().for_each(|&scored| self.offer(scored));
+        self.offer_all(other.best.iter().copied());
         self.sum.add(other.sum);
         self.score_sum = self.score_sum.wrapping_add(other.score_sum);
         self.true_score = self.true_score.or(other.true_score);
@@ -106,14 +106,15 @@ impl Partial {
         self.true_score = Some(score);
     }
 
-    /// Takes in the `scores` of some `classes`, given the largest, `m`, and `Σ exp(s − m)`.
+    /// Takes in the `scores` of some `classes`, given the largest, `m`, and `Σ exp(s − m)`. If it
+    /// [keeps many](Self::keeps_many), the caller must also pass them to [`Self::offer_all`].
     #[inline(always)]
     pub(super) fn add(&mut self, classes: &[u32], scores: &[f32], largest: f32, sum_exp: f32) {
         self.sum.add(ExpSum::term(largest, sum_exp));
         self.classes_seen += classes.len() as u32;
         self.add_to_score_sum(&scores[..classes.len()]);
         // Class 0 wins every tie, so if it would not be kept with this score, none of them would.
-        if self.admits(Scored { class: 0, score: largest }) {
+        if !self.keeps_many() && self.admits(Scored { class: 0, score: largest }) {
             for (&class, &score) in classes.iter().zip(scores) {
                 self.offer(Scored { class, score });
             }
@@ -126,6 +127,25 @@ impl Partial {
             let sum: f64 = scores.iter().map(|&score| f64::from(score)).sum();
             self.score_sum += i128::from((sum / SCORE_SUM_UNIT) as i64);
         }
+    }
+
+    /// Whether the list of best classes is so long that inserting them one by one would be slow.
+    #[inline]
+    pub(super) fn keeps_many(&self) -> bool {
+        self.top > 128
+    }
+
+    /// Keeps those of these classes that are among the best so far.
+    pub(super) fn offer_all(&mut self, classes: impl Iterator<Item = Scored>) {
+        if !self.keeps_many() {
+            return classes.for_each(|scored| self.offer(scored));
+        }
+        let admitted = Vec::from_iter(classes.filter(|&scored| self.admits(scored)));
+        self.best.extend(admitted);
+        // This sort notices that the front of the list is in order already.
+        self.best.sort_by(|a, b| b.score.total_cmp(&a.score).then(a.class.cmp(&b.class)));
+        self.best.truncate(self.top as usize);
+        self.best.shrink_to(2 * self.top as usize);
     }
 
     #[inline]

@@ -7,7 +7,7 @@ use pulp::{Simd, WithSimd};
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_kernel::{LANES, fast_exp, prefetch};
 
-use super::{Partial, Query, Weights, feature_set::FeatureSet};
+use super::{Partial, Query, Scored, Weights, feature_set::FeatureSet};
 
 /// Scores are held to this, so that no row, however large, gives a NaN or an infinity.
 const MAX_SCORE: f32 = 1e30;
@@ -182,6 +182,10 @@ impl ScoreTable {
                     let padded = scores[segment.start..].first_chunk().expect("there is padding");
                     let (largest, sum) = sum_exp(padded, segment.len());
                     partial.add(&self.classes[segment.clone()], padded, largest, sum);
+                }
+                if partial.keeps_many() {
+                    let all = self.classes.iter().zip(scores);
+                    partial.offer_all(all.map(|(&class, &score)| Scored { class, score }));
                 }
             },
         );

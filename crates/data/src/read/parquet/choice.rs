@@ -14,6 +14,7 @@ use crate::{
 pub struct Columns<T> {
     pub label: Option<T>,
     pub weight: Option<T>,
+    pub id: Option<T>,
     /// The featuriser's inputs, in its order.
     pub inputs: Vec<T>,
     pub indices: Option<T>,
@@ -91,7 +92,9 @@ impl Columns<usize> {
             true => optional(&WEIGHT, &options.weight_column, "weight")?,
             false => None,
         };
-        Ok(Self { label, weight, inputs, indices, values })
+        let id = options.id_column.as_ref();
+        let id = id.map(|name| Role::scalar("--id-column").require(schema, name, purpose));
+        Ok(Self { label, weight, id: id.transpose()?, inputs, indices, values })
     }
 
     pub fn open<T>(&self, open: impl Fn(usize) -> Result<T>) -> Result<Columns<T>> {
@@ -100,6 +103,7 @@ impl Columns<usize> {
         Ok(Columns {
             label: open(self.label)?,
             weight: open(self.weight)?,
+            id: open(self.id)?,
             inputs,
             indices: open(self.indices)?,
             values: open(self.values)?,
@@ -109,8 +113,8 @@ impl Columns<usize> {
 
 impl<T> Columns<T> {
     pub fn all_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        let Self { label, weight, inputs, indices, values } = self;
-        [label, weight, indices, values].into_iter().flatten().chain(inputs)
+        let Self { label, weight, id, inputs, indices, values } = self;
+        [label, weight, id, indices, values].into_iter().flatten().chain(inputs)
     }
 }
 

@@ -18,7 +18,9 @@ use rotamax_base::{Error, Result};
 
 use self::{choice::Columns, column::Column};
 use super::{Decoder, Position, Purpose, ReadError, read_error, weight_of};
-use crate::{Format, Piece, RawRow, ReadOptions, cell::Cell, features::Featuriser, store::Stream};
+use crate::{
+    Format, Piece, RawRow, ReadOptions, RowId, cell::Cell, features::Featuriser, store::Stream,
+};
 pub use source::Source;
 
 /// The footer's length, and then `PAR1`.
@@ -135,6 +137,9 @@ impl Decoder for Parquet {
             }
             self.row += 1;
             let columns = self.columns.as_mut().expect("a group is open");
+            if let Some(column) = &mut columns.id {
+                row.id = RowId::of(column.next_scalar()?);
+            }
             let decoded = decode(columns, &mut self.featuriser, row);
             if let Err(ReadError::BadRow(_)) = decoded {
                 // Some columns have not given their value for this row yet.

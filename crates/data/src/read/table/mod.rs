@@ -11,7 +11,7 @@ use self::{
     record::{Record, separator_of},
 };
 use super::{Decoder, Position, Purpose, ReadError, lines::Lines, no_such_column, text};
-use crate::{Format, Piece, RawRow, ReadOptions, cell::Cell, features::Featuriser};
+use crate::{Format, Piece, RawRow, ReadOptions, RowId, cell::Cell, features::Featuriser};
 
 pub(super) struct Table<'a> {
     lines: Lines<'a>,
@@ -19,6 +19,7 @@ pub(super) struct Table<'a> {
     header: Vec<Vec<u8>>,
     label: Option<usize>,
     weight: Option<usize>,
+    id: Option<usize>,
     /// The field that holds each of the featuriser's inputs.
     inputs: Vec<usize>,
     featuriser: Featuriser,
@@ -61,6 +62,8 @@ impl<'a> Table<'a> {
         let label = find(options.label_name(), "--label-column", training)?;
         let weight = options.weight_column.as_deref().filter(|_| training);
         let weight = weight.map_or(Ok(None), |name| find(name, "--weight-column", true))?;
+        let id = options.id_column.as_deref();
+        let id = id.map_or(Ok(None), |name| find(name, "--id-column", true))?;
         let inputs = featuriser.inputs().iter().map(|it| find(&it.name, it.kind.flag(), true));
         let inputs = inputs.filter_map(Result::transpose).collect::<Result<_>>()?;
         Ok(Some(Self {
@@ -74,6 +77,7 @@ impl<'a> Table<'a> {
             header,
             label,
             weight,
+            id,
             inputs,
             featuriser,
         }))
@@ -141,6 +145,9 @@ impl<'a> Table<'a> {
     /// Fills the row from the record that was read last.
     fn decode(&mut self, row: &mut RawRow) -> Result<()> {
         let record = &self.record;
+        if let Some(field) = self.id.filter(|&field| field < record.len()) {
+            row.id = RowId::of(Cell::Text(record.field(field)));
+        }
         self.check_field_count()?;
         let repeats_header = |field: usize| record.field(field).trim_ascii() == self.header[field];
         if record.len() > 1 && (0..record.len()).all(repeats_header) {
@@ -194,7 +201,7 @@ pub(super) fn has_header(file_name: &str, first_line: &[u8], options: &ReadOptio
     let featuriser = Featuriser::new(options);
     let is_table_model = options.has_feature_columns();
     let tabs = memchr::memchr_iter(b'\t', first_line).count();
-    if !featuriser.reads_one_text() || (is_table_model && tabs > 1) {
+    if !featuriser.reads_one_text() || options.id_column.is_some() || (is_table_model && tabs > 1) {
         return true;
     }
     let Ok((_, names)) = read_header(file_name, first_line) else { return false };

@@ -1,0 +1,175 @@
+//! `rotamax predict`: reads rows, has the model answer them, and passes the answers to a [`Sink`].
+
+mod file;
+mod printer;
+
+use std::path::{Path, PathBuf};
+
+use rotamax_base::{Error, Result};
+use rotamax_data::RowReader;
+use rotamax_model::{Abstention, Batch, Batches, Prediction, Scorer, Taxonomy, predict};
+use serde_json::json;
+
+use self::printer::{Printer, Style};
+use crate::{Global, arrivals::Arrivals, models::ScoreArgs, output};
+
+/// Give each row's likeliest labels
+///
+/// Prints one line for each row, in order: a label and its probability, then the next best, all
+/// separated by tabs. Ties go to the earlier class. Rows need no labels. Each line from a pipe is
+/// answered as it arrives.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A model's folder, a compact file or, with a cluster, JOB or JOB@EPOCH
+    model: String,
+    /// Files or folders, or - for stdin
+    #[arg(required = true)]
+    data: Vec<PathBuf>,
+    /// How many labels to give for each row [default: 5, or 1 with --out or --min-probability]
+    #[arg(long, value_name = "K", value_parser = clap::value_parser!(u32).range(1..))]
+    top: Option<u32>,
+    /// Write a table with the columns `label` and `probability`, instead of printing. Its name must
+    /// end in .csv or .parquet
+    #[arg(long, value_name = "FILE", conflicts_with = "explain")]
+    out: Option<PathBuf>,
+    /// Copy this column of the data beside each answer, to join on
+    #[arg(long, value_name = "NAME")]
+    id_column: Option<String>,
+    /// Give no label to a row whose best one is less likely than this. `evaluate` says what to choose
+    #[arg(long, value_name = "P")]
+    min_probability: Option<f64>,
+    /// Labels are paths in a taxonomy, with this between their parts, such as ' > '. A row that is
+    /// under --min-probability gets the deepest ancestor whose classes together reach it
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true, requires = "min_probability")]
+    label_separator: Option<String>,
+    /// Also give the words and columns that counted most for or against each label, on an indented
+    /// line for each
+    #[arg(long)]
+    explain: bool,
+    #[command(flatten)]
+    scoring: ScoreArgs,
+}
+
+/// Where answers go.
+trait Sink<'a> {
+    /// Takes the predictions for each row of a batch. A row that could not be read has none.
+    fn write(&mut self, batch: &Batch, answers: &[Vec<Prediction<'a>>]) -> Result<()>;
+    /// Ends the output, after the last batch.
+    fn finish(self: Box<Self>) -> Result<()>;
+}
+
+/// How many rows got each kind of answer.
+#[derive(Default)]
+struct Counts {
+    rows: u64,
+    with_class: u64,
+    with_ancestor: u64,
+}
+
+pub fn run(args: Args, global: &Global) -> Result<()> {
+    args.scoring.with_models([&args.model], global, |[model]| {
+        let Some(out) = &args.out else {
+            let style = match (global.json, args.reads_pipe()) {
+                (false, _) => Style::Lines,
+                (true, false) => Style::Json,
+                (true, true) => Style::JsonOfWholeLines,
+            };
+            let printer = Printer::new(model, style, args.id_column.is_some(), args.explain);
+            return args.answer_rows(model, Box::new(printer)).map(drop);
+        };
+        let is_out = |path: &PathBuf| path.canonicalize().ok() == out.canonicalize().ok();
+        if out.exists() && args.data.iter().any(is_out) {
+            let problem = "the answers would replace the data; give --out another name";
+            return Err(Error::bad_input(problem).at(out.display()));
+        }
+        let counts = output::replace_file(out, |file| {
+            args.answer_rows(
+                model,
+                file::sink(out, file, args.id_column.as_deref(), args.top(model))?,
+            )
+        })?;
+        counts.report(model, out, global)
+    })
+}
+
+impl Args {
+    fn top(&self, model: &dyn Scorer) -> u32 {
+        let usual = if self.out.is_some() || self.min_probability.is_some() { 1 } else { 5 };
+        self.top.unwrap_or(usual).min(model.catalogue().shape().classes)
+    }
+
+    fn reads_pipe(&self) -> bool {
+        self.data
+            .iter()
+            .any(|path| path == "-" || (path.exists() && !path.is_file() && !path.is_dir()))
+    }
+
+    /// Only a batch or two of rows are in memory at a time.
+    fn answer_rows<'a>(
+        &self,
+        model: &'a dyn Scorer,
+        mut sink: Box<dyn Sink<'a> + '_>,
+    ) -> Result<Counts> {
+        let (catalogue, format, top) = (model.catalogue(), self.scoring.format, self.top(model));
+        let separator = self.label_separator.as_deref();
+        let taxonomy = separator.map(|it| Taxonomy::new(it, catalogue.labels())).transpose()?;
+        let abstention = Abstention::new(self.min_probability, taxonomy.as_ref())?;
+        let mut counts = Counts::default();
+        let mut answer = |batch: Batch| {
+            let answers = predict(model, &batch.queries, top, abstention)?;
+            answers.iter().for_each(|row| counts.add(row.first()));
+            sink.write(&batch, &answers)
+        };
+        let id_column = self.id_column.clone();
+        if self.reads_pipe() && self.out.is_none() {
+            // One batch is read while another is scored, so each gets half of the memory.
+            let (paths, bytes) = (self.data.clone(), model.batch_bytes() / 2);
+            let rows = Arrivals::start(paths, format, id_column, catalogue.clone(), bytes, top);
+            while let Some(batch) = rows.next_batch()? {
+                answer(batch)?;
+            }
+        } else {
+            let rows = RowReader::open(&self.data, catalogue)?.with_format(format);
+            let mut rows = Batches::new(rows.with_id_column(id_column));
+            while let Some(batch) = rows.next_batch(model.batch_bytes(), top)? {
+                answer(batch)?;
+            }
+        }
+        sink.finish().map(|()| counts)
+    }
+}
+
+impl Counts {
+    fn add(&mut self, best: Option<&Prediction>) {
+        self.rows += 1;
+        match best {
+            Some(Prediction { class: Some(_), .. }) => self.with_class += 1,
+            Some(Prediction { label: Some(_), .. }) => self.with_ancestor += 1,
+            _ => {}
+        }
+    }
+
+    /// Says what was written to the file `out`.
+    fn report(&self, model: &dyn Scorer, out: &Path, global: &Global) -> Result<()> {
+        let Self { rows, with_class, with_ancestor } = self;
+        let without_label = rows - with_class - with_ancestor;
+        let report = json!({
+            "fingerprint": model.provenance().fingerprint,
+            "epoch": model.provenance().epoch,
+            "rows": rows,
+            "rows_with_ancestor": with_ancestor,
+            "rows_without_label": without_label,
+        });
+        let ancestors = match with_ancestor {
+            0 => String::new(),
+            _ => format!(", {with_ancestor} with an ancestor"),
+        };
+        global.report(&report, |_| {
+            format!(
+                "wrote {rows} rows to {}: {with_class} with a class{ancestors} and {without_label} \
+                 without a label",
+                out.display()
+            )
+        })
+    }
+}
