@@ -1,6 +1,6 @@
 # The full-size job, and other runs on separate machines
 
-All runs used [benches/machines](../benches/machines/README.md), on virtual machines with 8 cores and 32 GiB. Their traffic went through
+All runs used `benches/machines` (now [benches/cluster](../benches/cluster/README.md)), on virtual machines with 8 cores and 32 GiB. Their traffic went through
 tunnels that use the machines' own cores. Each figure is one run. The program was cbc9f23, except where another commit is named, and 393ffc6 for the bad day.
 
 ## `full`

@@ -66,7 +66,7 @@ A job with little data and very many features is also still refused only once it
 
 ## An eighth of `full`
 
-50 million rows on 8 machines of 8 cores (AMD EPYC), at 009d0cd, with `benches/machines`. Traffic went
+50 million rows on 8 machines of 8 cores (AMD EPYC), at 009d0cd, with `benches/machines` (now `benches/cluster`). Traffic went
 through tunnels that use the machines' cores. The job took **145 s**: 42 s to the first tile, 16 s for the
 first epoch, and 9 to 11 s for each of the others. Top-1 on the test file was 96.2%. Its fingerprint
 was not compared with `train`'s.

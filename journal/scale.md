@@ -1,6 +1,6 @@
 # Scale: 1,000 processes, 200 machines, and a projection
 
-Every figure is from one run. The scripts are in `benches/fleet`.
+Every figure is from one run. The scripts and the records were in `benches/fleet`, which ef6f374 still has. `benches/cluster` has replaced it.
 
 | Target | Measured | |
 |---|---|---|

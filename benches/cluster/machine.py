@@ -15,75 +15,93 @@ import signal
 import subprocess
 import sys
 import time
+import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import replace
+from itertools import pairwise
 from pathlib import Path
 
-from workloads import WORKLOADS
+import workloads
+from job import Rotamax
 
 ETCD_MEMBERS = 3
 ETCD_PORT = 2379
 FIRST_NODE_PORT = 7470
-PARTS_ON_A_MACHINE = 8
 RESTART_SECONDS = 1
+# The share of a machine's memory that its nodes get by default.
+MEMORY_SHARE = 0.85
 TICKS = os.sysconf("SC_CLK_TCK")
 
 
-def etcd_addresses(hosts: list[str]) -> str:
-    return ",".join(f"{host}:{ETCD_PORT}" for host in hosts[:ETCD_MEMBERS])
+def etcd_addresses(hosts: str, port: int = ETCD_PORT) -> str:
+    """`hosts` is a pattern for the machines' names, with {} for a machine's number."""
+    return ",".join(f"{hosts.format(index)}:{port}" for index in range(ETCD_MEMBERS))
 
 
 def credentials(args: argparse.Namespace) -> None:
     """Makes the keys in --dir. Run it once, anywhere, and copy the folder to every machine."""
-    nodes = ",".join(f"{host}:{FIRST_NODE_PORT}" for host in args.hosts[:ETCD_MEMBERS])
-    command = ["rotamax", "credentials", "--out", args.dir, "--etcd", etcd_addresses(args.hosts), "--nodes", nodes]
-    subprocess.run(command, check=True)
+    command = ["rotamax", "credentials", "--out", args.dir, "--etcd", etcd_addresses(args.hosts)]
+    subprocess.run([*command, "--nodes", etcd_addresses(args.hosts, FIRST_NODE_PORT)], check=True)
 
 
 def parts(args: argparse.Namespace) -> None:
-    """Makes this machine's share of the text. Machine 0 also makes the test file."""
-    workload = WORKLOADS[args.workload]
-    workload = replace(workload, rows=args.rows or workload.rows)
-    began, data = time.monotonic(), args.dir / "data"
+    """Makes this machine's share of a workload's text. Machine 0 also makes the test file."""
+    began, data = time.monotonic(), args.workload.folder(args.dir, args.machines)
     shutil.rmtree(data, ignore_errors=True)
-    synth = ["rotamax", "synth", *workload.synth_options(), "--parts", PARTS_ON_A_MACHINE * args.machines, "--out", data]
-    shares = [["--part", args.index * PARTS_ON_A_MACHINE + part] for part in range(PARTS_ON_A_MACHINE)]
-    shares += [["--test-only"]] * (args.index == 0)
-    with ThreadPoolExecutor(os.cpu_count()) as pool:
-        list(pool.map(lambda share: subprocess.run(list(map(str, synth + share)), check=True, stdout=subprocess.DEVNULL), shares))
+    (data / "train").mkdir(parents=True)
+    mine = range(args.index, args.workload.parts(args.machines), args.machines)
+    if args.workload.synth_options:
+        synth = f"rotamax synth {args.workload.synth_options} --rows {args.workload.rows}".split()
+        synth += ["--parts", str(args.workload.parts(args.machines)), "--out", data]
+        shares = [[f"--part={part}"] for part in mine] + [["--test-only"]] * (args.index == 0)
+        with ThreadPoolExecutor(os.cpu_count()) as pool:
+            list(pool.map(subprocess.check_output, [synth + share for share in shares]))
+    elif args.archive:
+        names = [f"train/part-{part:02}.tsv" for part in mine] + ["test.tsv"] * (args.index == 0)
+        with zipfile.ZipFile(args.archive) as archive:
+            archive.extractall(data, names)
+    else:
+        sys.exit(f"{args.workload.name} needs --archive; README.md says how to make it")
     # Otherwise the job would share the disk with the writing of its own input.
     os.sync()
-    size = sum(file.stat().st_size for file in (data / "train").iterdir())
-    print(f"{size / 1e9:.2f} GB of text in {time.monotonic() - began:.0f} s; {shutil.disk_usage(data).free / 1e9:.1f} GB free")
+    size, free = sum(f.stat().st_size for f in data.glob("train/*")), shutil.disk_usage(data).free
+    print(f"{size / 1e9:.2f} GB in {time.monotonic() - began:.0f} s; {free / 1e9:.0f} GB free")
 
 
 def commands(args: argparse.Namespace) -> dict[str, tuple[list[object], int | None]]:
     """By name, each process that this machine runs, and its limit on memory."""
-    workload, host = WORKLOADS[args.workload], args.hosts[args.index]
-    count, memory = args.nodes or workload.nodes, args.memory_bytes or workload.memory_bytes
+    host, count = args.hosts.format(args.index), args.nodes
+    all_memory = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
+    memory = (args.memory_mib or int(MEMORY_SHARE * all_memory / count) >> 20) << 20
+    threads = args.threads or max(os.cpu_count() // count, 1)
+    disk = shutil.disk_usage(args.dir).free * 9 // 10 // count
     shared = ["--credentials", args.credentials, "--etcd", etcd_addresses(args.hosts)]
     found = {}
     if args.index < ETCD_MEMBERS:
-        folder = (args.etcd_dir or args.dir) / "etcd"
-        found["etcd"] = (["etcd", "--dir", folder, *shared, "--advertise", f"{host}:{ETCD_PORT}", "--listen", "0.0.0.0"], None)
-    disk = shutil.disk_usage(args.dir).free * 9 // 10 // count
+        etcd = ["etcd", "--dir", (args.etcd_dir or args.dir) / "etcd", *shared]
+        found["etcd"] = (
+            [*etcd, "--advertise", f"{host}:{ETCD_PORT}", "--listen", args.listen],
+            None,
+        )
     for number in range(count):
         name, port = f"{host}-{number}", FIRST_NODE_PORT + number
         node = ["node", "--dir", args.dir / "nodes" / name, *shared, "--name", name, "--host", host]
-        node += ["--advertise", f"{host}:{port}", "--listen", f"0.0.0.0:{port}", "--data-root", args.dir / "data"]
-        node += ["--memory", memory, "--disk", disk, "--threads", workload.threads, *shlex.split(args.node_options)]
-        found[name] = (node, memory)
+        node += ["--advertise", f"{host}:{port}", "--listen", f"{args.listen}:{port}"]
+        node += ["--data-root", args.dir / "data", "--memory", memory, "--disk", disk]
+        found[name] = ([*node, "--threads", threads, *shlex.split(args.node_options)], memory)
     return found
 
 
 def run(args: argparse.Namespace) -> None:
     """Runs the nodes, and an etcd member on the first three machines, until it is terminated.
 
-    Like a service manager, it starts again any process that ends. Every second it records what the
-    machine has used.
+    It first ends any earlier `run`, and starts from empty folders but for the data. Like a service
+    manager, it starts again any process that ends. Every second it records what the machine
+    has used.
     """
-    args.logs.mkdir(parents=True, exist_ok=True)
+    stop(args)
+    for folder in (args.logs, args.dir / "data"):
+        folder.mkdir(parents=True, exist_ok=True)
     for folder in ("nodes", "pids"):
         shutil.rmtree(args.dir / folder, ignore_errors=True)
         (args.dir / folder).mkdir(parents=True)
@@ -112,12 +130,20 @@ def start(command: list[object], memory_bytes: int | None, log: Path) -> subproc
             resource.setrlimit(resource.RLIMIT_DATA, (memory_bytes, memory_bytes))
 
     with log.open("a") as out:
-        return subprocess.Popen(["rotamax", *map(str, command)], stdout=out, stderr=out, preexec_fn=limit, start_new_session=True)
+        return subprocess.Popen(
+            ["rotamax", *map(str, command)],
+            stdout=out,
+            stderr=out,
+            preexec_fn=limit,
+            start_new_session=True,
+        )
 
 
 def measure(folder: Path, running: dict[str, subprocess.Popen]) -> dict:
     """The machine's counters, and each process's seconds of processor and peak memory."""
-    user, nice, system, _, iowait, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
+    user, nice, system, _, iowait, irq, softirq = map(
+        int, Path("/proc/stat").read_text().split()[1:8]
+    )
     pages = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
     memory = dict(re.findall(r"(\w+):\s+(\d+)", Path("/proc/meminfo").read_text()))
     processes = {}
@@ -125,7 +151,9 @@ def measure(folder: Path, running: dict[str, subprocess.Popen]) -> dict:
         with suppress(OSError, IndexError, TypeError):
             # The etcd server is the only child of `rotamax etcd`.
             pid = children(process.pid)[0] if name == "etcd" else process.pid
-            ticks = sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
+            ticks = sum(
+                map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13])
+            )
             peak = re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]
             processes[name] = [ticks / TICKS, int(peak) << 10]
     return {
@@ -141,7 +169,11 @@ def measure(folder: Path, running: dict[str, subprocess.Popen]) -> dict:
 
 
 def children(pid: int) -> list[int]:
-    return [int(child) for task in Path(f"/proc/{pid}/task").iterdir() for child in (task / "children").read_text().split()]
+    return [
+        int(child)
+        for task in Path(f"/proc/{pid}/task").iterdir()
+        for child in (task / "children").read_text().split()
+    ]
 
 
 def report(args: argparse.Namespace) -> None:
@@ -149,25 +181,36 @@ def report(args: argparse.Namespace) -> None:
     lines = (args.dir / "usage.jsonl").read_text().splitlines()
     samples = [sample for sample in map(json.loads, lines[:-1]) if sample["time"] >= args.since]
     first, last = samples[0], samples[-1]
-    for before, after in zip(samples[:: args.every], samples[args.every :: args.every]) if args.every else []:
-        rate = {key: (after[key] - before[key]) / (after["time"] - before["time"]) for key in before if key != "processes"}
+    for before, after in pairwise(samples[:: args.every] if args.every else []):
+        rate = {
+            key: (after[key] - before[key]) / (after["time"] - before["time"])
+            for key in before
+            if key != "processes"
+        }
         print(
-            f"{after['time'] - first['time']:4.0f} s: {rate['busy_seconds']:.1f} cores, {rate['iowait_seconds']:.1f} waiting for the disk, "
-            f"read {rate['read_bytes'] / 1e6:.0f} and wrote {rate['written_bytes'] / 1e6:.0f} MB/s, "
+            f"{after['time'] - first['time']:4.0f} s: {rate['busy_seconds']:.1f} cores, "
+            f"{rate['iowait_seconds']:.1f} waiting for the disk, read "
+            f"{rate['read_bytes'] / 1e6:.0f} and wrote {rate['written_bytes'] / 1e6:.0f} MB/s, "
             f"memory {after['memory_bytes'] / 1e9:.1f} GB, disk {after['disk_bytes'] / 1e9:.1f} GB"
         )
 
     def used(name: str) -> str:
         seen = [sample["processes"][name] for sample in samples if name in sample["processes"]]
         # A process that was started again counts from zero.
-        seconds = sum(max(after[0] - before[0], 0) for before, after in zip(seen, seen[1:]))
+        seconds = sum(max(after[0] - before[0], 0) for before, after in pairwise(seen))
         return f"{name} {seconds:.0f} s and {max(peak for _, peak in seen) / 2**20:.0f} MiB"
 
-    peaks = {name: peak for sample in samples for name, (_, peak) in sample["processes"].items() if name != "etcd"}
+    peaks = {
+        name: peak
+        for sample in samples
+        for name, (_, peak) in sample["processes"].items()
+        if name != "etcd"
+    }
     leaders = [log.stem for log in args.logs.glob("*.log") if "leading in term" in log.read_text()]
     figures = [
         f"peak memory {max(sample['memory_bytes'] for sample in samples) / 1e9:.1f} GB",
-        f"peak disk {max(sample['disk_bytes'] for sample in samples) / 1e9:.1f} GB (from {first['disk_bytes'] / 1e9:.1f})",
+        f"peak disk {max(sample['disk_bytes'] for sample in samples) / 1e9:.1f} GB",
+        f"disk at first {first['disk_bytes'] / 1e9:.1f} GB",
         f"busy {last['busy_seconds'] - first['busy_seconds']:.0f} core-s",
         f"largest node {used(max(peaks, key=peaks.get))}",
         *(f"LEADER {used(name)}" for name in leaders),
@@ -202,7 +245,7 @@ def slow(args: argparse.Namespace) -> None:
 
 
 def harass(args: argparse.Namespace) -> None:
-    """Kills or pauses a random node of this machine now and then, for --seconds. `run` restarts it."""
+    """Kills or pauses a random node of this machine now and then. `run` restarts a killed one."""
     draws, end = random.Random(args.seed), time.monotonic() + args.seconds
     while (gap := draws.expovariate(1 / args.mean_gap_seconds)) < end - time.monotonic():
         time.sleep(gap)
@@ -212,6 +255,20 @@ def harass(args: argparse.Namespace) -> None:
         if not is_killed:
             time.sleep(args.pause_seconds)
             send(args, signal.SIGCONT, victim)
+
+
+def lose(args: argparse.Namespace) -> None:
+    """Once a job is training, freezes this machine's nodes for good and deletes their folders.
+
+    Their connections stay open and fall silent, as those of a machine that has lost its power do.
+    """
+    cluster = Rotamax(args.cluster)
+    while not any(job["state"] == "training" for job in cluster.ask("jobs").get("jobs", [])):
+        time.sleep(0.25)
+    time.sleep(args.after_seconds)
+    send(args, signal.SIGSTOP)
+    print(f"{time.time():.1f} lost {' '.join(node_names(args))}", flush=True)
+    shutil.rmtree(args.dir / "nodes")
 
 
 def stop(args: argparse.Namespace) -> None:
@@ -227,29 +284,54 @@ def main() -> None:
     subparsers = parser.add_subparsers(required=True)
 
     def command(function, *options: tuple[str, dict]) -> None:
-        subparser = subparsers.add_parser(function.__name__, help=function.__doc__.splitlines()[0], description=function.__doc__)
+        name, text = function.__name__, function.__doc__
+        subparser = subparsers.add_parser(name, help=text.splitlines()[0], description=text)
         subparser.set_defaults(function=function)
         for name, settings in [("--dir", dict(type=Path, required=True)), *options]:
             subparser.add_argument(name, **settings)
 
-    hosts = ("--hosts", dict(type=lambda text: text.split(","), required=True, help="every machine's name, in order"))
+    hosts = ("--hosts", dict(required=True, help="the machines' names, with {} for the number"))
     index = ("--index", dict(type=int, required=True, help="this machine's number, from 0"))
-    workload = ("--workload", dict(choices=WORKLOADS, required=True))
     logs = ("--logs", dict(type=Path, required=True, help="a folder for the processes' logs"))
     seconds = ("--seconds", dict(type=float, required=True))
     command(credentials, hosts)
-    command(parts, workload, index, ("--machines", dict(type=int, required=True)), ("--rows", dict(type=int, help="in place of the workload's")))
     command(
-        run, workload, hosts, index, logs,
+        parts,
+        index,
+        ("--workload", dict(type=workloads.parse, required=True, metavar="NAME[:ROWS]")),
+        ("--machines", dict(type=int, required=True)),
+        ("--archive", dict(type=Path, help="the zip file of `kernel`")),
+    )
+    command(
+        run,
+        *(hosts, index, logs),
         ("--credentials", dict(type=Path, required=True)),
         ("--etcd-dir", dict(type=Path, help="a folder on another disk, if there is one")),
-        ("--nodes", dict(type=int, help="on this machine, in place of the workload's")),
-        ("--memory-bytes", dict(type=int, help="of each node, in place of the workload's")),
+        ("--nodes", dict(type=int, default=1, help="on this machine")),
+        ("--threads", dict(type=int, help="of each node [default: its share of the cores]")),
+        ("--memory-mib", dict(type=int, help="of each node [default: its share of the memory]")),
+        ("--listen", dict(default="0.0.0.0", help="the address to listen on")),
         ("--node-options", dict(default="", help="further options for `rotamax node`")),
-    )  # fmt: skip
-    command(report, logs, ("--since", dict(type=float, default=0, help="a Unix time")), ("--every", dict(type=int, help="also print a line for each so many seconds")))
+    )
+    command(
+        report,
+        logs,
+        ("--since", dict(type=float, default=0, help="a Unix time")),
+        ("--every", dict(type=int, help="also print a line for each so many seconds")),
+    )
     command(slow, seconds, ("--factor", dict(type=float, default=3)))
-    command(harass, seconds, ("--seed", dict(type=int, required=True)), ("--mean-gap-seconds", dict(type=float, default=60)), ("--pause-seconds", dict(type=float, default=8)))
+    command(
+        harass,
+        seconds,
+        ("--seed", dict(type=int, required=True)),
+        ("--mean-gap-seconds", dict(type=float, default=60)),
+        ("--pause-seconds", dict(type=float, default=8)),
+    )
+    command(
+        lose,
+        ("--cluster", dict(type=Path, required=True, help="the connection file")),
+        ("--after-seconds", dict(type=float, default=1, help="from the start of training")),
+    )
     command(stop)
     args = parser.parse_args()
     args.function(args)

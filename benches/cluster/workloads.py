@@ -1,0 +1,58 @@
+"""The jobs that are timed on a cluster: where their data comes from, and their options."""
+
+import argparse
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+# Made-up data is cut into this many parts for each machine.
+PARTS_ON_A_MACHINE = 8
+KERNEL_PARTS = 64
+
+
+@dataclass(frozen=True)
+class Workload:
+    """`synth` makes `rows` rows with `synth_options`. If there are none, the data is `kernel`."""
+
+    name: str
+    rows: int | None
+    synth_options: str | None
+    job_options: str
+
+    @property
+    def label(self) -> str:
+        """Tells this data from all other, such as `listings-50000000`."""
+        return f"{self.name}-{self.rows}" if self.rows else self.name
+
+    def parts(self, machines: int) -> int:
+        """How many files the training rows are in, on all machines together."""
+        return PARTS_ON_A_MACHINE * machines if self.synth_options else KERNEL_PARTS
+
+    def folder(self, root: Path, machines: int) -> Path:
+        """Where a machine keeps its share of the data, when that many machines have a share."""
+        return root / "data" / f"{self.label}-on-{machines}"
+
+
+WORKLOADS = {
+    workload.name: workload
+    for workload in (
+        Workload(
+            "listings",
+            400_000_000,
+            "--listings --classes 80000",
+            "--label-column category --text-column title --ngrams 2 --epochs 10",
+        ),
+        Workload("kernel", None, None, "--ngrams 2 --epochs 10"),
+        Workload("full", 400_000_000, "--features 3000000 --classes 80000 --nnz 60", "--epochs 10"),
+        Workload("fleet", 20_000_000, "--features 100000 --classes 80000", "--epochs 3"),
+    )
+}
+
+
+def parse(text: str) -> Workload:
+    """Reads `NAME` or `NAME:ROWS`, such as `listings:2.5e6`."""
+    name, _, rows = text.partition(":")
+    if name not in WORKLOADS:
+        raise argparse.ArgumentTypeError(f"the workloads are {', '.join(WORKLOADS)}")
+    if rows and not WORKLOADS[name].rows:
+        raise argparse.ArgumentTypeError(f"{name} has a fixed number of rows")
+    return replace(WORKLOADS[name], rows=int(float(rows))) if rows else WORKLOADS[name]
