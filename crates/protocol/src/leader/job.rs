@@ -48,6 +48,8 @@ pub(super) struct Job {
     /// While there are laps to run: the next epoch's, or those that rebuild something lost.
     pub training: Option<Training>,
     pub waiting_for: Option<String>,
+    /// The disks are full, and it does nothing until this job has got on.
+    giving_way_to: Option<JobId>,
     /// Why it has no room even with right of way.
     pub short_of_room: Option<String>,
     pub submitted_at: Option<Duration>,
@@ -81,6 +83,7 @@ impl Job {
             validating: None,
             training: None,
             waiting_for: None,
+            giving_way_to: None,
             short_of_room: None,
             submitted_at: None,
             motion: Motion::Unblocked,
@@ -265,8 +268,22 @@ impl Job {
         }
     }
 
+    /// Drops all that it can make again, and rests until it is told `None`.
+    pub fn give_way_to(&mut self, cluster: &mut Cluster, other: Option<JobId>) {
+        if other.is_some() || self.giving_way_to.is_some() {
+            self.stop(cluster);
+        }
+        self.giving_way_to = other;
+    }
+
+    pub fn is_giving_way(&self) -> bool {
+        self.giving_way_to.is_some()
+    }
+
     pub fn reason_for_waiting(&self) -> Option<String> {
-        let room = self.short_of_room.clone();
+        let other = self.giving_way_to.filter(|_| self.is_active());
+        let giving_way = other.map(|job| format!("room on the disks, where job {job} goes first"));
+        let room = giving_way.or_else(|| self.short_of_room.clone());
         let room = room.filter(|_| self.progress.failure.is_none());
         room.as_deref().or(self.waiting_for.as_deref()).map(printable)
     }
@@ -292,6 +309,9 @@ impl Job {
 
     /// Takes in what workers have finished, and commits if that completes an epoch.
     pub fn collect(&mut self, cluster: &mut Cluster) {
+        if self.giving_way_to.is_some() {
+            return;
+        }
         if let Err(error) = self
             .advance_ingest(cluster)
             .and_then(|()| self.advance_schedule(cluster))
@@ -448,7 +468,7 @@ impl Job {
     /// Says which objects it wants, and sets about getting back those that are lost.
     pub fn review(&mut self, cluster: &mut Cluster, wanted: &mut Wanted) {
         let saved = Want::saved(self.submission.replicas);
-        let may_work = self.progress.failure.is_none();
+        let may_work = self.progress.failure.is_none() && self.giving_way_to.is_none();
         let urgency = match &self.training {
             _ if !may_work => Rebuild::Never,
             Some(training) if training.is_blocked(cluster, &self.history) => Rebuild::Urgent,

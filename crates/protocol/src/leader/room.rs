@@ -24,11 +24,13 @@ pub(super) struct Shortage {
     looked_at: Duration,
     /// In all since the last remedy. Each failed step frees a little, so it comes and goes.
     full_for: Duration,
+    has_right_of_way: bool,
+    has_started_over: bool,
 }
 
 impl Job {
     fn is_working(&self) -> bool {
-        self.has_laps_to_run() || self.ingest.is_some()
+        (self.has_laps_to_run() && !self.is_giving_way()) || self.ingest.is_some()
     }
 
     /// What it has done that no shortage undoes.
@@ -152,9 +154,10 @@ impl Leader {
         self.shortage = self.shortage.take().or_else(|| self.new_shortage());
         let is_full = self.answer_shortage();
 
-        let first = self.shortage.as_ref().map(|it| it.job);
+        let first = self.shortage.as_ref().filter(|it| it.has_right_of_way).map(|it| it.job);
         let reason = first.filter(|_| is_full).map(|job| self.why_full(job));
         for job in self.jobs.values_mut() {
+            job.give_way_to(&mut self.cluster, first.filter(|&first| first != job.id));
             if first != Some(job.id) || reason.is_some() {
                 job.short_of_room = reason.clone().filter(|_| first == Some(job.id));
             }
@@ -169,6 +172,8 @@ impl Leader {
             milestone: job.milestone(),
             looked_at: self.cluster.now,
             full_for: Duration::ZERO,
+            has_right_of_way: false,
+            has_started_over: false,
         })
     }
 
@@ -181,17 +186,31 @@ impl Leader {
             return false;
         }
         shortage.full_for += now - since;
-        if shortage.full_for < GRACES_BEFORE_STARTING_OVER * grace {
+        let graces = if shortage.has_right_of_way { GRACES_BEFORE_STARTING_OVER } else { 1 };
+        if shortage.full_for < graces * grace {
             return true;
         }
         shortage.full_for = Duration::ZERO;
-        let all_up = self.cluster.members.values().all(|member| member.up);
-        if self.refuse_overdrafts(id) == 0 && self.jobs[&id].is_unadmitted() && all_up {
-            let error = Error::no_room(
-                "the job cannot fit: the disks have no room even for the summaries of its files. \
-                 It would fit with more disk or nodes, or with other jobs deleted",
-            );
-            self.jobs.get_mut(&id).expect("it exists").fail(&mut self.cluster, error);
+        let had_right_of_way = std::mem::replace(&mut shortage.has_right_of_way, true);
+        if !had_right_of_way {
+            self.cluster.log.announce(format!("job {id}: has right of way, as the disks are full"));
+        }
+        if self.refuse_overdrafts(id) == 0 && had_right_of_way && self.jobs[&id].is_working() {
+            let job = self.jobs.get_mut(&id).expect("it is working");
+            let all_up = self.cluster.members.values().all(|member| member.up);
+            let shortage = self.shortage.as_mut().expect("it is being answered");
+            let is_again = std::mem::replace(&mut shortage.has_started_over, true);
+            if job.is_unadmitted() && is_again && all_up {
+                // It has started again once already, and nothing else that could be dropped is left.
+                let error = Error::no_room(
+                    "the job cannot fit: the disks have no room even for the summaries of its \
+                     files. It would fit with more disk or nodes, or with other jobs deleted",
+                );
+                job.fail(&mut self.cluster, error);
+                return true;
+            }
+            self.cluster.log.announce(format!("job {id}: starts its step again, in less room"));
+            job.stop(&mut self.cluster);
         }
         true
     }

@@ -1,7 +1,7 @@
 //! What a job takes of the cluster's disks.
 //!
 //! A job books two amounts: what it keeps while it rests, and what it needs on top of that to get on.
-//! Both are its own, so no job ever waits for another's working space.
+//! The first is its own. The second can be shared, because jobs can take turns.
 
 use std::collections::BTreeMap;
 
@@ -56,7 +56,7 @@ impl Measured {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Booking {
     pub resting_bytes: u64,
-    /// For the epoch being written, a rebuild or ingest.
+    /// For the epoch being written, a rebuild or ingest. Of several jobs, the most that any needs.
     pub working_bytes: u64,
 }
 
@@ -65,7 +65,7 @@ impl Booking {
         Self { resting_bytes, working_bytes: 0 }
     }
 
-    /// On this much disk every job can finish.
+    /// On this much disk each job can finish, if need be one at a time.
     pub fn bytes(self) -> u64 {
         self.resting_bytes.saturating_add(self.working_bytes)
     }
@@ -74,7 +74,7 @@ impl Booking {
     pub fn and(self, other: Self) -> Self {
         Self {
             resting_bytes: self.resting_bytes.saturating_add(other.resting_bytes),
-            working_bytes: self.working_bytes.saturating_add(other.working_bytes),
+            working_bytes: self.working_bytes.max(other.working_bytes),
         }
     }
 }
