@@ -133,6 +133,7 @@ class Client:
         rings: int | None = None,
         replicas: int = 2,
         keep_epochs: bool = False,
+        max_model_size: int | str | None = None,
         validation: Any = (),
         validation_y: ArrayLike | None = None,
         wait: bool = False,
@@ -178,6 +179,7 @@ class Client:
             "rings": rings,
             "replicas": replicas,
             "keep_epochs": keep_epochs,
+            "max_model_size": None if max_model_size is None else str(max_model_size),
             "parent_folder": parent_folder,
         }
         options = _inputs.with_job_file(options, config)

@@ -68,6 +68,8 @@ pub struct NewJob {
     pub rings: Option<u32>,
     pub replicas: u8,
     pub keep_epochs: bool,
+    /// See [`Submission::max_model_bytes`].
+    pub max_model_bytes: Option<u64>,
     /// The model to start from. `config.parent`, if it is set, must be its fingerprint.
     pub parent: Option<ModelName>,
     /// In place of `parent`, a model on this machine to start from. It is uploaded with the job.
@@ -89,6 +91,7 @@ impl NewJob {
             rings: None,
             replicas: 2,
             keep_epochs: false,
+            max_model_bytes: None,
             parent: None,
             parent_folder: None,
             validation: Vec::new(),
@@ -124,6 +127,7 @@ impl NewJob {
             rings,
             replicas,
             keep_epochs,
+            max_model_bytes,
             parent,
             key: _,
             parent_folder: _,
@@ -142,6 +146,7 @@ impl NewJob {
             rings,
             replicas,
             keep_epochs,
+            max_model_bytes,
             parent: parent.map(|parent| parent.job),
             uploaded_parent: None,
             validation: Vec::new(),

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AdminChange, AuditEvent, Destination, JobId, Located, Meters, NodeName, NodeSpec, Object,
-    OptionValue, Policy, Priority, Span, Term, UserView, Validation,
+    OptionValue, Policy, Priority, Span, Term, UserView, Validation, plan::Workload,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,6 +109,9 @@ pub struct Submission {
     pub replicas: u8,
     /// Keep every epoch's weights, not only the latest.
     pub keep_epochs: bool,
+    /// Disk is reserved for a model of at most this size, and the job fails if its model is larger.
+    #[serde(default)]
+    pub max_model_bytes: Option<u64>,
     /// For a warm start, the job that has the model whose fingerprint is `config.parent`.
     pub parent: Option<JobId>,
     /// For a warm start from a folder, in place of `parent`: that model's objects, which the client
@@ -221,6 +224,8 @@ pub struct EpochView {
     pub loss: f64,
     pub fingerprint: Digest,
     pub time: EpochTime,
+    /// What the epoch had to do, from which its time on other nodes can be predicted.
+    pub work: Workload,
 }
 
 /// Where an epoch's time went, for the average thread of its holders. The four times add up to it.

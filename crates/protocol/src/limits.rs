@@ -238,6 +238,7 @@ mod tests {
             rings: None,
             replicas: 2,
             keep_epochs: false,
+            max_model_bytes: None,
             parent: None,
             uploaded_parent: None,
             validation: Vec::new(),

@@ -36,6 +36,7 @@ fn submission(epochs: u32) -> Submission {
         rings: Some(2),
         replicas: 2,
         keep_epochs: false,
+        max_model_bytes: None,
         parent: None,
         uploaded_parent: None,
         validation: Vec::new(),
@@ -67,7 +68,14 @@ fn records(committed_epoch: u32, spans: u32) -> BTreeMap<Key, Vec<u8>> {
     let spans: Vec<Span> = (0..spans).map(|at| Span { blocks: at..at + 1, object }).collect();
     let epochs = (1..=committed_epoch).flat_map(|epoch| {
         let time = EpochTime::default();
-        let view = EpochView { epoch, seconds: 1.0, loss: 1.0, fingerprint: digest, time };
+        let view = EpochView {
+            epoch,
+            seconds: 1.0,
+            loss: 1.0,
+            fingerprint: digest,
+            time,
+            work: Default::default(),
+        };
         [
             record(JobKey::Epoch(epoch), &view),
             record(

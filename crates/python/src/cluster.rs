@@ -52,6 +52,7 @@ struct Submission {
     rings: Option<u32>,
     replicas: u8,
     keep_epochs: bool,
+    max_model_size: Option<String>,
     validation: Vec<PathBuf>,
     parent_folder: Option<PathBuf>,
 }
@@ -61,6 +62,8 @@ impl Submission {
     fn job(&self, options: &str, cluster: &Blocking) -> Result<NewJob> {
         let (config, options, bounds) = parse_options(options)?;
         let user = self.user.as_deref().unwrap_or(cluster.user());
+        let max_model_size =
+            self.max_model_size.as_deref().map(str::parse::<rotamax_base::ByteSize>);
         let mut job = NewJob {
             key: self.key.as_ref().map(|key| NewJob::key_of(user, key)),
             priority: self.priority.parse()?,
@@ -75,6 +78,7 @@ impl Submission {
             rings: self.rings,
             replicas: self.replicas,
             keep_epochs: self.keep_epochs,
+            max_model_bytes: max_model_size.transpose()?.map(|size| size.0),
             options,
             bounds,
             ..NewJob::new(user, config)

@@ -195,6 +195,7 @@ impl JobPlan {
             example_blocks: stored.iter().map(|block| Digest::of(block.as_bytes())).collect(),
             needs: Needs {
                 steps: StepMemory::new(&admitted, measured),
+                max_model_bytes: None,
                 warm_start: parent.is_some(),
                 footprint: Footprint::estimated(Arc::new(admitted)),
                 epochs,

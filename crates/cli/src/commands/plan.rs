@@ -1,7 +1,8 @@
 use std::{fmt, sync::Arc};
 
-use rotamax_algorithm::{Layout, Sampler, Shape};
+use rotamax_algorithm::{Config, Layout, Sampler, Shape};
 use rotamax_base::{ByteSize, Error, Result};
+use rotamax_client::SharedName;
 use rotamax_net::BitRate;
 use rotamax_protocol::{
     NodeSpec, Peer,
@@ -18,26 +19,31 @@ use crate::{Global, job_args::JobArgs};
 /// Say whether a job would fit on a cluster, how it would be placed, and how long it would take
 ///
 /// It needs no cluster and no data. The verdict is the one that `submit` would give on an idle
-/// cluster: a refusal has the same words, and exit status 3.
+/// cluster: a refusal has the same words, and exit status 3. The times depend on how hard the classes
+/// are to tell apart, which only a run can show, so give --like if you can.
 #[derive(clap::Args)]
 pub struct Args {
+    /// A job on similar data that has committed an epoch. The times are scaled from the work that it
+    /// did, and the sizes below default to its own. Give the same training options as it had
+    #[arg(long, value_name = "JOB")]
+    like: Option<String>,
     /// Training rows
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 40))]
-    rows: u64,
+    #[arg(long, value_name = "N", required_unless_present = "like", value_parser = clap::value_parser!(u64).range(1..1 << 40))]
+    rows: Option<u64>,
     /// Features that occur
-    #[arg(long, value_name = "D", value_parser = clap::value_parser!(u32).range(1..))]
-    features: u32,
+    #[arg(long, value_name = "D", required_unless_present = "like", value_parser = clap::value_parser!(u32).range(1..))]
+    features: Option<u32>,
     /// Labels that occur
-    #[arg(long, value_name = "K", value_parser = clap::value_parser!(u32).range(2..))]
-    classes: u32,
-    /// The mean number of non-zeros in a row
-    #[arg(long, default_value_t = 40.0)]
-    nnz: f64,
+    #[arg(long, value_name = "K", required_unless_present = "like", value_parser = clap::value_parser!(u32).range(2..))]
+    classes: Option<u32>,
+    /// The mean number of non-zeros in a row [default: 40]
+    #[arg(long)]
+    nnz: Option<f64>,
     /// The size of the files to be streamed in, as sent: plain text shrinks to about 40%
     #[arg(long, value_name = "SIZE")]
     upload: Option<ByteSize>,
     /// The size of the model, if an earlier job has shown it. It affects only the times
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", conflicts_with = "like")]
     model_size: Option<ByteSize>,
     #[command(flatten)]
     cluster: ClusterArgs,
@@ -99,12 +105,10 @@ struct Report {
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let config = args.job.config()?.0;
-    if !(args.nnz >= 0.0 && args.nnz <= args.features.into()) {
-        return Err(Error::bad_input("--nnz must be from 0 to the number of features"));
-    }
-    let nonzeros = (args.rows as f64 * args.nnz).round() as u64;
-    let shape = Shape::new(args.rows, nonzeros, args.features, args.classes);
-    let RoomArgs { rings, replicas, keep_epochs } = args.room;
+    let earlier =
+        args.like.as_deref().map(|job| EarlierJob::find(job, &config, global)).transpose()?;
+    let shape = args.shape(earlier.as_ref().map(|job| job.shape))?;
+    let RoomArgs { rings, replicas, keep_epochs, max_model_size } = args.room;
     let footprint = Footprint::estimated(Arc::new(Layout::worst_case(&config, shape, 0, &[])));
     let needs = Needs {
         steps: StepMemory::new(footprint.layout(), Measured::default()),
@@ -114,6 +118,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         epochs: config.last_epoch(),
         replicas,
         keep_epochs,
+        max_model_bytes: max_model_size.map(|size| size.0),
         rings,
         reads_files: true,
         measured: Measured::default(),
@@ -128,6 +133,10 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     }
     let footprint = &needs.footprint;
     let mut problem = Problem::new(footprint, replicas, needs.epochs, rings);
+    if let Some(earlier) = &earlier {
+        let from = Layout::worst_case(&config, earlier.shape, 0, &[]);
+        problem = problem.with_workload(earlier.work.rescaled(&from, footprint.layout()));
+    }
     if let Some(size) = args.model_size {
         let workload = Workload { model_bytes: size.0 as f64, ..problem.workload() };
         problem = problem.with_workload(workload);
@@ -136,6 +145,52 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let placement =
         placement.ok_or_else(|| Error::no_room("the job fits, but on no set of nodes"))?;
     global.report(&Report::new(&needs, &nodes, &problem, &placement), Report::to_string)
+}
+
+impl Args {
+    /// What the options say, and for the rest what the earlier job had.
+    fn shape(&self, earlier: Option<Shape>) -> Result<Shape> {
+        const USUAL_ROW_NONZEROS: u64 = 40;
+        let earlier = earlier.unwrap_or(Shape::new(1, USUAL_ROW_NONZEROS, 0, 0));
+        let (rows, features) =
+            (self.rows.unwrap_or(earlier.rows), self.features.unwrap_or(earlier.features));
+        let row_nonzeros = self.nnz.unwrap_or(earlier.nonzeros as f64 / earlier.rows as f64);
+        if !(0.0..=features.into()).contains(&row_nonzeros) {
+            return Err(Error::bad_input("--nnz must be from 0 to the number of features"));
+        }
+        let nonzeros = (rows as f64 * row_nonzeros).round() as u64;
+        Ok(Shape::new(rows, nonzeros, features, self.classes.unwrap_or(earlier.classes)))
+    }
+}
+
+/// The job that `--like` names.
+struct EarlierJob {
+    shape: Shape,
+    /// The mean of its epochs.
+    work: Workload,
+}
+
+impl EarlierJob {
+    fn find(name: &str, config: &Config, global: &Global) -> Result<Self> {
+        let cluster = global.connect()?;
+        let view = cluster.run(cluster.job(cluster.find_job(name, SharedName::Newest)?))?;
+        let Some(shape) = view.shape.filter(|_| !view.epochs.is_empty()) else {
+            return Err(Error::bad_input(format!(
+                "job {name} has committed no epoch, so --like has nothing to go by yet"
+            )));
+        };
+        if view.options.contains_key("exact") != config.exact {
+            return Err(Error::bad_input(format!(
+                "only one of job {name} and this plan has --exact, so their work is not alike"
+            )));
+        }
+        let mean = |part: fn(&Workload) -> f64| {
+            view.epochs.iter().map(|epoch| part(&epoch.work)).sum::<f64>()
+                / view.epochs.len() as f64
+        };
+        let (core_seconds, model_bytes) = (mean(|it| it.core_seconds), mean(|it| it.model_bytes));
+        Ok(Self { shape, work: Workload { core_seconds, model_bytes } })
+    }
 }
 
 impl ClusterArgs {

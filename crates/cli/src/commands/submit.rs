@@ -81,6 +81,10 @@ pub struct RoomArgs {
     /// Keep every epoch's weights, not only the latest
     #[arg(long)]
     pub keep_epochs: bool,
+    /// Reserve disk for a model of at most this size, and fail the job if its model is larger
+    /// [default: the largest that the data allows, which with --exact is a dense model]
+    #[arg(long, value_name = "SIZE")]
+    pub max_model_size: Option<rotamax_base::ByteSize>,
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
@@ -105,6 +109,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         rings: args.room.rings,
         replicas: args.room.replicas,
         keep_epochs: args.room.keep_epochs,
+        max_model_bytes: args.room.max_model_size.map(|size| size.0),
         ..NewJob::new(user, config)
     };
     if args.data_of.is_none() {

@@ -214,3 +214,34 @@ fn a_job_with_the_largest_weights_for_its_shape_finishes_on_the_least_disk() {
         );
     }
 }
+
+#[test]
+fn a_sparse_exact_job_runs_on_disk_for_the_model_size_that_it_declares() {
+    let synth = "--rows 4000 --features 60000 --classes 640 --nnz 10";
+    let cluster = Cluster::start(synth, 2, "--memory 96MiB --disk 30MiB");
+    let job = "data/train --exact --epochs 2";
+    let refusal = cluster.error(3, &format!("submit {job}"));
+    let advised = refusal.rsplit_once("--max-model-size ").expect("it gives advice").1;
+    let advised = advised.replace([' ', '\''], "");
+    let done = cluster.json(&format!("submit {job} --max-model-size {advised} --wait"));
+    assert_eq!(done["fingerprint"], cluster.reference(job, "reference"));
+
+    let failure = cluster.error(2, &format!("submit {job} --max-model-size 100KiB --wait"));
+    assert!(failure.contains("--max-model-size 100.0 KiB was declared"), "{failure}");
+}
+
+#[test]
+fn plan_scales_the_work_that_an_earlier_job_did() {
+    let cluster = Cluster::start(MEDIUM, 2, "--memory 96MiB");
+    let done = cluster.json("submit data/train --epochs 2 --name first --wait");
+    let plan =
+        |more: &str| cluster.json(&format!("plan --like first --nodes 2 --memory 1GiB {more}"));
+    let (same, larger) = (plan(""), plan("--rows 600000"));
+    assert_eq!(same["shape"], done["shape"]);
+    let moved = |epoch: usize| done["epochs"][epoch]["work"]["model_bytes"].as_f64().unwrap();
+    let expected = same["expected_weights_bytes"].as_f64().unwrap();
+    assert!((expected - moved(0).midpoint(moved(1))).abs() < 2.0, "{same} {done}");
+    assert_eq!(larger["shape"]["classes"], done["shape"]["classes"]);
+    assert!(larger["epoch_seconds"].as_f64() > same["epoch_seconds"].as_f64());
+    cluster.error(2, "plan --like first --nodes 2 --memory 1GiB --exact");
+}

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rotamax_algorithm::{Layout, Shape};
-use rotamax_base::Error;
+use rotamax_base::{ByteSize, Error};
 
 use super::{
     cluster::Cluster,
@@ -162,6 +162,7 @@ impl Job {
             epochs: self.planned_epochs(),
             replicas,
             keep_epochs,
+            max_model_bytes: self.submission.max_model_bytes,
             rings,
             upload_bytes,
             reads_files: self.data.is_none() || self.can_read_again(),
@@ -417,6 +418,18 @@ impl Job {
             training.backdate(cluster.now, age + (cluster.now - then));
         }
         training.collect(cluster, &mut self.history)?;
+        if let Some(declared) = self.submission.max_model_bytes {
+            let written: u64 = training.next_blocks().map(|block| block.object.bytes).sum();
+            if written > declared {
+                return Err(Error::bad_input(format!(
+                    "the model of epoch {} has reached {}, but --max-model-size {} was declared; \
+                     raise it, or leave it out",
+                    self.progress.committed_epoch + 1,
+                    ByteSize(written),
+                    ByteSize(declared)
+                )));
+            }
+        }
         if let (Some(submitted), Some(began)) = (self.submitted_at, training.began()) {
             (self.submitted_at, self.progress.loading_seconds) =
                 (None, Some((began - submitted).as_secs_f64()));

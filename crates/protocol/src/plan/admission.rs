@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use rotamax_base::{ByteSize, Error};
 
 use super::{
-    Booking, Footprint, Measured, StepMemory, footprint::memory_for_seat, seat_budget_bytes,
-    task_budget_bytes,
+    Booking, Footprint, Measured, StepMemory, Workload, footprint::memory_for_seat,
+    seat_budget_bytes, task_budget_bytes,
 };
 use crate::NodeSpec;
 
@@ -16,6 +16,8 @@ pub struct Needs {
     pub epochs: u32,
     pub replicas: u8,
     pub keep_epochs: bool,
+    /// The size that the job has declared its model will stay within.
+    pub max_model_bytes: Option<u64>,
     pub warm_start: bool,
     pub rings: Option<u32>,
     /// The files that the client streamed in. They are kept until the example blocks are saved.
@@ -73,6 +75,21 @@ impl Needs {
             nodes.len()
         ))
     }
+
+    /// Present if much of the disk is reserved for weights that the job is unlikely to have.
+    fn model_size_advice(&self) -> Option<String> {
+        let bound = self.stored_weights_bytes();
+        let expected = Workload::estimated(self.footprint.layout()).model_bytes as u64;
+        let is_worth_it = bound > 4 * expected && 4 * bound > self.final_disk_bytes() / 2;
+        let (bound, expected, ample) =
+            (ByteSize(bound), ByteSize(expected), ByteSize(2 * expected));
+        (is_worth_it && self.max_model_bytes.is_none()).then(|| {
+            format!(
+                ". Its model could reach {bound}, but about {expected} is usual for such data: to \
+                 reserve less, give --max-model-size '{ample}'"
+            )
+        })
+    }
 }
 
 /// Whether a job fits on `nodes`.
@@ -106,7 +123,8 @@ pub fn admit(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
     if need_of_all > room {
         let (figures, short) = (figures(need_of_all - need), ByteSize(need_of_all - room));
         refuse(format!(
-            "{figures}. It would fit with {short} more: add disk or nodes, or delete jobs"
+            "{figures}. It would fit with {short} more: add disk or nodes, or delete jobs{}",
+            needs.model_size_advice().unwrap_or_default()
         ))
     } else if need.saturating_add(taken.now_bytes) > room {
         Verdict::Later(format!("other jobs to finish: {}", figures(taken.now_bytes)))

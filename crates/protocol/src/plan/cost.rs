@@ -5,6 +5,7 @@
 //! slice needs for that, or as long as the longest lap does alone, and then the mass is merged.
 
 use rotamax_algorithm::{Layout, Normalizer, Tally};
+use serde::{Deserialize, Serialize};
 
 use super::{Candidate, Problem, SlicePlan};
 
@@ -39,6 +40,8 @@ const CORE_SECONDS_PER_MERGED_ROW: f64 = 100e-9;
 /// A class block with `n` non-zeros in its own rows usually has about `FACTOR · n^POWER` bytes.
 const BLOCK_BYTES_FACTOR: f64 = 2900.0;
 const BLOCK_BYTES_POWER: f64 = 0.3;
+/// With every row scored, it usually has about `FACTOR · √(n · features)` bytes.
+const EXACT_BLOCK_BYTES_FACTOR: f64 = 12.0;
 
 /// How fast a node is.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -57,7 +60,7 @@ impl Pace {
 }
 
 /// What one epoch of a job has to do, wherever it runs.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Workload {
     /// The time in tiles, on usual threads.
     pub core_seconds: f64,
@@ -73,12 +76,24 @@ impl Workload {
         let bound = layout.max_model_bytes() as f64;
         if !layout.screened {
             let core_seconds = blocks * (nonzeros + rows) * CORE_SECONDS_PER_EXACT_NONZERO;
-            return Self { core_seconds, model_bytes: bound / 2.0 };
+            let features = f64::from(layout.shape.features);
+            let block_bytes = EXACT_BLOCK_BYTES_FACTOR * (nonzeros / blocks * features).sqrt();
+            return Self { core_seconds, model_bytes: (blocks * block_bytes).min(bound / 2.0) };
         }
         let core_seconds = rows * blocks * CORE_SECONDS_PER_SCREENING
             + scored_blocks(blocks) * (nonzeros + rows) * CORE_SECONDS_PER_SCORED_NONZERO;
         let block_bytes = BLOCK_BYTES_FACTOR * (nonzeros / blocks).powf(BLOCK_BYTES_POWER);
         Self { core_seconds, model_bytes: bound.min(blocks * block_bytes) }
+    }
+
+    /// The work of a job with the layout `to`, if a job on similar data with the layout `from` had this.
+    #[must_use]
+    pub fn rescaled(self, from: &Layout, to: &Layout) -> Self {
+        let (from, to) = (Self::estimated(from), Self::estimated(to));
+        Self {
+            core_seconds: self.core_seconds * to.core_seconds / from.core_seconds,
+            model_bytes: self.model_bytes * to.model_bytes / from.model_bytes,
+        }
     }
 
     /// From the time of an epoch's stages, which includes opening and closing their class blocks.

@@ -80,9 +80,10 @@ impl Booking {
 }
 
 impl Needs {
-    /// The most that one epoch's class blocks take. Training keeps each block within its bound.
+    /// The most that one epoch's class blocks take. Training keeps each block within its bound,
+    /// and a job whose model passes the size that it declared is stopped.
     pub fn stored_weights_bytes(&self) -> u64 {
-        self.footprint.layout().max_model_bytes()
+        self.footprint.layout().max_model_bytes().min(self.max_model_bytes.unwrap_or(u64::MAX))
             / if Sabotage::Underbooked.is_on() { 100 } else { 1 }
     }
 

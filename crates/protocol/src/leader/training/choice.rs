@@ -167,8 +167,8 @@ impl Training {
         let epochs_left = self.config.last_epoch().saturating_sub(history.last_epoch()).max(1);
         let problem =
             Problem::new(&self.footprint, history.replicas, epochs_left, self.holders_each);
-        match self.measured {
-            Some(workload) => problem.with_workload(workload),
+        match history.epochs.last() {
+            Some(last) => problem.with_workload(last.view.work),
             None => problem,
         }
     }

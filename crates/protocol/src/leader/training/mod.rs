@@ -34,7 +34,7 @@ use super::{
 };
 use crate::{
     EpochView, JobId, NodeName, Object, SavedBlock, SliceView, Submission,
-    plan::{Footprint, Workload},
+    plan::Footprint,
     record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, Progress},
 };
 
@@ -59,8 +59,6 @@ pub(super) struct Training {
     /// A committed epoch, to rebuild what is lost of it. It goes first.
     replay: Option<Pass>,
     stopwatch: Stopwatch,
-    /// What the last epoch was found to cost.
-    measured: Option<Workload>,
     /// How many nodes are worth having, and how many were up when that was worked out.
     useful_nodes: Option<(usize, usize)>,
     /// An epoch has just been committed, so the placement can be changed without losing work.
@@ -92,7 +90,6 @@ impl Training {
             forward: None,
             replay: None,
             stopwatch: Stopwatch::default(),
-            measured: None,
             useful_nodes: None,
             is_between_epochs: false,
             groups_by_bounds: false,
@@ -299,11 +296,17 @@ impl Training {
         assert_eq!(epoch, progress.committed_epoch + 1, "the counter moves by one");
         let (slices, threads) = (self.placement.cut().len(), self.placement.threads());
         let (seconds, time) = self.stopwatch.lap(cluster.now, driver.spent(), threads);
-        self.measured = Some(driver.spent().workload(self.footprint.layout(), slices));
+        let work = driver.spent().workload(self.footprint.layout(), slices);
         let digests = Vec::from_iter(blocks.iter().map(|it| it.object.digest));
         let fingerprint = fingerprint(Some(self.data.catalogue_digest), &digests);
-        let view =
-            EpochView { epoch, seconds, loss: loss.mean(self.data.shape.rows), fingerprint, time };
+        let view = EpochView {
+            epoch,
+            seconds,
+            loss: loss.mean(self.data.shape.rows),
+            fingerprint,
+            time,
+            work,
+        };
         progress.committed_epoch = epoch;
 
         let committed = Committed { view, blocks, normalizers };
