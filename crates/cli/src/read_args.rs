@@ -36,6 +36,9 @@ pub struct ReadArgs {
     /// Skip up to N rows that cannot be read, and report them [default: 0]
     #[arg(long, value_name = "N")]
     max_bad_rows: Option<u64>,
+    /// Keep only this many of the commonest terms of text and categories [default: 16000000]
+    #[arg(long, value_name = "N")]
+    max_features: Option<u32>,
     /// In LIBSVM or fastText's format, train on the first label of a row that has several
     #[arg(long)]
     first_label: bool,
@@ -60,6 +63,7 @@ impl ReadArgs {
             char_ngrams: self.char_ngrams.or(file.char_ngrams),
             min_count: self.min_count.or(file.min_count),
             max_bad_rows: self.max_bad_rows.or(file.max_bad_rows),
+            max_features: self.max_features.or(file.max_features),
             first_label: self.first_label || file.first_label,
             label_column: self.label_column.clone().or(file.label_column),
             weight_column: self.weight_column.clone().or(file.weight_column),

@@ -2,13 +2,17 @@
 
 use std::{fmt, str::FromStr, sync::Arc};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::{Layout, Schedule};
-use rotamax_base::{Error, Result};
+use rotamax_base::{Buffer, Error, Result};
 use rotamax_data::Catalogue;
 use rotamax_model::Provenance;
 use rotamax_protocol::JobId;
 
 use crate::{Client, lease::Lease};
+
+/// How many parts of a catalogue are fetched at once.
+const PARALLEL_PAGES: usize = 8;
 
 /// `JOB` for the latest committed epoch, or `JOB@EPOCH`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +50,14 @@ pub struct Model {
 impl Client {
     pub async fn model(&self, name: ModelName) -> Result<Model> {
         let lease = Lease::take(self, name).await?;
-        let bytes = lease.fetch("the catalogue", |view| &view.catalogue).await?;
+        let fetch = |part| lease.fetch("the catalogue", move |view| &view.catalogue[part]);
+        let fetches = Vec::from_iter((0..lease.view().catalogue.len()).map(fetch));
+        let join = async |mut bytes: Vec<u8>, part: Buffer| {
+            bytes.extend_from_slice(&part);
+            Ok(bytes)
+        };
+        let bytes =
+            stream::iter(fetches).buffered(PARALLEL_PAGES).try_fold(Vec::new(), join).await?;
         let catalogue = self.runtime.blocking(move || Catalogue::from_bytes(&bytes)).await?;
         let bytes = lease.fetch("the schedule", |view| &view.schedule).await?;
         let schedule = self.runtime.blocking(move || Schedule::from_bytes(&bytes)).await?;

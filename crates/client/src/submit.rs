@@ -280,7 +280,7 @@ impl Upload<'_> {
         {
             let rows = folder.manifest().class_blocks.iter().map(|block| block.stored_rows);
             submission.uploaded_parent = Some(ParentRecord {
-                catalogue,
+                catalogue: vec![catalogue],
                 catalogue_digest: folder.manifest().catalogue_digest,
                 schedule,
                 blocks: blocks.into(),

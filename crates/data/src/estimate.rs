@@ -14,10 +14,7 @@ use rotamax_base::Result;
 use rotamax_kernel::mix;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Bounds, Format, Parser, Piece, ReadOptions, catalogue::min_count, read::sniff, s3,
-    summary::label_key,
-};
+use crate::{Bounds, Format, Parser, Piece, ReadOptions, read::sniff, s3, summary::label_key};
 
 /// How many windows there are, and how many of the densest count as empty. With these numbers
 /// the bound is too high for under one data set in a million (the Dvoretzky-Kiefer-Wolfowitz
@@ -53,6 +50,7 @@ impl LeastSize {
 
         let (mut labels, mut rows_by_feature) = (HashSet::default(), HashMap::default());
         let (mut features, mut rows, mut nonzeros) = (0_u32, Vec::new(), Vec::new());
+        let mut most_terms = u64::MAX;
         for share in 0..count {
             let start = share * share_bytes + mix(share) % windows_in_a_share * window_bytes;
             let (mut window_rows, mut window_nonzeros) = (0, 0);
@@ -62,7 +60,8 @@ impl LeastSize {
                     labels.insert(label_key(row.label.as_bytes()));
                     window_rows += 1;
                     // A non-zero counts only once its feature is known to be kept.
-                    let min_count = min_count(options, row.is_text()).max(1);
+                    let min_count = options.least_rows(row.is_text());
+                    most_terms = options.most_terms(row.is_text());
                     for &key in &row.keys {
                         let seen: &mut u64 = rows_by_feature.entry(key).or_default();
                         *seen += 1;
@@ -82,7 +81,13 @@ impl LeastSize {
             (sparsest * windows_in_a_share).max(counts.iter().sum())
         };
         let classes = labels.len() as u32;
-        Self { rows: extrapolate(rows), nonzeros: extrapolate(nonzeros), features, classes }
+        let (rows, nonzeros) = (extrapolate(rows), extrapolate(nonzeros));
+        // If `--max-features` applies, it is not known which of the sample's terms are kept.
+        let (nonzeros, features) = match options.max_features {
+            Some(_) => (0, most_terms.min(features.into()) as u32),
+            None => (nonzeros, features),
+        };
+        Self { rows, nonzeros, features, classes }
     }
 
     /// The bound for two sets of rows together. They may share all their labels and features.

@@ -1,6 +1,13 @@
-//! The four steps of ingest on one machine, on the threads of the current rayon pool.
+//! The steps of ingest on one machine, on the threads of the current rayon pool.
+
+pub(crate) mod chunk;
+pub(crate) mod numbering;
+pub mod sections;
+pub(crate) mod shard;
 
 use std::{
+    fs::File,
+    io::Seek,
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
@@ -9,22 +16,24 @@ use std::{
 };
 
 use rayon::prelude::*;
-use rotamax_algorithm::{ClassOrder, ExampleBlock, Sampler};
+use rotamax_algorithm::{ClassOrder, DataStats, ExampleBlock, Sampler};
 use rotamax_base::{Buffer, ByteSize, Digest, Error, Result};
 
 use crate::{
-    Bounds, Catalogue, CsrRows, Format, Parser, Piece, ReadOptions, ReadReport, Summary, assemble,
-    bounds::ExcessSearch,
-    cut_pieces, data_hash, list_parts,
-    record::Record,
-    scatter,
+    Bounds, Catalogue, CatalogueHeader, Counts, CsrRows, ExcessSearch, Format, Numbered, Numbering,
+    Pages, Parser, Piece, ReadOptions, ReadReport, Run, Scatterer, Summary, assemble,
+    assemble_page, bucket_count, count_terms, counting_memory_bytes, cut_pieces, data_hash,
+    list_parts,
     shelf::{Item, Shelf},
-    shuffle::section_range,
+    store,
 };
 
-const CHUNK_BYTES: u64 = 4 << 20;
-/// What one thread needs to parse or to scatter.
+/// A larger chunk lists fewer terms for each row, but its dictionary fits the cache less well.
+const CHUNK_BYTES: u64 = 16 << 20;
+/// The least that one thread needs to parse or to scatter.
 const THREAD_BYTES: u64 = 16 << 20;
+/// Each thread gets about this many pieces or shards, so that the threads finish together.
+const TASKS_OF_A_THREAD: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
@@ -141,17 +150,23 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
     let parts = Vec::from_iter(list_parts(paths)?.into_iter().map(|p| p.read_with(&options.read)));
     let job = Ingest::new(options);
     let total_bytes: u64 = parts.iter().map(|part| part.bytes).sum();
-    let piece_bytes = (total_bytes / (8 * job.threads as u64)).clamp(1 << 20, 256 << 20);
-    let pieces = cut_pieces(&parts, piece_bytes);
-    let (chunks, summary) = job.parse(pieces.len(), |i| Parser::open(&pieces[i], &options.read))?;
-    if let Some((piece, row, error)) = job.first_excess(&chunks, &summary)? {
-        return Err(locate_row(&pieces[piece], row, &options.read, error));
-    }
+    let tasks = (TASKS_OF_A_THREAD * job.threads) as u64;
+    let pieces = cut_pieces(&parts, (total_bytes / tasks).clamp(1 << 20, 256 << 20));
+    let copies: Vec<_> = pieces.iter().map(|it| job.copy_if_pipe(it)).collect::<Result<_>>()?;
+    let open = |piece: usize, read: &ReadOptions| match &copies[piece] {
+        None => Parser::open(&pieces[piece], read),
+        Some(copy) => {
+            let mut copy = copy.try_clone()?;
+            copy.rewind()?;
+            Parser::from_reader(&pieces[piece], copy, read)
+        }
+    };
+    // A pipe has no size, and may be large.
+    let has_pipe = pieces.iter().any(|piece| store::is_pipe(&piece.name));
+    let input_bytes = total_bytes + if has_pipe { 256 << 20 } else { 0 };
     let names: Vec<_> = paths.iter().take(3).map(|p| p.as_ref().display().to_string()).collect();
-    let place = names.join(", ") + if paths.len() > names.len() { ", ..." } else { "" };
-    let report = summary.report(&options.read)?;
-    let catalogue = Catalogue::from_summary(summary, &options.read).map_err(|e| e.at(place))?;
-    Ok(Dataset { report, ..job.shuffle(chunks, catalogue)? })
+    let name = names.join(", ") + if paths.len() > names.len() { ", ..." } else { "" };
+    job.run(&Input { name: Some(name), bytes: input_bytes, pieces: pieces.len(), open })
 }
 
 /// Gives the same data set as the same rows in files would.
@@ -163,146 +178,265 @@ pub fn ingest_rows(rows: CsrRows, options: &IngestOptions) -> Result<Dataset> {
     }
     let job = Ingest::new(options);
     let share = rows.rows().div_ceil(job.threads).max(4096);
-    let open = |i: usize| {
-        Ok(Parser::new(rows.source(i * share..rows.rows().min((i + 1) * share)), &options.read))
+    let open = |piece: usize, read: &ReadOptions| {
+        Ok(Parser::new(rows.source(piece * share..rows.rows().min((piece + 1) * share)), read))
     };
-    let (chunks, summary) = job.parse(rows.rows().div_ceil(share), open)?;
-    if let Some((piece, row, error)) = job.first_excess(&chunks, &summary)? {
-        return Err(error.at(format_args!("row {}", (piece * share) as u64 + row)));
-    }
-    let report = summary.report(&options.read)?;
-    Ok(Dataset { report, ..job.shuffle(chunks, Catalogue::from_summary(summary, &options.read)?)? })
+    let (bytes, pieces) = (8 * rows.indices.len() as u64, rows.rows().div_ceil(share));
+    job.run(&Input { name: None, bytes, pieces, open })
 }
 
-/// Adds to an error the file and line of a piece's row, which is counted from 0.
-fn locate_row(piece: &Piece, row: u64, options: &ReadOptions, error: Error) -> Error {
-    let mut rows = 0..row;
-    let stop_at_row = |_: &_| rows.next().map(drop).ok_or_else(|| error.clone());
-    // A pipe has no size, and cannot be read again.
-    let parser = (piece.bytes > 0).then(|| Parser::open(piece, options).ok()).flatten();
-    let located = parser.and_then(|mut parser| parser.check_rows(stop_at_row).err());
-    located.unwrap_or_else(|| error.at(format_args!("{}, row {}", piece.name, row + 1)))
+/// Where the rows come from.
+struct Input<F> {
+    /// For errors that concern all the rows.
+    name: Option<String>,
+    /// Roughly how large it is.
+    bytes: u64,
+    pieces: usize,
+    /// Opens the piece with this number.
+    open: F,
 }
 
 struct Ingest<'a> {
     options: &'a IngestOptions<'a>,
-    /// What all the threads together may use, beside the shelves.
+    /// What all the threads together may use, beside what is kept between the steps.
     working_bytes: u64,
     threads: usize,
     chunk_bytes: usize,
-    /// What one thread may spend on counting features before it merges its counts with the rest.
-    census_bytes: usize,
 }
 
-/// Every chunk, in row order and piece by piece, with its number of rows.
-struct Chunks {
-    shelf: Shelf,
-    by_piece: Vec<Vec<(u64, Item)>>,
+/// What parsing makes of all the pieces.
+struct Parsed {
+    store: Shelf,
+    buckets: u32,
+    pieces: Vec<ParsedPiece>,
+}
+
+struct ParsedPiece {
+    chunks: Vec<StoredChunk>,
+    /// Kept only if the data has declared bounds.
+    summary: Option<Item>,
+}
+
+struct StoredChunk {
+    rows: u64,
+    bytes: Item,
+    term_list: Item,
+}
+
+impl Parsed {
+    fn chunks(&self) -> impl Iterator<Item = &StoredChunk> {
+        self.pieces.iter().flat_map(|piece| &piece.chunks)
+    }
+}
+
+/// The runs, and where they are kept.
+struct Runs {
+    store: Shelf,
+    runs: Vec<Item>,
+}
+
+impl Runs {
+    /// Calls `make` with one section of every run.
+    fn join<T>(&self, section: u32, make: impl FnOnce(Vec<&[u8]>) -> Result<T>) -> Result<T> {
+        let read = |run| self.store.sections(run, section..section + 1);
+        let sections: Vec<_> = self.runs.iter().map(read).collect::<Result<_>>()?;
+        make(sections.iter().map(|section| section.get(0)).collect())
+    }
 }
 
 impl<'a> Ingest<'a> {
     fn new(options: &'a IngestOptions<'a>) -> Self {
-        // Half of the memory is for the threads to work in, and a quarter for each of two shelves.
+        // Half of the memory is for the threads to work in, and a quarter for each of two stores.
         let working_bytes = options.spill.as_ref().map_or(u64::MAX, |spill| spill.memory_bytes / 2);
         let threads = (working_bytes / THREAD_BYTES).clamp(1, rayon::current_num_threads() as u64);
-        let chunk_bytes = (working_bytes / threads / 4).clamp(64 << 10, CHUNK_BYTES);
+        let chunk_bytes = (working_bytes / threads / 6).clamp(64 << 10, CHUNK_BYTES);
         Self {
             options,
             working_bytes,
             threads: threads as usize,
             chunk_bytes: chunk_bytes as usize,
-            census_bytes: ((working_bytes / threads).max(THREAD_BYTES) / 3) as usize,
         }
     }
 
-    fn shelf(&self) -> Shelf {
+    fn store(&self) -> Shelf {
         match &self.options.spill {
             Some(spill) => Shelf::new(spill.memory_bytes / 4, &spill.folder),
             None => Shelf::new(u64::MAX, Path::new("")),
         }
     }
 
-    /// A finished piece leaves its census in `idle` for the next, since with millions of features
-    /// counting into a table that exists is much quicker than making and merging another.
-    fn parse<'p>(
-        &self,
-        pieces: usize,
-        open: impl Fn(usize) -> Result<Parser<'p>> + Sync,
-    ) -> Result<(Chunks, Summary)> {
-        let (shelf, merged, idle) = (self.shelf(), Mutex::new(None), Mutex::new(Vec::new()));
-        let by_piece = self.each(Some(Step::Parse), THREAD_BYTES, 0..pieces, |piece| {
-            let (mut parser, mut items) = (open(piece)?, Vec::new());
-            parser.census = idle.lock().expect("no thread panicked").pop().unwrap_or_default();
-            while let Some(mut chunk) = parser.next_chunk(self.chunk_bytes)? {
-                chunk.bytes.shrink_to_fit();
-                items.push((chunk.rows, shelf.put(chunk.bytes)?));
-                if parser.summary_memory_bytes() > self.census_bytes {
-                    self.merge_into(&merged, std::mem::take(&mut parser.census).finish())?;
-                }
-            }
-            idle.lock().expect("no thread panicked").push(parser.census);
-            Ok(items)
-        })?;
-        let idle = idle.into_inner().expect("no thread panicked");
-        idle.into_par_iter().try_for_each(|census| self.merge_into(&merged, census.finish()))?;
-        let summary = merged.into_inner().expect("no thread panicked").unwrap_or_default();
-        Ok((Chunks { shelf, by_piece }, summary))
-    }
-
-    /// If the data passes a declared bound: the first piece and row to do so, and the error.
-    fn first_excess(
-        &self,
-        chunks: &Chunks,
-        summary: &Summary,
-    ) -> Result<Option<(usize, u64, Error)>> {
-        let IngestOptions { read, bounds, .. } = self.options;
-        if !bounds.are_passed_by(summary, read) {
+    /// A pipe can be read only once, so it is copied to a scratch file if it may be needed again.
+    fn copy_if_pipe(&self, piece: &Piece) -> Result<Option<File>> {
+        if !store::is_pipe(&piece.name) || self.options.bounds.is_empty() {
             return Ok(None);
         }
-        let mut search = ExcessSearch::after(*bounds, Summary::default(), read);
-        let (mut keys, mut values) = (Vec::new(), Vec::new());
-        for (piece, items) in chunks.by_piece.iter().enumerate() {
-            let mut row = 0;
-            for (_, item) in items {
-                let chunk = chunks.shelf.get(item, 0..item.len())?;
-                let mut rest = &chunk[..];
-                while !rest.is_empty() {
-                    let record = Record::take(&mut rest)?;
-                    record.unpack(&mut keys, &mut values);
-                    if let Err(error) = search.add(record.tag, &keys, summary.text_rows > 0) {
-                        return Ok(Some((piece, row, error)));
-                    }
-                    row += 1;
-                }
+        let folder = self.options.spill.as_ref().map(|spill| spill.folder.clone());
+        let copy = || -> Result<File> {
+            let mut file = tempfile::tempfile_in(folder.unwrap_or_else(std::env::temp_dir))?;
+            std::io::copy(&mut piece.open()?, &mut file)?;
+            Ok(file)
+        };
+        copy().map(Some).map_err(|error| error.at(&piece.name))
+    }
+
+    fn run<'p, F>(&self, input: &Input<F>) -> Result<Dataset>
+    where
+        F: Fn(usize, &ReadOptions) -> Result<Parser<'p>> + Sync,
+    {
+        let read = &self.options.read;
+        let (parsed, summary) = self.parse(input, read)?;
+        summary.check_bad_rows(read)?;
+        let shards = self.count(&parsed, read)?;
+        let last = parsed.chunks().count() as u32;
+        let read_summary = |shard| parsed.store.sections(shard, last..last + 1);
+        let summaries: Vec<_> = shards.iter().map(read_summary).collect::<Result<_>>()?;
+        let counts = Counts::new(summary, summaries.iter().map(|it| it.get(0)), read)?;
+        drop(summaries);
+        if counts.pass(&self.options.bounds) {
+            return Err(self.find_excess(input, &parsed, read).unwrap_or_else(|error| error));
+        }
+        self.check_room(counts.memory_bytes(), "numbering the features")?;
+        let Numbered { header, page_bytes, numbering, report } =
+            counts.number_features().map_err(|error| match &input.name {
+                Some(name) => error.at(name),
+                None => error,
+            })?;
+        let features = header.stats().shape.features;
+        self.check_room(
+            header.memory_bytes() as u64 + page_bytes,
+            &format!("the {features} features"),
+        )?;
+        let runs = self.scatter(parsed, shards, numbering)?;
+        Ok(Dataset { report, ..self.assemble(runs, header)? })
+    }
+
+    fn parse<'p, F>(&self, input: &Input<F>, read: &ReadOptions) -> Result<(Parsed, Summary)>
+    where
+        F: Fn(usize, &ReadOptions) -> Result<Parser<'p>> + Sync,
+    {
+        let (store, buckets, merged) = (self.store(), bucket_count(input.bytes), Mutex::new(None));
+        let pieces = self.each(Some(Step::Parse), THREAD_BYTES, 0..input.pieces, |piece| {
+            let (mut parser, mut chunks) = ((input.open)(piece, read)?, Vec::new());
+            while let Some(chunk) = parser.next_chunk(self.chunk_bytes, buckets)? {
+                let (bytes, term_list) = (store.put(chunk.bytes)?, store.put(chunk.term_list)?);
+                chunks.push(StoredChunk { rows: chunk.rows, bytes, term_list });
+            }
+            let summary = parser.finish();
+            let stored = (!self.options.bounds.is_empty()).then(|| store.put(summary.to_bytes()));
+            merge_into(&merged, summary);
+            Ok(ParsedPiece { chunks, summary: stored.transpose()? })
+        })?;
+        let summary = merged.into_inner().expect("no thread panicked").unwrap_or_default();
+        Ok((Parsed { store, buckets, pieces }, summary))
+    }
+
+    /// Each shard's result, which is kept beside the chunks.
+    fn count(&self, parsed: &Parsed, read: &ReadOptions) -> Result<Vec<Item>> {
+        let Parsed { store, buckets, .. } = parsed;
+        let list_bytes: u64 = parsed.chunks().map(|chunk| chunk.term_list.len() as u64).sum();
+        let all_bytes = list_bytes + counting_memory_bytes(list_bytes);
+        let to_fit = all_bytes.div_ceil((self.working_bytes / self.threads as u64).max(1));
+        let shards = to_fit.max((TASKS_OF_A_THREAD * self.threads) as u64).min((*buckets).into());
+        let first_bucket = |shard: u32| (u64::from(shard) * u64::from(*buckets) / shards) as u32;
+        self.each(None, all_bytes / shards, 0..shards as u32, |shard| {
+            let buckets = first_bucket(shard)..first_bucket(shard + 1);
+            let lists = parsed.chunks().map(|it| store.sections(&it.term_list, buckets.clone()));
+            let lists: Vec<_> = lists.collect::<Result<_>>()?;
+            store.put(count_terms(&Vec::from_iter(lists.iter().map(|list| list.all())), read)?)
+        })
+    }
+
+    /// The error that names the first row with which the data passes a declared bound.
+    fn find_excess<'p, F>(
+        &self,
+        input: &Input<F>,
+        parsed: &Parsed,
+        read: &ReadOptions,
+    ) -> Result<Error>
+    where
+        F: Fn(usize, &ReadOptions) -> Result<Parser<'p>>,
+    {
+        let (store, mut search) = (&parsed.store, ExcessSearch::new(self.options.bounds, read));
+        for (number, ParsedPiece { chunks, summary }) in parsed.pieces.iter().enumerate() {
+            let summary = store.get_all(summary.as_ref().expect("there are bounds"))?;
+            let lists = chunks.iter().map(|chunk| store.get_all(&chunk.term_list));
+            let lists: Vec<_> = lists.collect::<Result<_>>()?;
+            let lists = Vec::from_iter(lists.iter().map(|list| &list[..]));
+            if !search.skip_piece(&Summary::from_bytes(&summary)?, &lists, parsed.buckets)? {
+                return Ok(search.find_row(&mut (input.open)(number, read)?));
             }
         }
         Err(Error::damaged("rows went missing from the scratch files"))
     }
 
-    fn shuffle(&self, chunks: Chunks, catalogue: Catalogue) -> Result<Dataset> {
+    fn scatter(&self, parsed: Parsed, shards: Vec<Item>, numbering: Numbering) -> Result<Runs> {
         let mut rows_before = 0;
-        let items = Vec::from_iter(chunks.by_piece.into_iter().flatten());
-        let numbered = items.into_iter().map(|(rows, item)| {
-            rows_before += rows;
-            (rows_before - rows, item)
-        });
-        let run_shelf = self.shelf();
-        let runs =
-            self.each(Some(Step::Scatter), THREAD_BYTES, numbered, |(first_row, item)| {
-                let run = scatter(&chunks.shelf.get(&item, 0..item.len())?, first_row, &catalogue)?;
-                Ok((run.offsets, run_shelf.put(run.bytes)?))
-            })?;
-        drop(chunks.shelf);
+        let chunks = parsed.pieces.into_iter().flat_map(|piece| piece.chunks);
+        let chunks = Vec::from_iter((0..).zip(chunks).map(|(number, chunk)| {
+            rows_before += chunk.rows;
+            (number, rows_before - chunk.rows, chunk.bytes)
+        }));
+        let (scatterer, store) = (Scatterer::new(numbering), self.store());
+        let scatter = |(number, first_row, chunk): (u32, u64, Item)| {
+            let ranks = shards.iter().map(|shard| parsed.store.sections(shard, number..number + 1));
+            let ranks: Vec<_> = ranks.collect::<Result<_>>()?;
+            let ranks = Vec::from_iter(ranks.iter().map(|section| section.get(0)));
+            store.put(scatterer.scatter(&parsed.store.get_all(&chunk)?, first_row, &ranks)?.bytes)
+        };
+        let runs = self.each(Some(Step::Scatter), THREAD_BYTES, chunks.into_iter(), scatter)?;
+        Ok(Runs { store, runs })
+    }
 
-        let shape = catalogue.shape();
+    /// Makes the example blocks, the catalogue and the order of the classes.
+    fn assemble(&self, runs: Runs, header: CatalogueHeader) -> Result<Dataset> {
+        let (stats, shelf) = (header.stats().clone(), self.store());
+        let (shape, sampler) = (stats.shape, Sampler::new(&stats));
+        let profiles =
+            self.each(None, sampler.profile_memory_bytes(), 0..sampler.ranges(), |range| {
+                let section = Run::first_sample_section(shape) + range;
+                runs.join(section, |sections| sampler.profiles(range, sections))
+            })?;
+        let is_roomy = self.has_room_to_order_in_parallel(&sampler, shape.classes)?;
+        let make_order = || ClassOrder::from_profiles(&stats, profiles, is_roomy);
+        let make_catalogue = || -> Result<_> {
+            let pages =
+                self.each(None, THREAD_BYTES, 0..Pages::new(shape.features).count(), |page| {
+                    runs.join(shape.example_blocks + page, |names| {
+                        assemble_page(shape, page, names)
+                    })
+                })?;
+            let catalogue = Catalogue::new(header, pages.concat())?;
+            Ok((catalogue.digest(), catalogue))
+        };
+        let make_blocks = || self.assemble_blocks(&runs, &stats, &shelf);
+        // The order and the catalogue have little to share out, so the other threads assemble.
+        let (class_order, (catalogue, blocks)) = match is_roomy {
+            true => rayon::join(make_order, || rayon::join(make_catalogue, make_blocks)),
+            false => {
+                let (order, blocks) = (make_order(), make_blocks());
+                (order, (make_catalogue(), blocks))
+            }
+        };
+        let (class_order, (catalogue_digest, catalogue), blocks) =
+            (class_order?, catalogue?, blocks?);
+        if blocks.iter().map(|block| block.rows as u64).sum::<u64>() != shape.rows {
+            return Err(Error::damaged("rows went missing from the scratch files"));
+        }
+        // Giving gigabytes back to the system is slow enough to share among the threads.
+        runs.runs.into_par_iter().for_each(drop);
+        let digests: Vec<_> = blocks.iter().map(|block| block.digest).collect();
+        let hash = data_hash(catalogue_digest, &digests);
+        Ok(Dataset { catalogue, class_order, hash, blocks, shelf, report: ReadReport::default() })
+    }
+
+    fn assemble_blocks(&self, runs: &Runs, stats: &DataStats, shelf: &Shelf) -> Result<Vec<Block>> {
+        let shape = stats.shape;
         let fits =
             |spill: &Spill| shape.data_bytes() <= spill.resident_bytes.min(spill.memory_bytes / 4);
-        let (resident, shelf) = (self.options.spill.as_ref().is_none_or(fits), self.shelf());
-        let sections = |index: u32| -> Result<Vec<_>> {
-            runs.iter().map(|run| run_shelf.get(&run.1, section_range(&run.0, index))).collect()
-        };
-        let make_block = |index| {
-            let block = assemble(&catalogue, sections(index)?.iter().map(|section| &section[..]))?;
+        let resident = self.options.spill.as_ref().is_none_or(fits);
+        let block_bytes = 3 * shape.data_bytes() / u64::from(shape.example_blocks);
+        self.each(Some(Step::Assemble), block_bytes, 0..shape.example_blocks, |index| {
+            let block = runs.join(index, |sections| assemble(stats, sections))?;
             let (rows, nonzeros, bytes) = (block.rows(), block.nonzeros(), block.as_bytes().len());
             let digest = Digest::of(block.as_bytes());
             let place = match resident {
@@ -310,33 +444,7 @@ impl<'a> Ingest<'a> {
                 false => Place::Shelf(shelf.put_on_disk(block.as_bytes())?),
             };
             Ok(Block { rows, nonzeros, bytes, digest, place })
-        };
-        let block_bytes = 3 * shape.data_bytes() / u64::from(shape.example_blocks);
-        let make_blocks =
-            || self.each(Some(Step::Assemble), block_bytes, 0..shape.example_blocks, make_block);
-
-        let sampler = Sampler::new(catalogue.stats());
-        let profiles =
-            self.each(None, sampler.profile_memory_bytes(), 0..sampler.ranges(), |range| {
-                sampler.profiles(range, sections(shape.example_blocks + range)?)
-            })?;
-        let is_roomy = self.has_room_to_order_in_parallel(&sampler, shape.classes)?;
-        let make_order = || ClassOrder::from_profiles(catalogue.stats(), profiles, is_roomy);
-        // The first splits of the order have little to share out, so the other threads assemble.
-        let (class_order, blocks) = if is_roomy {
-            rayon::join(make_order, make_blocks)
-        } else {
-            (make_order(), make_blocks())
-        };
-        let (class_order, blocks) = (class_order?, blocks?);
-        if blocks.iter().map(|block| block.rows as u64).sum::<u64>() != shape.rows {
-            return Err(Error::damaged("rows went missing from the scratch files"));
-        }
-        // Giving gigabytes back to the system is slow enough to share among the threads.
-        runs.into_par_iter().for_each(drop);
-        let digests: Vec<_> = blocks.iter().map(|block| block.digest).collect();
-        let hash = data_hash(catalogue.digest(), &digests);
-        Ok(Dataset { catalogue, class_order, hash, blocks, shelf, report: ReadReport::default() })
+        })
     }
 
     /// Fails if the classes cannot be put in order even on one thread.
@@ -385,38 +493,27 @@ impl<'a> Ingest<'a> {
         results.into_iter().map(|(_, result)| result).collect()
     }
 
-    /// Merges outside the lock, so that threads which finish together do not queue, unless the
-    /// summary is so large that several merges at once would not fit.
-    fn merge_into(&self, merged: &Mutex<Option<Summary>>, mut summary: Summary) -> Result<()> {
-        loop {
-            let mut slot = merged.lock().expect("no thread panicked");
-            match slot.take() {
-                Some(other) if other.memory_bytes() <= self.census_bytes => {
-                    drop(slot);
-                    summary.merge(other);
-                }
-                other => {
-                    summary.merge(other.unwrap_or_default());
-                    self.check_room(&summary)?;
-                    *slot = Some(summary);
-                    return Ok(());
-                }
-            }
+    /// Refuses something that ingest must hold whole, if it is larger than the threads' share of the
+    /// memory.
+    fn check_room(&self, needed_bytes: u64, what: &str) -> Result<()> {
+        if needed_bytes <= self.working_bytes.max(THREAD_BYTES) {
+            return Ok(());
         }
+        Err(Error::no_room(format!(
+            "{what} would take {} of memory, and ingest has {} to work in; raise --memory, or keep \
+             fewer features with --min-count or --max-features",
+            ByteSize(needed_bytes),
+            ByteSize(self.working_bytes)
+        )))
     }
+}
 
-    /// A summary takes over twice its size while it is merged, beside a quarter for the shelf.
-    fn check_room(&self, summary: &Summary) -> Result<()> {
-        let needed_bytes = 3 * summary.memory_bytes() as u64;
-        match &self.options.spill {
-            Some(spill) if needed_bytes > spill.memory_bytes.max(THREAD_BYTES) => {
-                Err(Error::no_room(format!(
-                    "the data has over {} features, too many to count in {}; raise --memory",
-                    summary.features.len(),
-                    ByteSize(spill.memory_bytes)
-                )))
-            }
-            _ => Ok(()),
-        }
+/// Merges outside the lock, so that threads which finish together do not queue.
+fn merge_into(merged: &Mutex<Option<Summary>>, mut summary: Summary) {
+    loop {
+        let mut slot = merged.lock().expect("no thread panicked");
+        let Some(other) = slot.take() else { return *slot = Some(summary) };
+        drop(slot);
+        summary.merge(other);
     }
 }

@@ -7,6 +7,11 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 const LONGEST_WORD_NGRAM: u32 = 5;
 const LONGEST_CHAR_NGRAM: u32 = 8;
+/// A word that only one row has can teach nothing about another row.
+const TEXT_MIN_COUNT: u64 = 2;
+/// The default of [`ReadOptions::max_features`]. Feature numbers then fit in three bytes, with room
+/// for the bins of number columns.
+const DEFAULT_MAX_FEATURES: u32 = 16_000_000;
 const MOST_COLUMNS: usize = 2048;
 const LONGEST_COLUMN_NAME_BYTES: usize = 200;
 
@@ -119,6 +124,9 @@ pub struct ReadOptions {
     pub min_count: Option<u64>,
     /// How many rows that cannot be read may be skipped. By default the first one is an error.
     pub max_bad_rows: Option<u64>,
+    /// Only this many of the commonest terms of text and categories are kept. By default it is 16
+    /// million.
+    pub max_features: Option<u32>,
     /// Train on the first label of a row that has several, instead of refusing the row.
     pub first_label: bool,
     /// The column of a table that holds the label. By default it is `label`.
@@ -173,12 +181,13 @@ fn one_or_many<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Err
 
 impl ReadOptions {
     /// The keys that a user may write in a job file or give to Python.
-    pub const KEYS: [&str; 14] = [
+    pub const KEYS: [&str; 15] = [
         "format",
         "ngrams",
         "char_ngrams",
         "min_count",
         "max_bad_rows",
+        "max_features",
         "first_label",
         "label_column",
         "weight_column",
@@ -199,6 +208,9 @@ impl ReadOptions {
         if self.ngrams == Some(0) && self.char_ngrams.is_none() {
             return refuse("--ngrams 0 leaves text with no features; add --char-ngrams".into());
         }
+        if self.max_features == Some(0) {
+            return refuse("--max-features must be at least 1".into());
+        }
         if self.hold_out.is_some_and(|one_in| one_in < 2) {
             return refuse("--hold-out must be at least 2".into());
         }
@@ -218,6 +230,9 @@ impl ReadOptions {
         let only_numbers = self.text_columns.is_empty() && self.category_columns.is_empty();
         if only_numbers && self.min_count.is_some() {
             return refuse("--min-count does not apply to number columns".into());
+        }
+        if only_numbers && self.max_features.is_some() {
+            return refuse("--max-features does not apply to number columns".into());
         }
         Ok(())
     }
@@ -259,12 +274,13 @@ impl ReadOptions {
         }
         options.label_column = options.label_column.or_else(|| parent.label_column.clone());
         options.weight_column = options.weight_column.or_else(|| parent.weight_column.clone());
-        if !options.has_feature_columns() || !options.text_columns.is_empty() {
+        if options.reads_text() {
             options.ngrams = options.ngrams.or(parent.ngrams);
             options.char_ngrams = options.char_ngrams.or(parent.char_ngrams);
+        }
+        if options.reads_text() || !options.category_columns.is_empty() {
             options.min_count = options.min_count.or(parent.min_count);
-        } else if !options.category_columns.is_empty() {
-            options.min_count = options.min_count.or(parent.min_count);
+            options.max_features = options.max_features.or(parent.max_features);
         }
         options.remembered = self.column_flag().is_none() && options.column_flag().is_some();
         options
@@ -329,6 +345,8 @@ impl ReadOptions {
                 .filter(|_| matches!(format, Format::Auto | Format::Libsvm | Format::Rows)),
             (self.bad_row_limit() > 0 && format == Format::Rows && !self.remembered)
                 .then_some("--max-bad-rows"),
+            (self.max_features.map(|_| "--max-features"))
+                .filter(|_| matches!(format, Format::Auto | Format::Libsvm | Format::Rows)),
             (self.first_label && !has_label_lists && !self.remembered).then_some("--first-label"),
         ];
         match misplaced.into_iter().flatten().next() {
@@ -346,6 +364,21 @@ impl ReadOptions {
 
     pub(crate) fn bad_row_limit(&self) -> u64 {
         self.max_bad_rows.unwrap_or(0)
+    }
+
+    /// Whether rows of text or of a table would have a text column.
+    pub(crate) fn reads_text(&self) -> bool {
+        !self.has_feature_columns() || !self.text_columns.is_empty()
+    }
+
+    /// The fewest rows that must have a term, or a numbered feature, for it to be kept.
+    pub(crate) fn least_rows(&self, is_text: bool) -> u64 {
+        self.min_count.unwrap_or(if is_text { TEXT_MIN_COUNT } else { 1 }).max(1)
+    }
+
+    /// The most terms that are kept. There is no limit on numbered features.
+    pub(crate) fn most_terms(&self, is_text: bool) -> u64 {
+        if is_text { self.max_features.unwrap_or(DEFAULT_MAX_FEATURES).into() } else { u64::MAX }
     }
 
     pub(crate) fn label_name(&self) -> &str {

@@ -7,18 +7,13 @@ use rotamax_base::{Error, Result};
 use crate::{
     Allowance, Piece, RawRow, ReadOptions, StoredBytes, Summary,
     bad_rows::{BadRowLog, ReadError},
-    census::Census,
+    census::SummaryBuilder,
+    ingest::chunk::{Chunk, ChunkBuilder},
     read::{PieceReader, Purpose, RowSource},
-    record,
 };
 
-/// Consecutive rows, parsed but not yet numbered.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Chunk {
-    pub rows: u64,
-    pub bytes: Vec<u8>,
-}
-
+/// Reads one piece. Call [`next_chunk`](Self::next_chunk) until it has no more, and then
+/// [`finish`](Self::finish).
 pub struct Parser<'a> {
     source: Box<dyn RowSource + 'a>,
     row: RawRow,
@@ -26,7 +21,8 @@ pub struct Parser<'a> {
     hold_out: Option<u32>,
     bad_rows: BadRowLog,
     bad_row_limit: u64,
-    pub(crate) census: Census,
+    chunk: ChunkBuilder,
+    summary: SummaryBuilder,
 }
 
 impl<'a> Parser<'a> {
@@ -73,7 +69,8 @@ impl<'a> Parser<'a> {
             hold_out: options.hold_out,
             bad_rows: BadRowLog::default(),
             bad_row_limit: options.bad_row_limit(),
-            census: Census::default(),
+            chunk: ChunkBuilder::default(),
+            summary: SummaryBuilder::default(),
         }
     }
 
@@ -84,26 +81,17 @@ impl<'a> Parser<'a> {
         self
     }
 
-    /// The next rows: at least one, and no more once they reach `max_bytes`.
-    pub fn next_chunk(&mut self, max_bytes: usize) -> Result<Option<Chunk>> {
+    /// The next rows: at least one, and no more once they and their terms take `max_bytes` of
+    /// memory. For `buckets`, see [`crate::bucket_count`].
+    pub fn next_chunk(&mut self, max_bytes: usize, buckets: u32) -> Result<Option<Chunk>> {
         if let Some(names) = self.source.take_index_names() {
-            self.census.name_indices(names);
+            self.summary.name_indices(names);
         }
-        let mut chunk = Chunk::default();
-        while (chunk.rows == 0 || chunk.bytes.len() < max_bytes) && self.next_row()? {
-            let row = &self.row;
-            self.census.add(row, || self.source.place());
-            record::write(
-                &mut chunk.bytes,
-                row.label.as_bytes(),
-                row.weight,
-                &row.keys,
-                &row.values,
-            );
-            chunk.rows += 1;
-            reserve_once(&mut chunk.bytes, max_bytes);
+        while !self.chunk.is_full(max_bytes) && self.next_row()? {
+            let label_key = self.summary.add(&self.row, || self.source.place());
+            self.chunk.add(&self.row, label_key);
         }
-        Ok((chunk.rows > 0).then_some(chunk))
+        Ok(self.chunk.finish(buckets))
     }
 
     /// Gives `check` every remaining row, in place of making chunks. If it fails, its error is
@@ -132,28 +120,17 @@ impl<'a> Parser<'a> {
             };
             self.source.skip(error, &mut self.bad_rows, self.bad_row_limit)?;
         }
-        self.census
-            .irregular
-            .add_piece(self.source.end_of_piece(), std::mem::take(&mut self.bad_rows));
+        self.summary.end_piece(self.source.end_of_piece(), std::mem::take(&mut self.bad_rows));
         Ok(false)
     }
 
-    /// About how much memory the summary takes so far. It grows with the number of distinct features.
-    pub fn summary_memory_bytes(&self) -> usize {
-        self.census.memory_bytes()
+    /// About how much memory it keeps between chunks, with room to finish the summary.
+    pub fn memory_bytes(&self) -> usize {
+        self.chunk.memory_bytes() + 2 * self.summary.memory_bytes()
     }
 
     /// The summary of the chunks given out so far.
     pub fn finish(self) -> Summary {
-        self.census.finish()
-    }
-}
-
-/// A chunk that is clearly not tiny goes straight to its full size: doubling would overshoot it.
-fn reserve_once(bytes: &mut Vec<u8>, max_bytes: usize) {
-    const TINY_BYTES: usize = 16 << 10;
-    let full = max_bytes.min(256 << 20) + TINY_BYTES;
-    if bytes.len() > TINY_BYTES && bytes.capacity() < full {
-        bytes.reserve_exact(full - bytes.len());
+        self.summary.finish()
     }
 }

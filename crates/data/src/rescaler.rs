@@ -7,7 +7,7 @@ use crate::key_map::KeyMap;
 #[derive(Clone, Debug)]
 pub(crate) struct Rescaler {
     columns: Vec<Column>,
-    /// One more than each feature's place among the columns.
+    /// Each feature's place among the columns.
     places: KeyMap,
     /// The columns up to here are given to every row, since a missing value is not at the centre.
     filled: usize,
@@ -15,18 +15,14 @@ pub(crate) struct Rescaler {
 
 impl Rescaler {
     pub fn new(columns: &[Column]) -> Self {
-        let places = columns.iter().enumerate().map(|(i, c)| (c.feature.into(), i as u32 + 1));
+        let places = KeyMap::new(columns.iter().map(|column| column.feature.into()));
         let filled = columns.iter().rposition(|column| column.centre != 0.0).map_or(0, |i| i + 1);
-        Self { columns: columns.into(), places: KeyMap::from_pairs(places), filled }
+        Self { columns: columns.into(), places, filled }
     }
 
     /// The columns that every row is given.
     pub fn filled(&self) -> &[Column] {
         &self.columns[..self.filled]
-    }
-
-    pub fn memory_bytes(&self) -> usize {
-        size_of_val(&self.columns[..]) + self.places.memory_bytes()
     }
 
     pub fn apply(&self, features: &mut Vec<u32>, values: &mut Vec<f32>) {
@@ -38,7 +34,7 @@ impl Rescaler {
         features.extend(self.filled().iter().map(|column| column.feature));
         values.extend(self.filled().iter().map(|column| column.rescale(0.0)));
         for i in 0..given {
-            let place = (self.places.get(features[i].into()) as usize).checked_sub(1);
+            let place = self.places.get(features[i].into()).map(|place| place as usize);
             let value = place.map_or(values[i], |place| columns[place].rescale(values[i]));
             if let Some(place) = place.filter(|&place| place < self.filled) {
                 values[given + place] = value;

@@ -14,6 +14,8 @@ use std::{
 
 use rotamax_base::{Error, Result};
 
+use crate::sections::{SectionRange, index_range, read_offsets};
+
 pub struct Shelf {
     memory_left_bytes: AtomicU64,
     folder: PathBuf,
@@ -46,7 +48,8 @@ impl Shelf {
         }
     }
 
-    pub fn put(&self, bytes: Vec<u8>) -> Result<Item> {
+    pub fn put(&self, mut bytes: Vec<u8>) -> Result<Item> {
+        bytes.shrink_to_fit();
         let take = |left: u64| left.checked_sub(bytes.len() as u64);
         match self.memory_left_bytes.fetch_update(Relaxed, Relaxed, take) {
             Ok(_) => Ok(Item::Memory(bytes)),
@@ -60,13 +63,28 @@ impl Shelf {
         Ok(Item::Disk { offset, len: bytes.len() })
     }
 
-    pub fn get<'a>(&self, item: &'a Item, range: Range<usize>) -> Result<Cow<'a, [u8]>> {
+    pub fn get_all<'a>(&self, item: &'a Item) -> Result<Cow<'a, [u8]>> {
+        self.get(item, 0..item.len())
+    }
+
+    fn get<'a>(&self, item: &'a Item, range: Range<usize>) -> Result<Cow<'a, [u8]>> {
         if let Item::Memory(bytes) = item {
             return Ok(Cow::Borrowed(&bytes[range]));
         }
         let mut bytes = vec![0; range.len()];
         self.read(item, range.start, &mut bytes)?;
         Ok(Cow::Owned(bytes))
+    }
+
+    /// Some sections of an item that has the layout of [`crate::sections`].
+    pub fn sections<'a>(
+        &self,
+        item: &'a Item,
+        sections: Range<u32>,
+    ) -> Result<SectionRange<Cow<'a, [u8]>>> {
+        let part = |range: Range<u64>| self.get(item, range.start as usize..range.end as usize);
+        let offsets = read_offsets(&part(index_range(sections))?)?;
+        Ok(SectionRange::new(part(offsets[0]..offsets[offsets.len() - 1])?, offsets))
     }
 
     /// Fills `out` from `start` within the item.

@@ -1,6 +1,7 @@
-//! What some rows contribute to the catalogue. It adds only integers, so merging is order-free.
+//! What some rows contribute to the catalogue, apart from their terms. It adds only integers, so the
+//! order in which summaries are merged does not matter.
 
-use std::{cmp::Ordering, collections::BTreeMap};
+use std::collections::BTreeMap;
 
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
@@ -53,10 +54,8 @@ pub struct Summary {
     pub(crate) numeric_rows: u64,
     pub(crate) text_rows: u64,
     pub(crate) labels: Labels,
-    /// Each key, ascending, with the number of rows that have it.
-    pub(crate) features: Vec<(u64, u64)>,
-    /// One for each of `features` if all the rows are text, and otherwise none.
-    pub(crate) names: Names,
+    /// The highest index of a numbered feature.
+    pub(crate) highest_index: u64,
     pub(crate) norms: BTreeMap<u32, u64>,
     /// Of the numeric rows that are neither empty nor of unit length.
     pub(crate) sample: Sample,
@@ -83,8 +82,7 @@ impl Summary {
         if *self == Self::default() {
             return *self = other;
         }
-        let named = self.numeric_rows == 0 && other.numeric_rows == 0;
-        (self.features, self.names) = merge_features(self, &other, named);
+        self.highest_index = self.highest_index.max(other.highest_index);
         self.numeric_rows = self.numeric_rows.saturating_add(other.numeric_rows);
         self.text_rows = self.text_rows.saturating_add(other.text_rows);
         self.labels.merge(&other.labels);
@@ -113,21 +111,15 @@ impl Summary {
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        let sound = |summary: &Self| {
-            let names = if summary.numeric_rows == 0 { summary.features.len() } else { 0 };
-            summary.labels.is_sound()
-                && summary.names.len() == names
-                && summary.features.is_sorted_by(|a, b| a.0 < b.0)
-        };
-        let summary = postcard::from_bytes(bytes).ok().filter(sound);
+        let summary = postcard::from_bytes(bytes).ok().filter(|it: &Self| it.labels.is_sound());
         summary.ok_or_else(|| Error::damaged("the summary of the rows is damaged"))
     }
 
     /// About how much memory it takes. A merge briefly needs as much again as both sides.
     pub fn memory_bytes(&self) -> usize {
         let labels = self.labels.memory_bytes();
-        let tables = labels + self.features.len() * 16 + self.norms.len() * 24;
-        let names = self.names.memory_bytes() + self.index_names.memory_bytes();
+        let tables = labels + self.norms.len() * 24;
+        let names = self.index_names.memory_bytes();
         let suspects: usize = self.suspects.values().map(Suspect::memory_bytes).sum();
         tables
             + names
@@ -136,11 +128,6 @@ impl Summary {
             + self.sample.memory_bytes()
             + self.numbers.memory_bytes()
             + self.by_class.memory_bytes()
-    }
-
-    /// About how much memory making the catalogue from it takes, with the summary itself.
-    pub fn catalogue_building_bytes(&self) -> u64 {
-        (4 * self.memory_bytes() + 192 * self.labels.len()) as u64
     }
 
     /// The median squared norm of the rows that are not empty, to within 0.4%.
@@ -152,27 +139,6 @@ impl Summary {
             seen >= half
         });
         median.map_or(1.0, |(&bucket, _)| f32::from_bits(bucket << NORM_BITS_DROPPED))
-    }
-}
-
-fn merge_features(a: &Summary, b: &Summary, named: bool) -> (Vec<(u64, u64)>, Names) {
-    let mut features = Vec::with_capacity(a.features.len().max(b.features.len()));
-    let mut names = Names::default();
-    let (mut i, mut j) = (0, 0);
-    loop {
-        let (order, feature) = match (a.features.get(i), b.features.get(j)) {
-            (None, None) => return (features, names),
-            (Some(x), Some(y)) if x.0 == y.0 => (Ordering::Equal, (x.0, x.1.saturating_add(y.1))),
-            (Some(x), Some(y)) if x.0 > y.0 => (Ordering::Greater, *y),
-            (Some(x), _) => (Ordering::Less, *x),
-            (None, Some(y)) => (Ordering::Greater, *y),
-        };
-        features.push(feature);
-        if named {
-            names.push(if order.is_le() { a.names.get(i) } else { b.names.get(j) });
-        }
-        i += usize::from(order.is_le());
-        j += usize::from(order.is_ge());
     }
 }
 

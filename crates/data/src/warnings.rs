@@ -76,12 +76,15 @@ impl Suspect {
 }
 
 impl Summary {
-    /// Fails if there are more bad rows than the options allow. The summary must cover the whole
-    /// data set.
-    pub fn report(&self, options: &ReadOptions) -> Result<ReadReport> {
+    /// Fails if there are more bad rows than the options allow.
+    pub fn check_bad_rows(&self, options: &ReadOptions) -> Result<()> {
+        self.irregular.bad_rows.check(options.bad_row_limit(), &self.irregular.lines)
+    }
+
+    /// What the user should be told. The summary must cover the whole data set.
+    pub fn report(&self) -> ReadReport {
         let Irregularities { bad_rows, lines } = &self.irregular;
-        bad_rows.check(options.bad_row_limit(), lines)?;
-        Ok(ReadReport { warnings: self.warnings(), bad_rows: bad_rows.report(lines) })
+        ReadReport { warnings: self.warnings(), bad_rows: bad_rows.report(lines) }
     }
 
     fn warnings(&self) -> Vec<String> {

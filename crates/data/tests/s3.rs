@@ -92,7 +92,7 @@ fn objects_give_the_same_data_as_files() {
     let mut parser = Parser::open(piece, &ReadOptions::default()).unwrap();
     server.stdin.as_mut().unwrap().write_all(b"train/day=2/part-0.svm\n").unwrap();
     next_line(&mut server);
-    let error = parser.next_chunk(usize::MAX).unwrap_err();
+    let error = parser.next_chunk(usize::MAX, 8).unwrap_err();
     assert!(error.message.ends_with("the object changed while it was being read"), "{error}");
     server.wait().unwrap();
 }

@@ -89,13 +89,14 @@ struct UsualValues<'a> {
 impl<'a> UsualValues<'a> {
     fn of(catalogue: &'a Catalogue) -> Self {
         let mut average_cells = HashMap::<usize, Nonzeros>::new();
-        for (feature, &rows) in (0..).zip(catalogue.feature_rows()) {
+        let counted = |feature| Some((feature, catalogue.rows_with(feature)?));
+        for (feature, rows) in (0..catalogue.shape().features).filter_map(counted) {
             if let Some(column) = catalogue.single_valued_column(feature) {
                 average_cells.entry(column).or_default().push((feature, rows as f32));
             }
         }
         for cell in average_cells.values_mut() {
-            let total: f64 = cell.iter().map(|&(_, rows)| f64::from(rows)).sum();
+            let total: f64 = cell.iter().map(|&(_, rows)| rows as f64).sum();
             cell.iter_mut().for_each(|(_, rows)| *rows /= total as f32);
             cell.retain(|&(_, share)| share >= RAREST_AVERAGED_SHARE);
         }

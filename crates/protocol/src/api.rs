@@ -206,6 +206,8 @@ pub enum IngestPhase {
     List,
     /// Reading their rows.
     Parse,
+    /// Counting how many rows have each term.
+    Count,
     /// Numbering the labels and features.
     Catalogue,
     /// Sorting each node's rows by the example block that they go to.
@@ -258,7 +260,8 @@ pub struct ModelView {
     pub config: Config,
     pub shape: Shape,
     pub data_hash: Digest,
-    pub catalogue: Located,
+    /// The parts of the catalogue, which are read end to end.
+    pub catalogue: Vec<Located>,
     pub schedule: Located,
     /// The class blocks. One whose every copy is down or lost has no holders.
     pub blocks: Vec<Located>,

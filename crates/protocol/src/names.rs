@@ -67,6 +67,11 @@ impl Object {
         self.bytes.saturating_add(self.bytes.div_ceil(4096) * 4)
     }
 
+    /// The size of all these objects together.
+    pub fn total_bytes(objects: &[Self]) -> u64 {
+        objects.iter().map(|object| object.bytes).sum()
+    }
+
     pub fn of(bytes: &[u8]) -> Self {
         Self { digest: Digest::of(bytes), bytes: bytes.len() as u64 }
     }

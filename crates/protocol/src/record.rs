@@ -110,7 +110,8 @@ pub struct DataRecord {
     pub shape: Shape,
     /// How many columns are rescaled.
     pub scaled_columns: u32,
-    pub catalogue: Object,
+    /// The parts of the catalogue, which are read end to end.
+    pub catalogue: Vec<Object>,
     /// The catalogue's part of the fingerprint of every model that is trained on this data.
     pub catalogue_digest: Digest,
     pub stats: Object,
@@ -121,14 +122,15 @@ pub struct DataRecord {
 
 impl DataRecord {
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
-        [&self.catalogue, &self.stats, &self.order].into_iter().chain(&self.example_blocks)
+        self.catalogue.iter().chain([&self.stats, &self.order]).chain(&self.example_blocks)
     }
 }
 
 /// The model that a warm start begins from. It stays even if its own job is deleted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ParentRecord {
-    pub catalogue: Object,
+    /// The parts of the catalogue, which are read end to end.
+    pub catalogue: Vec<Object>,
     /// The catalogue's part of the parent's fingerprint. A model of format 2 has none.
     pub catalogue_digest: Option<Digest>,
     pub schedule: Object,
@@ -141,7 +143,7 @@ pub struct ParentRecord {
 
 impl ParentRecord {
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
-        [&self.catalogue, &self.schedule].into_iter().chain(&self.blocks)
+        self.catalogue.iter().chain([&self.schedule]).chain(&self.blocks)
     }
 }
 

@@ -10,8 +10,8 @@ use rotamax_base::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DiskPositions, Failure, JobId, NodeName, NodeSpec, Outcome, Position, RunsAt, StoredCopy, Task,
-    Term, Ticket, Users,
+    DiskPositions, Failure, JobId, NodeName, NodeSpec, Outcome, Position, SourcesAt, StoredCopy,
+    Task, Term, Ticket, Users,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,8 +49,8 @@ pub enum Order {
     Release(Ticket),
     /// This peer's heartbeats have stopped. Give up the transfers with it that are under way.
     PeerIsLate(NodeName),
-    /// These runs, which the task reads, are no longer where it was told.
-    RunsMoved(Ticket, Arc<[RunsAt]>),
+    /// These objects, which the task reads, are no longer where it was told.
+    SourcesMoved(Ticket, Arc<[SourcesAt]>),
     /// Delete the copies with these numbers.
     Remove(Vec<u64>),
     /// The records have reached this position. The node saves it, to notice if etcd goes back.

@@ -3,19 +3,21 @@
 //! Every task is a deterministic function of stored objects, so running one twice is harmless. A
 //! task's outputs stay pinned, and its memory held, until the leader releases its ticket.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
-use rotamax_algorithm::{Config, Layout, LossSum, Shape};
+use rotamax_algorithm::{Config, LossSum};
 use rotamax_base::{Digest, Error};
-use rotamax_data::{Bounds, LeastSize, Part, Piece, ReadOptions};
+use rotamax_data::Piece;
 use serde::{Deserialize, Serialize};
 
-use crate::{Destination, Durability, JobId, Located, NodeName, Object, Peer, Ticket};
+use crate::{
+    Destination, Durability, IngestStep, JobId, Located, NodeName, Object, Peer, StepOutput, Ticket,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Task {
     /// One step of ingest. It fails with `NoRoom` if it needs more memory than this and finds none.
-    Ingest { step: Box<IngestStep>, memory_bytes: u64 },
+    Ingest { step: IngestStep, memory_bytes: u64 },
     /// Load a slice, and hold it in memory until this task is released.
     Hold(Box<Hold>),
     /// Load an epoch's normalizers for a slice, and keep an accumulator of mass until released.
@@ -32,69 +34,6 @@ pub enum Task {
     Copy { from: Located, durability: Durability },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum IngestStep {
-    /// Find the parts under these paths.
-    List {
-        paths: Vec<String>,
-    },
-    /// Find a size that these pieces are sure to reach, by reading only `sample_bytes` of them.
-    Sample {
-        pieces: Vec<Piece>,
-        options: ReadOptions,
-        sample_bytes: u64,
-    },
-    Parse(Box<Parse>),
-    Combine {
-        summaries: Vec<Located>,
-        to: Destination,
-    },
-    Catalogue {
-        summary: Located,
-        options: ReadOptions,
-        bounds: Bounds,
-        to: Destination,
-    },
-    /// Add up the pieces' summaries in order, until they pass a declared bound.
-    FindExcess {
-        summaries: Vec<Located>,
-        bounds: Bounds,
-        options: ReadOptions,
-        to: Destination,
-    },
-    Scatter {
-        chunks: Vec<Located>,
-        first_row: u64,
-        catalogue: Located,
-        to: Destination,
-    },
-    Assemble {
-        blocks: Range<u32>,
-        runs: Runs,
-        catalogue: Located,
-        /// One for each example block.
-        to: Vec<Destination>,
-    },
-    /// Make the profiles of these ranges of classes, from the samples in the runs.
-    Profile {
-        ranges: Range<u32>,
-        runs: Runs,
-        catalogue: Located,
-        to: Destination,
-    },
-    /// Make the class order from all the profiles, which are given in order.
-    Order {
-        stats: Located,
-        profiles: Vec<Located>,
-        to: Destination,
-    },
-    MakeSchedule(Box<MakeSchedule>),
-    /// Tell the leader the layout of a schedule that is saved already.
-    ReadSchedule(Located),
-    Inherit(Box<Inherit>),
-    Validate(Box<Validate>),
-}
-
 /// Score a model on held-out rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Validate {
@@ -103,7 +42,7 @@ pub struct Validate {
     /// How the pieces are to be read.
     pub format: rotamax_data::Format,
     /// The model's catalogue.
-    pub catalogue: Located,
+    pub catalogue: Vec<Located>,
     /// The most memory that reading the catalogue takes.
     pub catalogue_memory_bytes: u64,
     /// What reading the pieces takes.
@@ -112,21 +51,6 @@ pub struct Validate {
     pub blocks: Vec<Located>,
     /// The uploaded rows, in order.
     pub pieces: Vec<(Piece, Located)>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Parse {
-    pub piece: Piece,
-    /// The piece's bytes, on this node, if a client sent them. Otherwise the piece names a path.
-    pub upload: Option<Object>,
-    pub options: ReadOptions,
-    pub chunk_bytes: u64,
-    /// If not, they are only named and measured.
-    pub keep_chunks: bool,
-    /// If the piece is known to pass these bounds, the summary of all the rows before it. The step
-    /// then fails, with the line that passes them.
-    pub excess: Option<(Bounds, Located)>,
-    pub to: Destination,
 }
 
 /// Work out a job's schedule, save it, and tell the leader its layout.
@@ -145,8 +69,8 @@ pub struct MakeSchedule {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ParentModel {
     /// The catalogue of the job that is starting, against which the parent's is matched.
-    pub child_catalogue: Located,
-    pub catalogue: Located,
+    pub child_catalogue: Vec<Located>,
+    pub catalogue: Vec<Located>,
     pub schedule: Located,
     pub blocks: Vec<Located>,
     /// The most memory that reading and matching the two catalogues takes.
@@ -160,23 +84,6 @@ pub struct Inherit {
     pub class_blocks: Range<u32>,
     pub parent: ParentModel,
     pub to: Destination,
-}
-
-/// Every run of a data set, for a step that reads a section of each.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Runs {
-    /// Where each run was last known to be.
-    pub holders: Arc<[RunsAt]>,
-    /// If a run is out of reach, the step keeps what it has read and waits for the run to come back
-    /// or to be made again. Otherwise the step fails at once.
-    pub may_wait: bool,
-}
-
-/// The runs that one node has scattered.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RunsAt {
-    pub holder: Peer,
-    pub runs: Vec<Digest>,
 }
 
 /// See [`Task::Hold`].
@@ -286,30 +193,8 @@ pub struct SavedBlock {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Outcome {
     Done,
-    Listed(Vec<Part>),
-    Sampled(LeastSize),
-    Parsed(Parsed),
-    Combined(Table),
-    /// With what the user should be told about the data.
-    Catalogued(Catalogued, Box<rotamax_data::ReadReport>),
-    /// No catalogue was made, because the data passes a declared bound.
-    PassedBounds,
-    /// The first piece with which it does, and the summary of those before.
-    ExcessIn {
-        piece: u32,
-        before: Table,
-    },
-    /// A run for each chunk.
-    Scattered(Vec<Object>),
-    /// Each example block, with its number of rows.
-    Assembled(Vec<(Object, u64)>),
-    /// Profiles of classes, or the class order.
-    Made(Object),
-    Validated(rotamax_model::Metrics),
-    Scheduled {
-        schedule: Object,
-        layout: Arc<Layout>,
-    },
+    /// What a step of ingest has made.
+    Step(StepOutput),
     /// A stage has made class blocks of `bytes` in `seconds`, and has kept them if they had room.
     Ran {
         bytes: u64,
@@ -325,48 +210,6 @@ pub enum Outcome {
         normalizers: Object,
         loss: LossSum,
     },
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Parsed {
-    pub chunks: Vec<Object>,
-    pub rows: u64,
-    pub summary: Table,
-}
-
-/// A summary or a catalogue, which takes more memory than its bytes do.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Table {
-    pub object: Object,
-    pub memory_bytes: u64,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Catalogued {
-    pub catalogue: Table,
-    /// The catalogue's part of the data hash.
-    pub digest: Digest,
-    /// The catalogue's part of a model's fingerprint.
-    pub prediction_digest: Digest,
-    /// The small part of the catalogue that training needs.
-    pub stats: Object,
-    pub shape: Shape,
-    /// How many columns are rescaled. Each adds a few bytes to every class block.
-    pub scaled_columns: u32,
-    pub order: OrderNeeds,
-}
-
-/// What making a data set's class order takes. See [`rotamax_algorithm::Sampler`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct OrderNeeds {
-    /// How many ranges the classes are cut into.
-    pub ranges: u32,
-    /// The expected size of the sample, over all ranges.
-    pub sample_bytes: u64,
-    /// The memory for making the profiles of one range.
-    pub profile_memory_bytes: u64,
-    /// The memory for making the order from the profiles.
-    pub order_memory_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -77,6 +77,14 @@ fn describe(item: &Item) -> Option<(String, Vec<String>)> {
             (&it.ident, &it.attrs, it.variants.iter().map(variant).collect())
         }
         Item::Type(it) => (&it.ident, &it.attrs, vec![format!("= {}", text(&it.ty))]),
+        // This macro defines the steps and their outputs, from a list of pairs of types.
+        Item::Macro(it) if it.mac.path.is_ident("steps") => {
+            let pairs = text(&it.mac.tokens);
+            return Some((
+                "IngestStep".into(),
+                pairs.split_terminator(',').map(|it| it.trim().into()).collect(),
+            ));
+        }
         Item::Impl(it) => {
             let (name, implemented) = (text(&it.self_ty), text(&it.trait_.as_ref()?.1));
             let spells_keys = name == "Key" && implemented.ends_with("Display");

@@ -6,8 +6,8 @@ use rotamax_algorithm::{Config, Layout, Shape};
 use rotamax_base::{Caller, Error, ErrorKind, Result};
 use rotamax_protocol::{
     Answer, AuditAction, AuditEvent, Durability, EpochTime, EpochView, Hello, IngestStep, NodeSpec,
-    Object, Order, Outcome, Peer, Pin, Question, Report, SavedBlock, Source, Span, StoredCopy,
-    Submission, Task, Ticket, Timeouts,
+    Object, Order, Outcome, Peer, Pin, Question, ReadSchedule, Report, SavedBlock, Scheduled,
+    Source, Span, Step, StoredCopy, Submission, Task, Ticket, Timeouts,
     leader::{Action, Event, Leader},
     record::{ClusterRecord, DataRecord, JobKey, Key, Progress},
 };
@@ -58,7 +58,7 @@ fn records(committed_epoch: u32, spans: u32) -> BTreeMap<Key, Vec<u8>> {
     let data = DataRecord {
         hash: digest,
         shape,
-        catalogue: object,
+        catalogue: vec![object],
         catalogue_digest: digest,
         stats: object,
         order: object,
@@ -138,8 +138,8 @@ fn leader_of_two(records: BTreeMap<Key, Vec<u8>>) -> Leader {
 fn read_schedule(task: &Task) -> Option<Outcome> {
     let Task::Ingest { step, .. } = task else { return None };
     let layout = Layout::estimate(&submission(1).config, shape(4)).into();
-    matches!(**step, IngestStep::ReadSchedule(_))
-        .then_some(Outcome::Scheduled { schedule: object(), layout })
+    matches!(step, IngestStep::ReadSchedule(_))
+        .then(|| Outcome::Step(ReadSchedule::wrap(Scheduled { schedule: object(), layout })))
 }
 
 /// The events come as one batch, and etcd accepts whatever follows. Returns the last answer.

@@ -8,7 +8,10 @@ use rotamax_algorithm::{
 };
 use rotamax_base::{Digest, Result};
 use rotamax_client::{Input, NewJob};
-use rotamax_data::{Catalogue, Parser, Piece, ReadOptions, assemble, scatter};
+use rotamax_data::{
+    Catalogue, Chunk, Counts, Numbered, Parser, Piece, ReadOptions, Run, Scatterer, Summary,
+    assemble, assemble_page, bucket_count, count_terms, rank_bytes, sections::section,
+};
 use rotamax_kernel::mix;
 use rotamax_model::{Inheritance, Partial, Query, score};
 use rotamax_protocol::{
@@ -149,8 +152,10 @@ impl JobPlan {
         (config.exact, config.part_rows) = (self.exact, self.part_rows.filter(|_| !self.exact));
         config.parent = parent.and_then(|parent| Some(parent.truths.last()?.fingerprint));
         let parts = self.write_parts();
-        let (catalogue, stored, order) =
-            ingest(parts.iter().flat_map(|part| &part.1).copied().collect())?;
+        let options = ReadOptions::default();
+        let text = Vec::from_iter(parts.iter().flat_map(|part| &part.1).copied());
+        let Ingested { catalogue, example_blocks: stored, order, header_bytes } =
+            ingest(&parts[0].0, &text, &options)?;
         let inheritance =
             parent.map(|it| Inheritance::new(&catalogue, &it.catalogue)).transpose()?;
         let parent = parent.zip(inheritance);
@@ -182,13 +187,13 @@ impl JobPlan {
             Ok(())
         })?;
 
-        let measured = measure(&parts, &catalogue)?;
+        let measured = measure(&parts, &options, &catalogue, header_bytes)?;
         let parent_bytes = Vec::from_iter(parent_blocks.iter().map(|block| block.bytes));
         let admitted =
             Layout::worst_case(&config, layout.shape, measured.scaled_columns, &parent_bytes);
         let (name, defaults) = (Some(name), NewJob::new(self.user, config));
         Ok(TinyJob {
-            submission: NewJob { name, rings, replicas, keep_epochs, ..defaults },
+            submission: NewJob { name, options, rings, replicas, keep_epochs, ..defaults },
             schedule: Digest::of(&schedule.to_bytes()),
             has_split_laps: layout.blocks().iter().any(|block| block.parts > 1),
             model_bytes: last.blocks.iter().map(|block| block.as_bytes().len() as u64).sum(),
@@ -240,37 +245,73 @@ impl JobPlan {
     }
 }
 
-/// The steps of ingest at their plainest, on all the rows as one chunk.
-fn ingest(text: Vec<u8>) -> Result<(Catalogue, Vec<ExampleBlock>, ClassOrder)> {
-    let (piece, options) = (Piece::whole("all.svm", text.len() as u64), ReadOptions::default());
-    let mut parser = Parser::from_reader(&piece, &text[..], &options)?;
-    let chunk = parser.next_chunk(16 * text.len())?.expect("there are rows");
-    let catalogue = Catalogue::from_summary(parser.finish(), &options)?;
-    let run = scatter(&chunk.bytes, 0, &catalogue)?;
-    let blocks = 0..catalogue.shape().example_blocks;
-    let examples = blocks.map(|block| assemble(&catalogue, [run.section(block)]));
-    let examples = examples.collect::<Result<_>>()?;
-    let (sampler, first) = (Sampler::new(catalogue.stats()), catalogue.shape().example_blocks);
-    let profiles = (0..sampler.ranges()).map(|it| sampler.profiles(it, [run.section(first + it)]));
-    let profiles: Vec<_> = profiles.collect::<Result<_>>()?;
-    let order = ClassOrder::from_profiles(catalogue.stats(), profiles, false)?;
-    Ok((catalogue, examples, order))
+/// One part's rows, parsed as one chunk.
+fn parse(name: &str, text: &[u8], options: &ReadOptions) -> Result<(Chunk, Summary)> {
+    let mut parser = Parser::from_reader(&Piece::whole(name, text.len() as u64), text, options)?;
+    let chunk = parser.next_chunk(usize::MAX, bucket_count(0))?;
+    Ok((chunk.unwrap_or_default(), parser.finish()))
+}
+
+/// A data set, and the size of its catalogue's header.
+struct Ingested {
+    catalogue: Catalogue,
+    example_blocks: Vec<ExampleBlock>,
+    order: ClassOrder,
+    header_bytes: u64,
+}
+
+/// The steps of ingest at their plainest, on all the rows as one chunk and all the terms as one shard.
+fn ingest(name: &str, text: &[u8], options: &ReadOptions) -> Result<Ingested> {
+    let (chunk, summary) = parse(name, text, options)?;
+    let buckets = (0..bucket_count(0)).map(|bucket| section(&chunk.term_list, bucket));
+    let shard = count_terms(&[buckets.collect::<Result<_>>()?], options)?;
+    let Numbered { header, numbering, .. } =
+        Counts::new(summary, [section(&shard, 1)?], options)?.number_features()?;
+    let (stats, header_bytes) = (header.stats(), header.to_bytes().len() as u64);
+    let run = Scatterer::new(numbering).scatter(&chunk.bytes, 0, &[section(&shard, 0)?])?.bytes;
+
+    let (blocks, first_sample) =
+        (stats.shape.example_blocks, Run::first_sample_section(stats.shape));
+    let example_blocks = (0..blocks).map(|block| assemble(stats, [section(&run, block)?]));
+    let mut catalogue = header.to_bytes();
+    for page in 0..first_sample - blocks {
+        catalogue.extend(assemble_page(stats.shape, page, [section(&run, blocks + page)?])?);
+    }
+    let sampler = Sampler::new(stats);
+    let profiles =
+        (0..sampler.ranges()).map(|it| sampler.profiles(it, [section(&run, first_sample + it)?]));
+    Ok(Ingested {
+        catalogue: Catalogue::from_bytes(&catalogue)?,
+        example_blocks: example_blocks.collect::<Result<_>>()?,
+        order: ClassOrder::from_profiles(stats, profiles.collect::<Result<Vec<_>>>()?, false)?,
+        header_bytes,
+    })
 }
 
 /// What admission will learn from parsing each part as one chunk.
-fn measure(parts: &[(String, Vec<u8>)], catalogue: &Catalogue) -> Result<Measured> {
-    let (mut chunks, mut summaries) = (Vec::new(), Vec::new());
+fn measure(
+    parts: &[(String, Vec<u8>)],
+    options: &ReadOptions,
+    catalogue: &Catalogue,
+    header_bytes: u64,
+) -> Result<Measured> {
+    let file_bytes = |bytes: &[u8]| Object::of(bytes).file_bytes();
+    let (mut chunks, mut summaries, mut list_bytes) = (Vec::new(), Vec::new(), 0);
     for (name, text) in parts {
-        let piece = Piece::whole(name, text.len() as u64);
-        let mut parser = Parser::from_reader(&piece, &text[..], &ReadOptions::default())?;
-        let chunk = parser.next_chunk(16 * text.len())?;
-        chunks.extend(chunk.map(|chunk| Object::of(&chunk.bytes).file_bytes()));
-        summaries.push(Object::of(&parser.finish().to_bytes()).file_bytes());
+        let (chunk, summary) = parse(name, text, options)?;
+        chunks.extend(
+            (chunk.rows > 0).then(|| file_bytes(&chunk.bytes) + file_bytes(&chunk.term_list)),
+        );
+        summaries.push(file_bytes(&summary.to_bytes()));
+        list_bytes += chunk.term_list.len() as u64;
     }
     let stats = postcard::to_stdvec(catalogue.stats()).expect("stats are plain data");
-    let measured =
-        Measured::new((catalogue.to_bytes().len() + stats.len()) as u64, &chunks, &summaries);
-    Ok(Measured { scaled_columns: catalogue.stats().columns.len() as u32, ..measured })
+    Ok(Measured {
+        scaled_columns: catalogue.stats().columns.len() as u32,
+        rank_bytes: rank_bytes(list_bytes),
+        header_bytes: header_bytes + stats.len() as u64,
+        ..Measured::new((catalogue.to_bytes().len() + stats.len()) as u64, &chunks, &summaries)
+    })
 }
 
 impl Truth {

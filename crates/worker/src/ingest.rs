@@ -1,25 +1,66 @@
-//! The steps of ingest, as `rotamax-data` defines them, between this node's disk and its peers'.
+//! Runs the steps of ingest, as `rotamax-data` defines them, between this node's disk and its peers'.
 
-use std::sync::Arc;
-
-use futures::{StreamExt, TryStreamExt, stream};
-use rotamax_algorithm::Sampler;
-use rotamax_base::{Error, ErrorKind};
-use rotamax_data::{Bounds, Catalogue, LeastSize, Piece, ReadOptions, Summary, list_parts};
-use rotamax_protocol::{
-    Catalogued, Destination, Failure, IngestStep, Located, OrderNeeds, Outcome, Table, Ticket,
+use std::{
+    ops::{Deref, Range},
+    sync::Arc,
 };
 
-use crate::{Node, memory::Lease, shuffle::ShuffleStep};
+use rotamax_base::{Error, ErrorKind};
+use rotamax_data::{LeastSize, Part, Summary, list_parts};
+use rotamax_protocol::{
+    Destination, Failure, IngestStep, ListParts, Object, SampleSize, Sources, Step, StepOutput,
+    StoredSummary, Ticket,
+};
 
-/// How many summaries one step fetches at once.
-const SUMMARY_FETCHES: usize = 6;
+use crate::{
+    Node,
+    exchange::{Gathered, Indexes, SourceReader},
+    memory::Lease,
+    numbering, shuffle,
+};
 
-/// One step's memory and pin. It moves to whichever thread is doing the work.
-struct Step {
-    node: Arc<Node>,
-    ticket: Ticket,
-    lease: Lease,
+/// What every step has: its node, the fencing token that pins what it saves, and its memory permit.
+pub(crate) struct StepContext {
+    pub node: Arc<Node>,
+    pub ticket: Ticket,
+    /// It is shared with the threads that work for the step, so that the memory stays taken until
+    /// they have finished, even if the step is stopped first.
+    permit: Arc<std::sync::Mutex<Lease>>,
+}
+
+impl StepContext {
+    /// Makes sure that the step may use this much memory in all.
+    pub fn reserve(&self, bytes: u64) -> Result<(), Failure> {
+        self.permit.lock().unwrap().grow_to(bytes)
+    }
+
+    /// Runs work that takes long on a thread of its own.
+    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let permit = self.permit.clone();
+        self.node.runtime.blocking(move || (work(), permit).0).await
+    }
+
+    /// Reads these sections of every source. `other_bytes` gives the memory that the step needs
+    /// beside them.
+    pub async fn gather(
+        &self,
+        sources: &Sources,
+        sections: Range<u32>,
+        other_bytes: impl FnOnce(&Indexes) -> u64,
+    ) -> Result<Arc<Gathered>, Failure> {
+        let reader = SourceReader::new(&self.node, self.ticket, sources);
+        let indexes = reader.indexes(sections).await?;
+        self.reserve(indexes.memory_bytes() + other_bytes(&indexes))?;
+        reader.gather(indexes).await.map(Arc::new)
+    }
+
+    /// Saves an object that the step has made.
+    pub async fn save<B>(&self, bytes: B, to: &Destination) -> Result<Object, Failure>
+    where
+        B: Deref<Target = [u8]> + Send + Sync + 'static,
+    {
+        self.node.save(Arc::new(bytes), to, self.ticket).await
+    }
 }
 
 /// A source that cannot be read is the user's to mend, so it is not tried again.
@@ -27,188 +68,98 @@ pub(crate) fn unreadable(error: Error) -> Error {
     if error.kind == ErrorKind::NotFound { Error::bad_input(error) } else { error }
 }
 
+/// Waits for a step's output, whose type must be the one that the step names.
+async fn output_of<S: Step>(
+    _: &S,
+    work: impl Future<Output = Result<S::Output, Failure>>,
+) -> Result<StepOutput, Failure> {
+    Box::pin(work).await.map(S::wrap)
+}
+
 impl Node {
+    /// Runs any step, once this much memory is free for it.
+    pub(crate) async fn run_step(
+        self: &Arc<Self>,
+        ticket: Ticket,
+        step: IngestStep,
+        memory_bytes: u64,
+    ) -> Result<StepOutput, Failure> {
+        let permit = self.memory.lease(memory_bytes).await?;
+        let context = |permit: Lease| StepContext {
+            node: self.clone(),
+            ticket,
+            permit: Arc::new(permit.into()),
+        };
+        match &step {
+            IngestStep::ListParts(it) => output_of(&**it, list(context(permit), it)).await,
+            IngestStep::SampleSize(it) => output_of(&**it, sample(context(permit), it)).await,
+            IngestStep::Parse(it) => output_of(&**it, self.parse(ticket, it, permit)).await,
+            IngestStep::MergeSummaries(it) => {
+                output_of(&**it, numbering::merge_summaries(context(permit), it)).await
+            }
+            IngestStep::CountTerms(it) => {
+                output_of(&**it, numbering::count(context(permit), it)).await
+            }
+            IngestStep::NumberFeatures(it) => {
+                output_of(&**it, numbering::number(context(permit), it)).await
+            }
+            IngestStep::FindExcess(it) => {
+                output_of(&**it, numbering::find_excess(context(permit), it)).await
+            }
+            IngestStep::Scatter(it) => {
+                output_of(&**it, shuffle::scatter(context(permit), it)).await
+            }
+            IngestStep::Assemble(it) => {
+                output_of(&**it, shuffle::assemble(context(permit), it)).await
+            }
+            IngestStep::ProfileClasses(it) => {
+                output_of(&**it, shuffle::profile(context(permit), it)).await
+            }
+            IngestStep::OrderClasses(it) => {
+                output_of(&**it, shuffle::order(context(permit), it)).await
+            }
+            IngestStep::MakeSchedule(it) => {
+                output_of(&**it, self.make_schedule(ticket, it, permit)).await
+            }
+            IngestStep::ReadSchedule(it) => {
+                output_of(&**it, self.describe_schedule(&it.schedule)).await
+            }
+            IngestStep::Inherit(it) => output_of(&**it, self.inherit(ticket, it, permit)).await,
+            IngestStep::Validate(it) => output_of(&**it, self.validate(it, permit)).await,
+        }
+    }
+
+    /// Saves a summary, and notes how much memory it takes when it is read.
     pub(crate) async fn save_summary(
         &self,
         summary: Summary,
         to: &Destination,
         ticket: Ticket,
-    ) -> Result<Table, Failure> {
+    ) -> Result<StoredSummary, Failure> {
         let memory_bytes = summary.memory_bytes() as u64;
         let bytes = self.runtime.blocking(move || summary.to_bytes()).await;
-        Ok(Table { object: self.save(Arc::new(bytes), to, ticket).await?, memory_bytes })
-    }
-
-    pub(crate) async fn ingest(
-        self: &Arc<Self>,
-        ticket: Ticket,
-        step: IngestStep,
-        memory_bytes: u64,
-    ) -> Result<Outcome, Failure> {
-        let work =
-            Step { node: self.clone(), ticket, lease: self.memory.lease(memory_bytes).await? };
-        match step {
-            IngestStep::List { paths } => self.runtime.blocking(move || work.list(&paths)).await,
-            IngestStep::Sample { pieces, options, sample_bytes } => {
-                self.runtime.blocking(move || work.sample(&pieces, &options, sample_bytes)).await
-            }
-            IngestStep::Parse(step) => self.parse(ticket, *step, work.lease).await,
-            IngestStep::MakeSchedule(step) => self.make_schedule(ticket, &step, work.lease).await,
-            IngestStep::ReadSchedule(schedule) => self.describe_schedule(&schedule).await,
-            IngestStep::Inherit(step) => {
-                self.inherit(ticket, &step, work.lease).await.map(Outcome::Saved)
-            }
-            IngestStep::Validate(step) => {
-                self.validate(&step, work.lease).await.map(Outcome::Validated)
-            }
-            IngestStep::Combine { summaries, to } => work.combine(&summaries, &to).await,
-            IngestStep::Catalogue { summary, options, bounds, to } => {
-                work.catalogue(&summary, options, bounds, &to).await
-            }
-            IngestStep::FindExcess { summaries, bounds, options, to } => {
-                work.find_excess(&summaries, bounds, Arc::new(options), &to).await
-            }
-            IngestStep::Scatter { chunks, first_row, catalogue, to } => {
-                work.shuffle().scatter(&chunks, first_row, &catalogue, &to).await
-            }
-            IngestStep::Assemble { blocks, runs, catalogue, to } => {
-                work.shuffle().assemble(blocks, &runs, &catalogue, &to).await
-            }
-            IngestStep::Profile { ranges, runs, catalogue, to } => {
-                work.shuffle().profile(ranges, &runs, &catalogue, &to).await
-            }
-            IngestStep::Order { stats, profiles, to } => {
-                work.shuffle().order(&stats, &profiles, &to).await
-            }
-        }
+        Ok(StoredSummary { object: self.save(Arc::new(bytes), to, ticket).await?, memory_bytes })
     }
 }
 
-impl Step {
-    fn shuffle(self) -> ShuffleStep {
-        ShuffleStep::new(self.node, self.ticket, self.lease)
-    }
-
-    fn list(&self, paths: &[String]) -> Result<Outcome, Failure> {
-        paths.iter().try_for_each(|path| self.node.machine.readable(path)).map_err(unreadable)?;
-        let parts = list_parts(paths).map_err(unreadable)?;
+async fn list(cx: StepContext, step: &ListParts) -> Result<Vec<Part>, Failure> {
+    let (machine, paths) = (cx.node.machine.clone(), step.paths.clone());
+    let list = move || {
+        paths.iter().try_for_each(|path| machine.readable(path)).map_err(unreadable)?;
+        let parts = list_parts(&paths).map_err(unreadable)?;
         // A link inside a data root may lead out of it.
-        parts.iter().try_for_each(|part| self.node.machine.readable(&part.name))?;
-        Ok(Outcome::Listed(parts))
-    }
+        parts.iter().try_for_each(|part| machine.readable(&part.name))?;
+        Ok(parts)
+    };
+    cx.compute(list).await
+}
 
-    fn sample(
-        &self,
-        pieces: &[Piece],
-        options: &ReadOptions,
-        sample_bytes: u64,
-    ) -> Result<Outcome, Failure> {
-        let readable = |piece: &Piece| self.node.machine.readable(&piece.name);
-        pieces.iter().try_for_each(readable).map_err(unreadable)?;
-        Ok(Outcome::Sampled(LeastSize::sample(pieces, options, sample_bytes)))
-    }
-
-    async fn find_excess(
-        mut self,
-        summaries: &[Located],
-        bounds: Bounds,
-        options: Arc<ReadOptions>,
-        to: &Destination,
-    ) -> Result<Outcome, Failure> {
-        let (node, mut total) = (self.node.clone(), Summary::default());
-        for (piece, summary) in (0..).zip(summaries) {
-            let (bytes, options) = (node.fetch(summary).await?, options.clone());
-            let merge = move || -> Result<_, Failure> {
-                let mut merged = Summary::from_bytes(&bytes)?;
-                drop(bytes);
-                self.lease.grow_to(3 * (total.memory_bytes() + merged.memory_bytes()) as u64)?;
-                merged.merge(total.clone());
-                let passed = bounds.are_passed_by(&merged, &options);
-                Ok((self, if passed { total } else { merged }, passed))
-            };
-            let passed;
-            (self, total, passed) = node.runtime.blocking(merge).await?;
-            if passed {
-                let before = node.save_summary(total, to, self.ticket).await?;
-                return Ok(Outcome::ExcessIn { piece, before });
-            }
-        }
-        Err(Error::bad_input("a file changed while it was being read").into())
-    }
-
-    async fn combine(
-        mut self,
-        summaries: &[Located],
-        to: &Destination,
-    ) -> Result<Outcome, Failure> {
-        let (node, mut total) = (self.node.clone(), Summary::default());
-        let fetches = Vec::from_iter(summaries.iter().map(|summary| node.fetch(summary)));
-        let stored_bytes: u64 = summaries.iter().map(|summary| summary.object.bytes).sum();
-        self.lease.grow_to(stored_bytes)?;
-        let fetched: Vec<_> = stream::iter(fetches).buffered(SUMMARY_FETCHES).try_collect().await?;
-        for bytes in fetched {
-            let merge = move || -> Result<_, Failure> {
-                let part = Summary::from_bytes(&bytes)?;
-                drop(bytes);
-                let merging_bytes = 2 * (total.memory_bytes() + part.memory_bytes()) as u64;
-                self.lease.grow_to(stored_bytes + merging_bytes)?;
-                total.merge(part);
-                Ok((self, total))
-            };
-            (self, total) = node.runtime.blocking(merge).await?;
-        }
-        Ok(Outcome::Combined(node.save_summary(total, to, self.ticket).await?))
-    }
-
-    async fn catalogue(
-        mut self,
-        summary: &Located,
-        options: ReadOptions,
-        bounds: Bounds,
-        to: &Destination,
-    ) -> Result<Outcome, Failure> {
-        let (node, bytes) = (self.node.clone(), self.node.fetch(summary).await?);
-        let make = move || -> Result<_, Failure> {
-            let summary = Summary::from_bytes(&bytes)?;
-            drop(bytes);
-            if bounds.are_passed_by(&summary, &options) {
-                return Ok(None);
-            }
-            self.lease.grow_to(summary.catalogue_building_bytes())?;
-            let report = Box::new(summary.report(&options)?);
-            let catalogue = Catalogue::from_summary(summary, &options)?;
-            let stats = postcard::to_stdvec(catalogue.stats()).expect("stats are plain data");
-            let digests = (catalogue.digest(), catalogue.prediction_digest());
-            Ok(Some((self, catalogue.to_bytes(), stats, digests, catalogue, report)))
-        };
-        let Some((step, bytes, stats, (digest, prediction_digest), catalogue, report)) =
-            node.runtime.blocking(make).await?
-        else {
-            return Ok(Outcome::PassedBounds);
-        };
-        let (object, stats) = futures::try_join!(
-            node.save(Arc::new(bytes), to, step.ticket),
-            node.save(Arc::new(stats), to, step.ticket)
-        )?;
-        let table = Table { object, memory_bytes: catalogue.memory_bytes() as u64 };
-        let sampler = Sampler::new(catalogue.stats());
-        let order = OrderNeeds {
-            ranges: sampler.ranges(),
-            sample_bytes: sampler.sample_bytes(),
-            profile_memory_bytes: sampler.profile_memory_bytes(),
-            order_memory_bytes: sampler.order_memory_bytes(),
-        };
-        Ok(Outcome::Catalogued(
-            Catalogued {
-                catalogue: table,
-                digest,
-                prediction_digest,
-                stats,
-                order,
-                shape: catalogue.shape(),
-                scaled_columns: catalogue.stats().columns.len() as u32,
-            },
-            report,
-        ))
-    }
+async fn sample(cx: StepContext, step: &SampleSize) -> Result<LeastSize, Failure> {
+    let (machine, SampleSize { pieces, options, sample_bytes }) =
+        (cx.node.machine.clone(), step.clone());
+    let sample = move || {
+        pieces.iter().try_for_each(|piece| machine.readable(&piece.name)).map_err(unreadable)?;
+        Ok(LeastSize::sample(&pieces, &options, sample_bytes))
+    };
+    cx.compute(sample).await
 }

@@ -81,9 +81,9 @@ impl Node {
         lease: &mut Lease,
     ) -> Result<Inheritance, Failure> {
         lease.grow_to(parent.matching_bytes)?;
-        let child = self.fetch(&parent.child_catalogue).await?;
-        let parent = self.fetch(&parent.catalogue).await?;
-        let parse = |bytes: Buffer| Catalogue::from_bytes(&bytes);
+        let child = self.fetch_joined(&parent.child_catalogue).await?;
+        let parent = self.fetch_joined(&parent.catalogue).await?;
+        let parse = |bytes: Vec<u8>| Catalogue::from_bytes(&bytes);
         Ok(self.runtime.blocking(move || Inheritance::new(&parse(child)?, &parse(parent)?)).await?)
     }
 }

@@ -14,8 +14,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     cores::Cores, follow::Allegiance, late_peers::LatePeers, lead::Office, memory::Memory,
-    meters::Counters, records::RecordFiles, shuffle::SharedCatalogue, store::Store, tasks::Tasks,
-    watchdog::Watchdog,
+    meters::Counters, records::RecordFiles, store::Store, tasks::Tasks, watchdog::Watchdog,
 };
 
 /// Longer than a dialer keeps an idle connection, so that it is the dialer that hangs up.
@@ -79,7 +78,6 @@ pub struct Node {
     pub(crate) counters: Counters,
     pub(crate) tasks: Tasks,
     pub(crate) late_peers: LatePeers,
-    pub(crate) catalogue: SharedCatalogue,
     pub(crate) allegiance: Mutex<Allegiance>,
     /// Present while this node leads.
     pub(crate) office: Mutex<Option<Office>>,
@@ -112,7 +110,6 @@ impl Node {
             counters: Counters::default(),
             tasks: Tasks::default(),
             late_peers: LatePeers::default(),
-            catalogue: SharedCatalogue::default(),
             allegiance: Mutex::default(),
             office: Mutex::default(),
             spec,

@@ -3,8 +3,8 @@
 use std::sync::{Arc, Mutex};
 
 use rotamax_base::{Error, Result};
-use rotamax_data::{Allowance, Chunk, Parser, StoredBytes, Summary, decompressor_bytes};
-use rotamax_protocol::{Failure, Object, Outcome, Parse, Parsed, StoredCopy, Ticket};
+use rotamax_data::{Allowance, Chunk, ExcessSearch, Parser, StoredBytes, decompressor_bytes};
+use rotamax_protocol::{Failure, Object, Parse, Parsed, StoredChunk, StoredCopy, Ticket};
 
 use crate::{Node, ingest::unreadable, memory::Lease, store::Reader};
 
@@ -61,34 +61,38 @@ impl Node {
     pub(crate) async fn parse(
         self: &Arc<Self>,
         ticket: Ticket,
-        step: Parse,
+        step: &Parse,
         lease: Lease,
-    ) -> Result<Outcome, Failure> {
+    ) -> Result<Parsed, Failure> {
         let copy = step.upload.map(|upload| {
             let gone = || Error::not_found(format!("there is no copy of {:?}", upload.digest));
             self.store.find(upload.digest).ok_or_else(gone)
         });
         let shares = Shares { lease, window_bytes: 0, page_bytes: 0, row_bytes: 0, shortage: None };
         let budget = Arc::new(Budget(Mutex::new(shares)));
-        let work = Arc::new(Parsing { node: self.clone(), step, copy: copy.transpose()?, budget });
+        let work = Arc::new(Parsing {
+            node: self.clone(),
+            step: step.clone(),
+            copy: copy.transpose()?,
+            budget,
+        });
         let opening = work.clone();
         let open = move || opening.open().map_err(|error| opening.explain(error));
         let mut parser = self.runtime.blocking(open).await?;
-        if let Some((bounds, before)) = work.step.excess.clone() {
-            let before = self.fetch(&before).await?;
-            let explainer = work.clone();
-            let mut search = move || {
-                let before = Summary::from_bytes(&before)?;
-                work.budget
-                    .change(|shares| shares.row_bytes += 4 * before.memory_bytes() as u64)?;
-                Err(bounds.find_excess(before, &mut parser, &work.step.options))
+        if let Some(search) = &step.excess {
+            let search_bytes = 6 * search.object.bytes;
+            work.budget
+                .change(|shares| shares.row_bytes += search_bytes)
+                .map_err(|it| work.explain(it))?;
+            let search = self.fetch(search).await?;
+            let find = move || {
+                let search: ExcessSearch = postcard::from_bytes(&search).map_err(Error::damaged)?;
+                Err(work.explain(search.find_row(&mut parser)))
             };
-            let search = move || search().map_err(|error| explainer.explain(error));
-            return self.runtime.blocking(search).await;
+            return self.runtime.blocking(find).await;
         }
 
-        let (mut chunks, mut rows, Parse { piece, keep_chunks, to, .. }) =
-            (Vec::new(), 0, &work.step);
+        let (mut chunks, mut rows) = (Vec::new(), 0);
         loop {
             let work = work.clone();
             let next = move || match work.next_chunk(&mut parser) {
@@ -97,18 +101,29 @@ impl Node {
             };
             let chunk;
             (chunk, parser) = self.runtime.blocking(next).await?;
-            let Some(Chunk { rows: count, bytes }) = chunk else { break };
-            rows += count;
-            chunks.push(match keep_chunks {
-                true => self.save(Arc::new(bytes), to, ticket).await.map_err(|failure| {
-                    Failure { error: failure.error.at(&piece.name), ..failure }
-                })?,
-                false => self.runtime.blocking(move || Object::of(&bytes)).await,
-            });
+            let Some(chunk) = chunk else { break };
+            rows += chunk.rows;
+            let saved = self.save_chunk(chunk, step, ticket).await;
+            chunks
+                .push(saved.map_err(|it| Failure { error: it.error.at(&step.piece.name), ..it })?);
         }
         let summary = self.runtime.blocking(move || parser.finish()).await;
-        let summary = self.save_summary(summary, to, ticket).await?;
-        Ok(Outcome::Parsed(Parsed { chunks, rows, summary }))
+        Ok(Parsed { chunks, rows, summary: self.save_summary(summary, &step.to, ticket).await? })
+    }
+
+    async fn save_chunk(
+        &self,
+        chunk: Chunk,
+        step: &Parse,
+        ticket: Ticket,
+    ) -> Result<StoredChunk, Failure> {
+        let Chunk { bytes, term_list, .. } = chunk;
+        let term_list = self.save(Arc::new(term_list), &step.to, ticket).await?;
+        let rows = match step.keep_rows {
+            true => self.save(Arc::new(bytes), &step.to, ticket).await?,
+            false => self.runtime.blocking(move || Object::of(&bytes)).await,
+        };
+        Ok(StoredChunk { rows, term_list })
     }
 }
 
@@ -128,7 +143,7 @@ impl Parsing {
         };
         self.budget.change(|shares| {
             shares.window_bytes = window_bytes.min(1 << 40);
-            shares.row_bytes = piece.bytes.saturating_mul(20).min(*chunk_bytes);
+            shares.row_bytes = 2 * piece.bytes.saturating_mul(20).min(*chunk_bytes);
         })?;
         let parser = Parser::within(self.budget.clone(), piece, upload, options);
         let parser = if self.copy.is_some() { parser } else { parser.map_err(unreadable) };
@@ -136,11 +151,11 @@ impl Parsing {
     }
 
     fn next_chunk(&self, parser: &mut Parser) -> Result<Option<Chunk>> {
-        let Some(chunk) = parser.next_chunk(self.step.chunk_bytes as usize)? else {
+        let Some(chunk) = parser.next_chunk(self.step.chunk_bytes as usize, self.step.buckets)?
+        else {
             return Ok(None);
         };
-        // The summary's tables may double with the next chunk, or as it is written out.
-        let bytes = chunk.bytes.len() + 2 * parser.summary_memory_bytes();
+        let bytes = chunk.bytes.len() + chunk.term_list.len() + parser.memory_bytes();
         self.budget.change(|shares| shares.row_bytes = bytes as u64)?;
         Ok(Some(chunk))
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rotamax_algorithm::{ClassOrder, DataStats, Schedule};
 use rotamax_base::{Error, Result};
-use rotamax_protocol::{Failure, Located, MakeSchedule, Outcome, Ticket};
+use rotamax_protocol::{Failure, Located, MakeSchedule, Scheduled, Ticket};
 
 use crate::{Node, memory::Lease};
 
@@ -14,7 +14,7 @@ impl Node {
         ticket: Ticket,
         step: &MakeSchedule,
         mut lease: Lease,
-    ) -> Result<Outcome, Failure> {
+    ) -> Result<Scheduled, Failure> {
         let parent = match &step.parent {
             Some(parent) => self.parent_blocks(parent, &mut lease).await?,
             None => Vec::new(),
@@ -28,15 +28,12 @@ impl Node {
             Ok((schedule.to_bytes(), Arc::new(schedule.layout().clone())))
         };
         let (bytes, layout) = self.runtime.blocking(make).await?;
-        Ok(Outcome::Scheduled {
-            schedule: self.save(Arc::new(bytes), &step.to, ticket).await?,
-            layout,
-        })
+        Ok(Scheduled { schedule: self.save(Arc::new(bytes), &step.to, ticket).await?, layout })
     }
 
-    /// The same outcome, for a schedule that is saved already.
-    pub(crate) async fn describe_schedule(&self, schedule: &Located) -> Result<Outcome, Failure> {
+    /// The same output, for a schedule that is saved already.
+    pub(crate) async fn describe_schedule(&self, schedule: &Located) -> Result<Scheduled, Failure> {
         let layout = Arc::new(self.read_schedule(schedule).await?.layout().clone());
-        Ok(Outcome::Scheduled { schedule: schedule.object, layout })
+        Ok(Scheduled { schedule: schedule.object, layout })
     }
 }

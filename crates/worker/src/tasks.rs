@@ -10,7 +10,7 @@ use rotamax_host::{Spawned, check_message_size};
 use rotamax_protocol::{Failure, Order, Outcome, Report, Task, Ticket};
 
 use crate::{
-    Node, accumulator::Accumulator, follow::Reports, run_reads::MovedRuns, slice::HeldSlice,
+    Node, accumulator::Accumulator, exchange::MovedSources, follow::Reports, slice::HeldSlice,
     stage::Output,
 };
 
@@ -22,7 +22,7 @@ pub(crate) struct Tasks {
     pub slices: Register<HeldSlice>,
     pub accumulators: Register<Accumulator>,
     pub outputs: Register<Output>,
-    pub moved_runs: MovedRuns,
+    pub moved_sources: MovedSources,
 }
 
 pub(crate) struct Register<T>(Mutex<BTreeMap<Ticket, Arc<T>>>);
@@ -66,7 +66,7 @@ impl Tasks {
 
     pub fn release_all(&self) {
         self.running.lock().unwrap().clear();
-        self.moved_runs.forget_all();
+        self.moved_sources.forget_all();
     }
 }
 
@@ -90,10 +90,10 @@ impl Node {
                 self.tasks.running.lock().unwrap().insert(ticket, self.runtime.spawn(run));
             }
             Order::PeerIsLate(peer) => self.note_late_peer(peer),
-            Order::RunsMoved(ticket, moved) => self.tasks.moved_runs.note(ticket, &moved),
+            Order::SourcesMoved(ticket, moved) => self.tasks.moved_sources.note(ticket, &moved),
             Order::Release(ticket) => {
                 drop(self.tasks.running.lock().unwrap().remove(&ticket));
-                self.tasks.moved_runs.forget(ticket);
+                self.tasks.moved_sources.forget(ticket);
             }
             Order::Remove(numbers) => {
                 let (store, copies) = (self.store.clone(), self.store.withdraw(numbers));
@@ -121,7 +121,7 @@ impl Node {
         };
         match task {
             Task::Ingest { step, memory_bytes } => {
-                finish(Box::pin(self.ingest(ticket, *step, memory_bytes)).await?)
+                finish(Outcome::Step(Box::pin(self.run_step(ticket, step, memory_bytes)).await?))
             }
             Task::Hold(hold) => {
                 let slice = Arc::new(Box::pin(self.load_slice(ticket, *hold)).await?);

@@ -112,7 +112,7 @@ impl Node {
         )?;
         let bytes = self.fetch(&step.schedule).await?;
         let penalty = self.runtime.blocking(move || Schedule::from_bytes(&bytes)).await?.penalty();
-        let bytes = self.fetch(&step.catalogue).await?;
+        let bytes = self.fetch_joined(&step.catalogue).await?;
         let catalogue =
             Arc::new(self.runtime.blocking(move || Catalogue::from_bytes(&bytes)).await?);
         let fixed_bytes = catalogue.memory_bytes() as u64

@@ -8,6 +8,7 @@ use foldhash::HashMap;
 use rotamax_base::{Error, Result};
 
 use super::Catalogue;
+use crate::features::FeatureGroups;
 
 /// A feature is evidence only if the other data set should have it in at least this many rows.
 const LEAST_EXPECTED_ROWS: f64 = 8.0;
@@ -34,13 +35,11 @@ impl Catalogue {
     ///
     /// It fails if there are none, or if the two evidently number their features differently.
     pub fn shared_features(&self, parent: &Self) -> Result<Vec<(u32, u32)>> {
-        let pairs = match (&self.contents.vocabulary, &parent.contents.vocabulary) {
-            (Some(new), Some(old)) => {
-                new.shared_with(&self.options, (old, &parent.options), |key| self.feature_of(key))
-            }
+        let pairs = match (self.groups(), parent.groups()) {
+            (Some(new), Some(old)) => self.shared_terms(new, (parent, old)),
             (None, None) => {
                 let mut keys = parent.feature_keys().to_vec();
-                let renumbering = match self.options.same_indices {
+                let renumbering = match self.options().same_indices {
                     true => None,
                     false => self.renumbering_from(parent).map_err(|error| {
                         Error::bad_input(format!(
@@ -62,6 +61,26 @@ impl Catalogue {
         Ok(pairs)
     }
 
+    /// [`Self::shared_features`] for two models of text or tables, which have these groups.
+    fn shared_terms(
+        &self,
+        new: &FeatureGroups,
+        parent: (&Self, &FeatureGroups),
+    ) -> Vec<(u32, u32)> {
+        let (parent, old) = parent;
+        let groups_here = new.matches_for(self.options(), (old, parent.options()));
+        let counterpart = |feature: u32| {
+            let old_group = parent.run(feature).group;
+            let group = groups_here[usize::from(old_group)]?;
+            let Some(old_bin) = parent.bin_of(feature) else {
+                return self.feature_of(new.term_key(group, parent.term(feature)));
+            };
+            let bin = new.matching_bin(group, old, (old_group, old_bin))?;
+            Some(self.feature_of(new.bin_key(group, 0))? + bin)
+        };
+        (0..parent.shape().features).filter_map(|old| Some((old, counterpart(old)?))).collect()
+    }
+
     /// What must be done to rows that are numbered for `other` before this model can score them.
     /// It is `None` if they can be scored as they are.
     ///
@@ -71,7 +90,7 @@ impl Catalogue {
             return Ok(None);
         }
         if self.has_index_names() && other.has_index_names() {
-            let names = (0..).zip(other.index_names.iter());
+            let names = (0..).zip(other.index_names());
             let pairs = names.filter_map(|(index, name)| Some((index, self.index_named(name)?)));
             return Ok(Some(Renumbering(pairs.collect())));
         }
@@ -95,12 +114,14 @@ impl Catalogue {
         // A catalogue of version 1 has its features in order of frequency, but no counts. It is
         // taken to have the other's frequencies, rank for rank.
         let share = |of: &Self, or_else: &Self, feature: usize| {
-            let counted = if of.feature_rows.is_empty() { or_else } else { of };
-            let rows = counted.feature_rows.get(feature).copied().unwrap_or(0);
-            f64::from(rows) / counted.shape().rows as f64
+            let counted = |it: &Self| {
+                let feature = Some(feature as u32).filter(|&feature| feature < it.shape().features);
+                Some(it.rows_with(feature?)? as f64 / it.shape().rows as f64)
+            };
+            counted(of).or_else(|| counted(or_else)).unwrap_or(0.0)
         };
         let rows_there = other.shape().rows as f64;
-        let most_rows_if_dropped = other.options.min_count.unwrap_or(1).saturating_sub(1) as f64;
+        let most_rows_if_dropped = other.options().min_count.unwrap_or(1).saturating_sub(1) as f64;
         let (mut witnesses, mut all, mut moved) = (0, 0.0, 0.0);
         for (feature, &key) in self.feature_keys().iter().enumerate() {
             let [rows, expected] = [rows_here, rows_there].map(|n| n * share(self, other, feature));

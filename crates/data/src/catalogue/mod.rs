@@ -1,51 +1,50 @@
 //! The numbering of a data set's labels and features, which a model keeps.
 
+mod header;
 mod matching;
+mod old_versions;
 mod query;
-mod version_1;
-mod version_2;
 
-use std::{cmp::Reverse, sync::OnceLock};
+use std::{iter::repeat_n, sync::OnceLock};
 
 use foldhash::HashMap;
-use rotamax_algorithm::{ClassStats, Column, DataStats, MAX_EXAMPLE_BLOCKS, Shape};
-use rotamax_base::{Digest, Error, FormatVersion, Hasher, Result};
-use serde::{Deserialize, Serialize};
+use rotamax_algorithm::{DataStats, Shape};
+use rotamax_base::{Digest, Error, Hasher, Result};
 
-pub use self::matching::Renumbering;
+pub(crate) use self::header::{
+    Contents, FeatureRun, TermCounts, frequency_steps, index_name, push_run, take_name, write_name,
+};
+use self::header::{MARK, VERSION, damaged};
+pub use self::{
+    header::{CatalogueHeader, Pages, catalogue_digest},
+    matching::Renumbering,
+};
 use crate::{
-    EncodedRow, RawRow, ReadOptions, Summary,
-    columns::{self, Rescaling},
-    features::{Featuriser, Vocabulary},
+    EncodedRow, RawRow, ReadOptions,
+    features::{FeatureGroups, Featuriser, NumberedRow},
     key_map::KeyMap,
-    names::Names,
-    rescaler::Rescaler,
     summary::{LabelKey, label_key},
 };
-
-/// A word that only one row has can teach nothing about another row.
-const TEXT_MIN_COUNT: u64 = 2;
-/// The stored form starts with this, and then with one byte for its version.
-const MARK: &[u8] = b"rotamax catalogue ";
-const VERSION: FormatVersion = FormatVersion::new("the catalogue of labels and features", 3);
 
 /// The labels and features of a data set, and all that is needed to featurise a new row as the
 /// training rows were.
 #[derive(Clone, Debug)]
 pub struct Catalogue {
-    options: ReadOptions,
-    contents: Contents,
-    /// By feature, how many training rows have it.
-    feature_rows: Vec<u32>,
-    /// By index, if the rows came from a matrix whose columns have names.
-    index_names: Names,
-    /// Built when a name is first looked up.
-    index_by_name: OnceLock<NameIndex>,
+    header: CatalogueHeader,
+    /// The [`Pages`], end to end.
+    pages: Vec<u8>,
+    /// By feature, where its name starts in `pages`, and lastly where they end.
+    name_starts: Vec<usize>,
+    /// By feature.
+    keys: Vec<u64>,
+    /// By feature, its place among the header's runs.
+    run_of: Vec<u32>,
     featuriser: Featuriser,
     class_by_label: HashMap<LabelKey, u32>,
-    /// One more than each key's feature number.
-    feature_by_key: KeyMap,
-    rescaler: Rescaler,
+    /// Training never needs it, so it is built on demand.
+    feature_by_key: OnceLock<KeyMap>,
+    /// Built when a name is first looked up.
+    index_by_name: OnceLock<NameIndex>,
 }
 
 /// Finds a matrix's columns by their names.
@@ -56,235 +55,178 @@ struct NameIndex {
     has_numbers: bool,
 }
 
-/// All that is decided by the rows, whatever files they came in.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Contents {
-    #[serde(with = "StatsWithoutColumns")]
-    stats: DataStats,
-    labels: Vec<String>,
-    keys: Vec<u64>,
-    vocabulary: Option<Vocabulary>,
-}
-
-/// Rescaled columns are written after all else, and only if there are any. So other data has the
-/// bytes and the hash that it had in recipe 1, and that recipe's models can still be read.
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "DataStats")]
-struct StatsWithoutColumns {
-    shape: Shape,
-    typical_norm: f64,
-    classes: Vec<ClassStats>,
-    #[serde(skip)]
-    columns: Vec<Column>,
-    #[serde(skip)]
-    frequency_steps: Vec<u32>,
-}
-
 impl Catalogue {
-    /// `summary` must cover every row of the data set exactly once.
-    pub fn from_summary(mut summary: Summary, options: &ReadOptions) -> Result<Self> {
-        check_trainable(&summary, options)?;
-        let had_features = !summary.features.is_empty();
-        let (rows, is_text) = (summary.rows(), summary.text_rows > 0);
-        let min_count = min_count(options, is_text);
-
-        // Frequent features come first, so that the weights which most rows touch share pages.
-        let (features, nonzeros, typical_norm, vocabulary) = if is_text {
-            let chosen = Vocabulary::choose(&summary, options, min_count)?;
-            (chosen.features, chosen.nonzeros, chosen.typical_norm, Some(chosen.vocabulary))
-        } else {
-            let mut kept = std::mem::take(&mut summary.features);
-            kept.retain(|&(_, rows)| rows >= min_count);
-            kept.sort_by_key(|&(_, rows)| Reverse(rows));
-            let nonzeros = kept.iter().map(|&(_, rows)| rows).fold(0, u64::saturating_add);
-            (kept, nonzeros, summary.typical_norm(), None)
-        };
-        if features.is_empty() && had_features {
-            return Err(Error::bad_input(format!(
-                "no feature is in {min_count} rows or more, so none is left; lower --min-count"
-            )));
+    /// Joins a header with all its pages, which are given end to end.
+    pub(crate) fn new(header: CatalogueHeader, pages: Vec<u8>) -> Result<Self> {
+        let Contents { stats, labels, groups, runs, .. } = &header.contents;
+        let features = stats.shape.features as usize;
+        // Every name takes at least a byte.
+        if !header.is_sound() || features > pages.len() {
+            return Err(damaged());
         }
-        let mut labels: Vec<_> = summary.labels.iter().collect();
-        labels.sort_by_cached_key(|(label, _)| label_order(label));
-
-        let Rescaling { columns, typical_norm, filled_nonzeros } =
-            columns::choose(&summary, features.iter().copied()).unwrap_or(Rescaling {
-                columns: vec![],
-                typical_norm,
-                filled_nonzeros: 0,
-            });
-        let nonzeros = nonzeros.saturating_add(filled_nonzeros);
-        let stats = DataStats {
-            shape: Shape::new(rows, nonzeros, features.len() as u32, labels.len() as u32),
-            typical_norm: typical_norm.into(),
-            columns,
-            frequency_steps: Vec::new(),
-            classes: labels
-                .iter()
-                .map(|(l, sum)| ClassStats::new(l, sum.rows, sum.weight()))
-                .collect(),
-        };
-        let contents = Contents {
-            stats,
-            labels: labels.into_iter().map(|(label, _)| label.to_owned()).collect(),
-            keys: features.iter().map(|&(key, _)| key).collect(),
-            vocabulary,
-        };
-        let feature_rows =
-            features.iter().map(|&(_, rows)| u32::try_from(rows).unwrap_or(u32::MAX)).collect();
-        let index_names = std::mem::take(&mut summary.index_names);
-        drop((summary, features));
-        let catalogue =
-            Self::indexed(options.for_model(is_text), contents, feature_rows, index_names);
-        catalogue.check_index_names().map(|()| catalogue)
-    }
-
-    fn check_index_names(&self) -> Result<()> {
-        let names = &self.index_names;
-        if !self.has_index_names() {
-            return Ok(());
+        let (mut keys, mut run_of) = (Vec::with_capacity(features), Vec::with_capacity(features));
+        let (mut name_starts, mut rest) = (Vec::with_capacity(features + 1), &pages[..]);
+        for (place, run) in (0..).zip(runs) {
+            run_of.extend(repeat_n(place, run.features as usize));
+            for offset in 0..run.features {
+                name_starts.push(pages.len() - rest.len());
+                let name = take_name(&mut rest)?;
+                keys.push(match groups {
+                    Some(groups) if groups.bins(run.group) > 0 => groups.bin_key(run.group, offset),
+                    Some(groups) => groups.term_key(run.group, name),
+                    None => header::index_named(name),
+                });
+            }
         }
-        if let Some(key) = self.feature_keys().iter().find(|&&key| key >= names.len() as u64) {
-            return Err(Error::bad_input(format!("feature {key} has no name, but others do")));
+        if !rest.is_empty() {
+            return Err(damaged());
         }
-        match (0..).zip(names.iter()).find(|&(index, name)| self.index_named(name) != Some(index)) {
-            Some((_, name)) => Err(Error::bad_input(format!("two features are called `{name}`"))),
-            None => Ok(()),
-        }
-    }
-
-    fn indexed(
-        options: ReadOptions,
-        mut contents: Contents,
-        feature_rows: Vec<u32>,
-        index_names: Names,
-    ) -> Self {
-        contents.stats.frequency_steps = DataStats::frequency_steps_of(&feature_rows);
-        let labels = contents.labels.iter().map(|label| label_key(label.as_bytes()));
+        name_starts.push(pages.len());
+        let label_keys = labels.iter().map(|label| label_key(label.as_bytes()));
         // An old model may have a class `101.0`, which is now read as `101`.
-        let old_labels = contents.labels.iter().filter(|_| options.untyped_cells);
+        let old_labels = labels.iter().filter(|_| header.options.untyped_cells);
         let respelt = old_labels.map(|label| label_key(crate::standard_label(label).as_bytes()));
-        let class_by_label = respelt.zip(0..).chain(labels.zip(0..)).collect();
-        let keys = contents.keys.iter().enumerate().map(|(number, &key)| (key, number as u32 + 1));
-        Self {
-            featuriser: Featuriser::new(&options),
-            options,
-            feature_rows,
-            index_names,
+        Ok(Self {
+            class_by_label: respelt.zip(0..).chain(label_keys.zip(0..)).collect(),
+            featuriser: Featuriser::new(&header.options),
+            header,
+            pages,
+            name_starts,
+            keys,
+            run_of,
+            feature_by_key: OnceLock::new(),
             index_by_name: OnceLock::new(),
-            class_by_label,
-            feature_by_key: KeyMap::from_pairs(keys),
-            rescaler: Rescaler::new(&contents.stats.columns),
-            contents,
-        }
+        })
     }
 
-    /// The stored form, which starts with its version.
+    /// The stored form: the header, and then the pages.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let options = serde_json::to_string(&self.options).expect("they are plain data");
-        let about = (options, &self.feature_rows, &self.index_names);
-        let bytes = postcard::to_extend(&about, [MARK, &[VERSION.number() as u8]].concat());
-        self.contents.append_to(bytes.expect("it can be serialized"))
+        [&self.header.to_bytes()[..], &self.pages].concat()
     }
 
-    /// Reads what [`to_bytes`](Self::to_bytes) wrote, or a catalogue of an earlier version.
+    /// Reads what [`to_bytes`](Self::to_bytes) wrote, in this release or an earlier one.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        let versioned = bytes.strip_prefix(MARK).and_then(<[u8]>::split_first);
-        let current = versioned.filter(|&(&version, _)| version != 2);
-        current.map_or(Ok(()), |(&version, _)| VERSION.check(version.into()))?;
-        let parse = || -> postcard::Result<_> {
-            let (options, rows, names, mut contents, rest): (
-                ReadOptions,
-                Vec<u32>,
-                _,
-                Contents,
-                _,
-            );
-            match versioned {
-                Some((2, mut bytes)) => {
-                    (options, bytes) = version_2::take_options(bytes)?;
-                    ((rows, names, contents), rest) = postcard::take_from_bytes(bytes)?;
-                }
-                Some((_, bytes)) => {
-                    let json: &str;
-                    ((json, rows, names, contents), rest) = postcard::take_from_bytes(bytes)?;
-                    let Ok(parsed) = serde_json::from_str(json) else { return Ok(None) };
-                    options = parsed;
-                }
-                None => {
-                    (options, contents, rest) = version_1::parse(bytes)?;
-                    (rows, names) = (Vec::new(), Names::default());
-                }
+        let parts = match bytes.strip_prefix(MARK).and_then(<[u8]>::split_first) {
+            None => old_versions::convert_version_1(bytes),
+            Some((2, rest)) => old_versions::convert_version_2(rest),
+            Some((&version, rest)) => {
+                VERSION.check(version.into())?;
+                CatalogueHeader::take(rest).map(|(header, pages)| (header, pages.to_vec()))
             }
-            match &mut contents.vocabulary {
-                _ if rest.is_empty() => {}
-                Some(vocabulary) => vocabulary.scales = postcard::from_bytes(rest)?,
-                None => contents.stats.columns = postcard::from_bytes(rest)?,
-            }
-            let is_sound = contents.is_sound()
-                && [0, contents.keys.len()].contains(&rows.len())
-                && options.validate().is_ok();
-            Ok(is_sound.then(|| Self::indexed(options, contents, rows, names)))
         };
-        let damaged = || Error::damaged("the catalogue of labels and features is damaged");
-        parse().ok().flatten().ok_or_else(damaged)
+        let (header, pages) = parts.ok_or_else(damaged)?;
+        Self::new(header, pages)
     }
 
     /// Leaves out the read options and the names of indices, so that the same rows in another
     /// format have the same digest.
     pub fn digest(&self) -> Digest {
-        Digest::of(&self.contents.append_to(Vec::new()))
+        catalogue_digest(self.header.digest(), self.page_digests())
     }
 
-    /// The catalogue's part of a model's fingerprint. It covers [`digest`](Self::digest), which has
-    /// the labels and all that gives a feature its value, and the names by which a row's cells are
-    /// found: those of a table's columns, or of a matrix's.
+    /// The catalogue's part of a model's fingerprint. It covers all that [`digest`](Self::digest)
+    /// does, which is the labels and all that gives a feature its value. It also covers the names by
+    /// which a row's cells are found: those of a table's columns, or of a matrix's.
     pub fn prediction_digest(&self) -> Digest {
-        let columns = Vec::from_iter(self.input_columns());
-        let parts = postcard::to_stdvec(&(self.digest(), columns, &self.index_names));
-        Digest::of(&parts.expect("it can be serialized"))
+        catalogue_digest(self.header.prediction_digest(), self.page_digests())
     }
 
+    fn page_digests(&self) -> impl Iterator<Item = Digest> {
+        let pages = Pages::new(self.shape().features);
+        (0..pages.count()).map(move |page| pages.features_on(page)).map(|features| {
+            let [start, end] =
+                [features.start, features.end].map(|it| self.name_starts[it as usize]);
+            Digest::of(&self.pages[start..end])
+        })
+    }
+
+    /// What training needs to know about the data.
     pub fn stats(&self) -> &DataStats {
-        &self.contents.stats
+        self.header.stats()
     }
 
+    /// The size of the training data.
     pub fn shape(&self) -> Shape {
-        self.contents.stats.shape
+        self.stats().shape
     }
 
+    /// The options that the training data was read with, to read later files in the same way.
     pub fn options(&self) -> &ReadOptions {
-        &self.options
+        &self.header.options
     }
 
     /// By class: integers in numeric order, then other labels in byte order.
     pub fn labels(&self) -> &[String] {
-        &self.contents.labels
+        &self.header.contents.labels
     }
 
+    /// The class that has this label.
     pub fn class_of(&self, label: impl AsRef<[u8]>) -> Option<u32> {
         self.class_by_label.get(&label_key(label.as_ref())).copied()
     }
 
     /// By feature number. Keys mean the same in every catalogue, so they match two models' features.
     pub fn feature_keys(&self) -> &[u64] {
-        &self.contents.keys
+        &self.keys
+    }
+
+    /// The number of the feature that has this key.
+    #[inline]
+    pub fn feature_of(&self, key: u64) -> Option<u32> {
+        self.feature_by_key().get(key)
+    }
+
+    /// Builds the table of keys now, so that the first query does not wait for it.
+    pub fn prepare_for_queries(&self) {
+        self.feature_by_key();
     }
 
     #[inline]
-    pub fn feature_of(&self, key: u64) -> Option<u32> {
-        self.feature_by_key.get(key).checked_sub(1)
+    fn feature_by_key(&self) -> &KeyMap {
+        self.feature_by_key.get_or_init(|| KeyMap::new(self.keys.iter().copied()))
     }
 
-    /// By feature number, how many training rows have the feature. For the bins of a number column
-    /// it is an estimate. It is empty in a catalogue of version 1.
-    pub fn feature_rows(&self) -> &[u32] {
-        &self.feature_rows
+    fn run(&self, feature: u32) -> &FeatureRun {
+        &self.header.contents.runs[self.run_of[feature as usize] as usize]
+    }
+
+    fn groups(&self) -> Option<&FeatureGroups> {
+        self.header.contents.groups.as_ref()
+    }
+
+    /// How many training rows have the feature. For a bin of a number column it is an estimate.
+    /// A catalogue of version 1 does not know.
+    pub fn rows_with(&self, feature: u32) -> Option<u64> {
+        Some(self.run(feature).rows).filter(|&rows| rows > 0)
+    }
+
+    /// How many distinct terms or indices the training data had, with those that were dropped.
+    /// Catalogues before version 3 do not know.
+    pub fn distinct_terms(&self) -> Option<u64> {
+        Some(self.header.contents.term_counts.distinct).filter(|&terms| terms > 0)
+    }
+
+    /// For each of the [`input_columns`](Self::input_columns), or once for numbered features, the
+    /// share of the keys in new rows that this model should not know, if those rows are like the
+    /// training rows. It is found by leaving out each training row in turn. Catalogues before
+    /// version 3 do not know.
+    pub fn expected_unseen_shares(&self) -> Option<Vec<f64>> {
+        self.distinct_terms()?;
+        let share = |groups: std::ops::Range<usize>| {
+            let counts = &self.header.contents.term_counts.occurrences;
+            let counts = counts.range(groups.start as u16..groups.end as u16).map(|(_, it)| it);
+            let (all, unseen) = counts.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+            unseen as f64 / all.max(1) as f64
+        };
+        Some(match self.is_text() {
+            true => self.featuriser.inputs().iter().map(|it| share(it.groups.clone())).collect(),
+            false => vec![share(0..1)],
+        })
     }
 
     /// Whether the model reads text or tables, and not numbered features.
     pub fn is_text(&self) -> bool {
-        self.contents.vocabulary.is_some()
+        self.groups().is_some()
     }
 
     /// The columns of a table that features are made from. There are none for numbered features.
@@ -296,24 +238,38 @@ impl Catalogue {
     /// or `price near 9.5`. With several text columns, the column comes first, as in `title: red`.
     /// A numbered feature has the name that it was given, or else its index.
     pub fn feature_name(&self, feature: u32) -> String {
-        let key = self.contents.keys[feature as usize];
-        match &self.contents.vocabulary {
-            Some(vocabulary) => vocabulary.name(feature),
-            None if key < self.index_names.len() as u64 => {
-                self.index_names.get(key as usize).into()
+        let (key, group) = (self.keys[feature as usize], self.run(feature).group);
+        let index_names = &self.header.index_names;
+        match (self.groups(), self.bin_of(feature)) {
+            (Some(groups), Some(bin)) => groups.bin_name(group, bin),
+            (Some(groups), None) => {
+                groups.term_name(group, &String::from_utf8_lossy(self.term(feature)))
             }
-            None => key.to_string(),
+            (None, _) if key < index_names.len() as u64 => index_names.get(key as usize).into(),
+            (None, _) => key.to_string(),
         }
+    }
+
+    fn term(&self, feature: u32) -> &[u8] {
+        let mut stored = &self.pages[self.name_starts[feature as usize]..];
+        take_name(&mut stored).expect("it was read when the catalogue was made")
+    }
+
+    /// Which of its number column's bins the feature is, if it is one.
+    fn bin_of(&self, feature: u32) -> Option<u32> {
+        let (earlier, run) = (&self.run_of[..feature as usize], self.run_of[feature as usize]);
+        let is_bin = self.groups()?.bins(self.run(feature).group) > 0;
+        is_bin.then(|| earlier.iter().rev().take_while(|&&other| other == run).count() as u32)
     }
 
     /// Whether the model was trained on a matrix whose columns have names.
     pub fn has_index_names(&self) -> bool {
-        self.index_names.len() > 0
+        self.header.index_names.len() > 0
     }
 
     /// The names of that matrix's columns, in order.
     pub fn index_names(&self) -> impl Iterator<Item = &str> {
-        self.index_names.iter()
+        self.header.index_names.iter()
     }
 
     fn index_named(&self, name: &str) -> Option<u64> {
@@ -327,21 +283,25 @@ impl Catalogue {
         })
     }
 
-    /// For text, each feature's inverse document frequency. For a category or a bin it is a
-    /// factor of up to 1, which is lower the more rows have the feature.
-    pub fn idf(&self) -> Option<&[f32]> {
-        self.contents.vocabulary.as_ref().map(Vocabulary::idf)
+    /// For text, each feature's inverse document frequency. For a category or a bin it is a factor
+    /// of up to 1, which is lower the more rows have the feature.
+    pub fn idf(&self) -> Option<Vec<f32>> {
+        let groups = self.groups()?;
+        let of_feature = |(feature, &key): (u32, &u64)| {
+            let FeatureRun { group, factor, .. } = *self.run(feature);
+            let bin = self.bin_of(feature);
+            factor
+                * bin.map_or_else(
+                    || groups.damping(group, || key),
+                    |it| groups.bin_damping(group, it),
+                )
+        };
+        Some((0..).zip(&self.keys).map(of_feature).collect())
     }
 
-    /// About how much memory it takes.
+    /// About how much memory it takes, once it has been used for queries.
     pub fn memory_bytes(&self) -> usize {
-        let Contents { labels, keys, vocabulary, .. } = &self.contents;
-        let labels: usize = labels.iter().map(|label| label.len() + 128).sum();
-        let words = vocabulary.as_ref().map_or(0, Vocabulary::memory_bytes)
-            + self.index_names.memory_bytes()
-            + 48 * self.index_names.len();
-        let columns = 2 * self.rescaler.memory_bytes();
-        labels + keys.len() * 12 + words + columns + self.feature_by_key.memory_bytes()
+        self.header.memory_bytes() + self.pages.len()
     }
 
     /// The most memory that [`Self::from_bytes`] takes, with the stored bytes themselves, for a
@@ -362,90 +322,18 @@ impl Catalogue {
                 if self.is_text() { ("text", "numbers") } else { ("numbers", "text") };
             return Err(Error::bad_input(format!("the model reads {model}, but was given {row}")));
         }
-        let (mut features, mut values) = (Vec::new(), row.values.clone());
-        self.renumber(&row.keys, &mut features, &mut values);
+        let mut numbered = NumberedRow::with_capacity(row.keys.len());
+        for (&key, &value) in row.keys.iter().zip(&row.values) {
+            if let Some(feature) = self.feature_of(key) {
+                let FeatureRun { group, factor, .. } = *self.run(feature);
+                let damping = self.groups().map_or(1.0, |groups| groups.damping(group, || key));
+                numbered.push(feature, group, value * factor * damping);
+            }
+        }
+        self.groups().inspect(|groups| groups.weigh(&mut numbered));
+        let NumberedRow { features, values, .. } = numbered;
         Ok(EncodedRow { class: self.class_of(&row.label), weight: row.weight, features, values })
     }
-
-    /// Overwrites `features`, and turns raw `values` into the ones that go with them.
-    pub(crate) fn renumber(&self, keys: &[u64], features: &mut Vec<u32>, values: &mut Vec<f32>) {
-        const UNKNOWN: u32 = u32::MAX;
-        features.clear();
-        features.extend(keys.iter().map(|&key| self.feature_of(key).unwrap_or(UNKNOWN)));
-        if features.contains(&UNKNOWN) {
-            let mut known = features.iter().map(|&feature| feature != UNKNOWN);
-            values.retain(|_| known.next() == Some(true));
-            features.retain(|&feature| feature != UNKNOWN);
-        }
-        if let Some(vocabulary) = &self.contents.vocabulary {
-            vocabulary.weigh(features, values);
-        }
-    }
-
-    /// What the last step of ingest does to a row. Queries never need it.
-    pub(crate) fn rescaler(&self) -> &Rescaler {
-        &self.rescaler
-    }
-}
-
-impl Contents {
-    fn append_to(&self, bytes: Vec<u8>) -> Vec<u8> {
-        let columns = &self.stats.columns;
-        let bytes = postcard::to_extend(self, bytes).expect("it can be serialized");
-        // Only numbered features have rescaled columns, and only a vocabulary has scales.
-        let with_more = match &self.vocabulary {
-            Some(Vocabulary { scales, .. }) if !scales.is_empty() => {
-                postcard::to_extend(scales, bytes)
-            }
-            None if !columns.is_empty() => postcard::to_extend(columns, bytes),
-            _ => Ok(bytes),
-        };
-        with_more.expect("they can be serialized")
-    }
-
-    fn is_sound(&self) -> bool {
-        let shape = self.stats.shape;
-        let (classes, features) = (shape.classes as usize, shape.features as usize);
-        [self.labels.len(), self.stats.classes.len()] == [classes; 2]
-            && self.keys.len() == features
-            && self.stats.columns.iter().all(|column| column.is_sound(shape))
-            && self.vocabulary.as_ref().is_none_or(|vocabulary| vocabulary.is_sound(&self.keys))
-            && (1..=MAX_EXAMPLE_BLOCKS).contains(&shape.example_blocks.into())
-    }
-}
-
-/// The fewest rows that must have a feature for it to be kept.
-pub(crate) fn min_count(options: &ReadOptions, is_text: bool) -> u64 {
-    options.min_count.unwrap_or(if is_text { TEXT_MIN_COUNT } else { 1 })
-}
-
-fn check_trainable(summary: &Summary, options: &ReadOptions) -> Result<()> {
-    // A line of CSV has no spaces, so it reads as one label, or as a list of them.
-    let only_labels = summary.features.is_empty() && summary.text_rows == 0;
-    let problem = match summary.labels.keys().next() {
-        None => "the data has no rows".to_owned(),
-        Some(_) if summary.text_rows > 0 && summary.numeric_rows > 0 => {
-            "some files hold raw text and others numbered features; train on one kind".to_owned()
-        }
-        Some(only) if summary.labels.len() == 1 => {
-            format!("every row has the label `{only}`, and a classifier needs at least two classes")
-        }
-        Some(_) if only_labels && options.first_label => {
-            "no row has a feature, so the file may be CSV; to read a table, name its columns"
-                .to_owned()
-        }
-        Some(_) if summary.text_rows > 0 && options.same_indices && !options.remembered => {
-            "--same-indices applies to numbered features, not to text or tables".to_owned()
-        }
-        Some(_) if summary.features.len() >= u32::MAX as usize => "too many features".to_owned(),
-        Some(_) => return Ok(()),
-    };
-    Err(Error::bad_input(problem))
-}
-
-/// The sort is stable and starts from byte order, which therefore breaks ties.
-fn label_order(label: &str) -> (bool, i128) {
-    label.parse().map_or((true, 0), |number| (false, number))
 }
 
 /// Names a data set, given the digests of its catalogue and of its example blocks in order.
@@ -460,25 +348,28 @@ pub fn data_hash(catalogue: Digest, example_blocks: &[Digest]) -> Digest {
 
 #[cfg(test)]
 mod tests {
+    use rotamax_algorithm::ClassStats;
+
     use super::*;
 
     #[test]
     fn the_number_of_example_blocks_is_read_back_and_not_derived_again() {
         let shape = Shape { example_blocks: 7, ..Shape::new(10_000, 0, 0, 1) };
         assert_ne!(shape, Shape::new(10_000, 0, 0, 1));
-        let classes = vec![ClassStats::new("a", 10_000, 10_000.0)];
         let stats = DataStats {
             shape,
             typical_norm: 1.0,
-            classes,
+            classes: vec![ClassStats::new("a", 10_000, 10_000.0)],
             columns: Vec::new(),
-            frequency_steps: Default::default(),
+            frequency_steps: Vec::new(),
         };
-        let contents =
-            Contents { stats, labels: vec!["a".into()], keys: Vec::new(), vocabulary: None };
-        let bytes =
-            Catalogue::indexed(ReadOptions::default(), contents, Vec::new(), Names::default())
-                .to_bytes();
-        assert_eq!(Catalogue::from_bytes(&bytes).unwrap().shape(), shape);
+        let (labels, term_counts) = (vec!["a".into()], TermCounts::default());
+        let contents = Contents { stats, labels, groups: None, runs: Vec::new(), term_counts };
+        let header = CatalogueHeader {
+            options: Default::default(),
+            index_names: Default::default(),
+            contents,
+        };
+        assert_eq!(Catalogue::from_bytes(&header.to_bytes()).unwrap().shape(), shape);
     }
 }

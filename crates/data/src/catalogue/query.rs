@@ -33,7 +33,11 @@ impl Catalogue {
             return self.encode(&self.text_row(label, text)?);
         }
         let mut row = RawRow { weight: 1.0, ..RawRow::default() };
-        read::libsvm::read_line(line.trim_ascii().as_bytes(), self.options.first_label, &mut row)?;
+        read::libsvm::read_line(
+            line.trim_ascii().as_bytes(),
+            self.options().first_label,
+            &mut row,
+        )?;
         row.tidy()?;
         self.check_query_label(&row)?;
         self.encode(&row)
@@ -57,12 +61,13 @@ impl Catalogue {
     /// If the feature is a category or the bin of a number, a number that it shares with the other
     /// features of its column. A cell of such a column has one value, where a text has many words.
     pub fn single_valued_column(&self, feature: u32) -> Option<usize> {
-        self.contents.vocabulary.as_ref()?.single_valued_group(feature)
+        let group = self.run(feature).group;
+        (!self.groups()?.is_text(group)).then_some(group.into())
     }
 
     /// Makes the features of one row of a dense matrix. A value's place is its feature's index.
     pub fn encode_dense(&self, values: &[f32]) -> Result<EncodedRow> {
-        let (given, named) = (values.len(), self.index_names.len());
+        let (given, named) = (values.len(), self.header.index_names.len());
         if self.has_index_names() && given != named {
             let problem = format!("the matrix has {given} columns, but the model has {named}");
             return Err(Error::bad_input(problem));
@@ -118,7 +123,7 @@ impl Catalogue {
         let Some(absent) = self.input_columns().find(|&name| !cells.contains_key(name)) else {
             return Ok(());
         };
-        let others = [Some(self.options.label_name()), self.options.weight_column.as_deref()];
+        let others = [Some(self.options().label_name()), self.options().weight_column.as_deref()];
         let is_known =
             |key: &str| others.contains(&Some(key)) || self.input_columns().any(|name| name == key);
         match cells.keys().find(|key| !is_known(key)) {

@@ -2,21 +2,26 @@
 //!
 //! It takes two steps. A [`Featuriser`] looks at one row alone, and gives each word, run of
 //! characters, category and number column a key. Once all rows have been counted, the
-//! [`Vocabulary`] turns keys into feature numbers, and counts and numbers into feature values.
+//! catalogue turns keys into feature numbers, and its [`FeatureGroups`] turn counts and numbers into
+//! feature values.
 
 mod bins;
 mod class_sample;
+mod groups;
 mod scaling;
 mod tokens;
-mod vocabulary;
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub(crate) use self::{bins::NumberSamples, class_sample::ClassSample, vocabulary::Vocabulary};
+pub(crate) use self::{
+    bins::NumberSamples,
+    class_sample::ClassSample,
+    groups::{FeatureGroups, NumberedRow},
+};
 use crate::{
     CharNgrams, RawRow, ReadOptions, cell::Cell, message::name_list, options::DEFAULT_TEXT_COLUMN,
 };
@@ -75,8 +80,13 @@ impl Group {
         }
     }
 
-    fn key(&self, term: &str) -> u64 {
-        xxh3_64_with_seed(term.as_bytes(), self.seed())
+    fn key(&self, term: &[u8]) -> u64 {
+        xxh3_64_with_seed(term, self.seed())
+    }
+
+    /// The group of the only text column, if that is cut into runs of up to `longest` words.
+    pub fn of_words(longest: u32) -> Self {
+        Self { column: String::new(), kind: Kind::Words(longest) }
     }
 }
 
@@ -86,7 +96,7 @@ pub(crate) struct Input {
     pub name: String,
     /// The kind of its first group.
     pub kind: Kind,
-    groups: Range<usize>,
+    pub groups: Range<usize>,
 }
 
 /// The names of a row's features, in the order of its keys.
@@ -103,20 +113,11 @@ pub(crate) struct Terms {
 }
 
 impl Terms {
-    /// Overwrites `name` with the name that a summary keeps for the row's key at `index`: one
-    /// character that holds the group's number, and then the term.
-    pub fn write_name(&self, index: usize, name: &mut String) {
-        let (group, span) = &self.places[index];
-        name.clear();
-        name.push(char::from_u32((*group).into()).expect("columns are bounded"));
-        name.push_str(&self.text[span.clone()]);
+    /// The group and the text of the row's key at `position`.
+    pub fn get(&self, position: usize) -> (u16, &str) {
+        let (group, span) = &self.places[position];
+        (*group, &self.text[span.clone()])
     }
-}
-
-/// Undoes [`Terms::write_name`].
-fn split_name(name: &str) -> Option<(usize, &str)> {
-    let mut letters = name.chars();
-    Some((letters.next()? as usize, letters.as_str()))
 }
 
 /// One occurrence of a term in a row.
@@ -174,6 +175,11 @@ impl Featuriser {
     /// The columns that it reads. A column that is used in two ways is listed twice.
     pub fn inputs(&self) -> &[Input] {
         &self.inputs
+    }
+
+    /// The groups that are number columns.
+    pub fn number_groups(&self) -> BTreeSet<u16> {
+        (0..).zip(&self.groups).filter(|(_, it)| it.kind == Kind::Number).map(|it| it.0).collect()
     }
 
     /// Whether a row is one text and nothing else, so that a plain line can stand for it.

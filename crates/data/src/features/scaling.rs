@@ -80,11 +80,12 @@ impl Scaling {
         self.groups.iter().map(|group| group.scale as f32).collect()
     }
 
-    /// A further factor of up to 1 on a category, given by its key, or on a bin, given by its
-    /// number. It is lower the more rows have the feature.
-    pub fn damping(&self, group: usize, feature: u64) -> f32 {
-        let factor = self.groups.get(group).and_then(|group| group.damping.get(&feature));
-        factor.map_or(1.0, |&factor| factor as f32)
+    /// By group, a further factor of up to 1 on each category that the sample has, by its key, or
+    /// on each bin, by its number. It is lower the more rows have the feature. It is empty if there
+    /// is only one group.
+    pub fn damping(&self) -> Vec<BTreeMap<u64, f32>> {
+        let narrow = |(&feature, &factor): (&u64, &f64)| (feature, factor as f32);
+        self.groups.iter().map(|group| group.damping.iter().map(narrow).collect()).collect()
     }
 
     /// The squared length by which the step and the penalty are divided.

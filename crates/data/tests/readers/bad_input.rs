@@ -2,12 +2,13 @@ use std::io::Write;
 
 use rotamax_base::ErrorKind;
 use rotamax_data::{
-    CsrRows, Format, IngestOptions, Parser, Piece, ReadOptions, Spill, assemble, ingest,
-    ingest_rows, scatter,
+    CsrRows, Format, IngestOptions, Numbering, Parser, Piece, ReadOptions, Scatterer, Spill,
+    assemble, ingest, ingest_rows, sections::section,
 };
 
 use crate::{
-    Folder, SKIP_ADVICE, bzip2, gzip, load, load_bytes, load_with, synthetic, upload, zstd,
+    BUCKETS, Folder, SKIP_ADVICE, Steps, bzip2, gzip, load, load_with, sections_of, synthetic,
+    upload, zstd,
 };
 
 #[test]
@@ -148,7 +149,7 @@ fn a_huge_zstd_window_is_not_called_damage() {
 fn an_endless_line_is_refused_before_it_fills_memory() {
     let parser =
         Parser::from_reader(&Piece::whole("a", 0), std::io::repeat(b'1'), &ReadOptions::default());
-    let error = parser.unwrap().with_longest_line(1 << 20).next_chunk(1).unwrap_err();
+    let error = parser.unwrap().with_longest_line(1 << 20).next_chunk(1, 8).unwrap_err();
     assert_eq!(error.message, "a:1: the line is longer than 1.0 MiB");
 }
 
@@ -212,14 +213,22 @@ fn bad_rows_in_memory_are_named_and_a_cut_file_of_them_is_refused() {
 #[test]
 fn sections_that_are_repeated_or_mixed_up_are_refused() {
     let text = synthetic(100);
-    let data = load_bytes("a", &text);
     let mut parser =
         Parser::from_reader(&Piece::whole("a", 0), &text[..], &ReadOptions::default()).unwrap();
-    let chunk = parser.next_chunk(usize::MAX).unwrap().unwrap();
-    assert_eq!(scatter(&chunk.bytes, 1, data.catalogue()).unwrap_err().kind, ErrorKind::Damaged);
-    let run = scatter(&chunk.bytes, 0, data.catalogue()).unwrap();
-    assert!(assemble(data.catalogue(), [run.section(0)]).is_ok());
-    for sections in [[run.section(0), run.section(0)], [run.section(0), run.section(1)]] {
-        assert_eq!(assemble(data.catalogue(), sections).unwrap_err().kind, ErrorKind::Damaged);
+    let chunks = [parser.next_chunk(usize::MAX, BUCKETS).unwrap().unwrap()];
+    let steps = Steps::after_parsing(&chunks, parser.finish(), &ReadOptions::default()).unwrap();
+    let scatterer = Scatterer::new(Numbering::from_bytes(&steps.numbering).unwrap());
+    let ranks = sections_of(&steps.shards, 0).unwrap();
+    for (first_row, ranks) in [(1, &ranks[..]), (0, &ranks[1..])] {
+        let error = scatterer.scatter(&chunks[0].bytes, first_row, ranks).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Damaged);
+    }
+    let [first, second] = [0, 1].map(|block| section(&steps.runs[0], block).unwrap());
+    assert!(assemble(steps.catalogue.stats(), [first]).is_ok());
+    for sections in [[first, first], [first, second]] {
+        assert_eq!(
+            assemble(steps.catalogue.stats(), sections).unwrap_err().kind,
+            ErrorKind::Damaged
+        );
     }
 }

@@ -19,10 +19,10 @@ fn shared_report(path: &Path, piece_bytes: u64, options: &ReadOptions) -> Result
     let mut summary = Summary::default();
     for piece in cut_pieces(&parts, piece_bytes).iter().rev() {
         let mut parser = Parser::open(piece, options)?;
-        while parser.next_chunk(99)?.is_some() {}
+        while parser.next_chunk(99, 8)?.is_some() {}
         summary.merge(parser.finish());
     }
-    summary.report(options)
+    summary.check_bad_rows(options).map(|()| summary.report())
 }
 
 /// Lines that start with `!` are bad. However the file is cut, they must be reported with their
@@ -108,7 +108,7 @@ fn a_line_that_is_too_long_for_one_machine_is_never_skipped() {
     let folder = Folder::new();
     let parts = list_parts(&[folder.write("a.svm", "a 1:1\nb 1:1 2:1 3:1\n")]).unwrap();
     let parser = Parser::open(&cut_pieces(&parts, 99)[0], &skipping(9, &ReadOptions::default()));
-    let refusal = folder.refusal(parser.unwrap().with_longest_line(9).next_chunk(99));
+    let refusal = folder.refusal(parser.unwrap().with_longest_line(9).next_chunk(99, 8));
     assert!(refusal.starts_with("a.svm:2: the line is longer"), "{refusal}");
 }
 

@@ -2,17 +2,20 @@
 
 use proptest::prelude::*;
 use rotamax_base::{ErrorKind, Result};
-use rotamax_data::{Catalogue, CsrRows, Parser, Piece, ReadOptions, Summary, assemble, scatter};
+use rotamax_data::{
+    Catalogue, Chunk, Counts, CsrRows, Numbering, Parser, Piece, RawRow, ReadOptions, Scatterer,
+    Summary, assemble, assemble_page, count_terms, sections::section,
+};
 
-use crate::{gzip, zstd};
+use crate::{BUCKETS, Steps, gzip, sections_of, zstd};
 
 const LIBSVM: &str = "# c\n+1 qid:1 1:0.5 70000:-2e3 5000000000:1\nb cost:2 3:1 2:1\n3.0\r\n";
 const TABLE: &str =
     "sku,category,title,brand,price\n1,a,\"red,\ncup\",x,2\n2,b,red,x,-7.5\n3,b,,,\n";
 const TEXT: &str = "a\tred cup 手机\nb\tred ÉTÉ cup\n";
 
-/// Each step's output: the summary, the chunk, the catalogue and the run.
-fn steps(bytes: &[u8]) -> Result<[Vec<u8>; 4]> {
+/// Each step's output, with the options that the rows were read with.
+fn steps(bytes: &[u8]) -> Result<(ReadOptions, Summary, Chunk, Steps)> {
     let options = match bytes.first() {
         Some(b'a') => {
             crate::tables::options(serde_json::json!({"ngrams": 2, "char_ngrams": "1-3"}))
@@ -21,15 +24,12 @@ fn steps(bytes: &[u8]) -> Result<[Vec<u8>; 4]> {
         _ => ReadOptions::default(),
     };
     let mut parser = Parser::from_reader(&Piece::whole("a", 0), bytes, &options)?;
-    let chunk = parser.next_chunk(usize::MAX)?.unwrap_or_default();
+    let chunks = Vec::from_iter(parser.next_chunk(usize::MAX, BUCKETS)?);
     let summary = parser.finish();
-    let catalogue = Catalogue::from_summary(summary.clone(), &options)?;
-    let run = scatter(&chunk.bytes, 0, &catalogue).expect("parsed rows scatter");
-    let blocks =
-        (0..catalogue.shape().example_blocks).map(|i| assemble(&catalogue, [run.section(i)]));
-    let nonzeros: u64 = blocks.map(|block| block.expect("and assemble").nonzeros()).sum();
-    assert_eq!(nonzeros, catalogue.shape().nonzeros);
-    Ok([summary.to_bytes(), chunk.bytes, catalogue.to_bytes(), run.bytes])
+    let steps = Steps::after_parsing(&chunks, summary.clone(), &options)?;
+    let nonzeros: u64 = steps.example_blocks().map(|block| block.nonzeros()).sum();
+    assert_eq!(nonzeros, steps.catalogue.shape().nonzeros);
+    Ok((options, summary, chunks[0].clone(), steps))
 }
 
 pub type Edits = Vec<(prop::sample::Index, u8, u8)>;
@@ -86,17 +86,29 @@ proptest! {
 
     #[test]
     fn damage_between_the_steps_is_survived(file in prop::sample::select(&[LIBSVM, TEXT, TABLE][..]), edits in any_edits()) {
-        let [summary, chunk, catalogue, run] = steps(file.as_bytes())?;
-        if let Ok(mut damaged) = Summary::from_bytes(&edited(&summary, &edits)) {
-            let _ = Catalogue::from_summary(damaged.clone(), &ReadOptions::default());
-            damaged.merge(Summary::from_bytes(&summary)?);
-            let _ = Catalogue::from_summary(damaged, &ReadOptions::default());
+        let (options, summary, chunk, Steps { shards, numbering, runs, catalogue }) = steps(file.as_bytes())?;
+        let number = |summary, histograms| Counts::new(summary, histograms, &options)?.number_features();
+        let (ranks, histograms) = (sections_of(&shards, 0)?, sections_of(&shards, 1)?);
+        if let Ok(mut damaged) = Summary::from_bytes(&edited(&summary.to_bytes(), &edits)) {
+            let _ = number(damaged.clone(), histograms.clone());
+            damaged.merge(summary.clone());
+            let _ = number(damaged, histograms.clone());
         }
-        if let Ok(damaged) = Catalogue::from_bytes(&edited(&catalogue, &edits)) {
-            let _ = (scatter(&chunk, 0, &damaged), assemble(&damaged, [&run[..]]));
+        let _ = count_terms(&[vec![&edited(section(&chunk.term_list, 1)?, &edits)]], &options);
+        let (histogram, first_ranks) = (edited(histograms[2], &edits), edited(ranks[2], &edits));
+        let _ = number(summary, vec![histograms[0], histograms[1], &histogram]);
+        if let Ok(damaged) = Numbering::from_bytes(&edited(&numbering, &edits)) {
+            let _ = assemble(damaged.stats(), [section(&runs[0], 0)?]);
+            let _ = Scatterer::new(damaged).scatter(&chunk.bytes, 0, &ranks);
         }
-        let catalogue = Catalogue::from_bytes(&catalogue)?;
-        let _ = scatter(&edited(&chunk, &edits), 0, &catalogue);
-        let _ = assemble(&catalogue, [&edited(&run, &edits)[..]]);
+        if let Ok(damaged) = Catalogue::from_bytes(&edited(&catalogue.to_bytes(), &edits)) {
+            (0..damaged.shape().features).for_each(|feature| drop(damaged.feature_name(feature)));
+            let _ = (damaged.encode(&RawRow::from_pairs("", [(1, 1.0)])?), damaged.encode_line("red cup"));
+        }
+        let (scatterer, shape) = (Scatterer::new(Numbering::from_bytes(&numbering)?), catalogue.shape());
+        let _ = scatterer.scatter(&edited(&chunk.bytes, &edits), 0, &ranks);
+        let _ = scatterer.scatter(&chunk.bytes, 0, &[ranks[0], ranks[1], &first_ranks]);
+        let _ = assemble(catalogue.stats(), [&edited(section(&runs[0], 0)?, &edits)[..]]);
+        let _ = assemble_page(shape, 0, [&edited(section(&runs[0], shape.example_blocks)?, &edits)[..]]);
     }
 }

@@ -99,6 +99,7 @@ fn queries_keep_their_order_and_may_lack_labels() {
     while let Some(row) = reader.next_row().unwrap() {
         seen.push((reader.raw_row().label.clone(), row.class, row.features, row.values));
     }
-    let expected = [("", None, 2, 1.0), ("new", None, 1, 4.0), ("3", Some(2), 0, 1.0)];
+    let [seven, two, one] = [7, 2, 1].map(|index| data.catalogue().feature_of(index).unwrap());
+    let expected = [("", None, seven, 1.0), ("new", None, two, 4.0), ("3", Some(2), one, 1.0)];
     assert_eq!(seen, expected.map(|(label, class, f, v)| (label.into(), class, vec![f], vec![v])));
 }

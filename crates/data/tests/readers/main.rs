@@ -20,8 +20,9 @@ use std::{
 
 use rotamax_base::{Digest, ErrorKind, Result};
 use rotamax_data::{
-    Catalogue, Dataset, IngestOptions, Parser, Piece, ReadOptions, Summary, assemble, cut_pieces,
-    data_hash, ingest, list_parts, number_lines, scatter,
+    Catalogue, Chunk, Counts, Dataset, IngestOptions, Numbered, Numbering, Parser, Piece,
+    ReadOptions, Run, Scatterer, Summary, assemble, assemble_page, count_terms, cut_pieces,
+    data_hash, ingest, list_parts, number_lines, sections::section,
 };
 
 /// How the error for a bad row ends.
@@ -99,7 +100,57 @@ impl rotamax_data::Allowance for AtMost {
     }
 }
 
-/// The four steps as a cluster takes them: through bytes, and merging in the reverse order.
+/// How many buckets the tests that run the steps themselves deal the terms into.
+const BUCKETS: u32 = 6;
+
+/// What the steps after parsing make.
+struct Steps {
+    shards: Vec<Vec<u8>>,
+    numbering: Vec<u8>,
+    runs: Vec<Vec<u8>>,
+    catalogue: Catalogue,
+}
+
+impl Steps {
+    /// Takes the steps as a cluster does: through bytes, and reading the runs in the reverse order.
+    fn after_parsing(chunks: &[Chunk], summary: Summary, read: &ReadOptions) -> Result<Self> {
+        let count = |buckets: std::ops::Range<u32>| {
+            let lists = chunks
+                .iter()
+                .map(|chunk| buckets.clone().map(|it| section(&chunk.term_list, it)).collect());
+            count_terms(&lists.collect::<Result<Vec<_>>>()?, read)
+        };
+        let shards = vec![count(0..1)?, count(1..3)?, count(3..BUCKETS)?];
+        let counts = Counts::new(summary, sections_of(&shards, chunks.len() as u32)?, read)?;
+        let Numbered { header, numbering, page_bytes, .. } = counts.number_features()?;
+        let (numbering, shape) = (numbering.to_bytes(), header.stats().shape);
+        let scatterer = Scatterer::new(Numbering::from_bytes(&numbering)?);
+        let (mut runs, mut first_row) = (Vec::new(), 0);
+        for (number, chunk) in (0..).zip(chunks) {
+            let run = scatterer.scatter(&chunk.bytes, first_row, &sections_of(&shards, number)?);
+            runs.insert(0, run.expect("parsed rows scatter").bytes);
+            first_row += chunk.rows;
+        }
+        let mut pages = Vec::new();
+        for (page, number) in (0..).zip(shape.example_blocks..Run::first_sample_section(shape)) {
+            pages.extend(assemble_page(shape, page, sections_of(&runs, number)?)?);
+        }
+        assert!(pages.len() as u64 <= page_bytes);
+        let catalogue = Catalogue::from_bytes(&[header.to_bytes(), pages].concat())?;
+        Ok(Self { shards, numbering, runs, catalogue })
+    }
+
+    fn example_blocks(&self) -> impl Iterator<Item = rotamax_algorithm::ExampleBlock> {
+        let block = |index| assemble(self.catalogue.stats(), sections_of(&self.runs, index)?);
+        (0..self.catalogue.shape().example_blocks).map(move |it| block(it).expect("runs assemble"))
+    }
+}
+
+fn sections_of(objects: &[Vec<u8>], number: u32) -> Result<Vec<&[u8]>> {
+    objects.iter().map(|object| section(object, number)).collect()
+}
+
+/// All the steps as a cluster takes them, merging the summaries in the reverse order.
 fn upload(path: &Path, piece_bytes: u64, chunk_bytes: usize, read: &ReadOptions) -> Result<Digest> {
     let parts = Vec::from_iter(list_parts(&[path])?.into_iter().map(|part| part.read_with(read)));
     let mut pieces = cut_pieces(&parts, piece_bytes);
@@ -116,7 +167,7 @@ fn upload(path: &Path, piece_bytes: u64, chunk_bytes: usize, read: &ReadOptions)
             piece.open()?.read_to_end(&mut sent)?;
             let mut parser =
                 Parser::within(Arc::new(AtMost(u64::MAX)), piece, Some(Arc::new(sent)), read)?;
-            while let Some(chunk) = parser.next_chunk(chunk_bytes)? {
+            while let Some(chunk) = parser.next_chunk(chunk_bytes, BUCKETS)? {
                 chunks.push(chunk);
             }
             Ok(parser.finish().to_bytes())
@@ -127,16 +178,9 @@ fn upload(path: &Path, piece_bytes: u64, chunk_bytes: usize, read: &ReadOptions)
     for bytes in summaries.iter().rev() {
         summary.merge(Summary::from_bytes(bytes)?);
     }
-    let catalogue = Catalogue::from_bytes(&Catalogue::from_summary(summary, read)?.to_bytes())?;
-    let (mut runs, mut first_row) = (Vec::new(), 0);
-    for chunk in chunks {
-        runs.push(scatter(&chunk.bytes, first_row, &catalogue)?);
-        first_row += chunk.rows;
-    }
-    let block = |index| assemble(&catalogue, runs.iter().rev().map(|run| run.section(index)));
-    let digests =
-        (0..catalogue.shape().example_blocks).map(|i| Ok(Digest::of(block(i)?.as_bytes())));
-    Ok(data_hash(catalogue.digest(), &digests.collect::<Result<Vec<_>>>()?))
+    let steps = Steps::after_parsing(&chunks, summary, read)?;
+    let digests = Vec::from_iter(steps.example_blocks().map(|block| Digest::of(block.as_bytes())));
+    Ok(data_hash(steps.catalogue.digest(), &digests))
 }
 
 fn gzip(bytes: impl AsRef<[u8]>) -> Vec<u8> {

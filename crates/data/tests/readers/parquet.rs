@@ -47,7 +47,8 @@ fn row_groups_are_shared_among_pieces() {
     let folder = files();
     let pieces =
         cut_pieces(&list_parts(&[folder.path().join("sparse-none.parquet")]).unwrap(), 5000);
-    let rows = |piece| Parser::open(piece, &ReadOptions::default()).unwrap().next_chunk(usize::MAX);
+    let rows =
+        |piece| Parser::open(piece, &ReadOptions::default()).unwrap().next_chunk(usize::MAX, 8);
     let rows: Vec<_> = pieces.iter().filter_map(|piece| Some(rows(piece).unwrap()?.rows)).collect();
     assert_eq!(rows, [700, 700, 700, 700, 200]);
 }
@@ -135,7 +136,7 @@ fn a_damaged_file_is_refused_without_a_crash() {
     proptest!(ProptestConfig::with_cases(3000), |(edits in fuzz::any_edits())| {
         let bytes = fuzz::edited(&tiny, &edits);
         let parser = Parser::from_reader(&Piece::whole("a.parquet", 0), &bytes[..], &ReadOptions::default());
-        if let Err(error) = parser.and_then(|mut parser| parser.next_chunk(usize::MAX)) {
+        if let Err(error) = parser.and_then(|mut parser| parser.next_chunk(usize::MAX, 8)) {
             prop_assert!(error.message.starts_with("a.parquet"), "{}", error);
         }
     });
@@ -166,7 +167,10 @@ fn pages_are_asked_for_before_they_are_unpacked() {
         let parser =
             Parser::within(Arc::new(AtMost(bytes)), &piece, Some(stored.clone()), &options);
         // Without an allowance, this would refuse the pages.
-        parser?.with_longest_line(1 << 16).next_chunk(usize::MAX).map(|chunk| chunk.unwrap().rows)
+        parser?
+            .with_longest_line(1 << 16)
+            .next_chunk(usize::MAX, 8)
+            .map(|chunk| chunk.unwrap().rows)
     };
     assert_eq!(rows_within(15_000_000).unwrap_err().kind, rotamax_base::ErrorKind::NoRoom);
     assert_eq!(rows_within(17_000_000), Ok(1000));

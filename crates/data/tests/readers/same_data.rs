@@ -129,7 +129,7 @@ fn one_summary_of_two_pieces_is_their_summaries_merged() {
     let summary = |text: &str| {
         let (piece, options) = (Piece::whole("a", 0), ReadOptions::default());
         let mut parser = Parser::from_reader(&piece, text.as_bytes(), &options).unwrap();
-        parser.next_chunk(usize::MAX).unwrap();
+        parser.next_chunk(usize::MAX, 8).unwrap();
         parser.finish()
     };
     for (first, second) in [("a 1:1\nb 9:2\n", "b 9:3 4:1\n"), ("a\tred cup\n", "b\tblue cup\n")] {

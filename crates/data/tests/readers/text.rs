@@ -76,8 +76,12 @@ fn a_catalogue_of_version_1_makes_the_same_features() {
     let new = load_with(Folder::new().write("a", TITLES), &options).unwrap();
     let row = old.encode_line("toys\tred cup, blue lid").unwrap();
     assert_eq!((row.features.len(), row.class), (5, Some(1)));
-    assert_eq!(new.catalogue().encode_line("toys\tred cup, blue lid").unwrap(), row);
-    assert_eq!(new.catalogue().shared_features(&old).unwrap().len(), old.feature_keys().len());
+    // Equally common features are numbered in another order now.
+    let shared = new.catalogue().shared_features(&old).unwrap();
+    assert_eq!(shared.len(), old.feature_keys().len());
+    let features = row.features.iter().map(|&feature| shared[feature as usize].1).collect();
+    let renumbered = rotamax_data::EncodedRow { features, ..row };
+    assert_eq!(new.catalogue().encode_line("toys\tred cup, blue lid").unwrap(), renumbered);
 }
 
 #[test]

@@ -228,7 +228,7 @@ fn write_features(staging: &Staging, catalogue: &Catalogue) -> Result<()> {
     let shape = [keys.len()];
     let specs = [("keys", Dtype::U64, &shape[..]), ("idf", Dtype::F32, &shape[..])];
     let header = tensors::header(&specs[..1 + usize::from(idf.is_some())]);
-    staging.write(FEATURES, &[&header, cast_slice(keys), cast_slice(idf.unwrap_or_default())])
+    staging.write(FEATURES, &[&header, cast_slice(keys), cast_slice(&idf.unwrap_or_default())])
 }
 
 fn write_words(staging: &Staging, catalogue: &Catalogue) -> Result<()> {

@@ -70,6 +70,11 @@ impl Cluster {
         Located { object, holders: holders.collect() }
     }
 
+    /// Each of these objects, in order.
+    pub fn locate_all(&mut self, objects: &[Object]) -> Vec<Located> {
+        objects.iter().map(|&object| self.locate(object)).collect()
+    }
+
     /// The spans that cover part of `blocks`.
     pub fn locate_spans<'a>(
         &mut self,

@@ -184,7 +184,7 @@ impl Job {
             _ if self.progress.shape.is_some() => self.progress.measured,
             (Some(data), _) => Measured {
                 scaled_columns: data.scaled_columns,
-                ..Measured::new(data.catalogue.bytes + data.stats.bytes, &[], &[])
+                ..Measured::new(Object::total_bytes(&data.catalogue) + data.stats.bytes, &[], &[])
             },
             (None, ingest) => ingest.as_ref().map(Ingest::measured).unwrap_or_default(),
         }
@@ -228,7 +228,7 @@ impl Job {
             return;
         };
         if self.validating.is_none() {
-            self.validating = Some(Validating::new(cluster, self.needs(data.shape).steps));
+            self.validating = Some(Validating::new(self.needs(data.shape).steps));
         }
         let validating = self.validating.as_mut().expect("it has just been started");
         if let Some(result) = validating.advance(cluster, &self.submission, data, schedule, model) {
@@ -328,20 +328,19 @@ impl Job {
             // It is waiting for disk, so its parsed rows must not take that of the jobs ahead of it.
             self.ingest = None;
         } else if self.data.is_none() && self.is_active() && self.ingest.is_none() {
-            self.ingest = Some(Ingest::new(cluster));
+            self.ingest = Some(Ingest::new());
         }
         let Some(ingest) = &mut self.ingest else { return Ok(()) };
         let data = ingest.advance(cluster, &self.submission, &self.progress)?;
-        if ingest.shape().is_some() && self.progress.shape.is_none() {
-            let report = ingest.report();
+        if let Some(report) = ingest.report().filter(|_| self.progress.shape.is_none()) {
             self.progress.warnings = report.warnings.iter().map(|it| printable(it)).collect();
             self.progress.bad_rows = printable_rows(&report.bad_rows);
         }
         if self.progress.started || ingest.shape().is_none() {
-            self.waiting_for = ingest.waiting_for.clone();
+            self.waiting_for = ingest.waiting_for();
         }
         if let Some(submitted) = self.submitted_at {
-            self.progress.ingest_steps = ingest.steps_since(submitted);
+            self.progress.ingest_steps = ingest.phases_since(submitted);
         }
         let Some(data) = data else { return Ok(()) };
         if self.data.as_ref().is_some_and(|stored| stored.example_blocks != data.example_blocks) {
@@ -371,7 +370,7 @@ impl Job {
             return Ok(());
         };
         if self.scheduling.is_none() {
-            self.scheduling = Some(Scheduling::new(cluster, self.needs(data.shape).steps));
+            self.scheduling = Some(Scheduling::new(self.needs(data.shape).steps));
         }
         let scheduling = self.scheduling.as_mut().expect("it has just been started");
         let inputs = (data, self.parent.as_ref());
@@ -530,7 +529,7 @@ impl Job {
             return Ok(());
         };
         if self.can_read_again() {
-            self.ingest.get_or_insert_with(|| Ingest::new(cluster));
+            self.ingest.get_or_insert_with(Ingest::new);
         } else if cluster.members.values().all(|member| member.up) {
             let what = match data.example_blocks.iter().position(|block| block == lost) {
                 Some(index) => format!("example block {index}"),

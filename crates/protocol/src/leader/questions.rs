@@ -249,7 +249,7 @@ impl Leader {
             shape: data.shape,
             most_block_rows: u64::from(most_rows.unwrap_or(0)).min(stored_rows.unwrap_or(0)) as u32,
             schedule,
-            catalogue: data.catalogue,
+            catalogue: data.catalogue.clone(),
             catalogue_digest: Some(data.catalogue_digest),
             blocks: model.blocks.iter().map(|block| block.object).collect(),
         })

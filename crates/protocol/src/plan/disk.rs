@@ -32,6 +32,10 @@ pub struct Measured {
     /// Every chunk, and every summary in the tree.
     pub parsed_bytes: u64,
     pub chunks: u64,
+    /// The results of the shards that count the terms. They are kept until ingest ends.
+    pub rank_bytes: u64,
+    /// The catalogue's header and the stats. Every node has about as much during ingest.
+    pub header_bytes: u64,
     pub largest_chunk_bytes: u64,
     /// How many columns are rescaled.
     pub scaled_columns: u32,
@@ -47,7 +51,7 @@ impl Measured {
                 + levels * summary_bytes.iter().sum::<u64>(),
             chunks: chunk_bytes.len() as u64,
             largest_chunk_bytes: chunk_bytes.iter().copied().max().unwrap_or(0),
-            scaled_columns: 0,
+            ..Self::default()
         }
     }
 }
@@ -137,18 +141,20 @@ impl Needs {
         let (shape, measured) = (self.footprint.layout().shape, self.measured);
         let indexes = measured.chunks * u64::from(shape.example_blocks) * INDEX_BYTES;
         let extras = indexes.max(shape.data_bytes() / 8) + Sampler::most_sample_bytes(shape);
-        let runs = shape.data_bytes() + shape.rows * RUN_ROW_BYTES + extras;
+        let names = self.catalogue_bytes() + 4 * u64::from(shape.features);
+        let runs = shape.data_bytes() + shape.rows * RUN_ROW_BYTES + names + extras;
         let scattering = runs + measured.parsed_bytes + nodes * 2 * measured.largest_chunk_bytes;
         // Only files that the nodes can read again are ever scattered beside their example blocks.
         let unused = if self.upload_bytes > 0 { self.on_disk(shape.data_bytes()) } else { 0 };
-        self.on_disk(runs).max(((scattering as f64 * DISK_SLACK) as u64).saturating_sub(unused))
+        let scattering = ((scattering as f64 * DISK_SLACK) as u64).saturating_sub(unused);
+        self.on_disk(runs).max(scattering) + self.on_disk(measured.rank_bytes)
     }
 
-    /// What each node has besides its share of the copies: the catalogue and the schedule. And a
+    /// What each node has besides its share of the copies: what ingest spreads, and the schedule. And a
     /// copy is not split, so the last part of a disk is of no use, and as much again is needed to
     /// move one from a fuller disk.
     fn margin(&self, node: &NodeSpec) -> u64 {
-        self.catalogue_bytes()
+        self.measured.header_bytes
             + self.schedule_bytes()
             + 2 * self.largest_object_bytes(node.memory_bytes)
     }

@@ -59,7 +59,10 @@ impl StepMemory {
     pub fn with_parent(self, parent: &ParentRecord) -> Self {
         let inheritance_bytes = Inheritance::most_memory_bytes(parent.shape);
         let matching_bytes = self.catalogue_bytes
-            + Catalogue::most_memory_bytes(parent.shape, parent.catalogue.bytes)
+            + Catalogue::most_memory_bytes(
+                parent.shape,
+                crate::Object::total_bytes(&parent.catalogue),
+            )
             + inheritance_bytes
             + Inheritance::matching_bytes(parent.shape);
         let block_bytes = parent.blocks.iter().map(|block| block.bytes).max().unwrap_or(0);

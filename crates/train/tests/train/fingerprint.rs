@@ -18,9 +18,10 @@ fn trained(header: &str, rows: &str, read: ReadOptions) -> (Digest, Digest) {
 #[test]
 fn it_covers_the_labels_and_the_features() {
     let numbered = |rows| trained("", rows, ReadOptions::default());
-    let first = numbered("a 1:1\nb 2:1\n");
-    assert_eq!(first, numbered("a 1:1\nb 2:1\n"));
-    for other in [numbered("a 1:1\nc 2:1\n"), numbered("a 1:1\nb 3:1\n")] {
+    // One feature is commoner than the other, so that their order does not depend on their indices.
+    let first = numbered("a 1:1\nb 1:1 2:1\n");
+    assert_eq!(first, numbered("a 1:1\nb 1:1 2:1\n"));
+    for other in [numbered("a 1:1\nc 1:1 2:1\n"), numbered("a 1:1\nb 1:1 3:1\n")] {
         assert_eq!(first.1, other.1, "the weights must be the same, or this tests nothing");
         assert_ne!(first.0, other.0);
     }

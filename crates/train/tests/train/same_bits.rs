@@ -134,7 +134,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["ec6dece18a0b", "2165d0248fc4", "95f2a567c863", "820572addcb9", "cbede1641d9e"]
+        ["79d0347ffea4", "ef820a49ecb6", "ea0b09a9be85", "c7e3e4179840", "57ecf72d5baa"]
     );
 }
 

@@ -7,20 +7,32 @@ use std::ops::Range;
 
 use rotamax_base::{Error, Result};
 
-use super::{Cluster, Foreman, Slot, Want, Wanted};
+use super::steps::{Slot, StepScheduler};
 use crate::{
-    Durability, IngestStep, Inherit, Object, Outcome, ParentModel, SavedBlock, Submission,
+    Durability, Inherit, Object, ParentModel, SavedBlock, Submission,
+    leader::{
+        cluster::Cluster,
+        upkeep::{Want, Wanted},
+    },
     plan::{Needs, StepMemory},
     record::{DataRecord, ParentRecord},
 };
 
 pub(in crate::leader) struct Inheriting {
-    foreman: Foreman,
+    steps: StepScheduler,
     schedule: Object,
     /// The most that any class block takes.
     block_bytes: u64,
     memory: StepMemory,
-    shares: Vec<(Range<u32>, Slot<Vec<SavedBlock>>)>,
+    shares: Vec<Share>,
+}
+
+/// The class blocks that one step makes.
+struct Share {
+    class_blocks: Range<u32>,
+    slot: Slot<Inherit>,
+    /// Empty until the step has run, and again if one of them is lost.
+    made: Vec<SavedBlock>,
 }
 
 impl Inheriting {
@@ -29,9 +41,13 @@ impl Inheriting {
         let class_blocks = layout.class_blocks();
         // Each step reads both catalogues, so there are only enough to keep every node busy.
         let each = class_blocks.div_ceil(2 * cluster.circle.len().max(1) as u32);
-        let share = |start: u32| (start..class_blocks.min(start + each), Slot::default());
+        let share = |start: u32| Share {
+            class_blocks: start..class_blocks.min(start + each),
+            slot: Slot::default(),
+            made: Vec::new(),
+        };
         Self {
-            foreman: Foreman { admitted: true, ..Foreman::new(cluster) },
+            steps: StepScheduler::new(true),
             schedule,
             memory: needs.steps,
             block_bytes: layout.blocks().iter().map(|it| it.max_stored_bytes).max().unwrap_or(0),
@@ -47,21 +63,22 @@ impl Inheriting {
         data: &DataRecord,
         parent: &ParentRecord,
     ) -> Result<Option<Vec<SavedBlock>>> {
-        for (_, slot) in &mut self.shares {
-            let writer = slot.claim.as_ref().map(|claim| claim.ticket);
-            if let Some(Outcome::Saved(made)) = self.foreman.collect(cluster, &mut slot.claim)?
-                && let Some(writer) = writer
-            {
-                slot.output =
-                    Some(made.into_iter().map(|object| SavedBlock { object, writer }).collect());
+        for Share { slot, made, .. } in &mut self.shares {
+            let writer = slot.task().map(|task| task.ticket);
+            self.steps.collect(cluster, slot)?;
+            if let Some((objects, writer)) = slot.take_output().zip(writer) {
+                *made = objects.into_iter().map(|object| SavedBlock { object, writer }).collect();
             }
-            slot.output.take_if(|made| !made.iter().all(|block| cluster.has(&block.object)));
+            if !made.iter().all(|block| cluster.has(&block.object)) {
+                made.clear();
+            }
         }
-        if self.shares.iter().all(|(_, slot)| slot.output.is_some()) {
+        if self.shares.iter().all(|share| !share.made.is_empty()) {
             return Ok(Some(self.made().copied().collect()));
         }
         check_parent(cluster, parent)?;
-        if parent.objects().chain([&data.catalogue, &self.schedule]).all(|it| cluster.has(it)) {
+        if parent.objects().chain(&data.catalogue).chain([&self.schedule]).all(|it| cluster.has(it))
+        {
             self.start_steps(cluster, submission, data, parent);
         }
         Ok(None)
@@ -75,30 +92,28 @@ impl Inheriting {
         parent: &ParentRecord,
     ) {
         let (block_bytes, memory_bytes) = (self.block_bytes, self.memory.inheriting_bytes);
-        for (class_blocks, slot) in &mut self.shares {
-            if slot.output.is_some() || slot.claim.is_some() {
+        for Share { class_blocks, slot, made } in &mut self.shares {
+            if !slot.is_idle() || !made.is_empty() {
                 continue;
             }
-            let Some(node) = self.foreman.pick(cluster, &cluster.circle, memory_bytes) else {
-                return;
-            };
-            let step = IngestStep::Inherit(Box::new(Inherit {
+            let Some(on) = self.steps.pick_any(cluster, memory_bytes) else { return };
+            let step = Inherit {
                 schedule: cluster.locate(self.schedule),
                 class_blocks: class_blocks.clone(),
                 parent: locate_parent(cluster, data, parent, self.memory),
                 to: cluster.destination(
-                    &node,
+                    &on.node,
                     block_bytes,
                     submission.replicas,
                     Durability::Fsynced,
                 ),
-            }));
-            slot.claim = Some(self.foreman.start(cluster, &node, step, memory_bytes));
+            };
+            self.steps.start(cluster, slot, on, step);
         }
     }
 
     fn made(&self) -> impl Iterator<Item = &SavedBlock> {
-        self.shares.iter().flat_map(|(_, slot)| slot.output.iter().flatten())
+        self.shares.iter().flat_map(|share| &share.made)
     }
 
     pub fn want(&self, wanted: &mut Wanted, replicas: u8) {
@@ -107,7 +122,7 @@ impl Inheriting {
 
     pub fn waiting_for(&self) -> String {
         let usual = || "its first weights to be made from its parent's".to_owned();
-        self.foreman.last_fault.clone().unwrap_or_else(usual)
+        self.steps.last_fault().unwrap_or_else(usual)
     }
 }
 
@@ -129,9 +144,9 @@ pub(super) fn locate_parent(
 ) -> ParentModel {
     ParentModel {
         matching_bytes: memory.matching_bytes,
-        child_catalogue: cluster.locate(data.catalogue),
-        catalogue: cluster.locate(parent.catalogue),
+        child_catalogue: cluster.locate_all(&data.catalogue),
+        catalogue: cluster.locate_all(&parent.catalogue),
         schedule: cluster.locate(parent.schedule),
-        blocks: parent.blocks.iter().map(|&block| cluster.locate(block)).collect(),
+        blocks: cluster.locate_all(&parent.blocks),
     }
 }

@@ -7,8 +7,15 @@ use std::ops::Range;
 
 use rotamax_base::Result;
 
-use super::{Claim, Cluster, Foreman, Slot, Want, Wanted};
-use crate::{Catalogued, Durability, IngestStep, NodeName, Object, Outcome, Runs};
+use super::{Context, shuffle::STATS_MEMORY_FACTOR, steps::Slot};
+use crate::{
+    Durability, NodeName, NumberedData, Object, OrderClasses, ProfileClasses, Sources,
+    leader::{
+        cluster::Cluster,
+        tickets::Claim,
+        upkeep::{Want, Wanted},
+    },
+};
 
 /// Each of these tasks calls every node that has runs, so there are no more than this.
 const MAX_PROFILE_TASKS: u32 = 32;
@@ -17,110 +24,107 @@ const MAX_PROFILE_TASKS: u32 = 32;
 #[derive(Default)]
 pub(super) struct ClassOrdering {
     /// Each task's ranges of classes, in order, and their profiles.
-    profiles: Vec<(Range<u32>, Slot<Object>)>,
-    order: Slot<Object>,
+    profiles: Vec<(Range<u32>, Slot<ProfileClasses>)>,
+    order: Slot<OrderClasses>,
 }
 
 impl ClassOrdering {
     /// The memory without which a node cannot run its largest step.
-    pub fn least_memory_bytes(catalogued: &Catalogued) -> u64 {
-        catalogued.order.order_memory_bytes.max(profile_bytes(catalogued, 1))
+    pub fn least_memory_bytes(data: &NumberedData) -> u64 {
+        data.order.order_memory_bytes.max(profile_bytes(data, 1))
     }
 
-    /// Collects the steps that have ended. Returns the order if some node has it.
-    pub fn collect(
-        &mut self,
-        cluster: &mut Cluster,
-        foreman: &mut Foreman,
-    ) -> Result<Option<Object>> {
-        let profiles = self.profiles.iter_mut().map(|(_, slot)| slot);
-        for slot in profiles.chain([&mut self.order]) {
-            if let Some(Outcome::Made(object)) = foreman.collect(cluster, &mut slot.claim)? {
-                slot.output = Some(object);
-            }
-            slot.output.take_if(|object| !cluster.has(object));
+    /// Collects the steps that have ended, and forgets the outputs that have been lost.
+    pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
+        for (_, slot) in &mut self.profiles {
+            cx.steps.collect(cx.cluster, slot)?;
+            slot.keep_output_if(|profiles| cx.cluster.has(profiles));
         }
-        Ok(self.order.output)
+        cx.steps.collect(cx.cluster, &mut self.order)?;
+        self.order.keep_output_if(|order| cx.cluster.has(order));
+        Ok(())
     }
 
-    /// Starts whichever steps can run. `runs` says where the runs are, and `crew` lists the nodes
-    /// that may read from all of them.
+    /// The order, once it has been made.
+    pub fn order(&self) -> Option<Object> {
+        self.order.output().copied()
+    }
+
+    /// Starts whichever steps can run. `nodes` are those that may read from all the runs.
     pub fn start_steps(
         &mut self,
-        cluster: &mut Cluster,
-        foreman: &Foreman,
-        (catalogued, replicas): (&Catalogued, u8),
-        crew: &[NodeName],
-        runs: &mut impl FnMut() -> Runs,
+        cx: &mut Context,
+        data: &NumberedData,
+        nodes: &[NodeName],
+        runs: &Sources,
     ) {
-        if self.order.output.is_some() || self.order.claim.is_some() {
+        if !self.order.is_idle() {
             return;
         }
+        let Context { cluster, steps, submission, .. } = cx;
         if self.profiles.is_empty() {
-            self.profiles = share_ranges(cluster, catalogued);
+            self.profiles = share_ranges(cluster, data);
         }
-        let profiles: Option<Vec<Object>> = self.profiles.iter().map(|(_, it)| it.output).collect();
-        if let Some(profiles) = profiles {
-            let memory_bytes = catalogued.order.order_memory_bytes;
-            let Some(node) = foreman.pick(cluster, &cluster.circle, memory_bytes) else { return };
-            let order_bytes = 12 * u64::from(catalogued.shape.classes);
-            let step = IngestStep::Order {
-                stats: cluster.locate(catalogued.stats),
+        let profiles = self.profiles.iter().map(|(_, slot)| slot.output().copied());
+        if let Some(profiles) = profiles.collect::<Option<Vec<Object>>>() {
+            let Some(on) = steps.pick_any(cluster, data.order.order_memory_bytes) else { return };
+            let order_bytes = 12 * u64::from(data.shape.classes);
+            let step = OrderClasses {
+                stats: cluster.locate(data.stats),
                 profiles: profiles.into_iter().map(|it| cluster.locate(it)).collect(),
-                to: cluster.destination(&node, order_bytes, replicas, Durability::Fsynced),
+                to: cluster.destination(
+                    &on.node,
+                    order_bytes,
+                    submission.replicas,
+                    Durability::Fsynced,
+                ),
             };
-            self.order.claim = Some(foreman.start(cluster, &node, step, memory_bytes));
-            return;
+            return steps.start(cluster, &mut self.order, on, step);
         }
-        let catalogue = catalogued.catalogue.object;
-        for (ranges, slot) in &mut self.profiles {
-            if slot.output.is_some() || slot.claim.is_some() {
-                continue;
-            }
-            let memory_bytes = profile_bytes(catalogued, ranges.len() as u64);
-            let Some(node) = foreman.pick(cluster, crew, memory_bytes) else { return };
-            let step = IngestStep::Profile {
+        for (ranges, slot) in self.profiles.iter_mut().filter(|(_, slot)| slot.is_idle()) {
+            let memory_bytes = profile_bytes(data, ranges.len() as u64);
+            let Some(on) = steps.pick(cluster, nodes, memory_bytes) else { return };
+            let step = ProfileClasses {
                 ranges: ranges.clone(),
-                runs: runs(),
-                catalogue: cluster.locate(catalogue),
-                to: foreman.scratch(cluster, &node),
+                runs: runs.clone(),
+                stats: cluster.locate(data.stats),
+                to: steps.scratch(cluster, &on.node),
             };
-            slot.claim = Some(foreman.start(cluster, &node, step, memory_bytes));
+            steps.start(cluster, slot, on, step);
         }
     }
 
-    /// The steps that have been started and that read the runs.
+    /// The running steps that read the runs.
     pub fn readers(&self) -> impl Iterator<Item = &Claim> {
-        self.profiles.iter().flat_map(|(_, slot)| &slot.claim)
+        self.profiles.iter().flat_map(|(_, slot)| slot.task())
     }
 
-    /// Cancels the steps that are running.
+    /// Stops the steps that are running.
     pub fn cancel(&mut self) {
-        self.profiles.iter_mut().for_each(|(_, slot)| slot.claim = None);
-        self.order.claim = None;
+        self.profiles.iter_mut().for_each(|(_, slot)| slot.cancel());
+        self.order.cancel();
     }
 
     /// Says which of its objects are to be kept.
     pub fn want(&self, wanted: &mut Wanted, replicas: u8) {
-        match &self.order.output {
+        match self.order.output() {
             Some(order) => wanted.add([order], Want::urgently(replicas)),
-            None => wanted.add(self.profiles.iter().flat_map(|(_, it)| &it.output), Want::KEPT),
+            None => wanted.add(self.profiles.iter().flat_map(|(_, it)| it.output()), Want::KEPT),
         }
     }
 }
 
 /// The memory of a task that makes the profiles of so many ranges.
-fn profile_bytes(catalogued: &Catalogued, ranges: u64) -> u64 {
-    let Catalogued { catalogue, order, .. } = catalogued;
-    let sections = ranges * order.sample_bytes.div_ceil(order.ranges.into());
-    catalogue.memory_bytes + catalogue.object.bytes + order.profile_memory_bytes + 2 * sections
+fn profile_bytes(data: &NumberedData, ranges: u64) -> u64 {
+    let sections = ranges * data.order.sample_bytes.div_ceil(data.order.ranges.into());
+    STATS_MEMORY_FACTOR * data.stats.bytes + data.order.profile_memory_bytes + 2 * sections
 }
 
-/// One task for each node, or more if a task's sections would take much of a node's memory.
-fn share_ranges(cluster: &Cluster, catalogued: &Catalogued) -> Vec<(Range<u32>, Slot<Object>)> {
-    let ranges = catalogued.order.ranges;
-    let to_fit = (8 * catalogued.order.sample_bytes).div_ceil(cluster.largest_task_bytes.max(1));
-    let tasks = (cluster.circle.len() as u32).min(MAX_PROFILE_TASKS);
+/// One task for each thread, or more if a task's sections would take much of a node's memory.
+fn share_ranges(cluster: &Cluster, data: &NumberedData) -> Vec<(Range<u32>, Slot<ProfileClasses>)> {
+    let ranges = data.order.ranges;
+    let to_fit = (8 * data.order.sample_bytes).div_ceil(cluster.largest_task_bytes.max(1));
+    let tasks = cluster.up().map(|member| member.spec.threads).sum::<u32>().min(MAX_PROFILE_TASKS);
     let tasks = u64::from(tasks).max(to_fit).clamp(1, ranges.into()) as u32;
     let cut = |task: u32| (u64::from(ranges) * u64::from(task) / u64::from(tasks)) as u32;
     (0..tasks).map(|task| (cut(task)..cut(task + 1), Slot::default())).collect()

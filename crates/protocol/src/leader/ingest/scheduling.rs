@@ -9,9 +9,16 @@ use std::sync::Arc;
 use rotamax_algorithm::Layout;
 use rotamax_base::{Error, Result};
 
-use super::{Cluster, Foreman, Slot, Want, Wanted, inherit};
+use super::{
+    inherit,
+    steps::{Slot, StepScheduler},
+};
 use crate::{
-    Durability, IngestStep, MakeSchedule, Object, Outcome, Submission,
+    Durability, MakeSchedule, Object, ReadSchedule, Scheduled, Submission,
+    leader::{
+        cluster::Cluster,
+        upkeep::{Want, Wanted},
+    },
     plan::StepMemory,
     record::{DataRecord, ParentRecord},
 };
@@ -21,17 +28,20 @@ const MEMORY_PER_STORED_BYTE: u64 = 8;
 
 /// The step that gives a job its schedule.
 pub(in crate::leader) struct Scheduling {
-    foreman: Foreman,
+    steps: StepScheduler,
     memory: StepMemory,
-    slot: Slot<(Object, Arc<Layout>)>,
+    /// At most one of these two is in use.
+    making: Slot<MakeSchedule>,
+    reading: Slot<ReadSchedule>,
 }
 
 impl Scheduling {
-    pub fn new(cluster: &Cluster, memory: StepMemory) -> Self {
+    pub fn new(memory: StepMemory) -> Self {
         Self {
-            foreman: Foreman { admitted: true, ..Foreman::new(cluster) },
+            steps: StepScheduler::new(true),
             memory,
-            slot: Slot::default(),
+            making: Slot::default(),
+            reading: Slot::default(),
         }
     }
 
@@ -44,62 +54,79 @@ impl Scheduling {
         (data, parent): (&DataRecord, Option<&ParentRecord>),
         recorded: Option<Object>,
     ) -> Result<Option<(Object, Arc<Layout>)>> {
-        if let Some(Outcome::Scheduled { schedule, layout }) =
-            self.foreman.collect(cluster, &mut self.slot.claim)?
-        {
-            if recorded.is_some_and(|recorded| recorded != schedule) {
-                let problem =
-                    "its schedule was lost, and came out different when it was made again";
-                return Err(Error::damaged(problem));
-            }
-            self.slot.output = Some((schedule, layout));
+        self.steps.collect(cluster, &mut self.making)?;
+        self.steps.collect(cluster, &mut self.reading)?;
+        if self.output().zip(recorded).is_some_and(|(made, recorded)| made.schedule != recorded) {
+            let problem = "its schedule was lost, and came out different when it was made again";
+            return Err(Error::damaged(problem));
         }
-        self.slot.output.take_if(|(schedule, _)| !cluster.has(schedule));
-        if let Some((schedule, _)) = &self.slot.output {
+        self.making.keep_output_if(|made| cluster.has(&made.schedule));
+        self.reading.keep_output_if(|read| cluster.has(&read.schedule));
+        if let Some(Scheduled { schedule, layout }) = self.output() {
             let is_ready = recorded.is_some() || cluster.is_saved(schedule, submission.replicas);
-            return Ok(self.slot.output.clone().filter(|_| is_ready));
+            return Ok(is_ready.then(|| (*schedule, layout.clone())));
         }
-        if self.slot.claim.is_some() {
+        if !self.is_idle() {
             return Ok(None);
         }
-        let readable = recorded.filter(|schedule| cluster.has(schedule));
-        let mut inputs = vec![data.stats, data.order];
-        if let Some(parent) = parent.filter(|_| readable.is_none()) {
-            inherit::check_parent(cluster, parent)?;
-            inputs.extend([data.catalogue, parent.catalogue, parent.schedule]);
+        match recorded.filter(|schedule| cluster.has(schedule)) {
+            Some(schedule) => self.start_reading(cluster, schedule),
+            None => self.start_making(cluster, submission, data, parent)?,
         }
-        let inputs = readable.map_or(inputs, |schedule| vec![schedule]);
-        let bytes: u64 = inputs.iter().map(|object| object.bytes).sum();
-        let memory_bytes = match readable {
-            Some(_) => MEMORY_PER_STORED_BYTE * bytes,
-            None => self.memory.scheduling_bytes,
-        };
-        let node = self.foreman.pick(cluster, &cluster.circle, memory_bytes);
-        let Some(node) = node.filter(|_| inputs.iter().all(|object| cluster.has(object))) else {
-            return Ok(None);
-        };
-        let step = match readable {
-            Some(schedule) => IngestStep::ReadSchedule(cluster.locate(schedule)),
-            None => IngestStep::MakeSchedule(Box::new(MakeSchedule {
-                config: submission.config.clone(),
-                stats: cluster.locate(data.stats),
-                order: cluster.locate(data.order),
-                parent: parent
-                    .map(|parent| inherit::locate_parent(cluster, data, parent, self.memory)),
-                to: cluster.destination(&node, bytes, submission.replicas, Durability::Fsynced),
-            })),
-        };
-        self.slot.claim = Some(self.foreman.start(cluster, &node, step, memory_bytes));
         Ok(None)
     }
 
+    fn output(&self) -> Option<&Scheduled> {
+        self.making.output().or(self.reading.output())
+    }
+
+    fn is_idle(&self) -> bool {
+        self.making.task().is_none() && self.reading.task().is_none()
+    }
+
+    fn start_reading(&mut self, cluster: &mut Cluster, schedule: Object) {
+        if let Some(on) = self.steps.pick_any(cluster, MEMORY_PER_STORED_BYTE * schedule.bytes) {
+            let step = ReadSchedule { schedule: cluster.locate(schedule) };
+            self.steps.start(cluster, &mut self.reading, on, step);
+        }
+    }
+
+    fn start_making(
+        &mut self,
+        cluster: &mut Cluster,
+        submission: &Submission,
+        data: &DataRecord,
+        parent: Option<&ParentRecord>,
+    ) -> Result<()> {
+        let mut inputs = vec![&data.stats, &data.order];
+        if let Some(parent) = parent {
+            inherit::check_parent(cluster, parent)?;
+            inputs.extend(data.catalogue.iter().chain(&parent.catalogue).chain([&parent.schedule]));
+        }
+        let picked = self.steps.pick_any(cluster, self.memory.scheduling_bytes);
+        let Some(on) = picked.filter(|_| inputs.iter().all(|object| cluster.has(object))) else {
+            return Ok(());
+        };
+        let bytes = data.stats.bytes + data.order.bytes;
+        let step = MakeSchedule {
+            config: submission.config.clone(),
+            stats: cluster.locate(data.stats),
+            order: cluster.locate(data.order),
+            parent: parent.map(|parent| inherit::locate_parent(cluster, data, parent, self.memory)),
+            to: cluster.destination(&on.node, bytes, submission.replicas, Durability::Fsynced),
+        };
+        self.steps.start(cluster, &mut self.making, on, step);
+        Ok(())
+    }
+
+    /// Asks for the schedule to be saved.
     pub fn want(&self, wanted: &mut Wanted, replicas: u8) {
-        wanted.add(self.slot.output.iter().map(|(schedule, _)| schedule), Want::urgently(replicas));
+        wanted.add(self.output().map(|it| &it.schedule), Want::urgently(replicas));
     }
 
     /// What the job is waiting for, if the step is not simply running.
     pub fn waiting_for(&self) -> Option<String> {
-        let idle = || self.slot.claim.is_none().then(|| "its schedule to be made and saved".into());
-        self.foreman.last_fault.clone().or_else(idle)
+        let idle = || self.is_idle().then(|| "its schedule to be made and saved".into());
+        self.steps.last_fault().or_else(idle)
     }
 }

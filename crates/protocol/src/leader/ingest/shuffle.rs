@@ -1,287 +1,299 @@
-//! Each node scatters the chunks that it parsed into runs, and example blocks are assembled from
-//! their sections of all the runs.
-//!
-//! A run that is made again has the same bytes. So in a large cluster, a step that cannot reach one
-//! keeps the sections that it has, and the leader tells it where the run has been made again.
+//! Each node scatters the chunks that it parsed into runs. The example blocks and the pages of the
+//! catalogue are then assembled from their sections of all the runs.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range};
 
 use rotamax_base::{Error, Result};
+use rotamax_data::{Run, Scatterer};
 
-use super::{Claim, ClassOrdering, Cluster, Foreman, Ingest, PieceState};
+use super::{
+    Context,
+    counting::Counting,
+    exchange::{Exchange, MAX_READING_NODES, readers_wait, reading_nodes},
+    order::ClassOrdering,
+    parsing::Parsing,
+    steps::Slot,
+};
 use crate::{
-    Catalogued, IngestPhase, IngestStep, NodeName, Object, Order, Outcome, Peer, Runs, RunsAt,
-    Submission, Table,
-    leader::Action,
+    Assemble, Assembled, IngestPhase, NodeName, NumberedData, Object, Parsed, Scatter, Sources,
+    leader::{
+        cluster::Cluster,
+        upkeep::{Want, Wanted},
+    },
     plan::{ORDERING_STEP, check_step_fits},
 };
 
-/// An assembler reads from every node that parsed, so only this many do it. That keeps the
-/// shuffle's connections from growing with the square of the cluster.
-const MAX_ASSEMBLERS: usize = 128;
+/// Decoded, the statistics of the classes take up to this many times their stored size.
+pub(super) const STATS_MEMORY_FACTOR: u64 = 4;
 
-pub(super) struct Assembling {
-    blocks: Range<usize>,
-    claim: Option<Claim>,
+/// What the shuffle makes.
+pub(super) struct Shuffled {
+    pub example_blocks: Vec<Object>,
+    pub pages: Vec<Object>,
+    pub order: Object,
 }
 
-impl PieceState {
-    /// Its runs are all there. A piece with no rows has none to make.
-    fn has_runs(&self) -> bool {
-        self.runs.output.is_some()
-            || self.parsed.output.as_ref().is_some_and(|parsed| parsed.chunks.is_empty())
-    }
-
-    /// Its runs are known from before they were lost, and a step towards them is running.
-    fn is_being_made_again(&self) -> bool {
-        !self.last_seen.is_empty() && (self.parsed.claim.is_some() || self.runs.claim.is_some())
-    }
+/// The steps that follow the numbering of a job's features.
+#[derive(Default)]
+pub(super) struct Shuffle {
+    /// By piece.
+    scatters: Vec<Slot<Scatter>>,
+    runs: Exchange,
+    /// The steps that are running, each with its sections of the runs.
+    assembling: Vec<(Range<usize>, Slot<Assemble>)>,
+    /// By section: the example blocks, and then the pages.
+    assembled: Vec<Option<Assembled>>,
+    /// How many of those each node has been asked to save.
+    saves: BTreeMap<NodeName, u32>,
+    ordering: ClassOrdering,
 }
 
-impl Ingest {
-    /// Refuses data if no node has the memory for one of the steps that follow the catalogue. Once
-    /// a job is admitted, it would wait for such a node for ever.
-    pub(super) fn check_room_to_shuffle(
-        &self,
-        cluster: &Cluster,
-        catalogued: &Catalogued,
-    ) -> Result<()> {
-        let Catalogued { catalogue, shape, .. } = catalogued;
-        let chunks = self.pieces.iter().flat_map(|it| &it.parsed.output).flat_map(|it| &it.chunks);
-        let row_bytes = match catalogued.scaled_columns {
-            0 => shape.data_bytes().min(chunks.map(|chunk| chunk.bytes).sum()),
-            _ => shape.data_bytes(),
-        };
-        let block_bytes = row_bytes / u64::from(shape.example_blocks) * 9 / 8;
-        let (to_assemble, largest) =
-            (catalogue.memory_bytes + 3 * block_bytes, cluster.largest_known_task_bytes());
+impl Shuffle {
+    /// Refuses data if no node has the memory for one of these steps. Once a job is admitted, it
+    /// would wait for such a node for ever.
+    pub fn check_fits(cluster: &Cluster, parsing: &Parsing, data: &NumberedData) -> Result<()> {
+        let largest = cluster.largest_known_task_bytes();
+        let chunk_bytes = parsing.chunks().map(|chunk| chunk.rows.bytes).max().unwrap_or(0);
+        let to_scatter = Scatterer::memory_bytes(data.numbering.bytes, chunk_bytes);
+        check_step_fits("numbering the features of its rows", to_scatter, largest)?;
+        let block_bytes = data.shape.data_bytes() / u64::from(data.shape.example_blocks) * 9 / 8;
+        let section_bytes = block_bytes.max(largest_page_bytes(data));
+        let to_assemble = STATS_MEMORY_FACTOR * data.stats.bytes + 3 * section_bytes;
         check_step_fits("assembling an example block", to_assemble, largest)?;
-        check_step_fits(ORDERING_STEP, ClassOrdering::least_memory_bytes(catalogued), largest)
+        check_step_fits(ORDERING_STEP, ClassOrdering::least_memory_bytes(data), largest)
     }
 
-    /// The example blocks and the class order, once they have all been made.
-    pub(super) fn shuffle(
+    /// Collects the steps that have ended, and forgets the outputs that have been lost.
+    pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
+        for slot in &mut self.scatters {
+            cx.steps.collect(cx.cluster, slot)?;
+            slot.keep_output_if(|runs| runs.iter().all(|run| cx.cluster.has(run)));
+        }
+        for (sections, slot) in &mut self.assembling {
+            cx.steps.collect(cx.cluster, slot)?;
+            let places = self.assembled[sections.clone()].iter_mut();
+            places
+                .zip(slot.take_output().into_iter().flatten())
+                .for_each(|(to, it)| *to = Some(it));
+        }
+        self.assembling.retain(|(_, slot)| slot.task().is_some());
+        for assembled in &mut self.assembled {
+            assembled.take_if(|it| !cx.cluster.has(&it.object));
+        }
+        self.ordering.collect(cx)
+    }
+
+    /// Stops every step. Call it if the numbering is lost, so that its nodes are free to make it again.
+    pub fn cancel(&mut self) {
+        self.scatters.iter_mut().for_each(Slot::cancel);
+        self.assembling.clear();
+        self.ordering.cancel();
+    }
+
+    /// Returns all that the shuffle makes, once it is there. Until then it starts the steps that
+    /// lead to it.
+    pub fn advance(
         &mut self,
-        cluster: &mut Cluster,
-        submission: &Submission,
-        catalogued: Catalogued,
-    ) -> Result<Option<(Vec<Object>, Object)>> {
-        self.example_blocks.resize(catalogued.shape.example_blocks as usize, None);
-        for Assembling { blocks, claim } in &mut self.assembling {
-            if let Some(Outcome::Assembled(made)) = self.foreman.collect(cluster, claim)? {
-                self.example_blocks[blocks.clone()]
-                    .iter_mut()
-                    .zip(made)
-                    .for_each(|(slot, made)| *slot = Some(made));
+        cx: &mut Context,
+        (parsing, counting): (&mut Parsing, &mut Counting),
+        data: &NumberedData,
+    ) -> Result<Option<Shuffled>> {
+        self.scatters.resize_with(parsing.piece_count(), Slot::default);
+        self.assembled.resize(Run::first_sample_section(data.shape) as usize, None);
+        let assembled: Option<Vec<Assembled>> = self.assembled.iter().copied().collect();
+        cx.ended.extend(assembled.is_some().then_some(IngestPhase::Assemble));
+        cx.ended.extend(self.ordering.order().map(|_| IngestPhase::Order));
+        if let Some((assembled, order)) = assembled.zip(self.ordering.order()) {
+            if assembled.iter().map(|it| it.rows).sum::<u64>() != data.shape.rows {
+                return Err(Error::damaged(
+                    "the example blocks lack some of the rows that were read",
+                ));
             }
+            let mut example_blocks = Vec::from_iter(assembled.iter().map(|it| it.object));
+            let pages = example_blocks.split_off(data.shape.example_blocks as usize);
+            return Ok(Some(Shuffled { example_blocks, pages, order }));
         }
-        self.assembling.retain(|assembling| assembling.claim.is_some());
-        for block in &mut self.example_blocks {
-            block.take_if(|(object, _)| !cluster.has(object));
+        let nodes = reading_nodes(cx.cluster);
+        // Every step that reads the runs needs these, so the nodes get them while they scatter.
+        nodes.iter().for_each(|node| _ = cx.cluster.spread(data.stats, node));
+        if self.require_runs(cx, parsing, counting, data)? {
+            cx.ended.push(IngestPhase::Scatter);
+            let runs = self.runs.sources(cx.cluster);
+            // The order's last step runs on one node, so its first steps must start before the rest.
+            self.ordering.start_steps(cx, data, &nodes, &runs);
+            self.assemble(cx, data, &nodes, &runs);
         }
-        let all: Option<Vec<Object>> =
-            self.example_blocks.iter().map(|block| Some(block.as_ref()?.0)).collect();
-        let rows: u64 = self.example_blocks.iter().flatten().map(|(_, rows)| rows).sum();
-        if all.is_some() && rows != catalogued.shape.rows {
-            return Err(Error::damaged("the example blocks lack some of the rows that were read"));
-        }
-        let order = self.ordering.collect(cluster, &mut self.foreman)?;
-        let ends = [(IngestPhase::Assemble, all.is_some()), (IngestPhase::Order, order.is_some())];
-        for (phase, _) in ends.into_iter().filter(|&(_, has_ended)| has_ended) {
-            self.note_end(phase, cluster);
-        }
-        let all = all.zip(order);
-        if all.is_none() {
-            let may_read = self.scatter(cluster, submission, catalogued)?;
-            self.follow_runs(cluster);
-            if may_read {
-                self.note_end(IngestPhase::Scatter, cluster);
-                self.assemble(cluster, submission, catalogued);
-            }
-        }
-        Ok(all)
-    }
-
-    /// Notes where each run is now, and tells the steps that may be waiting of those that have moved.
-    fn follow_runs(&mut self, cluster: &mut Cluster) {
-        let mut moved = Vec::new();
-        for piece in &mut self.pieces {
-            for (place, run) in piece.runs.output.iter().flatten().enumerate() {
-                let holder = cluster.holders(run).next().expect("lost runs have been dropped");
-                let holder = &cluster.members[holder].spec.peer;
-                match piece.last_seen.get_mut(place) {
-                    Some((seen, at)) if seen == run && at == holder => {}
-                    Some(last_seen) => {
-                        *last_seen = (*run, holder.clone());
-                        moved.push(last_seen.clone());
-                    }
-                    None => piece.last_seen.push((*run, holder.clone())),
-                }
-            }
-        }
-        if moved.is_empty() || !readers_wait(cluster) {
-            return;
-        }
-        let moved = group_by_holder(moved.iter());
-        let assemblers = self.assembling.iter().flat_map(|assembling| &assembling.claim);
-        for claim in assemblers.chain(self.ordering.readers()) {
-            if let Some(session) = cluster.tickets.running_in(claim) {
-                let order = Order::RunsMoved(claim.ticket, moved.clone());
-                cluster.actions.push(Action::Order(session, order));
-            }
-        }
+        Ok(None)
     }
 
     /// Starts making the runs that are missing. True if steps that read the runs may start: either
     /// every run is there, or such steps wait and every missing run is already being made again.
-    fn scatter(
+    fn require_runs(
         &mut self,
-        cluster: &mut Cluster,
-        submission: &Submission,
-        catalogued: Catalogued,
+        cx: &mut Context,
+        parsing: &mut Parsing,
+        counting: &mut Counting,
+        data: &NumberedData,
     ) -> Result<bool> {
-        let mut rows_before = 0;
-        for index in 0..self.pieces.len() {
-            let state = &mut self.pieces[index];
-            let parsed =
-                state.parsed.output.as_ref().expect("the catalogue was made from every piece");
-            let first_row = rows_before;
-            rows_before += parsed.rows;
-            state.runs.output.take_if(|runs| !runs.iter().all(|run| cluster.has(run)));
-            if state.has_runs() || state.runs.claim.is_some() {
-                continue;
-            }
-            if !parsed.chunks.iter().all(|chunk| cluster.has(chunk)) {
-                self.parse(cluster, index, submission)?;
-                continue;
-            }
-            state.runs.claim = start_scatter(
-                cluster,
-                &self.foreman,
-                &parsed.chunks,
-                first_row,
-                catalogued.catalogue,
-            );
+        // For each piece, the chunks and the rows before it. A piece with no rows has no runs to make.
+        let mut starts = vec![(0, 0)];
+        for parsed in parsing.outputs() {
+            let (chunks, rows) = starts[starts.len() - 1];
+            starts.push((chunks + parsed.chunks.len() as u32, rows + parsed.rows));
         }
-        let may_wait = readers_wait(cluster);
-        Ok(self.pieces.iter().all(|it| it.has_runs() || (may_wait && it.is_being_made_again())))
+        let lacks_runs = |&piece: &usize| {
+            self.scatters[piece].output().is_none() && starts[piece].0 < starts[piece + 1].0
+        };
+        let missing = Vec::from_iter((0..self.scatters.len()).filter(lacks_runs));
+        let shards = match missing.is_empty() {
+            true => None,
+            false => {
+                counting.require_ranks(cx, parsing, self.scatters.iter().flat_map(Slot::task))?
+            }
+        };
+        let mut may_start = true;
+        for piece in missing {
+            let slot = &mut self.scatters[piece];
+            let has_rows = |cluster: &Cluster, parsed: &Parsed| {
+                parsed.chunks.iter().all(|chunk| cluster.has(&chunk.rows))
+            };
+            if slot.is_idle()
+                && let Some((parsed, shards)) =
+                    parsing.require(cx, piece, has_rows)?.zip(shards.as_ref())
+            {
+                start_scatter(cx, slot, parsed, starts[piece], (data, shards));
+            }
+            may_start &=
+                readers_wait(cx.cluster) && (slot.task().is_some() || parsing.is_running(piece));
+        }
+
+        let pieces = self.scatters.iter().zip(&starts);
+        let runs =
+            pieces.flat_map(|(slot, start)| (start.0..).zip(slot.output().into_iter().flatten()));
+        let readers = self.assembling.iter().flat_map(|(_, slot)| slot.task());
+        self.runs.follow(cx.cluster, runs, readers.chain(self.ordering.readers()));
+        Ok(may_start && self.runs.seen() == starts[starts.len() - 1].0 as usize)
     }
 
-    fn assemble(&mut self, cluster: &mut Cluster, submission: &Submission, catalogued: Catalogued) {
-        let Catalogued { catalogue, shape, .. } = catalogued;
-        let mut wanted: Vec<bool> = self.example_blocks.iter().map(Option::is_none).collect();
-        self.assembling.iter().for_each(|assembling| wanted[assembling.blocks.clone()].fill(false));
-        let runs = || self.pieces.iter().flat_map(|piece| &piece.last_seen);
-        let run_bytes: u64 = runs().map(|(run, _)| run.bytes).sum();
-        let row_bytes = run_bytes.saturating_sub(catalogued.order.sample_bytes).max(run_bytes / 4);
-        let section_bytes = row_bytes / u64::from(shape.example_blocks) * 9 / 8;
-        let fixed_bytes = catalogue.memory_bytes + catalogue.object.bytes + 2 * section_bytes;
+    /// Starts steps for the sections that are neither assembled nor being assembled.
+    fn assemble(
+        &mut self,
+        cx: &mut Context,
+        data: &NumberedData,
+        nodes: &[NodeName],
+        runs: &Sources,
+    ) {
+        let mut wanted = Vec::from_iter(self.assembled.iter().map(Option::is_none));
+        self.assembling.iter().for_each(|(sections, _)| wanted[sections.clone()].fill(false));
+        let section_bytes = self.section_bytes(data);
+        let fixed_bytes = STATS_MEMORY_FACTOR * data.stats.bytes + 2 * section_bytes;
 
-        let mut crew: Vec<NodeName> = cluster.circle.clone();
-        crew.sort_by_key(|node| std::cmp::Reverse(cluster.members[node].spec.memory_bytes));
-        crew.truncate(MAX_ASSEMBLERS);
-        let (mut grouped, may_wait) = (None, readers_wait(cluster));
-        let mut runs_at = || {
-            let holders = grouped.get_or_insert_with(|| group_by_holder(runs())).clone();
-            Runs { holders, may_wait }
-        };
-        // The order's last step runs on one node, so its first steps must start before the rest.
-        let job = (&catalogued, submission.replicas);
-        self.ordering.start_steps(cluster, &self.foreman, job, &crew, &mut runs_at);
-
-        // Every task calls every node. Several each let a slow assembler take fewer, but in a large
+        // Every task calls every node. Several each let a slow node take fewer, but in a large
         // cluster the calls cost more than that saves.
-        let tasks_of = |node: &NodeName| match cluster.circle.len() > MAX_ASSEMBLERS {
-            true => 1,
-            false => 2 * (cluster.members[node].spec.threads as usize + 1),
-        };
-        let tasks = crew.iter().map(tasks_of).sum::<usize>().max(1);
-        // The first tasks take one block more than the last, so that every node gets the same share.
+        let is_large = cx.cluster.circle.len() > MAX_READING_NODES;
+        let tasks_of =
+            |node| if is_large { 1 } else { 2 * (cx.cluster.members[node].spec.threads + 1) };
+        let tasks = (nodes.iter().map(tasks_of).sum::<u32>() as usize).max(1);
+        // The first tasks take one section more than the last, so that every node gets the same share.
         let (fewest, larger_tasks) = (wanted.len() / tasks, wanted.len() % tasks);
-        let even = |first: usize| fewest + usize::from(first < larger_tasks * (fewest + 1));
-        let mut start = 0;
-        while let Some(first) = (start..wanted.len()).find(|&block| wanted[block]) {
-            let Some(node) = self.foreman.pick(cluster, &crew, fixed_bytes + section_bytes) else {
+        let even_share = |first: usize| fewest + usize::from(first < larger_tasks * (fewest + 1));
+
+        let mut end = 0;
+        while let Some(first) = (end..wanted.len()).find(|&section| wanted[section]) {
+            let Some(mut on) = cx.steps.pick(cx.cluster, nodes, fixed_bytes + section_bytes) else {
                 return;
             };
-            if !cluster.spread(catalogue.object, &node) {
-                crew.retain(|other| *other != node);
-                continue;
-            }
-            let room = cluster.members[&node].free_memory_bytes().saturating_sub(fixed_bytes) / 2;
-            // A task with several blocks builds two at once, which takes two more sections' worth.
-            let most =
-                ((room / section_bytes.max(1)).saturating_sub(1) as usize).min(even(first)).max(1);
-            start = first + wanted[first..].iter().take(most).take_while(|&&wanted| wanted).count();
-            let count = (start - first) as u64;
-            let bytes = section_bytes * if count == 1 { 1 } else { count + 2 };
-            let destination = |block: usize| {
-                // Every ring loads every block, so all nodes must hold some, not just the crew.
-                let near = match cluster.circle.len() {
-                    nodes if nodes > MAX_ASSEMBLERS => {
-                        &cluster.circle[block * nodes / wanted.len()]
-                    }
-                    _ => &node,
-                };
-                let (near, replicas) = (near.clone(), submission.replicas);
-                cluster.balanced_destination(&near, section_bytes, replicas, &mut self.saves)
+            // A task with several sections builds two at once, which takes two more sections' worth.
+            let spare_bytes =
+                cx.cluster.members[&on.node].free_memory_bytes().saturating_sub(fixed_bytes);
+            let most = ((spare_bytes / 2 / section_bytes.max(1)).saturating_sub(1) as usize)
+                .min(even_share(first))
+                .max(1);
+            end = first + wanted[first..].iter().take(most).take_while(|&&wanted| wanted).count();
+            let count = (end - first) as u64;
+            on.memory_bytes = fixed_bytes + section_bytes * if count == 1 { 1 } else { count + 2 };
+            let destination = |section: usize| {
+                // Every slice is loaded from these copies, so all nodes must hold some.
+                let all = &cx.cluster.circle;
+                let near =
+                    if is_large { &all[section * all.len() / wanted.len()] } else { &on.node };
+                let (near, replicas) = (near.clone(), cx.submission.replicas);
+                cx.cluster.balanced_destination(&near, section_bytes, replicas, &mut self.saves)
             };
-            let to = (first..start).map(destination).collect();
-            let step = IngestStep::Assemble {
-                blocks: first as u32..start as u32,
-                runs: runs_at(),
-                catalogue: cluster.locate(catalogue.object),
-                to,
+            let step = Assemble {
+                to: (first..end).map(destination).collect(),
+                sections: first as u32..end as u32,
+                runs: runs.clone(),
+                stats: cx.cluster.locate(data.stats),
             };
-            let claim = Some(self.foreman.start(cluster, &node, step, fixed_bytes + bytes));
-            self.assembling.push(Assembling { blocks: first..start, claim });
+            let mut slot = Slot::default();
+            cx.steps.start(cx.cluster, &mut slot, on, step);
+            self.assembling.push((first..end, slot));
         }
     }
+
+    /// About how large one section is, once it is joined over all the runs.
+    fn section_bytes(&self, data: &NumberedData) -> u64 {
+        let made = Vec::from_iter(self.scatters.iter().flat_map(Slot::output).flatten());
+        let mean_run_bytes =
+            made.iter().map(|run| run.bytes).sum::<u64>() / made.len().max(1) as u64;
+        let run_bytes = mean_run_bytes * self.runs.seen() as u64;
+        let other_bytes = data.order.sample_bytes + data.page_bytes;
+        let row_bytes = run_bytes.saturating_sub(other_bytes).max(run_bytes / 4);
+        (row_bytes / u64::from(data.shape.example_blocks) * 9 / 8).max(largest_page_bytes(data))
+    }
+
+    /// Says which objects are to be kept, of its own and of those that it is made from.
+    pub fn want(&self, wanted: &mut Wanted, parsing: &Parsing, keeps_rows: bool, replicas: u8) {
+        for (piece, parsed) in parsing.outputs().enumerate() {
+            match self.scatters.get(piece).and_then(Slot::output) {
+                Some(runs) => wanted.add(runs, Want::KEPT),
+                None if keeps_rows => {
+                    wanted.add(parsed.chunks.iter().map(|it| &it.rows), Want::KEPT)
+                }
+                None => {}
+            }
+        }
+        wanted.add(self.assembled.iter().flatten().map(|it| &it.object), Want::urgently(replicas));
+        self.ordering.want(wanted, replicas);
+    }
 }
 
-/// On the node that has the chunks, unless that one is suspect or too small.
+/// About how much memory a page's section takes, with the table that its names are sorted in.
+fn largest_page_bytes(data: &NumberedData) -> u64 {
+    let pages = Run::first_sample_section(data.shape) - data.shape.example_blocks;
+    (2 * data.page_bytes + 12 * u64::from(data.shape.features)) / u64::from(pages.max(1))
+}
+
+/// Starts scattering a piece's chunks on the node that has them, unless that node is suspected or
+/// too small. `start` is how many chunks and how many rows come before the piece.
 fn start_scatter(
-    cluster: &mut Cluster,
-    foreman: &Foreman,
-    chunks: &[Object],
-    first_row: u64,
-    catalogue: Table,
-) -> Option<Claim> {
-    let chunk_bytes = chunks.iter().map(|chunk| chunk.bytes).max().unwrap_or(0);
-    let memory_bytes = catalogue.memory_bytes + catalogue.object.bytes + 4 * chunk_bytes;
+    cx: &mut Context,
+    slot: &mut Slot<Scatter>,
+    parsed: &Parsed,
+    (first_chunk, first_row): (u32, u64),
+    (data, shards): (&NumberedData, &Sources),
+) {
+    let Context { cluster, steps, .. } = cx;
+    let chunk_bytes = parsed.chunks.iter().map(|chunk| chunk.rows.bytes).max().unwrap_or(0);
+    let memory_bytes = Scatterer::memory_bytes(data.numbering.bytes, chunk_bytes);
     let suits = |node: &&NodeName| {
-        !cluster.is_benched(&cluster.members[*node])
-            && !foreman.outgrows(cluster, node, memory_bytes)
+        !cluster.is_benched(&cluster.members[*node]) && !steps.outgrows(cluster, node, memory_bytes)
     };
-    let holder = cluster.holders(&chunks[0]).find(suits).cloned();
-    if holder.as_ref().is_some_and(|node| !cluster.spread(catalogue.object, node)) {
-        return None;
-    }
-    let node = match &holder {
-        Some(holder) => foreman.pick(cluster, [holder], memory_bytes),
-        None => foreman.pick(cluster, &cluster.circle, memory_bytes),
-    }?;
-    let step = IngestStep::Scatter {
-        chunks: chunks.iter().map(|&chunk| cluster.locate(chunk)).collect(),
+    let holder = cluster.holders(&parsed.chunks[0].rows).find(suits).cloned();
+    let picked = match &holder {
+        Some(holder) if !cluster.spread(data.numbering, holder) => None,
+        Some(holder) => steps.pick(cluster, [holder], memory_bytes),
+        None => steps.pick_any(cluster, memory_bytes),
+    };
+    let Some(on) = picked else { return };
+    let step = Scatter {
+        chunks: parsed.chunks.iter().map(|chunk| cluster.locate(chunk.rows)).collect(),
+        first_chunk,
         first_row,
-        catalogue: cluster.locate(catalogue.object),
-        to: foreman.scratch(cluster, &node),
+        shards: shards.clone(),
+        numbering: cluster.locate(data.numbering),
+        to: steps.scratch(cluster, &on.node),
     };
-    Some(foreman.start(cluster, &node, step, memory_bytes))
-}
-
-/// Whether the steps that read the runs wait for one that is out of reach. In a large cluster some
-/// run nearly always is. In a small one that is rare, and the waiting steps would fill the very nodes
-/// that must make the run again.
-fn readers_wait(cluster: &Cluster) -> bool {
-    cluster.members.len() > MAX_ASSEMBLERS
-}
-
-fn group_by_holder<'a>(runs: impl Iterator<Item = &'a (Object, Peer)>) -> Arc<[RunsAt]> {
-    let mut grouped: BTreeMap<&NodeName, RunsAt> = BTreeMap::new();
-    for (run, holder) in runs {
-        let empty = || RunsAt { holder: holder.clone(), runs: Vec::new() };
-        grouped.entry(&holder.name).or_insert_with(empty).runs.push(run.digest);
-    }
-    grouped.into_values().collect()
+    steps.start(cluster, slot, on, step);
 }

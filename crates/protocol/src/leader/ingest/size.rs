@@ -7,109 +7,129 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rotamax_base::Result;
-use rotamax_data::{LeastSize, Piece};
+use rotamax_data::LeastSize;
 
-use super::{Cluster, Ingest, Origin, Slot};
-use crate::{IngestStep, NodeName, Outcome, Submission, Table};
+use super::{
+    Context,
+    parsing::{Origin, Parsing, chunk_bytes},
+    steps::Slot,
+};
+use crate::{
+    FindExcess, NodeName, Parsed, SampleSize,
+    leader::{
+        cluster::Cluster,
+        upkeep::{Want, Wanted},
+    },
+};
 
 /// Data that is parsed sooner than this is judged by its exact size, which makes a better refusal.
 const SAMPLE_AFTER: Duration = Duration::from_millis(1500);
 const MOST_SAMPLED_BYTES: u64 = 16 << 20;
 
-/// The samples of a job's files.
-#[derive(Default)]
+/// Samples a job's files. The client has sampled any files that it uploaded.
 pub(super) struct Sampling {
-    listed_at: Option<Duration>,
-    /// One for each machine that has files of its own, by its nodes, or one under `None` if all nodes share them.
-    samples: BTreeMap<Option<Arc<[NodeName]>>, Slot<LeastSize>>,
+    start_at: Duration,
+    /// One for each machine that has files of its own, by its nodes, or one under `None` if all
+    /// nodes share the files.
+    samples: BTreeMap<Option<Arc<[NodeName]>>, Slot<SampleSize>>,
 }
 
-/// The piece that has the first row to pass a bound, and the summary of the pieces before it.
-pub(super) type Excess = (usize, Table);
+/// The nodes that can read a piece, in the form of [`Sampling::samples`], unless it is an upload.
+fn readers_of(origin: &Origin) -> Option<Option<Arc<[NodeName]>>> {
+    match origin {
+        Origin::Anywhere => Some(None),
+        Origin::Machine(nodes) => Some(Some(nodes.clone())),
+        Origin::Upload(_) => None,
+    }
+}
 
 impl Sampling {
+    /// For pieces whose parsing begins now.
+    pub fn new(cluster: &Cluster, parsing: &Parsing) -> Self {
+        let readers = parsing.pieces().filter_map(|(_, origin)| readers_of(origin));
+        let samples = readers.map(|readers| (readers, Slot::default())).collect();
+        Self { start_at: cluster.now + SAMPLE_AFTER, samples }
+    }
+
     /// What the samples so far show, if there are any.
     pub fn least_size(&self) -> Option<LeastSize> {
-        self.samples.values().filter_map(|slot| slot.output).reduce(LeastSize::and)
+        self.samples.values().filter_map(|slot| slot.output().copied()).reduce(LeastSize::and)
+    }
+
+    /// Call it once the exact size is known, or no longer matters.
+    pub fn stop(&mut self) {
+        self.samples.clear();
+    }
+
+    /// Starts and collects the samples.
+    pub fn advance(&mut self, cx: &mut Context, parsing: &Parsing) -> Result<()> {
+        let Context { cluster, steps, submission, .. } = cx;
+        if cluster.now < self.start_at {
+            return Ok(());
+        }
+        let sample_bytes = MOST_SAMPLED_BYTES.min(chunk_bytes(cluster));
+        for (readers, slot) in &mut self.samples {
+            steps.collect(cluster, slot)?;
+            if !slot.is_idle() {
+                continue;
+            }
+            let nodes = readers.as_deref().unwrap_or(&cluster.circle);
+            let nodes = nodes.iter().filter(|node| cluster.is_up(node));
+            let Some(on) = steps.pick(cluster, nodes, 4 * sample_bytes) else { continue };
+            let owned = parsing.pieces().filter(|it| readers_of(it.1).as_ref() == Some(readers));
+            let pieces = owned.map(|(piece, _)| piece.clone()).collect();
+            let step = SampleSize { pieces, options: submission.options.clone(), sample_bytes };
+            steps.start(cluster, slot, on, step);
+        }
+        Ok(())
     }
 }
 
-impl Ingest {
-    /// Starts and collects the samples. The client has sampled any files that it uploaded.
-    pub(super) fn sample(&mut self, cluster: &mut Cluster, submission: &Submission) -> Result<()> {
-        if self.foreman.admitted || self.catalogue.output.is_some() {
-            self.sampling.samples.clear();
-            return Ok(());
+/// Finds the piece in which the data passes a declared bound, and has it parsed again. That parse
+/// fails, with the file and line, and so ends the job.
+#[derive(Default)]
+pub(super) struct ExcessFinder(Slot<FindExcess>);
+
+impl ExcessFinder {
+    /// Starts and collects the steps. Call it only if the data is known to pass a bound.
+    pub fn advance(&mut self, cx: &mut Context, parsing: &mut Parsing) -> Result<()> {
+        let slot = &mut self.0;
+        cx.steps.collect(cx.cluster, slot)?;
+        slot.keep_output_if(|excess| cx.cluster.has(&excess.search));
+        if let Some(excess) = slot.output() {
+            let search = cx.cluster.locate(excess.search);
+            return parsing.parse(cx, excess.piece as usize, Some(search));
         }
-        if cluster.now < *self.sampling.listed_at.get_or_insert(cluster.now) + SAMPLE_AFTER {
-            return Ok(());
-        }
-        let owner_of = |origin: &Origin| match origin {
-            Origin::Anywhere => Some(None),
-            Origin::Machine(nodes) => Some(Some(nodes.clone())),
-            Origin::Upload(_) => None,
+        let has_counts = |cluster: &Cluster, parsed: &Parsed| {
+            let lists = parsed.chunks.iter().map(|chunk| &chunk.term_list);
+            lists.chain([&parsed.summary.object]).all(|object| cluster.has(object))
         };
-        if self.sampling.samples.is_empty() {
-            let owners = self.pieces.iter().filter_map(|state| owner_of(&state.origin));
-            self.sampling.samples = owners.map(|owner| (owner, Slot::default())).collect();
+        let mut may_start = slot.is_idle();
+        for piece in 0..parsing.piece_count() {
+            may_start &= parsing.require(cx, piece, has_counts)?.is_some();
         }
-        let sample_bytes = MOST_SAMPLED_BYTES.min(self.foreman.chunk_bytes);
-        for (owner, slot) in &mut self.sampling.samples {
-            if let Some(Outcome::Sampled(size)) = self.foreman.collect(cluster, &mut slot.claim)? {
-                slot.output = Some(size);
-            }
-            if slot.output.is_some() || slot.claim.is_some() {
-                continue;
-            }
-            let nodes = owner.as_deref().unwrap_or(&cluster.circle);
-            let nodes = nodes.iter().filter(|node| cluster.is_up(node));
-            let Some(node) = self.foreman.pick(cluster, nodes, 4 * sample_bytes) else { continue };
-            let owned =
-                self.pieces.iter().filter(|it| owner_of(&it.origin).as_ref() == Some(owner));
-            let pieces: Vec<Piece> = owned.map(|state| state.piece.clone()).collect();
-            let step =
-                IngestStep::Sample { pieces, options: submission.options.clone(), sample_bytes };
-            slot.claim = Some(self.foreman.start(cluster, &node, step, 4 * sample_bytes));
-        }
+        let largest = parsing.outputs().map(|parsed| parsed.summary.memory_bytes).max();
+        let picked = cx.steps.pick_any(cx.cluster, 6 * largest.unwrap_or(0));
+        let Some(on) = picked.filter(|_| may_start) else { return Ok(()) };
+        let bounds = cx.submission.bounds;
+        let locate = |parsed: &Parsed| {
+            let lists = parsed.chunks.iter().filter(|_| bounds.features.is_some());
+            let lists = lists.map(|chunk| cx.cluster.locate(chunk.term_list)).collect();
+            (cx.cluster.locate(parsed.summary.object), lists)
+        };
+        let step = FindExcess {
+            pieces: parsing.outputs().map(locate).collect(),
+            buckets: parsing.buckets(),
+            bounds,
+            options: parsing.options().clone(),
+            to: cx.steps.scratch(cx.cluster, &on.node),
+        };
+        cx.steps.start(cx.cluster, slot, on, step);
         Ok(())
     }
 
-    /// Finds the piece in which the data passes a declared bound, and has it parsed again. That
-    /// parse fails, with the file and line, and so ends the job.
-    pub(super) fn find_excess(
-        &mut self,
-        cluster: &mut Cluster,
-        submission: &Submission,
-    ) -> Result<()> {
-        let Some(slot) = &mut self.excess else { return Ok(()) };
-        if let Some(Outcome::ExcessIn { piece, before }) =
-            self.foreman.collect(cluster, &mut slot.claim)?
-        {
-            slot.output = Some((piece as usize, before));
-        }
-        slot.output.take_if(|(_, before)| !cluster.has(&before.object));
-        match (slot.output, &slot.claim) {
-            (Some((piece, _)), _) => return self.parse(cluster, piece, submission),
-            (None, Some(_)) => return Ok(()),
-            (None, None) => {}
-        }
-        let summaries: Vec<Option<Table>> = (0..self.pieces.len())
-            .map(|piece| self.summary(cluster, 0, piece, submission))
-            .collect::<Result<_>>()?;
-        let Some(summaries): Option<Vec<Table>> = summaries.into_iter().collect() else {
-            return Ok(());
-        };
-        let memory_bytes = 6 * summaries.iter().map(|it| it.memory_bytes).max().unwrap_or(0);
-        if let Some(node) = self.foreman.pick(cluster, &cluster.circle, memory_bytes) {
-            let step = IngestStep::FindExcess {
-                summaries: summaries.iter().map(|it| cluster.locate(it.object)).collect(),
-                bounds: submission.bounds,
-                options: submission.options.clone(),
-                to: self.foreman.scratch(cluster, &node),
-            };
-            let claim = Some(self.foreman.start(cluster, &node, step, memory_bytes));
-            self.excess = Some(Slot { claim, output: None });
-        }
-        Ok(())
+    /// Asks for the search to be kept.
+    pub fn want(&self, wanted: &mut Wanted) {
+        wanted.add(self.0.output().map(|excess| &excess.search), Want::KEPT);
     }
 }

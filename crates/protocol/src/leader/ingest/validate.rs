@@ -3,26 +3,25 @@
 use rotamax_base::{Error, Result};
 use rotamax_model::Metrics;
 
-use super::{Claim, Cluster, Foreman};
+use super::steps::{Slot, StepScheduler};
 use crate::{
-    IngestStep, Object, Outcome, Submission, Validate, Validation,
-    leader::history::Committed,
+    Object, Submission, Validate, Validation,
+    leader::{cluster::Cluster, history::Committed},
     limits::printable,
     plan::{StepMemory, VALIDATION_BATCH_BYTES},
     record::DataRecord,
 };
 
 pub(in crate::leader) struct Validating {
-    foreman: Foreman,
+    steps: StepScheduler,
     memory: StepMemory,
-    claim: Option<Claim>,
+    slot: Slot<Validate>,
 }
 
 impl Validating {
-    pub fn new(cluster: &Cluster, memory: StepMemory) -> Self {
-        // The foreman is not marked as admitted, so it gives up on a step that cannot fit or
-        // keeps failing.
-        Self { foreman: Foreman::new(cluster), memory, claim: None }
+    pub fn new(memory: StepMemory) -> Self {
+        // As for a job that is not admitted, a step that cannot fit or keeps failing is given up.
+        Self { steps: StepScheduler::new(false), memory, slot: Slot::default() }
     }
 
     /// Starts the step, or starts it again after a fault. Returns its result once there is one.
@@ -50,15 +49,13 @@ impl Validating {
         schedule: Object,
         model: &Committed,
     ) -> Result<Option<Metrics>> {
-        if let Some(Outcome::Validated(metrics)) = self.foreman.collect(cluster, &mut self.claim)? {
-            return Ok(Some(metrics));
-        }
-        if self.claim.is_some() {
-            return Ok(None);
+        self.steps.collect(cluster, &mut self.slot)?;
+        if !self.slot.is_idle() {
+            return Ok(self.slot.take_output());
         }
         let rows = || submission.validation.iter().map(|(_, object)| object);
         let blocks = || model.blocks.iter().map(|block| &block.object);
-        let inputs = || rows().chain([&data.catalogue, &schedule]);
+        let inputs = || rows().chain(&data.catalogue).chain([&schedule]);
         // Lost class blocks are rebuilt, so only the other inputs can be gone for good.
         if inputs().any(|it| cluster.is_lost(it)) && cluster.members.values().all(|it| it.up) {
             return Err(Error::not_found(
@@ -72,7 +69,7 @@ impl Validating {
         let memory_bytes = self.memory.catalogue_bytes
             + VALIDATION_BATCH_BYTES
             + submission.validation_needs.memory_bytes();
-        let Some(node) = self.foreman.pick(cluster, &cluster.circle, memory_bytes) else {
+        let Some(on) = self.steps.pick_any(cluster, memory_bytes) else {
             return Ok(None);
         };
         let mut locate = |object: &Object| cluster.locate(*object);
@@ -81,12 +78,11 @@ impl Validating {
             catalogue_memory_bytes: self.memory.catalogue_bytes,
             reading: submission.validation_needs,
             format: submission.options.format,
-            catalogue: locate(&data.catalogue),
+            catalogue: data.catalogue.iter().map(&mut locate).collect(),
             blocks: blocks().map(&mut locate).collect(),
             pieces: submission.validation.iter().map(|(it, at)| (it.clone(), locate(at))).collect(),
         };
-        let step = IngestStep::Validate(Box::new(step));
-        self.claim = Some(self.foreman.start(cluster, &node, step, memory_bytes));
+        self.steps.start(cluster, &mut self.slot, on, step);
         Ok(None)
     }
 }

@@ -1,0 +1,263 @@
+//! The part of a catalogue that does not grow with the number of terms.
+//!
+//! A stored catalogue is its header followed by its pages, which hold the names of the features.
+//! Ingest makes each of these parts in a task of its own, so no node needs the whole.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use rotamax_algorithm::{DataStats, MAX_EXAMPLE_BLOCKS};
+use rotamax_base::{Digest, Error, FormatVersion, Hasher, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ReadOptions,
+    features::{FeatureGroups, Featuriser},
+    names::Names,
+};
+
+/// The stored form starts with this, and then with one byte for its version.
+pub(super) const MARK: &[u8] = b"rotamax catalogue ";
+pub(super) const VERSION: FormatVersion =
+    FormatVersion::new("the catalogue of labels and features", 3);
+
+/// A page has this many features, unless that would make more than [`MOST_PAGES`].
+const PAGE_FEATURES: u32 = 1 << 16;
+const MOST_PAGES: u32 = 256;
+
+/// The memory that a feature takes beside its name: where the name starts, its key, its run, and
+/// its place in the table of keys.
+const FEATURE_BYTES: usize = 8 + 8 + 4 + 40;
+/// The same for a label, or for the name of a matrix's column.
+const LABEL_BYTES: usize = 128;
+
+/// All of a catalogue but the names of its features.
+#[derive(Clone, Debug)]
+pub struct CatalogueHeader {
+    pub(crate) options: ReadOptions,
+    /// By index, if the rows came from a matrix whose columns have names.
+    pub(crate) index_names: Names,
+    pub(crate) contents: Contents,
+}
+
+/// All that is decided by the rows, whatever files they came in.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Contents {
+    pub stats: DataStats,
+    pub labels: Vec<String>,
+    /// Absent if the features are numbered.
+    pub groups: Option<FeatureGroups>,
+    /// Every feature, in order. Common features come first, so that the weights which most rows
+    /// touch lie together.
+    pub runs: Vec<FeatureRun>,
+    pub term_counts: TermCounts,
+}
+
+/// Features with consecutive numbers that are in one group and in equally many rows.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FeatureRun {
+    pub features: u32,
+    /// It is 0 for numbered features.
+    pub group: u16,
+    /// For the bins of a number column it is an estimate. Version 1 did not record it, and has 0.
+    pub rows: u64,
+    /// See [`FeatureGroups::term_factor`].
+    pub factor: f32,
+}
+
+/// How many terms the training data had. Catalogues before version 3 have zeros.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct TermCounts {
+    pub distinct: u64,
+    /// By group: how many times a row had one of its terms, and how many of those times the term
+    /// would have been unknown to a model that was trained on all the other rows.
+    pub occurrences: BTreeMap<u16, (u64, u64)>,
+}
+
+impl CatalogueHeader {
+    /// The stored form, which starts with its version. The options are JSON, so that a model stays
+    /// readable when an option is added.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let options = serde_json::to_string(&self.options).expect("the options are plain data");
+        let start = [MARK, &[VERSION.number() as u8]].concat();
+        postcard::to_extend(&(options, &self.index_names, &self.contents), start)
+            .expect("a header is plain data")
+    }
+
+    /// Reads what follows the version in [`to_bytes`](Self::to_bytes), and returns what is left.
+    pub(super) fn take(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        let ((options, index_names, contents), rest) = postcard::take_from_bytes(bytes).ok()?;
+        Some((Self { options: serde_json::from_str(options).ok()?, index_names, contents }, rest))
+    }
+
+    /// What training needs to know about the data.
+    pub fn stats(&self) -> &DataStats {
+        &self.contents.stats
+    }
+
+    /// The memory of the whole catalogue, but for its pages.
+    pub(crate) fn memory_bytes(&self) -> usize {
+        let Contents { stats, labels, runs, .. } = &self.contents;
+        let names = labels.iter().map(|label| &**label).chain(self.index_names.iter());
+        let labels: usize = names.map(|name| name.len() + LABEL_BYTES).sum();
+        let tables = size_of_val(&runs[..]) + size_of_val(&stats.columns[..]);
+        labels + tables + FEATURE_BYTES * stats.shape.features as usize
+    }
+
+    /// The header's part of [`crate::Catalogue::digest`].
+    pub fn digest(&self) -> Digest {
+        Digest::of(&postcard::to_stdvec(&self.contents).expect("a header is plain data"))
+    }
+
+    /// The header's part of [`crate::Catalogue::prediction_digest`].
+    pub fn prediction_digest(&self) -> Digest {
+        let featuriser = Featuriser::new(&self.options);
+        let inputs = featuriser.inputs().iter().filter(|_| self.contents.groups.is_some());
+        let columns = Vec::from_iter(inputs.map(|input| &input.name));
+        let parts = postcard::to_stdvec(&(self.digest(), columns, &self.index_names));
+        Digest::of(&parts.expect("names are plain data"))
+    }
+
+    /// Whether a header that was read from bytes agrees with itself.
+    pub(super) fn is_sound(&self) -> bool {
+        let Contents { stats, labels, groups, runs, .. } = &self.contents;
+        let shape = stats.shape;
+        let run_is_sound = |run: &FeatureRun| match groups {
+            Some(groups) if usize::from(run.group) < groups.len() => {
+                [0, run.features].contains(&groups.bins(run.group))
+            }
+            Some(_) => false,
+            None => run.group == 0,
+        };
+        [labels.len(), stats.classes.len()] == [shape.classes as usize; 2]
+            && stats.columns.iter().all(|column| column.is_sound(shape))
+            && (1..=MAX_EXAMPLE_BLOCKS).contains(&shape.example_blocks.into())
+            && groups.as_ref().is_none_or(FeatureGroups::is_sound)
+            && runs.iter().all(run_is_sound)
+            && runs.iter().map(|run| u64::from(run.features)).sum::<u64>()
+                == u64::from(shape.features)
+            && self.options.validate().is_ok()
+    }
+}
+
+/// Appends a run to a list of them, and joins it to the last if their features are alike.
+pub(crate) fn push_run(runs: &mut Vec<FeatureRun>, run: FeatureRun) {
+    match runs.last_mut() {
+        Some(last) if *last == (FeatureRun { features: last.features, ..run }) => {
+            last.features += run.features;
+        }
+        _ if run.features > 0 => runs.push(run),
+        _ => {}
+    }
+}
+
+/// [`DataStats::frequency_steps`] for the features in these runs.
+pub(crate) fn frequency_steps(runs: &[FeatureRun]) -> Vec<u32> {
+    let at_least = |rows: u64| runs.iter().take_while(move |run| run.rows >= rows);
+    (0..32).map(|power| at_least(1 << power).map(|run| run.features).sum()).collect()
+}
+
+/// Joins one of a header's digests with those of all the pages, in order.
+pub fn catalogue_digest(header: Digest, pages: impl IntoIterator<Item = Digest>) -> Digest {
+    let mut hasher = Hasher::default();
+    hasher.update(b"rotamax catalogue").update(&header.0);
+    for page in pages {
+        hasher.update(&page.0);
+    }
+    hasher.finish()
+}
+
+/// How the features of a catalogue are cut into pages.
+///
+/// A page is the names of its features, in order, each after its length. A term's name is its text,
+/// a numbered feature's is its [`index_name`], and a bin's is empty.
+#[derive(Clone, Copy, Debug)]
+pub struct Pages {
+    features: u32,
+    page_features: u32,
+}
+
+impl Pages {
+    /// The pages of a catalogue with so many features.
+    pub fn new(features: u32) -> Self {
+        Self { features, page_features: features.div_ceil(MOST_PAGES).max(PAGE_FEATURES) }
+    }
+
+    /// How many pages there are.
+    pub fn count(self) -> u32 {
+        self.features.div_ceil(self.page_features)
+    }
+
+    /// The features on one page.
+    pub fn features_on(self, page: u32) -> Range<u32> {
+        let start = page * self.page_features;
+        start..start.saturating_add(self.page_features).min(self.features)
+    }
+
+    /// The page that a feature is on.
+    pub(crate) fn page_of(self, feature: u32) -> u32 {
+        feature / self.page_features
+    }
+}
+
+/// Appends a name, after its length, as a page has it.
+pub(crate) fn write_name(page: &mut Vec<u8>, name: &[u8]) {
+    let mut length = name.len();
+    while length >= 0x80 {
+        page.push(length as u8 | 0x80);
+        length >>= 7;
+    }
+    page.push(length as u8);
+    page.extend_from_slice(name);
+}
+
+/// Takes what [`write_name`] wrote off the front of `bytes`.
+#[inline]
+pub(crate) fn take_name<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8]> {
+    let (name, rest) = postcard::take_from_bytes(bytes).map_err(|_| damaged())?;
+    *bytes = rest;
+    Ok(name)
+}
+
+/// The name of a numbered feature: the little-endian bytes of its index, without the high zeros.
+pub(crate) fn index_name(index: &[u8; 8]) -> &[u8] {
+    &index[..8 - u64::from_le_bytes(*index).leading_zeros() as usize / 8]
+}
+
+/// Undoes [`index_name`].
+pub(super) fn index_named(name: &[u8]) -> u64 {
+    name.iter().rev().fold(0, |index, &byte| index << 8 | u64::from(byte))
+}
+
+pub(super) fn damaged() -> Error {
+    Error::damaged("the catalogue of labels and features is damaged")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_of_any_length_and_indices_of_any_size_come_back() {
+        let (names, mut page) = ([0, 1, 127, 128, 70_000].map(|n| vec![b'x'; n]), Vec::new());
+        names.iter().for_each(|name| write_name(&mut page, name));
+        let mut rest = &page[..];
+        names.iter().for_each(|name| assert_eq!(take_name(&mut rest).unwrap(), name));
+        assert!(rest.is_empty());
+        for index in [0, 1, 255, 256, 1 << 40, u64::MAX] {
+            assert_eq!(index_named(index_name(&index.to_le_bytes())), index);
+        }
+    }
+
+    #[test]
+    fn the_pages_cover_every_feature_once() {
+        for features in [0, 1, PAGE_FEATURES, PAGE_FEATURES + 1, 30_000_001, u32::MAX] {
+            let (pages, mut end) = (Pages::new(features), 0);
+            for page in 0..pages.count() {
+                let range = pages.features_on(page);
+                assert_eq!((range.start, pages.page_of(range.end - 1)), (end, page));
+                end = range.end;
+            }
+            assert!(end == features && pages.count() <= MOST_PAGES);
+        }
+    }
+}

@@ -1,0 +1,356 @@
+//! A chunk is some consecutive rows, parsed but not yet numbered, with a dictionary of their terms.
+//!
+//! The chunk gives each of its distinct terms a *local number*, in the order in which they first
+//! occur, and its rows hold those numbers. So a term is hashed into a table once for each row that
+//! has it, and everything after that is done once for each chunk that has it.
+//!
+//! ```text
+//! records | local numbers, in the order of the term list | where each name ends | names | footer
+//! ```
+
+use bytemuck::{Pod, Zeroable, cast_slice};
+use rotamax_base::Result;
+use rotamax_kernel::mix;
+
+use super::sections::SectionWriter;
+use crate::{RawRow, catalogue::index_name, record};
+
+/// A term list stores how many of the chunk's rows have a term in this many bits.
+const ROW_COUNT_BITS: u32 = 19;
+const MOST_ROWS: u64 = (1 << ROW_COUNT_BITS) - 1;
+
+/// Stands for the group of a numbered feature, which belongs to no column of a table.
+pub(crate) const NUMBERED: u16 = (1 << (32 - ROW_COUNT_BITS)) - 1;
+
+/// A term list gives the exact length of a name that is shorter than this.
+const LONG_NAME: u8 = 128;
+
+/// The memory that a term takes, besides its name, when the hash table is as empty as it gets.
+const TERM_BYTES: usize = 58;
+
+/// The footer has the number of terms and the length of their names, each as a `u32`.
+const FOOTER_BYTES: usize = 8;
+
+/// What parsing makes of some consecutive rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Chunk {
+    /// How many rows it has.
+    pub rows: u64,
+    /// The rows and the names of their terms, for [`crate::Scatterer`].
+    pub bytes: Vec<u8>,
+    /// How many rows have each term, for [`crate::count_terms`]. It has one section for each bucket.
+    pub term_list: Vec<u8>,
+}
+
+/// How many buckets to deal the terms into, for data whose files take so many bytes.
+///
+/// A term's *bucket* follows from a hash of its key, and each shard counts a range of buckets. The
+/// number changes no result, but all the chunks of one data set must be made with the same.
+pub fn bucket_count(input_bytes: u64) -> u32 {
+    (input_bytes / (256 << 10)).clamp(8, 4096) as u32
+}
+
+/// Terms that are equally common are numbered in the order of this hash. A higher hash never has a
+/// lower bucket, so that order does not depend on how the buckets are shared out.
+pub(crate) fn term_hash(key: u64) -> u64 {
+    mix(key)
+}
+
+/// Which of so many equal ranges of hashes the key's hash is in.
+fn range_of(key: u64, ranges: usize) -> usize {
+    ((u128::from(term_hash(key)) * ranges as u128) >> 64) as usize
+}
+
+/// One entry of a term list.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C, packed)]
+pub(crate) struct ListedTerm {
+    key: u64,
+    group_and_rows: u32,
+    /// The length of its name if that is under [`LONG_NAME`]. Otherwise it is [`LONG_NAME`] plus the
+    /// number of bits in the length.
+    name_length: u8,
+}
+
+impl ListedTerm {
+    fn new(slot: &Slot, name_bytes: u32) -> Self {
+        let name_length = match name_bytes < LONG_NAME.into() {
+            true => name_bytes as u8,
+            false => LONG_NAME + (u32::BITS - name_bytes.leading_zeros()) as u8,
+        };
+        Self { key: slot.key, group_and_rows: slot.group_and_rows, name_length }
+    }
+
+    /// The most that its name can take on a page of the catalogue.
+    pub fn page_bytes(self) -> u64 {
+        match self.name_length.checked_sub(LONG_NAME) {
+            None => 1 + u64::from(self.name_length),
+            Some(bits) => 5 + (1 << bits.min(32)),
+        }
+    }
+
+    /// The entries of one section of a term list.
+    pub fn all_in(section: &[u8]) -> Result<&[Self]> {
+        bytemuck::try_cast_slice(section).map_err(|_| record::damaged())
+    }
+
+    pub fn key(self) -> u64 {
+        self.key
+    }
+
+    /// The group of features that it belongs to, or [`NUMBERED`].
+    pub fn group(self) -> u16 {
+        (self.group_and_rows >> ROW_COUNT_BITS) as u16
+    }
+
+    /// How many of the chunk's rows have it.
+    pub fn rows(self) -> u64 {
+        u64::from(self.group_and_rows) & MOST_ROWS
+    }
+}
+
+/// A place in the dictionary's hash table. It is free if `group_and_rows` is zero.
+#[derive(Clone, Copy, Default)]
+struct Slot {
+    key: u64,
+    local_number: u32,
+    group_and_rows: u32,
+}
+
+/// The distinct terms of the rows so far.
+///
+/// It is a hash table with linear probing, written here so that a row's slots can be prefetched
+/// together. Its slots are nearly in the order of [`term_hash`], so growing it and sorting it into
+/// buckets both read and write memory in order.
+#[derive(Default)]
+struct Dictionary {
+    slots: Vec<Slot>,
+    /// By local number.
+    name_ends: Vec<u32>,
+    names: Vec<u8>,
+}
+
+impl Dictionary {
+    /// Counts the row's terms, and overwrites `local_numbers` with theirs.
+    fn add(&mut self, row: &RawRow, local_numbers: &mut Vec<u32>) {
+        while 8 * (self.name_ends.len() + row.keys.len()) >= 5 * self.slots.len() {
+            self.grow();
+        }
+        for &key in &row.keys {
+            rotamax_kernel::prefetch(&raw const self.slots[range_of(key, self.slots.len())], 1);
+        }
+        local_numbers.clear();
+        for (position, &key) in row.keys.iter().enumerate() {
+            let place = self.find(key);
+            if self.slots[place].group_and_rows == 0 {
+                self.slots[place] = self.new_term(row, position);
+            }
+            self.slots[place].group_and_rows += 1;
+            local_numbers.push(self.slots[place].local_number);
+        }
+    }
+
+    /// The slot that has the key, or else the free one in which it belongs.
+    #[inline]
+    fn find(&self, key: u64) -> usize {
+        let mut place = range_of(key, self.slots.len());
+        while self.slots[place].key != key && self.slots[place].group_and_rows != 0 {
+            place = (place + 1) & (self.slots.len() - 1);
+        }
+        place
+    }
+
+    fn new_term(&mut self, row: &RawRow, position: usize) -> Slot {
+        let key = row.keys[position];
+        let group = match &row.text {
+            Some(terms) => {
+                let (group, name) = terms.get(position);
+                self.names.extend_from_slice(name.as_bytes());
+                group
+            }
+            None => {
+                self.names.extend_from_slice(index_name(&key.to_le_bytes()));
+                NUMBERED
+            }
+        };
+        let local_number = self.name_ends.len() as u32;
+        self.name_ends.push(u32::try_from(self.names.len()).expect("a chunk's size is bounded"));
+        Slot { key, local_number, group_and_rows: u32::from(group) << ROW_COUNT_BITS }
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        let larger = vec![Slot::default(); (2 * self.slots.len()).max(64)];
+        for slot in std::mem::replace(&mut self.slots, larger) {
+            if slot.group_and_rows != 0 {
+                let place = self.find(slot.key);
+                self.slots[place] = slot;
+            }
+        }
+    }
+
+    /// The term list, and the local number of each of its entries.
+    fn list(&self, buckets: u32) -> (Vec<u8>, Vec<u32>) {
+        let used = || self.slots.iter().filter(|slot| slot.group_and_rows != 0);
+        let mut lengths = vec![0; buckets as usize];
+        used().for_each(|slot| lengths[range_of(slot.key, buckets as usize)] += 1);
+
+        let (terms, entry_bytes) = (self.name_ends.len(), size_of::<ListedTerm>());
+        let (mut list, mut next_free) = (SectionWriter::new(buckets, terms * entry_bytes), vec![]);
+        let mut entries_before = 0;
+        for (bucket, length) in (0..).zip(lengths) {
+            let bytes = list.section(bucket);
+            bytes.resize(bytes.len() + length * entry_bytes, 0);
+            next_free.push(entries_before);
+            entries_before += length;
+        }
+        let (mut list, mut local_numbers) = (list.finish(), vec![0; terms]);
+        let index_bytes = list.len() - terms * entry_bytes;
+        let entries: &mut [ListedTerm] = bytemuck::cast_slice_mut(&mut list[index_bytes..]);
+        for slot in used() {
+            let term = slot.local_number as usize;
+            let name_start = term.checked_sub(1).map_or(0, |before| self.name_ends[before]);
+            let free = &mut next_free[range_of(slot.key, buckets as usize)];
+            entries[*free] = ListedTerm::new(slot, self.name_ends[term] - name_start);
+            local_numbers[*free] = slot.local_number;
+            *free += 1;
+        }
+        (list, local_numbers)
+    }
+
+    /// Keeps the table's size, since the next chunk will probably need as much.
+    fn clear(&mut self) {
+        self.slots.fill(Slot::default());
+        self.name_ends.clear();
+        self.names.clear();
+    }
+}
+
+/// Makes one chunk after another. Call [`add`](Self::add) until it [`is_full`](Self::is_full), and
+/// then [`finish`](Self::finish).
+#[derive(Default)]
+pub(crate) struct ChunkBuilder {
+    rows: u64,
+    records: Vec<u8>,
+    dictionary: Dictionary,
+    /// Scratch space for one row.
+    local_numbers: Vec<u32>,
+}
+
+impl ChunkBuilder {
+    /// `label_key` stands for the row's label, as in [`rotamax_algorithm::ClassStats`].
+    pub fn add(&mut self, row: &RawRow, label_key: u64) {
+        self.dictionary.add(row, &mut self.local_numbers);
+        let tag = label_key.to_le_bytes();
+        record::write(&mut self.records, &tag, row.weight, &self.local_numbers, &row.values);
+        self.rows += 1;
+    }
+
+    /// Whether it has a row, and its rows and their dictionary take `max_bytes` of memory.
+    pub fn is_full(&self, max_bytes: usize) -> bool {
+        let Dictionary { name_ends, names, .. } = &self.dictionary;
+        let bytes = self.records.len() + names.len() + TERM_BYTES * name_ends.len();
+        self.rows == MOST_ROWS || (self.rows > 0 && bytes >= max_bytes)
+    }
+
+    /// About how much memory it keeps between chunks.
+    pub fn memory_bytes(&self) -> usize {
+        let Dictionary { slots, name_ends, names } = &self.dictionary;
+        let buffers = self.records.capacity() + names.capacity() + 4 * name_ends.capacity();
+        buffers + size_of_val(&slots[..])
+    }
+
+    /// The chunk of the rows that were added since the last call, if there are any.
+    pub fn finish(&mut self, buckets: u32) -> Option<Chunk> {
+        let rows = Some(std::mem::take(&mut self.rows)).filter(|&rows| rows > 0)?;
+        let (term_list, local_numbers) = self.dictionary.list(buckets);
+        let Dictionary { name_ends, names, .. } = &self.dictionary;
+        let footer = [name_ends.len() as u32, names.len() as u32];
+        let numbers = [cast_slice(&local_numbers), cast_slice(name_ends)];
+        let bytes = [&self.records, numbers[0], numbers[1], names, cast_slice(&footer)].concat();
+        self.records.clear();
+        self.dictionary.clear();
+        Some(Chunk { rows, bytes, term_list })
+    }
+}
+
+/// Reads a chunk's [`bytes`](Chunk::bytes).
+pub(crate) struct ChunkReader<'a> {
+    records: &'a [u8],
+    local_numbers: &'a [[u8; 4]],
+    name_ends: &'a [[u8; 4]],
+    names: &'a [u8],
+}
+
+impl<'a> ChunkReader<'a> {
+    pub fn new(mut bytes: &'a [u8]) -> Result<Self> {
+        let mut take_last = |length: usize| -> Result<&[u8]> {
+            let start = bytes.len().checked_sub(length).ok_or_else(record::damaged)?;
+            Ok(bytes.split_off(start..).expect("the start is within it"))
+        };
+        let [terms, name_bytes]: [u32; 2] = bytemuck::pod_read_unaligned(take_last(FOOTER_BYTES)?);
+        let names = take_last(name_bytes as usize)?;
+        let name_ends = take_last(4 * terms as usize)?.as_chunks().0;
+        let local_numbers = take_last(4 * terms as usize)?.as_chunks().0;
+        Ok(Self { records: bytes, local_numbers, name_ends, names })
+    }
+
+    /// The rows, as records whose keys are local numbers and whose tag is the label's key.
+    pub fn records(&self) -> &'a [u8] {
+        self.records
+    }
+
+    /// The local number of each entry of the chunk's term list.
+    pub fn local_numbers(&self) -> impl ExactSizeIterator<Item = usize> + use<'a> {
+        self.local_numbers.iter().map(|&bytes| u32::from_le_bytes(bytes) as usize)
+    }
+
+    /// The name of the term with this local number.
+    pub fn name(&self, local_number: usize) -> Result<&'a [u8]> {
+        let end_of = |term| self.name_ends.get(term).map(|&end| u32::from_le_bytes(end) as usize);
+        let start = local_number.checked_sub(1).map_or(Some(0), end_of);
+        let name = start.zip(end_of(local_number)).and_then(|(from, to)| self.names.get(from..to));
+        name.ok_or_else(record::damaged)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::ingest::sections::section;
+
+    proptest! {
+        #[test]
+        fn the_term_list_counts_every_term_once_and_leads_to_its_name(
+            rows in prop::collection::vec(
+                prop::collection::btree_set(prop_oneof![0..300_u64, any::<u64>()], 0..40), 1..60),
+            buckets in 1..20_u32,
+        ) {
+            let (mut builder, mut expected) = (ChunkBuilder::default(), BTreeMap::new());
+            builder.add(&RawRow::from_pairs("of an earlier chunk", [(7, 1.0)]).unwrap(), 0);
+            builder.finish(buckets);
+            for keys in rows.iter().map(BTreeSet::iter) {
+                let pairs = keys.clone().map(|&key| (key, 1.0));
+                builder.add(&RawRow::from_pairs("a", pairs).unwrap(), 0);
+                keys.for_each(|&key| *expected.entry(key).or_insert(0) += 1);
+            }
+            let chunk = builder.finish(buckets).unwrap();
+            let reader = ChunkReader::new(&chunk.bytes).unwrap();
+            let (mut local_numbers, mut listed) = (reader.local_numbers(), BTreeMap::new());
+            for bucket in 0..buckets {
+                for term in ListedTerm::all_in(section(&chunk.term_list, bucket).unwrap()).unwrap() {
+                    prop_assert_eq!(range_of(term.key(), buckets as usize), bucket as usize);
+                    let name = reader.name(local_numbers.next().unwrap()).unwrap();
+                    let key_bytes = term.key().to_le_bytes();
+                    prop_assert_eq!(name, index_name(&key_bytes));
+                    prop_assert_eq!(listed.insert(term.key(), term.rows()), None);
+                }
+            }
+            prop_assert_eq!(listed, expected);
+        }
+    }
+}

@@ -1,0 +1,410 @@
+//! The third step of ingest: the features get their numbers, from the shards' histograms alone.
+//!
+//! Features are numbered by how many rows have them, then by group, and then by the hash of their
+//! key. Each shard has ranked its own terms in that order, and an earlier shard has lower hashes.
+//! So merging the histograms says which numbers each run of a shard's ranks gets, and the result
+//! depends on the rows alone: not on how they were cut into chunks, or the terms into shards.
+
+use std::cmp::Reverse;
+
+use rotamax_algorithm::{ClassStats, DataStats, Shape};
+use rotamax_base::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    chunk::NUMBERED,
+    shard::{EqualTerms, ShardSummary},
+};
+use crate::{
+    Bounds, ReadOptions, ReadReport, Summary,
+    catalogue::{CatalogueHeader, Contents, FeatureRun, TermCounts, frequency_steps, push_run},
+    columns::{self, Rescaling},
+    features::{FeatureGroups, Featuriser},
+};
+
+/// What [`crate::Scatterer`] needs to turn a chunk's labels and terms into classes and features.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Numbering {
+    pub(crate) stats: DataStats,
+    pub(crate) groups: Option<FeatureGroups>,
+    /// For each shard, its ranks that are kept, in ascending order.
+    shards: Vec<Vec<KeptRanks>>,
+}
+
+/// Consecutive ranks of one shard that become consecutive features.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct KeptRanks {
+    first_rank: u32,
+    count: u32,
+    first: Feature,
+}
+
+/// What a term has become.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Feature {
+    /// For a number column, it is that of the first bin.
+    pub number: u32,
+    pub group: u16,
+    /// See [`FeatureGroups::term_factor`].
+    pub factor: f32,
+}
+
+impl Numbering {
+    /// What training needs to know about the data.
+    pub fn stats(&self) -> &DataStats {
+        &self.stats
+    }
+
+    /// The stored form.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a numbering is plain data")
+    }
+
+    /// Reads what [`to_bytes`](Self::to_bytes) wrote.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let is_sound = |it: &Self| {
+            let groups = it.groups.as_ref().map_or(1, FeatureGroups::len);
+            it.groups.as_ref().is_none_or(FeatureGroups::is_sound)
+                && it.stats.columns.iter().all(|column| column.is_sound(it.stats.shape))
+                && it.stats.classes.len() == it.stats.shape.classes as usize
+                && it.shards.iter().flatten().all(|ranks| {
+                    let end = ranks.first.number.checked_add(ranks.count);
+                    end.is_some_and(|end| end <= it.stats.shape.features)
+                        && usize::from(ranks.first.group) < groups
+                })
+        };
+        let numbering = postcard::from_bytes(bytes).ok().filter(is_sound);
+        numbering.ok_or_else(|| Error::damaged("the numbering of the features is damaged"))
+    }
+
+    /// How many shards counted the terms.
+    pub(crate) fn shards(&self) -> usize {
+        self.shards.len()
+    }
+
+    /// The feature that a shard's term of this rank has become, unless it was dropped.
+    #[inline]
+    pub(crate) fn feature(&self, shard: usize, rank: u32) -> Option<Feature> {
+        let kept = &self.shards[shard];
+        let ranks = kept[kept.partition_point(|ranks| ranks.first_rank <= rank).checked_sub(1)?];
+        let offset = rank - ranks.first_rank;
+        (offset < ranks.count)
+            .then(|| Feature { number: ranks.first.number + offset, ..ranks.first })
+    }
+}
+
+/// All that has been counted in a data set, from which its features are numbered.
+pub struct Counts {
+    summary: Summary,
+    shards: Vec<ShardSummary>,
+    options: ReadOptions,
+}
+
+/// What [`Counts::number_features`] makes.
+pub struct Numbered {
+    /// The catalogue, but for the names of its features.
+    pub header: CatalogueHeader,
+    /// The most that the catalogue's pages will take.
+    pub page_bytes: u64,
+    /// For the step that scatters the rows.
+    pub numbering: Numbering,
+    /// What the user should be told.
+    pub report: ReadReport,
+}
+
+/// One entry of one shard's histogram.
+struct Candidate {
+    shard: usize,
+    first_rank: u32,
+    terms: EqualTerms,
+    /// How many bins it has, if it is a number column.
+    bins: u32,
+}
+
+impl Candidate {
+    /// The non-zeros of one term, or of all the bins of a number, which is shared between two.
+    fn nonzeros(&self) -> u64 {
+        self.terms.rows.saturating_mul(self.bins.clamp(1, 2).into())
+    }
+
+    /// How many rows have each of its features.
+    fn feature_rows(&self) -> u64 {
+        (self.nonzeros() / u64::from(self.bins.max(1))).max(1)
+    }
+
+    /// Numbered features have no group, and the catalogue lists them under the first.
+    fn group(&self) -> u16 {
+        if self.terms.group == NUMBERED { 0 } else { self.terms.group }
+    }
+}
+
+/// The features that have been given numbers so far.
+#[derive(Default)]
+struct Chosen {
+    features: u32,
+    nonzeros: u64,
+    page_bytes: u64,
+    runs: Vec<FeatureRun>,
+    shards: Vec<Vec<KeptRanks>>,
+    /// The key of each feature and how many rows have it, if the features are numbered.
+    indices: Vec<(u64, u64)>,
+    /// How many terms `--max-features` has dropped, and how many rows the commonest of them has.
+    over_the_limit: Option<(u64, u64)>,
+}
+
+impl Counts {
+    /// `summary` must cover every row of the data set exactly once. `shard_summaries` has the last
+    /// section of each shard's result, in order.
+    pub fn new<'a>(
+        summary: Summary,
+        shard_summaries: impl IntoIterator<Item = &'a [u8]>,
+        options: &ReadOptions,
+    ) -> Result<Self> {
+        let shards = shard_summaries.into_iter().map(ShardSummary::from_bytes);
+        Ok(Self { summary, shards: shards.collect::<Result<_>>()?, options: options.clone() })
+    }
+
+    /// About how much memory numbering the features takes, with these counts themselves.
+    pub fn memory_bytes(&self) -> u64 {
+        let of_shard = |it: &ShardSummary| 96 * it.histogram.len() + 40 * it.indices.len();
+        let shards: usize = self.shards.iter().map(of_shard).sum();
+        (4 * self.summary.memory_bytes() + 256 * self.summary.labels.len() + shards) as u64
+    }
+
+    /// Whether the data passes any of the bounds that the user has declared.
+    pub fn pass(&self, bounds: &Bounds) -> bool {
+        let least_rows = self.options.least_rows(self.is_text());
+        let histograms = self.shards.iter().flat_map(|shard| &shard.histogram);
+        let common = histograms.filter(|terms| terms.rows >= least_rows);
+        let common_terms: u64 = common.map(|terms| u64::from(terms.terms)).sum();
+        let kept = common_terms.min(self.options.most_terms(self.is_text()));
+        bounds.are_passed_by(&self.summary, kept)
+    }
+
+    fn is_text(&self) -> bool {
+        self.summary.text_rows > 0
+    }
+
+    /// Chooses the features and numbers them. It fails if nothing could be learnt from the data.
+    pub fn number_features(self) -> Result<Numbered> {
+        self.summary.check_bad_rows(&self.options)?;
+        self.check_trainable()?;
+        let Self { summary, options, .. } = &self;
+        let rows_per_class = summary.rows() / summary.labels.len() as u64;
+        let groups = self.is_text().then(|| {
+            FeatureGroups::new(options, &summary.numbers, &summary.by_class, rows_per_class)
+        });
+        let mut chosen = self.choose(groups.as_ref())?;
+        self.check_chosen(&chosen)?;
+
+        let mut labels = Vec::from_iter(summary.labels.iter());
+        labels.sort_by_cached_key(|(label, _)| label_order(label));
+        let classes = labels.iter().map(|(it, sum)| ClassStats::new(it, sum.rows, sum.weight()));
+        let classes = Vec::from_iter(classes);
+        check_label_keys(&classes)?;
+        let Rescaling { columns, typical_norm, filled_nonzeros } =
+            columns::choose(summary, chosen.indices.iter().copied()).unwrap_or_else(|| Rescaling {
+                columns: Vec::new(),
+                typical_norm: groups
+                    .as_ref()
+                    .map_or(summary.typical_norm(), |it| it.typical_norm()),
+                filled_nonzeros: 0,
+            });
+        let nonzeros = chosen.nonzeros.saturating_add(filled_nonzeros);
+        let stats = DataStats {
+            shape: Shape::new(summary.rows(), nonzeros, chosen.features, classes.len() as u32),
+            typical_norm: typical_norm.into(),
+            classes,
+            columns,
+            frequency_steps: frequency_steps(&chosen.runs),
+        };
+
+        let mut report = summary.report();
+        report.warnings.extend(self.limit_warning(&chosen));
+        let contents = Contents {
+            stats: stats.clone(),
+            labels: labels.into_iter().map(|(label, _)| label.to_owned()).collect(),
+            term_counts: self.term_counts(&chosen, groups.as_ref()),
+            groups: groups.clone(),
+            runs: chosen.runs,
+        };
+        let options = options.for_model(self.is_text());
+        let header = CatalogueHeader { options, index_names: self.summary.index_names, contents };
+        for kept in &mut chosen.shards {
+            // A number column's place among the features is not its place among the ranks.
+            kept.sort_unstable_by_key(|ranks| ranks.first_rank);
+        }
+        let numbering = Numbering { stats, groups, shards: chosen.shards };
+        Ok(Numbered { header, page_bytes: chosen.page_bytes, numbering, report })
+    }
+
+    /// The entries of all the histograms, in the order in which they get their numbers.
+    fn candidates(&self, groups: Option<&FeatureGroups>) -> Result<Vec<Candidate>> {
+        let mut candidates = Vec::new();
+        for (shard, summary) in self.shards.iter().enumerate() {
+            let mut first_rank = 0_u32;
+            for &terms in &summary.histogram {
+                let bins = match groups {
+                    Some(groups) if usize::from(terms.group) < groups.len() => {
+                        groups.bins(terms.group)
+                    }
+                    None if terms.group == NUMBERED => 0,
+                    _ => return Err(Error::damaged("the rows were read with other options")),
+                };
+                candidates.push(Candidate { shard, first_rank, terms, bins });
+                first_rank = first_rank.saturating_add(terms.terms);
+            }
+        }
+        // The sort is stable, so the shards stay in order.
+        candidates.sort_by_key(|it| (Reverse(it.feature_rows()), it.terms.group));
+        Ok(candidates)
+    }
+
+    /// Keeps every number column, and as many of the terms as `--max-features` allows.
+    fn choose(&self, groups: Option<&FeatureGroups>) -> Result<Chosen> {
+        let mut chosen =
+            Chosen { shards: vec![Vec::new(); self.shards.len()], ..Chosen::default() };
+        let mut terms_left = self.options.most_terms(self.is_text());
+        for candidate in self.candidates(groups)? {
+            let Candidate { shard, first_rank, terms, bins } = candidate;
+            let (group, rows) = (candidate.group(), candidate.feature_rows());
+            let count = if bins > 0 { 1 } else { terms_left.min(terms.terms.into()) as u32 };
+            terms_left -= if bins > 0 { 0 } else { u64::from(count) };
+            if count < terms.terms {
+                chosen.over_the_limit.get_or_insert((0, rows)).0 += u64::from(terms.terms - count);
+            }
+            if count == 0 {
+                continue;
+            }
+            let factor = groups.map_or(1.0, |it| it.term_factor(group, rows, self.summary.rows()));
+            let first = Feature { number: chosen.features, group, factor };
+            chosen.shards[shard].push(KeptRanks { first_rank, count, first });
+            let features = count.max(bins);
+            chosen.features =
+                (chosen.features.checked_add(features).filter(|&it| it < u32::MAX))
+                    .ok_or_else(|| Error::bad_input("the data has over 4 billion features"))?;
+            push_run(&mut chosen.runs, FeatureRun { features, group, rows, factor });
+            let nonzeros = candidate.nonzeros().saturating_mul(count.into());
+            chosen.nonzeros = chosen.nonzeros.saturating_add(nonzeros);
+            chosen.page_bytes =
+                chosen.page_bytes.saturating_add(terms.page_bytes) + u64::from(bins);
+            let indices = self.shards[shard].indices.iter().skip(first_rank as usize);
+            chosen.indices.extend(indices.take(count as usize).map(|&index| (index, rows)));
+        }
+        Ok(chosen)
+    }
+
+    fn distinct_terms(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.distinct_terms).fold(0, u64::saturating_add)
+    }
+
+    /// Without the row in question, a term is known only if it is still common enough to be kept.
+    fn term_counts(&self, chosen: &Chosen, groups: Option<&FeatureGroups>) -> TermCounts {
+        let mut counts = TermCounts { distinct: self.distinct_terms(), ..TermCounts::default() };
+        for (&group, &rows) in self.shards.iter().flat_map(|shard| &shard.occurrences) {
+            let group = if group == NUMBERED { 0 } else { group };
+            let (all, unseen) = counts.occurrences.entry(group).or_default();
+            *all = all.saturating_add(rows);
+            *unseen = *all;
+        }
+        let limit = chosen.over_the_limit.map_or(0, |(_, rows)| rows);
+        let least_rows = self.options.least_rows(self.is_text()).max(limit);
+        for run in &chosen.runs {
+            let Some((_, unseen)) = counts.occurrences.get_mut(&run.group) else { continue };
+            if groups.is_some_and(|groups| groups.bins(run.group) > 0) {
+                *unseen = 0;
+            } else if run.rows > least_rows {
+                *unseen = unseen.saturating_sub(run.rows.saturating_mul(run.features.into()));
+            }
+        }
+        counts
+    }
+
+    fn limit_warning(&self, chosen: &Chosen) -> Option<String> {
+        let (dropped, rows) = chosen.over_the_limit?;
+        let (limit, distinct) = (self.options.most_terms(true), self.distinct_terms());
+        Some(format!(
+            "--max-features kept the {limit} commonest of the data's {distinct} distinct terms. It \
+             dropped {dropped} that --min-count would have kept, each in at most {rows} rows"
+        ))
+    }
+
+    fn check_trainable(&self) -> Result<()> {
+        let Self { summary, options, .. } = self;
+        // A line of CSV has no spaces, so it reads as one label, or as a list of them.
+        let only_labels = self.distinct_terms() == 0 && !self.is_text();
+        let problem = match summary.labels.keys().next() {
+            None => "the data has no rows".to_owned(),
+            Some(_) if self.is_text() && summary.numeric_rows > 0 => {
+                "some files hold raw text and others numbered features; train on one kind".into()
+            }
+            Some(only) if summary.labels.len() == 1 => {
+                format!(
+                    "every row has the label `{only}`, and a classifier needs at least two classes"
+                )
+            }
+            Some(_) if only_labels && options.first_label => {
+                "no row has a feature, so the file may be CSV; to read a table, name its columns"
+                    .into()
+            }
+            Some(_) if self.is_text() && options.same_indices && !options.remembered => {
+                "--same-indices applies to numbered features, not to text or tables".to_owned()
+            }
+            Some(_) if !self.is_text() && options.max_features.is_some() => {
+                "--max-features applies to text and categories, not to numbered features".to_owned()
+            }
+            Some(_) => return self.check_no_column_is_empty(),
+        };
+        Err(Error::bad_input(problem))
+    }
+
+    fn check_no_column_is_empty(&self) -> Result<()> {
+        let is_filled = |group: usize| {
+            self.shards.iter().any(|shard| shard.occurrences.contains_key(&(group as u16)))
+        };
+        let featuriser = Featuriser::new(&self.options);
+        match featuriser.inputs().iter().find(|input| !input.groups.clone().any(is_filled)) {
+            Some(empty) if self.is_text() && self.options.has_feature_columns() => {
+                Err(Error::bad_input(format!("the column `{}` is empty in every row", empty.name)))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_chosen(&self, chosen: &Chosen) -> Result<()> {
+        let names = &self.summary.index_names;
+        let mut sorted_names = Vec::from_iter(names.iter());
+        sorted_names.sort_unstable();
+        let repeated = sorted_names.windows(2).find(|pair| pair[0] == pair[1]);
+        let indices = chosen.indices.iter().map(|&(index, _)| index);
+        let nameless = indices.filter(|&it| names.len() > 0 && it >= names.len() as u64).min();
+        let problem = if chosen.features == 0 && self.distinct_terms() > 0 {
+            let least_rows = self.options.least_rows(self.is_text());
+            format!(
+                "no feature is in {least_rows} rows or more, so none is left; lower --min-count"
+            )
+        } else if let Some(index) = nameless {
+            format!("feature {index} has no name, but others do")
+        } else if let Some(pair) = repeated {
+            format!("two features are called `{}`", pair[0])
+        } else {
+            return Ok(());
+        };
+        Err(Error::bad_input(problem))
+    }
+}
+
+/// The sort is stable and starts from byte order, which therefore breaks ties.
+fn label_order(label: &str) -> (bool, i128) {
+    label.parse().map_or((true, 0), |number| (false, number))
+}
+
+/// A chunk's rows name their labels by a 64-bit hash, so two labels must not share one.
+fn check_label_keys(classes: &[ClassStats]) -> Result<()> {
+    let mut keys = Vec::from_iter(classes.iter().map(|class| class.label_key));
+    keys.sort_unstable();
+    match keys.is_sorted_by(|a, b| a < b) {
+        true => Ok(()),
+        false => Err(Error::bad_input("two different labels have the same hash; rename one")),
+    }
+}

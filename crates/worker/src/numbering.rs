@@ -1,0 +1,137 @@
+//! The steps of ingest between parsing and the shuffle: merging summaries, counting terms, and
+//! numbering the features.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rotamax_algorithm::Sampler;
+use rotamax_base::{Buffer, Error, Result};
+use rotamax_data::{Counts, ExcessSearch, Numbered, Summary, count_terms, counting_memory_bytes};
+use rotamax_protocol::{
+    CountTerms, Destination, Excess, Failure, FindExcess, Located, MergeSummaries, NumberFeatures,
+    NumberedData, NumberingResult, Object, OrderNeeds, StoredSummary,
+};
+
+use crate::{exchange::Indexes, ingest::StepContext};
+
+/// How many objects one step fetches at once.
+const FETCHES_AT_ONCE: usize = 8;
+
+/// Reads whole objects, in order.
+pub(crate) async fn fetch_all(
+    cx: &StepContext,
+    objects: &[Located],
+) -> Result<Vec<Buffer>, Failure> {
+    let fetches = Vec::from_iter(objects.iter().map(|object| cx.node.fetch(object)));
+    stream::iter(fetches).buffered(FETCHES_AT_ONCE).try_collect().await
+}
+
+fn stored_bytes(objects: &[Located]) -> u64 {
+    objects.iter().map(|it| it.object.bytes).sum()
+}
+
+/// See [`MergeSummaries`].
+pub(crate) async fn merge_summaries(
+    cx: StepContext,
+    step: &MergeSummaries,
+) -> Result<StoredSummary, Failure> {
+    let (stored_bytes, mut total) = (stored_bytes(&step.summaries), Summary::default());
+    cx.reserve(stored_bytes)?;
+    for bytes in fetch_all(&cx, &step.summaries).await? {
+        let part = cx.compute(move || Summary::from_bytes(&bytes)).await?;
+        cx.reserve(stored_bytes + 2 * (total.memory_bytes() + part.memory_bytes()) as u64)?;
+        let merge = move || {
+            total.merge(part);
+            total
+        };
+        total = cx.compute(merge).await;
+    }
+    cx.node.save_summary(total, &step.to, cx.ticket).await
+}
+
+/// See [`CountTerms`].
+pub(crate) async fn count(cx: StepContext, step: &CountTerms) -> Result<Object, Failure> {
+    let working_bytes = |indexes: &Indexes| counting_memory_bytes(indexes.section_bytes().sum());
+    let lists = cx.gather(&step.term_lists, step.buckets.clone(), working_bytes).await?;
+    let options = step.options.clone();
+    let ranks = cx.compute(move || count_terms(&lists.by_source(), &options)).await?;
+    cx.save(ranks, &step.to).await
+}
+
+/// See [`NumberFeatures`].
+pub(crate) async fn number(
+    cx: StepContext,
+    step: &NumberFeatures,
+) -> Result<NumberingResult, Failure> {
+    // Decoded, a shard's summary takes several times its stored size.
+    let decoded_bytes = |indexes: &Indexes| 8 * indexes.section_bytes().sum::<u64>();
+    let (summary, shards) = futures::try_join!(
+        cx.node.fetch(&step.summary),
+        cx.gather(&step.shards, step.chunks..step.chunks + 1, decoded_bytes)
+    )?;
+    let options = step.options.clone();
+    let decode = move || Counts::new(Summary::from_bytes(&summary)?, shards.sections(0), &options);
+    let counts = cx.compute(decode).await?;
+    if counts.pass(&step.bounds) {
+        return Ok(NumberingResult::PassedBounds);
+    }
+    cx.reserve(counts.memory_bytes())?;
+    let numbered = cx.compute(move || counts.number_features()).await?;
+    let report = numbered.report.clone();
+    Ok(NumberingResult::Done(Box::new(save_numbered(&cx, numbered, &step.to).await?), report))
+}
+
+async fn save_numbered(
+    cx: &StepContext,
+    numbered: Numbered,
+    to: &Destination,
+) -> Result<NumberedData, Failure> {
+    let Numbered { header, page_bytes, numbering, .. } = numbered;
+    let (shape, scaled_columns) = (header.stats().shape, header.stats().columns.len() as u32);
+    let encode = move || {
+        let stats = postcard::to_stdvec(header.stats()).expect("stats are plain data");
+        let digests = (header.digest(), header.prediction_digest());
+        ([header.to_bytes(), stats, numbering.to_bytes()], digests, Sampler::new(header.stats()))
+    };
+    let ([header, stats, numbering], (digest, prediction_digest), sampler) =
+        cx.compute(encode).await;
+    let (header, stats, numbering) =
+        futures::try_join!(cx.save(header, to), cx.save(stats, to), cx.save(numbering, to))?;
+    let order = OrderNeeds {
+        ranges: sampler.ranges(),
+        sample_bytes: sampler.sample_bytes(),
+        profile_memory_bytes: sampler.profile_memory_bytes(),
+        order_memory_bytes: sampler.order_memory_bytes(),
+    };
+    Ok(NumberedData {
+        header,
+        page_bytes,
+        digest,
+        prediction_digest,
+        stats,
+        numbering,
+        shape,
+        scaled_columns,
+        order,
+    })
+}
+
+/// See [`FindExcess`].
+pub(crate) async fn find_excess(cx: StepContext, step: &FindExcess) -> Result<Excess, Failure> {
+    let (mut search, buckets) = (ExcessSearch::new(step.bounds, &step.options), step.buckets);
+    for (piece, (summary, term_lists)) in (0..).zip(&step.pieces) {
+        let piece_bytes = 8 * (summary.object.bytes + stored_bytes(term_lists));
+        cx.reserve(2 * search.memory_bytes() + piece_bytes)?;
+        let (summary, lists) =
+            futures::try_join!(cx.node.fetch(summary), fetch_all(&cx, term_lists))?;
+        let skip = move || -> Result<_> {
+            let lists = Vec::from_iter(lists.iter().map(|list| &list[..]));
+            Ok((search.skip_piece(&Summary::from_bytes(&summary)?, &lists, buckets)?, search))
+        };
+        let is_within_bounds;
+        (is_within_bounds, search) = cx.compute(skip).await?;
+        if !is_within_bounds {
+            let bytes = cx.compute(move || postcard::to_stdvec(&search).expect("it is plain data"));
+            return Ok(Excess { piece, search: cx.save(bytes.await, &step.to).await? });
+        }
+    }
+    Err(Error::bad_input("a file changed while it was being read").into())
+}
