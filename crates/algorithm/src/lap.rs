@@ -73,7 +73,11 @@ impl LapRunner {
         let layout = schedule.layout();
         Self {
             weights: match layout.screened {
-                true => WeightTable::new(layout.shape.features, layout.max_features()),
+                true => WeightTable::sparse(
+                    layout.shape.features,
+                    layout.max_features(),
+                    schedule.recipe.hinted_features,
+                ),
                 false => WeightTable::full(layout.shape.features),
             },
             schedule,
@@ -161,6 +165,7 @@ impl LapRunner {
             step: step as f32,
             trains_held_out_rows: header.epoch == schedule.epochs(),
             key,
+            first_draw: first_draw(hash_words(&[schedule.seed, example_block]), epoch, class_block),
             scratch: &mut self.scratch,
             mass: &mut mass.entries,
         });
@@ -205,4 +210,15 @@ impl LapRunner {
         });
         block.expect("the rows are in memory, so writing them cannot fail")
     }
+}
+
+/// [`Tile::first_draw`], from a hash of the example block.
+///
+/// It moves by an irrational share of its range from one epoch to the next, and by another from one
+/// class block to the next. So a row that has a chance of 0.3 in some block is scored there in about 3
+/// epochs of 10, and not by luck in none or in 6.
+fn first_draw(example_key: u64, epoch: u64, class_block: u64) -> u32 {
+    let (golden_ratio, root_of_two) = (0x9e37_79b9, 0x6a09_e667);
+    let shift = epoch * golden_ratio + class_block * root_of_two;
+    example_key.wrapping_add(shift) as u32
 }

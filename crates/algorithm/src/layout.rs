@@ -24,6 +24,9 @@ const STORED_BYTES_PER_NONZERO: u64 = 16;
 /// No block is held to fewer non-zeros than this, because the count is estimated from a sample.
 const LEAST_ALLOWED_NONZEROS: u64 = 2048;
 
+/// See [`Layout::most_hinted_features`].
+const HINTED_FEATURES_PER_NONZERO: u64 = 2;
+
 /// A lap is split into parts that each have this share of all rows in the block's own classes. So
 /// about this many cores can be kept busy.
 const PARTS_OF_ALL_ROWS: u64 = 100;
@@ -235,8 +238,16 @@ impl Layout {
 
     /// The most memory that the [`crate::Examples`] of one example block of this size take.
     pub fn examples_bytes(&self, rows: u64, nonzeros: u64) -> u64 {
-        let counts = (self.shape.features, self.class_blocks());
-        IndexedRows::max_bytes(self.nonzero_format, counts, (rows, nonzeros), self.screened)
+        let counts = (self.most_hinted_features(), self.class_blocks());
+        IndexedRows::max_bytes(self.nonzero_format, counts, (rows, nonzeros))
+    }
+
+    /// Hints use at most this many features, the commonest. So an example block's index has a size
+    /// in proportion to the block's, however many features the data has.
+    pub(crate) fn most_hinted_features(&self) -> u32 {
+        let in_a_block = self.shape.nonzeros / u64::from(self.shape.example_blocks.max(1));
+        let most = (HINTED_FEATURES_PER_NONZERO * in_a_block).max(FEATURES_OF_ONE_BLOCK);
+        if self.screened { most.min(self.shape.features.into()) as u32 } else { 0 }
     }
 
     pub(crate) fn max_features(&self) -> u32 {

@@ -67,6 +67,10 @@ pub(crate) struct Recipe {
     pub update: UpdateRule,
     /// Absent if every row is scored.
     pub screen: Option<ScreenRule>,
+    /// Hints come from this many features, the commonest. It is zero if every row is scored.
+    pub hinted_features: u32,
+    /// The share of a row's `R` that is kept from the epoch before.
+    pub normalizer_memory: f32,
     /// What weights start out as multiples of.
     pub unit: f64,
     /// Weights smaller than this are set to zero at the end of each lap.
@@ -121,6 +125,8 @@ impl Recipe {
                 least_unit: 0.0,
             },
             screen: None,
+            hinted_features: 0,
+            normalizer_memory: 0.0,
             unit: largest_change / (8.0 * f64::from(config.epochs.clamp(10, 64))),
             drop_below: 0.0,
             common_feature_penalty: 0.0,
@@ -174,13 +180,19 @@ impl Recipe {
     ) {
         let tiles = layout.shape.example_blocks as f32;
         self.screen = Some(ScreenRule {
-            certain_mass: 0.2,
+            certain_mass: 0.1,
+            certain_mass_per_step: 0.4 / self.first_step.max(1e-30) as f32,
             least_probability: (0.5 / layout.class_blocks() as f32).min(0.01),
             memory: 1.0 - 1.0 / tiles,
             least_threshold: 0.4,
-            hint_cost_share: 0.7,
+            hint_cost_share: 0.5,
             threshold_step: 1.0 + (1.0 / tiles).max(0.02),
         });
+        self.normalizer_memory = 0.4;
+        // Looking a feature up in every tile does not pay if nearly no example block has it.
+        let least_rows = (layout.shape.example_blocks / 16).max(1);
+        let common = self.frequency_steps.get(least_rows.ilog2() as usize).copied();
+        self.hinted_features = common.unwrap_or(u32::MAX).min(layout.most_hinted_features());
         // A longer job takes smaller steps, so it has finer weights and keeps smaller ones.
         let scale = (USUAL_EPOCHS / f64::from(config.epochs)).min(1.0) / norm.sqrt();
         self.unit = (UNIT * scale).min(largest_change / 8.0);

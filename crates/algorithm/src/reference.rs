@@ -71,7 +71,7 @@ pub fn reference(
 
         let mut loss = LossSum::default();
         for ((rows, old), total) in examples.iter().zip(&normalizers).zip(&totals) {
-            let (next, sum) = schedule.next_normalizers(rows, old.values(), total);
+            let (next, sum) = schedule.next_normalizers(epoch, rows, old.values(), total);
             state.normalizers.push(next);
             loss.add(sum);
         }

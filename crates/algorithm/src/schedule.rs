@@ -233,12 +233,7 @@ impl Schedule {
             return Err(Error::bad_input("an example block has too many rows or non-zeros"));
         }
         let format = self.layout.nonzero_format();
-        let mut builder = IndexedRowsBuilder::new(
-            shape.features,
-            format,
-            block.rows(),
-            block.nonzeros() as usize,
-        );
+        let mut builder = IndexedRowsBuilder::new(format, block.rows(), block.nonzeros() as usize);
         let (mut features, mut values) = (Vec::new(), Vec::new());
         let key = hash_words(&[self.seed, index.into()]);
         for (number, row) in block.iter().enumerate() {
@@ -256,7 +251,7 @@ impl Schedule {
             );
         }
         Ok(Examples {
-            rows: builder.finish(index, self.layout.class_blocks(), self.layout.screened),
+            rows: builder.finish(index, self.layout.class_blocks(), self.recipe.hinted_features),
         })
     }
 
@@ -324,16 +319,19 @@ impl Schedule {
     /// Ends an epoch for one example block. `total` must hold each tile's mass exactly once.
     pub fn next_normalizers(
         &self,
+        epoch: u32,
         examples: &Examples,
         old: &[Normalizer],
         total: &[Tally],
     ) -> (Vec<Normalizer>, LossSum) {
         assert!(examples.rows() == old.len() && examples.rows() == total.len());
+        // The normalizers that a job starts with are a guess, which is not worth keeping.
+        let memory = if epoch == 1 { 0.0 } else { self.recipe.normalizer_memory };
         let mut sum = LossSum::default();
         let rows = examples.rows.targets().zip(old).zip(total);
         let next = rows.map(|((target, old), &total)| {
-            let (next, loss) =
-                old.next(total, target, self.class_rules[self.class_of(target)].margin);
+            let margin = self.class_rules[self.class_of(target)].margin;
+            let (next, loss) = old.next(total, target, margin, memory);
             sum.add(LossSum((f64::from(loss) * f64::from(target.weight) * LOSS_ONE + 0.5) as u64));
             // Screening only estimates a row's mass, so finer normalizers would keep nothing but noise.
             if self.layout.screened { next.rounded(target) } else { next }

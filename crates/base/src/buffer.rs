@@ -1,6 +1,6 @@
 //! Bytes that can be read from a socket or a file and then used in place as numbers.
 
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 
 use bytemuck::{Pod, Zeroable};
 use memmap2::MmapMut;
@@ -9,13 +9,16 @@ use memmap2::MmapMut;
 /// system at once. A hard memory budget cannot be kept on a fragmented heap.
 const MAPPED_FROM_BYTES: usize = 128 << 10;
 
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
 struct CacheLine([u8; 64]);
 
 enum Storage {
     Heap(Vec<CacheLine>),
-    Mapped(MmapMut),
+    /// A mapping, and the part of it that is the buffer.
+    Mapped(MmapMut, Range<usize>),
 }
 
 /// A run of bytes that starts on a cache line, with a capacity that never changes.
@@ -30,11 +33,17 @@ impl Buffer {
         let storage = if len < MAPPED_FROM_BYTES {
             Storage::Heap(vec![CacheLine::zeroed(); len.div_ceil(64)])
         } else {
-            let map = MmapMut::map_anon(len).expect("out of memory");
-            // Gathers over a class block miss the TLB without huge pages. It is only advice.
+            // Reading at random is twice as fast from huge pages, and only an aligned range can have
+            // them. The slack before and after the buffer is never written, so it takes no memory.
+            let huge_bytes = len - len % HUGE_PAGE_BYTES;
+            let slack = huge_bytes.min(HUGE_PAGE_BYTES);
+            let map = MmapMut::map_anon(len + slack).expect("out of memory");
+            let start = map.as_ptr().addr().wrapping_neg() % slack.max(1);
             #[cfg(target_os = "linux")]
-            let _ = map.advise(memmap2::Advice::HugePage);
-            Storage::Mapped(map)
+            if huge_bytes > 0 {
+                let _only_advice = map.advise_range(memmap2::Advice::HugePage, start, huge_bytes);
+            }
+            Storage::Mapped(map, start..start + len)
         };
         Self { storage, len }
     }
@@ -59,7 +68,7 @@ impl Buffer {
     fn all(&self) -> &[u8] {
         match &self.storage {
             Storage::Heap(lines) => bytemuck::cast_slice(lines),
-            Storage::Mapped(map) => map,
+            Storage::Mapped(map, part) => &map[part.clone()],
         }
     }
 }
@@ -78,7 +87,7 @@ impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
         let all: &mut [u8] = match &mut self.storage {
             Storage::Heap(lines) => bytemuck::cast_slice_mut(lines),
-            Storage::Mapped(map) => map,
+            Storage::Mapped(map, part) => &mut map[part.clone()],
         };
         &mut all[..self.len]
     }

@@ -16,6 +16,7 @@ mod mass;
 mod rows;
 mod screen;
 mod simd;
+mod slots;
 mod terms;
 mod tile;
 mod weights;

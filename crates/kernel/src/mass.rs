@@ -116,13 +116,20 @@ impl Normalizer {
     ///
     /// `margin` is taken off the true class's score in the normalizer, but not in the loss. A
     /// held-out row has no margin.
+    ///
+    /// Screening makes the measured `R` noisy, so a share `memory` of the next `R` is the old one.
+    /// The loss, and all that concerns a held-out row, come from the new measurement alone.
     #[inline]
-    pub fn next(self, total: Tally, target: Target, margin: f32) -> (Self, f32) {
-        let old_log_total = self.log_total();
-        let log_rest = old_log_total + fast_ln(total.mass.max(1) as f32 / MASS_ONE);
+    pub fn next(self, total: Tally, target: Target, margin: f32, memory: f32) -> (Self, f32) {
+        let (old_log_total, mass) = (self.log_total(), total.mass.max(1) as f32 / MASS_ONE);
+        let log_rest = old_log_total + fast_ln(mass);
         if !target.is_held_out() {
-            let lead = f32::from_bits(total.scores) - log_rest;
-            return (Self::ordinary(log_rest + softplus(lead - margin), log_rest), softplus(-lead));
+            let true_score = f32::from_bits(total.scores);
+            let loss = softplus(log_rest - true_score);
+            let old_mass = fast_exp(self.log_rest(target) - old_log_total);
+            let log_rest = old_log_total + fast_ln(mass + memory * (old_mass - mass));
+            let log_total = log_rest + softplus(true_score - log_rest - margin);
+            return (Self::ordinary(log_total, log_rest), loss);
         }
         let short = |bits: u32| f32::from(bits as i16) / SHORT_ONE;
         let true_score = old_log_total + short(total.scores);
@@ -143,7 +150,7 @@ fn softplus(x: f32) -> f32 {
 }
 
 /// One thing that a tile found out about one of its rows: a mass, or something about its scores.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Mass {
     /// The row's number in its example block, and the flag [`SCORE`].
     row: u32,
@@ -151,10 +158,18 @@ pub struct Mass {
 }
 
 impl Mass {
-    /// `dither` is uniform in [0, 1), so that many masses under one unit still add up.
+    /// `dither` is uniform in [0, 1), so that many masses under one unit still add up. The mass is
+    /// rounded to a multiple of 2^`coarse_bits` units.
     #[inline(always)]
-    pub(crate) fn of_wrong_classes(row: usize, mass: f32, dither: f32) -> Self {
-        Self { row: row as u32, bits: mass.mul_add(MASS_ONE, dither) as u32 }
+    pub(crate) fn of_wrong_classes(row: usize, mass: f32, dither: f32, coarse_bits: u32) -> Self {
+        let units = mass.mul_add(MASS_ONE / (1 << coarse_bits) as f32, dither) as u32;
+        Self { row: row as u32, bits: units.saturating_mul(1 << coarse_bits) }
+    }
+
+    /// Whether adding it would change nothing.
+    #[inline(always)]
+    pub(crate) fn is_zero(self) -> bool {
+        self.bits == 0
     }
 
     #[inline(always)]

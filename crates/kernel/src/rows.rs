@@ -89,8 +89,11 @@ impl Target {
     }
 }
 
-/// Zeros after a block's last non-zero, so that any row can be read in chunks of 8 words.
-const PADDING_WORDS: usize = 7;
+/// Packed non-zeros are unpacked this many at a time.
+pub(crate) const UNPACKED_AT_ONCE: usize = 16;
+
+/// Zeros after a block's last non-zero, so that any row can be read in whole chunks.
+const PADDING_WORDS: usize = UNPACKED_AT_ONCE - 1;
 
 /// One row's non-zeros.
 #[derive(Clone, Copy)]
@@ -113,22 +116,24 @@ impl<'a> Nonzeros<'a> {
         if self.format == NonzeroFormat::Wide { self.words.len() / 2 } else { self.words.len() }
     }
 
-    /// Writes the features and the values to the start of two lists.
+    /// Writes the features and the values to the start of two lists, which need room for
+    /// [`UNPACKED_AT_ONCE`] more.
     #[inline(always)]
     pub fn unpack(self, features: &mut [u32], values: &mut [i16]) {
         let NonzeroFormat::Packed { feature_bits } = self.format else {
             return (0..self.len()).for_each(|i| (features[i], values[i]) = self.get(i));
         };
-        // Whole chunks of 8 make short vector code. They may run on into the next row.
-        let count = self.words.len().div_ceil(8);
-        let outputs = features.as_chunks_mut::<8>().0.iter_mut().zip(values.as_chunks_mut::<8>().0);
-        for (words, (features, values)) in
-            self.padded.as_chunks::<8>().0[..count].iter().zip(outputs)
-        {
-            for i in 0..8 {
-                features[i] = words[i] & ((1 << feature_bits) - 1);
-                values[i] = (words[i] as i32 >> feature_bits) as i16;
+        // Whole chunks make short vector code. They may run on into the next row.
+        for start in (0..self.words.len()).step_by(UNPACKED_AT_ONCE) {
+            let words: [u32; UNPACKED_AT_ONCE] =
+                *self.padded[start..].first_chunk().expect("it is padded");
+            let (mut some_features, mut some_values) = (words, [0; UNPACKED_AT_ONCE]);
+            for i in 0..UNPACKED_AT_ONCE {
+                some_features[i] &= (1 << feature_bits) - 1;
+                some_values[i] = (words[i] as i32 >> feature_bits) as i16;
             }
+            features[start..][..UNPACKED_AT_ONCE].copy_from_slice(&some_features);
+            values[start..][..UNPACKED_AT_ONCE].copy_from_slice(&some_values);
         }
     }
 
@@ -215,15 +220,18 @@ impl IndexedRows {
     /// The most memory that a block of this size takes.
     pub fn max_bytes(
         format: NonzeroFormat,
-        (features, class_blocks): (u32, u32),
+        (hinted_features, class_blocks): (u32, u32),
         (rows, nonzeros): (u64, u64),
-        screened: bool,
     ) -> u64 {
         (size_of::<Header>() + 64 * ARRAYS + 4 * PADDING_WORDS) as u64
             + (rows + 1) * (size_of::<RowHead>() as u64 + 3)
             + nonzeros * 4 * format.words() as u64
             + (u64::from(class_blocks) + 1) * 4
-            + if screened { IndexArrays::max_bytes(features, nonzeros) } else { 0 }
+            + if hinted_features > 0 {
+                IndexArrays::max_bytes(hinted_features, nonzeros)
+            } else {
+                0
+            }
     }
 
     /// The number of the example block.
@@ -302,11 +310,6 @@ impl<'a> Rows<'a> {
     }
 
     #[inline(always)]
-    pub(crate) fn mean_nonzeros(&self) -> usize {
-        self.words.len() / self.format.words() / self.heads.len()
-    }
-
-    #[inline(always)]
     pub(crate) fn head(&self, row: usize) -> &'a RowHead {
         &self.heads[row]
     }
@@ -325,8 +328,8 @@ impl<'a> Rows<'a> {
     #[inline(always)]
     pub(crate) fn prefetch_nonzeros(&self, row: usize) {
         let words = self.nonzeros(row).words;
-        // The row need not start on a cache line, so it may reach into one more.
-        prefetch(words.as_ptr(), words.len().min(256) + 15);
+        // Rows are read in whole chunks, and need not start on a cache line.
+        prefetch(words.as_ptr(), words.len().clamp(1, 256) + UNPACKED_AT_ONCE);
     }
 
     #[inline(always)]
@@ -349,7 +352,6 @@ impl<'a> Rows<'a> {
 
 /// Makes an [`IndexedRows`], one row at a time.
 pub struct IndexedRowsBuilder {
-    features: u32,
     format: NonzeroFormat,
     heads: Vec<RowHead>,
     words: Vec<u32>,
@@ -359,11 +361,10 @@ pub struct IndexedRowsBuilder {
 }
 
 impl IndexedRowsBuilder {
-    /// A builder with room for so many rows and non-zeros, of a data set with `features` features.
-    pub fn new(features: u32, format: NonzeroFormat, rows: usize, nonzeros: usize) -> Self {
+    /// A builder with room for so many rows and non-zeros.
+    pub fn new(format: NonzeroFormat, rows: usize, nonzeros: usize) -> Self {
         assert!(rows <= MAX_ROWS && nonzeros < 1 << 30);
         Self {
-            features,
             format,
             heads: Vec::with_capacity(rows + 1),
             words: Vec::with_capacity(nonzeros * format.words() + PADDING_WORDS),
@@ -397,8 +398,8 @@ impl IndexedRowsBuilder {
         self.heads.push(RowHead { start, target, value_unit, squared_norm });
     }
 
-    /// `number` is the example block's. The inverted indexes are left out unless the rows will be `screened`.
-    pub fn finish(mut self, number: u32, class_blocks: u32, screened: bool) -> IndexedRows {
+    /// `number` is the example block's. The inverted indexes have the first `hinted_features` features.
+    pub fn finish(mut self, number: u32, class_blocks: u32, hinted_features: u32) -> IndexedRows {
         let (rows_by_block, block_starts) = group_by_class_block(&self.heads, class_blocks);
         self.heads.push(RowHead { start: self.words.len() as u32, ..RowHead::default() });
         self.words.extend([0; PADDING_WORDS]);
@@ -408,9 +409,9 @@ impl IndexedRowsBuilder {
         let relative_sizes = Vec::from_iter(self.sizes.iter().map(relative_size));
         let [positive, negative] =
             [(1.0, true), (-1.0, self.has_negative_values)].map(|(sign, occurs)| {
-                let entries = OfOneSign { rows: &self, sign };
-                if screened && occurs {
-                    IndexArrays::new(self.features, &entries)
+                let entries = OfOneSign { rows: &self, sign, features: hinted_features };
+                if hinted_features > 0 && occurs {
+                    IndexArrays::new(hinted_features, &entries)
                 } else {
                     IndexArrays::default()
                 }
@@ -463,6 +464,8 @@ fn group_by_class_block(heads: &[RowHead], class_blocks: u32) -> (Vec<u16>, Vec<
 struct OfOneSign<'a> {
     rows: &'a IndexedRowsBuilder,
     sign: f32,
+    /// Later features are left out.
+    features: u32,
 }
 
 impl Entries for OfOneSign<'_> {
@@ -478,7 +481,7 @@ impl Entries for OfOneSign<'_> {
                 Nonzeros::of_row(self.rows.format, &self.rows.heads, &self.rows.words, row);
             for (feature, value) in (0..nonzeros.len()).map(|i| nonzeros.get(i)) {
                 let value = f32::from(value) * factor;
-                if value > 0.0 {
+                if value > 0.0 && feature < self.features {
                     visit(Entry { row: row as u16, feature, relative_value: value });
                 }
             }

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     LANES, MAX_ROWS, Normalizer, Normalizers, WeightTable, Work,
     elementary::fast_ln,
-    mix,
+    prefetch,
     rows::Rows,
     set_bits,
     simd::{Simd, Vector},
@@ -59,8 +59,11 @@ const LIST_LOOKAHEAD: usize = 12;
 /// The settings of screening, which are the same for all of a job's tiles.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ScreenRule {
-    /// A bucket whose root mean square mass is at least this is always scored.
+    /// At a step size of zero, a bucket whose root mean square mass is at least this is always scored.
     pub certain_mass: f32,
+    /// That mass rises by this times the step size. Large steps are noisy anyway, so the first epochs
+    /// can score fewer rows than the last.
+    pub certain_mass_per_step: f32,
     /// No row is scored with a lower probability than this.
     pub least_probability: f32,
     /// Each tile multiplies the buckets' earlier measurements by this.
@@ -107,18 +110,19 @@ impl ScreenState {
         mean
     }
 
+    /// Notes a scored row's mass, if the row `counts`.
     #[inline(always)]
-    pub(crate) fn record(&mut self, bucket: u8, mass: f32) {
+    pub(crate) fn record(&mut self, bucket: u8, mass: f32, counts: bool) {
         // The lower bound keeps the square from being a subnormal number, which would be slow.
-        let mass = mass.clamp(1e-9, 1.0);
-        self.rows[usize::from(bucket)] += 1.0;
-        self.squared_masses[usize::from(bucket)] += mass * mass;
+        let (mass, rows) = (mass.clamp(1e-9, 1.0), f32::from(u8::from(counts)));
+        self.rows[usize::from(bucket) % BUCKETS] += rows;
+        self.squared_masses[usize::from(bucket) % BUCKETS] += rows * mass * mass;
     }
 
     /// Each bucket's probability of being scored, out of [`CERTAIN`]. It never falls from one
     /// bucket to the next.
     #[inline(always)]
-    fn probabilities<S: Simd>(&self, rule: &ScreenRule) -> [i16; BUCKETS] {
+    fn probabilities<S: Simd>(&self, rule: &ScreenRule, step: f32) -> [i16; BUCKETS] {
         let log_masses = from_fn(|bucket| (bucket as f32 + 0.5 - BUCKET_OF_FULL_MASS).min(0.0));
         let expected = S::from_array(&log_masses).exp().to_array();
         // Where a higher bucket has had less mass than a lower one, the two are pooled, and so on
@@ -136,9 +140,9 @@ impl ScreenState {
             count += 1;
         }
         let (mut probabilities, mut end) = ([0; BUCKETS], BUCKETS);
+        let certain_mass = rule.certain_mass + rule.certain_mass_per_step * step;
         for &(first, rows, squares) in pools[..count].iter().rev() {
-            let probability =
-                ((squares / rows).sqrt() / rule.certain_mass).max(rule.least_probability);
+            let probability = ((squares / rows).sqrt() / certain_mass).max(rule.least_probability);
             probabilities[first..end].fill(((probability * CERTAIN) as i16).max(1));
             end = first;
         }
@@ -185,8 +189,10 @@ pub(crate) struct Choice {
 pub(crate) struct Screen {
     /// By row. They are all zero between tiles.
     hints: Box<[u16; MAX_ROWS]>,
-    /// A bit for each row whose true class is in the block. They are all zero between tiles.
-    own_rows: Vec<u32>,
+    /// A bit for each row that is chosen. They are all zero between tiles.
+    marks: Vec<u64>,
+    /// The rows that are chosen, and room for a few more.
+    rows: Vec<u16>,
     /// The lists to walk, each with the block's peak weight for its feature.
     lists: Vec<(u32, i16)>,
 }
@@ -194,7 +200,12 @@ pub(crate) struct Screen {
 impl Screen {
     pub fn new() -> Self {
         let hints = vec![0; MAX_ROWS].try_into().expect("the length is right");
-        Self { hints, own_rows: vec![0; MAX_ROWS / LANES], lists: Vec::new() }
+        Self {
+            hints,
+            marks: vec![0; MAX_ROWS / 64],
+            rows: vec![0; MAX_ROWS + 64],
+            lists: Vec::new(),
+        }
     }
 
     /// Step 1: works out every row's hint.
@@ -216,7 +227,7 @@ impl Screen {
             self.lists.clear();
             for (chunk, peaks) in weights.peaks(sign).iter().enumerate() {
                 for lane in set_bits(S::lanes_above(peaks, least_peak)) {
-                    let feature = weights.feature_in_slot(chunk * LANES + lane);
+                    let feature = weights.slots().feature((chunk * LANES + lane) as u32);
                     index.prefetch_feature(feature);
                     self.lists.push((feature, peaks[lane]));
                 }
@@ -241,12 +252,9 @@ impl Screen {
                 if term > state.threshold {
                     // Small terms mostly come from different classes, and large ones from the class
                     // that the row resembles. So large terms count for more than their size.
-                    let term = term * 2.5 * term / (term + 1.0);
+                    let term = term * 1.3 * term / (term + 0.3);
                     let steps = Vector::min(term * HINT_STEPS, 1023.0) as u16;
-                    for &row in list {
-                        let hint = &mut self.hints[usize::from(row)];
-                        *hint = hint.wrapping_add(steps);
-                    }
+                    add_to_rows(&mut self.hints, list, steps);
                     work.list_entries += list.len() as u64;
                 }
             }
@@ -264,13 +272,13 @@ impl Screen {
         (own_rows, normalizers): (&[u16], &Normalizers),
         (state, rule): (&ScreenState, &ScreenRule),
         intercepts: &[f32; LANES],
-        key: u64,
+        (mut draw, step): (u32, f32),
         chosen: &mut Vec<Choice>,
     ) -> [f32; BUCKETS] {
         for &row in own_rows {
-            self.own_rows[usize::from(row) / LANES] |= 1 << (usize::from(row) % LANES);
+            self.marks[usize::from(row) / 64] |= 1 << (row % 64);
         }
-        let probabilities = state.probabilities::<S>(rule);
+        let probabilities = state.probabilities::<S>(rule, step);
         let offset =
             (LEVEL_ORIGIN - BUCKET_OF_FULL_MASS - log_sum_exp::<S>(intercepts)) * LEVEL_STEPS;
         let level_of_bucket_zero = offset.clamp(-10_000.0, 10_000.0) as i16;
@@ -281,31 +289,76 @@ impl Screen {
             first => level_of_bucket_zero + first as i16 * LEVEL_STEPS as i16 - 1,
         });
 
-        let mut draw = mix(key) as u32;
-        let runs = self.hints.as_chunks_mut::<LANES>().0.iter_mut().zip(&mut self.own_rows);
-        for (run, ((hints, own_rows), keys)) in runs.zip(normalizers.keys()).enumerate() {
+        let (keys, all_rows) = (normalizers.keys(), normalizers.values().len());
+        let marks: &mut [u32] = bytemuck::cast_slice_mut(&mut self.marks);
+        for ((hints, marks), keys) in self.hints.as_chunks::<LANES>().0.iter().zip(marks).zip(keys)
+        {
+            prefetch(std::ptr::from_ref(keys).wrapping_add(32), 1);
             let mut levels = [0; LANES];
             for lane in 0..LANES {
-                let hint = (u32::from(hints[lane]) * u32::from(keys[lane] & 0xff00)) >> 16;
-                levels[lane] = ((hint as u16).min(0x3fff) + (keys[lane] & 0xff)) as i16;
+                levels[lane] = level(hints[lane], keys[lane]);
             }
-            *hints = [0; LANES];
             // Steps of the golden ratio spread the draws evenly.
             draw = draw.wrapping_add(0x9e37_79b9);
             let uniform = ((u64::from(draw) * CERTAIN as u64) >> 32) as i16;
             let limit = limits[S::lanes_above(&probabilities, uniform).count_ones() as usize];
-            for lane in set_bits(S::lanes_above(&levels, limit) | std::mem::take(own_rows)) {
-                let bucket = (levels[lane] - level_of_bucket_zero) / LEVEL_STEPS as i16;
-                let bucket = bucket.clamp(0, BUCKETS as i16 - 1) as u8;
-                chosen.push(Choice { row: (run * LANES + lane) as u16, bucket });
+            *marks |= S::lanes_above(&levels, limit);
+        }
+        let count = take_set_bits(&mut self.marks[..all_rows.div_ceil(64)], &mut self.rows);
+        // The last run may reach past the last row.
+        let count = self.rows[..count].partition_point(|&row| usize::from(row) < all_rows);
+        let (hints, keys) = (&mut *self.hints, keys.as_flattened());
+        chosen.extend(self.rows[..count].iter().map(|&row| {
+            let level = level(hints[usize::from(row)], keys[usize::from(row)]);
+            let bucket = (level - level_of_bucket_zero) / LEVEL_STEPS as i16;
+            Choice { row, bucket: bucket.clamp(0, BUCKETS as i16 - 1) as u8 }
+        }));
+        hints[..all_rows].fill(0);
+        probabilities.map(|probability| CERTAIN / f32::from(probability))
+    }
+}
+
+/// A row's level, from its hint and its [`screening_key`].
+#[inline(always)]
+fn level(hint: u16, key: u16) -> i16 {
+    let hint = (u32::from(hint) * u32::from(key & 0xff00)) >> 16;
+    ((hint as u16).min(0x3fff) + (key & 0xff)) as i16
+}
+
+/// Clears `words`, writes the positions of the bits that were set to `positions`, and returns how
+/// many there were. A few more entries of `positions` are overwritten.
+#[inline(always)]
+fn take_set_bits(words: &mut [u64], positions: &mut [u16]) -> usize {
+    let mut count = 0;
+    for (number, word) in words.iter_mut().enumerate() {
+        let mut bits = std::mem::take(word);
+        let end = count + bits.count_ones() as usize;
+        // Writing four at a time, needed or not, makes the number of rounds easy to predict.
+        loop {
+            for position in &mut positions[count..count + 4] {
+                *position = (number * 64 + bits.trailing_zeros() as usize) as u16;
+                bits &= bits.wrapping_sub(1);
+            }
+            count += 4;
+            if bits == 0 {
+                break;
             }
         }
-        // The last run may reach past the last row.
-        while chosen.last().is_some_and(|last| usize::from(last.row) >= normalizers.values().len())
-        {
-            chosen.pop();
+        count = end;
+    }
+    count
+}
+
+#[inline(always)]
+fn add_to_rows(hints: &mut [u16; MAX_ROWS], rows: &[u16], steps: u16) {
+    let (chunks, rest) = rows.as_chunks::<8>();
+    for &chunk in chunks {
+        for row in chunk {
+            hints[usize::from(row)] = hints[usize::from(row)].wrapping_add(steps);
         }
-        probabilities.map(|probability| CERTAIN / f32::from(probability))
+    }
+    for &row in rest {
+        hints[usize::from(row)] = hints[usize::from(row)].wrapping_add(steps);
     }
 }
 

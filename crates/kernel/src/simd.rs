@@ -5,12 +5,7 @@
 
 use std::array::from_fn;
 
-use crate::{
-    WeightRow,
-    rows::Nonzeros,
-    terms::{Pairs, Terms},
-    weights::SlotFinder,
-};
+use crate::{WeightRow, terms::Groups};
 
 /// The most classes that a class block can hold.
 pub const LANES: usize = 32;
@@ -57,24 +52,19 @@ pub(crate) trait Vector: Copy {
 pub(crate) trait Simd: Vector {
     fn from_array(values: &[f32; LANES]) -> Self;
     fn to_array(self) -> [f32; LANES];
-    /// The sum over the terms of `rows[slot] · value`. Terms come in pairs, and the sum must fit in
-    /// an `i32`, in which it is made exactly.
-    fn weighted_sum(rows: &[WeightRow], pairs: Pairs) -> Self;
+    /// The sum over the terms of `rows[slot] · value`. The sum must fit in an `i32`, in which it is made exactly.
+    fn weighted_sum(rows: &[WeightRow], groups: Groups) -> Self;
     /// Rounds each lane to the nearest integer, ties to even, and adds it to `row`. A weight of zero
     /// stays zero unless the integer's magnitude is over `gate`. All steps saturate.
     fn add_rounded_to(self, row: &mut WeightRow, gate: i16);
     /// Adds the upper half of the lanes to the lower half, until one lane is left.
     fn sum(self) -> f32;
+    /// Each lane's sum over its group of 4, as `(a + b) + (c + d)`, and over its group of 8.
+    fn group_sums(self) -> [Self; 2];
     /// The largest lane. There must be no NaN.
     fn largest(self) -> f32;
     /// A mask with a bit for each of `values` that is greater than `limit`.
     fn lanes_above(values: &[i16; LANES], limit: i16) -> u32;
-
-    /// Overwrites `terms` with those non-zeros of a row whose feature has a slot other than 0.
-    #[inline(always)]
-    fn look_up(row: Nonzeros, slots: SlotFinder, terms: &mut Terms) {
-        terms.look_up_one_by_one(row, slots);
-    }
 }
 
 impl Vector for f32 {
@@ -152,7 +142,7 @@ impl Simd for Portable {
         self
     }
 
-    fn weighted_sum(rows: &[WeightRow], Pairs { slots, values, .. }: Pairs) -> Self {
+    fn weighted_sum(rows: &[WeightRow], Groups { slots, values, .. }: Groups) -> Self {
         let mut sums = [0_i32; LANES];
         for (&slot, &value) in slots.as_flattened().iter().zip(values.as_flattened()) {
             for (sum, weight) in sums.iter_mut().zip(rows[slot as usize].0) {
@@ -178,6 +168,12 @@ impl Simd for Portable {
             self = from_fn(|lane| if lane < half { self[lane] + self[lane + half] } else { 0.0 });
         }
         self[0]
+    }
+
+    fn group_sums(self) -> [Self; 2] {
+        let with_partner = |x: Self, distance: usize| from_fn(|lane| x[lane] + x[lane ^ distance]);
+        let fours = with_partner(with_partner(self, 1), 2);
+        [fours, with_partner(fours, 4)]
     }
 
     fn largest(self) -> f32 {

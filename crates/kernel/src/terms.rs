@@ -1,35 +1,42 @@
-//! One sparse row against a class block's weights.
+//! Sparse rows against a class block's weights.
+
+use std::ops::Range;
 
 use crate::{
     WeightRow, WeightTable, prefetch,
-    rows::{Nonzeros, VALUE_BITS},
+    rows::{Nonzeros, UNPACKED_AT_ONCE, VALUE_BITS},
     simd::Simd,
-    weights::SlotFinder,
+    slots::Slots,
 };
 
-/// A lookup may write this many entries past the last one that it keeps.
-const PADDING: usize = 16;
+/// Each row's terms are padded with zeros to a multiple of this. Fewer different lengths mean fewer
+/// mispredicted branches.
+pub(crate) const GROUP: usize = 4;
 
-/// How many pairs of terms can be summed in an `i32` without overflow. A weight's magnitude is at most
-/// 2^15 and a value's is under 2^11, so 32 products fit.
-const PAIRS_IN_A_SUM: usize = 1 << (16 - VALUE_BITS);
+/// How many terms can be summed in an `i32` without overflow. A weight's magnitude is at most 2^15
+/// and a value's is under 2^11, so 32 products fit.
+const TERMS_IN_A_SUM: usize = 1 << (17 - VALUE_BITS);
 
-/// Some terms, two at a time.
-pub(crate) struct Pairs<'a> {
-    pub slots: &'a [[u32; 2]],
-    pub values: &'a [[i16; 2]],
-    /// As many slots of a later row, whose weights should be prefetched.
-    pub ahead: &'a [[u32; 2]],
+/// Weights are prefetched this many terms before they are read.
+const WEIGHTS_AHEAD: usize = 96;
+
+/// Some terms, a group at a time.
+pub(crate) struct Groups<'a> {
+    pub slots: &'a [[u32; GROUP]],
+    pub values: &'a [[i16; GROUP]],
+    /// As many later slots, whose weights should be prefetched.
+    pub ahead: &'a [[u32; GROUP]],
 }
 
 #[inline(always)]
-pub(crate) fn prefetch_rows(rows: &[WeightRow], slots: &[u32; 2]) {
+pub(crate) fn prefetch_rows(rows: &[WeightRow], slots: &[u32]) {
     slots.iter().for_each(|&slot| prefetch(rows.as_ptr().wrapping_add(slot as usize), 1));
 }
 
-/// The non-zeros of one row for which a class block has weights: each one's slot and value.
+/// The non-zeros of one or more rows, end to end: each one's slot in a weight table, and its value.
 #[derive(Default)]
 pub(crate) struct Terms {
+    /// Until they are looked up, these are features.
     slots: Vec<u32>,
     values: Vec<i16>,
     /// How many entries of the two lists are in use.
@@ -42,78 +49,81 @@ impl Terms {
         self.count
     }
 
-    /// The two lists, with room for a row of so many non-zeros. Call [`Self::set_count`] afterwards.
     #[inline(always)]
-    pub fn reserve(&mut self, nonzeros: usize) -> (&mut [u32], &mut [i16]) {
-        if self.slots.len() < nonzeros + PADDING {
-            self.slots.resize(nonzeros + PADDING, 0);
-            self.values.resize(nonzeros + PADDING, 0);
+    pub fn clear(&mut self) {
+        self.count = 0;
+    }
+
+    /// Appends a row's non-zeros. Call [`Self::look_up`] after the last row.
+    #[inline(always)]
+    pub fn push(&mut self, row: Nonzeros) {
+        let end = self.count + row.len();
+        let room = end + UNPACKED_AT_ONCE + WEIGHTS_AHEAD;
+        if self.slots.len() < room {
+            self.slots.resize(room, 0);
+            self.values.resize(room, 0);
         }
-        (&mut self.slots, &mut self.values)
+        row.unpack(&mut self.slots[self.count..], &mut self.values[self.count..]);
+        self.pad(end);
+        self.count = end.next_multiple_of(GROUP);
     }
 
     #[inline(always)]
-    pub fn set_count(&mut self, count: usize) {
-        // Terms are read in pairs, so an odd one is followed by a value of zero.
-        (self.count, self.slots[count], self.values[count]) = (count, 0, 0);
+    fn pad(&mut self, end: usize) {
+        self.slots[end..][..GROUP].fill(0);
+        self.values[end..][..GROUP].fill(0);
     }
 
-    /// Overwrites the terms with all non-zeros of a row, for a full [`WeightTable`].
+    /// Finds the slots of the rows that were pushed, and prefetches the first weights.
     #[inline(always)]
-    pub fn copy(&mut self, row: Nonzeros) {
-        let (features, values) = self.reserve(row.len());
-        row.unpack(features, values);
-        self.set_count(row.len());
+    pub fn look_up(&mut self, weights: &WeightTable) {
+        weights.slots().find_all(&mut self.slots[..self.count]);
+        prefetch_rows(weights.rows(), &self.slots[..self.count.min(WEIGHTS_AHEAD)]);
     }
 
-    /// Overwrites the terms with all non-zeros of a row. Those whose feature is absent get slot 0.
+    /// Overwrites the terms with those non-zeros of one row whose feature has a slot.
     #[inline(always)]
-    pub fn look_up_all(&mut self, row: Nonzeros, slots: SlotFinder) {
-        self.copy(row);
-        for feature in &mut self.slots[..self.count] {
-            *feature = slots.find(*feature);
+    pub fn keep_present(&mut self, row: Nonzeros, table: &Slots) {
+        self.clear();
+        self.push(row);
+        let (slots, values) = (&mut self.slots[..row.len()], &mut self.values[..row.len()]);
+        table.find_all(slots);
+        self.count = row.len();
+        if let Slots::Sparse(_) = table {
+            let mut count = 0;
+            for i in 0..slots.len() {
+                let slot = slots[i];
+                (slots[count], values[count]) = (slot, values[i]);
+                count += usize::from(slot != 0);
+            }
+            self.count = count;
+            self.pad(count);
         }
     }
 
-    /// The portable form of [`Simd::look_up`].
+    /// `W·x` for the row that has these terms, in the units of the weights and of the row's values.
+    /// Meanwhile, the weights of later terms are prefetched.
     #[inline(always)]
-    pub fn look_up_one_by_one(&mut self, row: Nonzeros, slots: SlotFinder) {
-        self.look_up_all(row, slots);
-        let mut count = 0;
-        for i in 0..self.count {
-            (self.slots[count], self.values[count]) = (self.slots[i], self.values[i]);
-            count += usize::from(self.slots[count] != 0);
-        }
-        self.set_count(count);
-    }
-
-    /// `W·x`, in the units of the weights and of the row's values. Meanwhile, the weights of a
-    /// `later` row are prefetched.
-    #[inline(always)]
-    pub fn dot<S: Simd>(&self, weights: &WeightTable, later: &Self) -> S {
-        let (rows, pairs) = (weights.rows(), self.count.div_ceil(2));
-        let (slots, values) =
-            (&self.slots.as_chunks().0[..pairs], &self.values.as_chunks().0[..pairs]);
-        // If the later row is shorter, this reads old slots beyond its end, which does no harm.
-        let later_slots = later.slots.as_chunks().0;
-        let ahead = later_slots.get(..pairs).unwrap_or(slots);
-        let mut sum = S::splat(0.0);
-        for start in (0..pairs).step_by(PAIRS_IN_A_SUM) {
-            let end = pairs.min(start + PAIRS_IN_A_SUM);
-            let pairs = Pairs {
-                slots: &slots[start..end],
-                values: &values[start..end],
-                ahead: &ahead[start..end],
+    pub fn dot<S: Simd>(&self, rows: &[WeightRow], terms: Range<usize>) -> S {
+        let (mut sum, mut start) = (S::splat(0.0), terms.start);
+        let last = terms.end.next_multiple_of(GROUP);
+        loop {
+            let end = last.min(start + TERMS_IN_A_SUM);
+            let groups = Groups {
+                slots: self.slots[start..end].as_chunks().0,
+                values: self.values[start..end].as_chunks().0,
+                // Past the last row these are old slots, which do no harm.
+                ahead: self.slots[start + WEIGHTS_AHEAD..end + WEIGHTS_AHEAD].as_chunks().0,
             };
-            sum = sum.add(S::weighted_sum(rows, pairs));
+            sum = sum.add(S::weighted_sum(rows, groups));
+            if end == last {
+                return sum;
+            }
+            start = end;
         }
-        for pair in later_slots.get(pairs..later.count.div_ceil(2)).unwrap_or_default() {
-            prefetch_rows(rows, pair);
-        }
-        sum
     }
 
-    /// `W += change · x`, rounded at random. See [`Simd::add_rounded_to`] for `gate`.
+    /// `W += change · x` after [`Self::keep_present`], rounded at random. See [`Simd::add_rounded_to`] for `gate`.
     ///
     /// All classes share a draw, so classes with equal changes keep equal weights, which makes the
     /// block's bytes fewer.

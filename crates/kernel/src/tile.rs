@@ -13,6 +13,11 @@
 //! If the largest `|g|` is under `τ`, the update is made with probability `|g| / τ` and is scaled by
 //! `τ / |g|`. Weights are integers, so each change is rounded up or down at random. A weight of
 //! zero ignores changes under [`UpdateRule::least_first_change`].
+//!
+//! Most rows make no update. So the rows are first scored in *batches*, during which the weights stay
+//! still and the processor can work on several rows at once. That gives the mass of the rows of other
+//! blocks' classes, and shows which of them pass the draw. Those, and the block's own rows, are then
+//! scored again one by one, each with the weights that the one before has left.
 
 use serde::{Deserialize, Serialize};
 
@@ -27,18 +32,18 @@ use crate::{
     terms::Terms,
 };
 
-/// How many chosen rows ahead features are looked up in the weight table.
-///
-/// If one of the rows in between adds a feature to the block, the row that was already looked up is
-/// scored without that feature. So changing this number changes the model's bits.
-const LOOKUP_AHEAD: usize = 7;
+/// A batch has this many chosen rows, or fewer if they reach [`BATCH_TERMS`] non-zeros.
+/// Changing either number changes the model's bits.
+const BATCH_ROWS: usize = 32;
+const BATCH_TERMS: usize = 4096;
 
 /// How many chosen rows ahead the non-zeros are prefetched, and before them the rows' heads.
-const NONZEROS_AHEAD: usize = 12;
-const HEADS_AHEAD: usize = 18;
+const NONZEROS_AHEAD: usize = BATCH_ROWS + 8;
+const HEADS_AHEAD: usize = NONZEROS_AHEAD + 24;
 
-/// Weights are prefetched about this many non-zeros before they are read.
-const WEIGHTS_AHEAD: usize = 128;
+/// A screened row's mass in another block is rounded to a multiple of 2^−8, which is fine beside the
+/// noise of the draws. Most masses then become zero, and their rows' sums need not be touched.
+const SCREENED_COARSE_BITS: u32 = 9;
 
 /// The intercept of a lane that has no class. Its `exp` is zero, so the lane has no mass.
 pub const UNUSED_LANE: f32 = -1e30;
@@ -95,8 +100,7 @@ impl std::ops::AddAssign for Work {
 pub struct Scratch {
     screen: Screen,
     chosen: Vec<Choice>,
-    /// The terms of the row being scored and of the rows looked up ahead of it.
-    terms: [Terms; LOOKUP_AHEAD + 1],
+    terms: Terms,
 }
 
 impl Scratch {
@@ -145,12 +149,23 @@ pub struct Tile<'a> {
     pub step: f32,
     /// Whether held-out rows change the weights too, as they do in the last epoch.
     pub trains_held_out_rows: bool,
-    /// The seed of this tile's draws.
+    /// The seed of this tile's other draws.
     pub key: u64,
+    /// Where the draws that choose rows start.
+    pub first_draw: u32,
     /// Working memory.
     pub scratch: &'a mut Scratch,
     /// The tile appends the mass that it finds to this.
     pub mass: &'a mut Vec<Mass>,
+}
+
+/// What scoring a row in a batch found. It means nothing for a row of the block's own classes.
+#[derive(Clone, Copy, Default)]
+struct Scored {
+    /// The sum of `exp(s) / Z` over the block's classes.
+    mass: f32,
+    /// The largest term of that sum.
+    largest: f32,
 }
 
 impl Tile<'_> {
@@ -162,42 +177,22 @@ impl Tile<'_> {
         let mut chosen = std::mem::take(&mut self.scratch.chosen);
         let inverse_probabilities = self.choose_rows::<S>(rows, &mut chosen, &mut work);
 
-        // Each chosen row goes through several steps, some rows apart, so that its memory arrives
-        // while earlier rows are being scored.
-        let prefetch_head = |normalizers: &Normalizers, choice: &Choice| {
-            rows.prefetch_head(choice.row.into());
-            prefetch(normalizers.values().as_ptr().wrapping_add(choice.row.into()), 1);
-        };
-        chosen.iter().take(HEADS_AHEAD).for_each(|first| prefetch_head(self.normalizers, first));
-        chosen
-            .iter()
-            .take(NONZEROS_AHEAD)
-            .for_each(|first| rows.prefetch_nonzeros(first.row.into()));
-        for turn in 0..LOOKUP_AHEAD {
-            self.look_up::<S>(rows, &chosen, turn);
-        }
-        let weights_ahead =
-            WEIGHTS_AHEAD.div_ceil(rows.mean_nonzeros().max(1)).min(LOOKUP_AHEAD - 1);
         // If every row is scored, the processor prefetches the rows by itself.
-        let is_screened = self.screen_rule.is_some();
-        for (turn, choice) in chosen.iter().enumerate() {
-            if is_screened {
-                if let Some(later) = chosen.get(turn + HEADS_AHEAD) {
-                    prefetch_head(self.normalizers, later);
-                }
-                if let Some(later) = chosen.get(turn + NONZEROS_AHEAD) {
-                    rows.prefetch_nonzeros(later.row.into());
-                }
+        if self.screen_rule.is_some() {
+            chosen.iter().take(HEADS_AHEAD).for_each(|first| self.prefetch_head(rows, *first));
+            for first in chosen.iter().take(NONZEROS_AHEAD) {
+                rows.prefetch_nonzeros(first.row.into());
             }
-            self.look_up::<S>(rows, &chosen, turn + LOOKUP_AHEAD);
-            let inverse_probability = inverse_probabilities[usize::from(choice.bucket)];
-            self.train_row::<S>(
-                rows,
-                *choice,
-                inverse_probability,
-                (turn, weights_ahead),
-                &mut work,
-            );
+        }
+        let (mut left, mut scored) = (&chosen[..], [Scored::default(); BATCH_ROWS]);
+        while !left.is_empty() {
+            let count = self.score_batch::<S>(rows, left, &mut scored);
+            let (batch, boosts) = (&left[..count], &inverse_probabilities);
+            for place in set_bits(self.record_batch(rows, batch, &scored, boosts, &mut work)) {
+                let Choice { row, bucket } = batch[place];
+                self.train_row::<S>(rows, row.into(), boosts[usize::from(bucket)], &mut work);
+            }
+            left = &left[count..];
         }
 
         if let Some(rule) = self.screen_rule {
@@ -223,73 +218,130 @@ impl Tile<'_> {
         let (screen, state) = (&mut self.scratch.screen, &*self.screen_state);
         screen.add_hints::<S>(rows, self.weights, state, work);
         let rows = (rows.own_rows(self.classes.index), self.normalizers);
-        screen.choose::<S>(rows, (state, rule), self.intercepts, self.key, chosen)
+        screen.choose::<S>(
+            rows,
+            (state, rule),
+            self.intercepts,
+            (self.first_draw, self.step),
+            chosen,
+        )
     }
 
     #[inline(always)]
-    fn look_up<S: Simd>(&mut self, rows: &Rows, chosen: &[Choice], turn: usize) {
-        let Some(choice) = chosen.get(turn) else { return };
-        let terms = &mut self.scratch.terms[turn % (LOOKUP_AHEAD + 1)];
-        let nonzeros = rows.nonzeros(choice.row.into());
-        match self.weights.is_full() {
-            true => terms.copy(nonzeros),
-            false => S::look_up(nonzeros, self.weights.slots(), terms),
-        }
+    fn prefetch_head(&self, rows: &Rows, choice: Choice) {
+        rows.prefetch_head(choice.row.into());
+        prefetch(self.normalizers.values().as_ptr().wrapping_add(choice.row.into()), 1);
     }
 
-    /// Scores one row, and perhaps learns from it. `boost` is `1/π`.
+    /// Scores a batch from the start of `chosen`, and returns how many rows it has.
     #[inline(always)]
-    fn train_row<S: Simd>(
+    fn score_batch<S: Simd>(
         &mut self,
         rows: &Rows,
-        choice: Choice,
-        boost: f32,
-        (turn, weights_ahead): (usize, usize),
+        chosen: &[Choice],
+        scored: &mut [Scored; BATCH_ROWS],
+    ) -> usize {
+        let (terms, mut starts, mut count) = (&mut self.scratch.terms, [0; BATCH_ROWS + 1], 0);
+        terms.clear();
+        while count < chosen.len().min(BATCH_ROWS) && terms.len() < BATCH_TERMS {
+            terms.push(rows.nonzeros(chosen[count].row.into()));
+            count += 1;
+            starts[count] = terms.len();
+        }
+        terms.look_up(self.weights);
+
+        let (weights, unit) = (self.weights.rows(), self.weights.unit as f32);
+        let intercepts = S::from_array(self.intercepts);
+        let later = if self.screen_rule.is_some() { chosen } else { &[] };
+        for (place, choice) in chosen[..count].iter().enumerate() {
+            if let Some(later) = later.get(place + HEADS_AHEAD) {
+                self.prefetch_head(rows, *later);
+            }
+            if let Some(later) = later.get(place + NONZEROS_AHEAD) {
+                rows.prefetch_nonzeros(later.row.into());
+            }
+            let row = usize::from(choice.row);
+            let dot: S = self.scratch.terms.dot(weights, starts[place]..starts[place + 1]);
+            let scores = dot.mul_add(S::splat(unit * rows.head(row).value_unit), intercepts);
+            let masses = scores.add(S::splat(-self.normalizers.values()[row].log_total())).exp();
+            scored[place] = Scored { mass: masses.sum(), largest: masses.largest() };
+        }
+        count
+    }
+
+    /// Records the masses of a batch's other rows. Returns a mask with a bit for each row that needs
+    /// [`Self::train_row`]. `boosts` has `1/π` for each bucket.
+    #[inline(always)]
+    fn record_batch(
+        &mut self,
+        rows: &Rows,
+        batch: &[Choice],
+        scored: &[Scored],
+        boosts: &[f32; LANES],
         work: &mut Work,
-    ) {
-        let row = usize::from(choice.row);
+    ) -> u32 {
+        let (mut needed, mut found, mut count) = (0, [Mass::default(); BATCH_ROWS], 0);
+        let coarse_bits = if self.screen_rule.is_some() { SCREENED_COARSE_BITS } else { 0 };
+        // No branch here depends on the row, because the processor could not predict it.
+        for (place, (choice, &Scored { mass, largest })) in batch.iter().zip(scored).enumerate() {
+            let (row, boost) =
+                (usize::from(choice.row), boosts[usize::from(choice.bucket) % LANES]);
+            let (target, (draw, dither)) = (rows.head(row).target, self.draws(row));
+            let is_other = target.class_block() != self.classes.index;
+            let is_done = is_other & !target.is_held_out();
+            found[count] = Mass::of_wrong_classes(row, boosted(mass, boost), dither, coarse_bits);
+            count += usize::from(is_done & !found[count].is_zero());
+            if self.screen_rule.is_some() {
+                self.screen_state.record(choice.bucket, mass * target.weight.max(1.0), is_other);
+                work.other_nonzeros += u64::from(is_other) * rows.nonzeros(row).len() as u64;
+            }
+            work.other_rows += u64::from(is_other);
+            let passes = largest * boost * target.weight > draw * self.rule.sample_other_rows_below;
+            needed |= u32::from(passes & (self.step > 0.0) | !is_done) << place;
+        }
+        self.mass.extend_from_slice(&found[..count]);
+        needed
+    }
+
+    /// The uniform numbers that decide whether a row makes an update, and how its mass is rounded.
+    #[inline(always)]
+    fn draws(&self, row: usize) -> (f32, f32) {
+        uniform_pair(self.key.wrapping_add(row as u64))
+    }
+
+    /// Scores one row with the newest weights, and perhaps learns from it. `boost` is `1/π`.
+    #[inline(always)]
+    fn train_row<S: Simd>(&mut self, rows: &Rows, row: usize, boost: f32, work: &mut Work) {
         let (head, normalizer) = (*rows.head(row), self.normalizers.values()[row]);
         let (target, log_total) = (head.target, normalizer.log_total());
-        let (draw, dither) = uniform_pair(self.key.wrapping_add(row as u64));
-        let terms = |turn: usize| &self.scratch.terms[turn % (LOOKUP_AHEAD + 1)];
-        let dot: S = terms(turn).dot(self.weights, terms(turn + weights_ahead));
+        let (draw, dither) = self.draws(row);
+        let terms = &mut self.scratch.terms;
+        terms.keep_present(rows.nonzeros(row), self.weights.slots());
+        let dot: S = terms.dot(self.weights.rows(), 0..terms.len());
         let unit = S::splat(self.weights.unit as f32 * head.value_unit);
         let mut scores = dot.mul_add(unit, S::from_array(self.intercepts));
 
         let is_own = target.class_block() == self.classes.index;
         let (mut true_score, mut boost) = (log_total, boost);
         if is_own {
-            let mut lanes = scores.to_array();
-            true_score = std::mem::replace(&mut lanes[target.lane()], UNUSED_LANE);
-            (scores, boost) = (S::from_array(&lanes), 1.0);
+            (true_score, boost) = (scores.to_array()[target.lane()], 1.0);
+            scores = one_at::<S>(target.lane()).mul_add(S::splat(UNUSED_LANE), scores);
         }
         let scores = scores.add(S::splat(-log_total));
         let masses = scores.exp();
-        let mass = masses.sum();
-        // One lucky draw must not multiply a row's `Z`, so the boost stops at a mass of 1.
-        let boosted_mass = Vector::min(mass * boost, 1.0).max(mass);
-        self.mass.push(Mass::of_wrong_classes(row, boosted_mass, dither));
-        if !is_own {
-            work.other_rows += 1;
-            if self.screen_rule.is_some() {
-                self.screen_state.record(choice.bucket, mass * target.weight.max(1.0));
-                work.other_nonzeros += rows.nonzeros(row).len() as u64;
-            }
-        }
         if target.is_held_out() {
-            let weighted = masses.mul(scores).sum() * (boosted_mass / mass.max(1e-30));
+            let mass = masses.sum();
+            let weighted = masses.mul(scores).sum() * (boosted(mass, boost) / mass.max(1e-30));
+            self.mass.push(Mass::of_wrong_classes(row, boosted(mass, boost), dither, 0));
             self.mass.push(Mass::of_held_out(row, true_score - log_total, weighted, dither));
             if !self.trains_held_out_rows {
                 return;
             }
         } else if is_own {
+            self.mass.push(Mass::of_wrong_classes(row, masses.sum(), dither, 0));
             self.mass.push(Mass::of_true_class(row, true_score));
         }
 
-        // Most rows end here: no gradient is larger than their sum, and even that loses the draw.
-        if !is_own && mass * boost * target.weight <= draw * self.rule.sample_other_rows_below {
-            return;
-        }
         let mut gradient = masses.mul(S::splat(boost)).min(S::splat(1.0));
         let (mut largest, mut sample_below) =
             (gradient.largest(), self.rule.sample_other_rows_below);
@@ -297,35 +349,33 @@ impl Tile<'_> {
             let margin =
                 if target.is_held_out() { 0.0 } else { self.classes.margins[target.lane()] };
             let pull = 1.0 / (1.0 + Vector::exp(true_score - margin - normalizer.log_rest(target)));
-            let mut lanes = gradient.to_array();
-            lanes[target.lane()] = -pull;
-            gradient = S::from_array(&lanes);
+            gradient = one_at::<S>(target.lane()).mul_add(S::splat(-pull), gradient);
             (largest, sample_below) = (largest.max(pull), self.rule.sample_own_rows_below);
         }
         let size = largest * target.weight;
         if size > draw * sample_below && self.step > 0.0 {
-            self.update(rows, row, gradient, (sample_below / size).max(1.0), turn);
+            self.update(rows, row, gradient, (sample_below / size).max(1.0));
             work.updates += 1;
         }
     }
 
     /// Moves the weights and the intercepts against `boost` times the gradient.
     #[inline(always)]
-    fn update<S: Simd>(&mut self, rows: &Rows, row: usize, gradient: S, boost: f32, turn: usize) {
+    fn update<S: Simd>(&mut self, rows: &Rows, row: usize, gradient: S, boost: f32) {
         let (head, rule) = (rows.head(row), self.rule);
         let step = (rule.step_cap / head.squared_norm).min(self.step * head.target.weight) * boost;
         let intercept_change = S::splat(-step * rule.intercept_share);
         *self.intercepts =
             gradient.mul_add(intercept_change, S::from_array(self.intercepts)).to_array();
 
-        let shared = share_with_neighbours(gradient.to_array(), self.classes.count, rule);
+        let shared = share_with_neighbours(gradient, self.classes.count, rule);
         let factor = -step * head.value_unit;
         let (nonzeros, key) = (rows.nonzeros(row), mix(!self.key.wrapping_add(row as u64)));
-        let terms = &mut self.scratch.terms[turn % (LOOKUP_AHEAD + 1)];
+        let terms = &mut self.scratch.terms;
         // Only rows of the block's own classes add features to it.
         if terms.len() < nonzeros.len() && head.target.class_block() == self.classes.index {
             let lane = head.target.lane();
-            let least_value = rule.least_first_change / (shared[lane] * factor).abs();
+            let least_value = rule.least_first_change / (shared.to_array()[lane] * factor).abs();
             let least_probability = self.classes.admission[lane];
             add_features(self.weights, nonzeros, |feature, value| {
                 // A common feature in a large class is probably there by chance. If it is not, it
@@ -337,17 +387,18 @@ impl Tile<'_> {
                     (draw < least_probability) | (feature >= rule.admission_steps[halvings]);
                 (value.abs() >= least_value) & is_drawn
             });
-            S::look_up(nonzeros, self.weights.slots(), terms);
+            terms.keep_present(nonzeros, self.weights.slots());
         }
         let unit = self.weights.unit as f32;
         let gate = (rule.least_first_change / unit - 0.5) as i16;
-        terms.add_to(
-            self.weights,
-            S::from_array(&shared).mul(S::splat(factor / unit)),
-            gate,
-            key as u32,
-        );
+        terms.add_to(self.weights, shared.mul(S::splat(factor / unit)), gate, key as u32);
     }
+}
+
+/// A mass times `1/π`. One lucky draw must not multiply a row's `Z`, so the boost stops at a mass of 1.
+#[inline(always)]
+fn boosted(mass: f32, boost: f32) -> f32 {
+    Vector::min(mass * boost, if mass > 1.0 { mass } else { 1.0 })
 }
 
 /// Gives a row of zeros to each feature that has none and that `admits` accepts, with its value.
@@ -373,25 +424,21 @@ fn add_features(weights: &mut WeightTable, nonzeros: Nonzeros, admits: impl Fn(u
 /// Adds to each class's gradient a share of the sums over its group of 4, of 8 and of 32. Similar
 /// classes are neighbours, so a class with few rows learns from the rows of those like it.
 #[inline(always)]
-fn share_with_neighbours(
-    mut gradient: [f32; LANES],
-    classes: usize,
-    rule: &UpdateRule,
-) -> [f32; LANES] {
-    let (mut fours, mut all) = ([0.0; LANES / 4], 0.0);
-    for (sum, &[a, b, c, d]) in fours.iter_mut().zip(gradient.as_chunks().0) {
-        *sum = (a + b) + (c + d);
-        all += *sum;
-    }
-    for (group, lanes) in gradient.as_chunks_mut::<4>().0.iter_mut().enumerate() {
-        let eight = fours[group] + fours[group ^ 1];
-        let share = rule.neighbour_share * (fours[group] + eight + all);
-        for lane in lanes {
-            *lane += share;
-        }
-    }
-    if classes < LANES {
-        gradient[classes..].fill(0.0);
-    }
-    gradient
+fn share_with_neighbours<S: Simd>(gradient: S, classes: usize, rule: &UpdateRule) -> S {
+    let [fours, eights] = gradient.group_sums();
+    let sums = fours.add(eights).add(S::splat(gradient.sum()));
+    sums.mul_add(S::splat(rule.neighbour_share), gradient).mul(ones_before(classes))
+}
+
+/// A vector with 1 in the lanes before `lane`, and 0 in the others.
+#[inline(always)]
+fn ones_before<S: Simd>(lane: usize) -> S {
+    static ONES_THEN_ZEROS: [[f32; LANES]; 2] = [[1.0; LANES], [0.0; LANES]];
+    S::from_array(ONES_THEN_ZEROS.as_flattened()[LANES - lane..].first_chunk().expect("it has 32"))
+}
+
+/// A vector with 1 in this lane, and 0 in the others.
+#[inline(always)]
+fn one_at<S: Simd>(lane: usize) -> S {
+    ones_before::<S>(lane).mul_add(S::splat(-1.0), ones_before(lane + 1))
 }

@@ -8,11 +8,9 @@ use std::arch::x86_64::*;
 use bytemuck::{must_cast, must_cast_ref};
 
 use crate::{
-    LANES, NonzeroFormat, Tile, WeightRow, Work,
-    rows::Nonzeros,
+    LANES, Tile, WeightRow, Work,
     simd::{Simd, Vector},
-    terms::{Pairs, Terms, prefetch_rows},
-    weights::SlotFinder,
+    terms::{Groups, prefetch_rows},
 };
 
 #[target_feature(enable = "avx2,fma,bmi1,bmi2,popcnt")]
@@ -55,16 +53,6 @@ pub(crate) fn peaks(values: &[i16; LANES]) -> [i16; 2] {
     }
 }
 
-/// For each 8-bit mask, the positions of its set bits, one in each byte from the lowest.
-static SET_BITS: [i64; 256] = {
-    let (mut table, mut mask) = ([0; 256], 1_usize);
-    while mask < 256 {
-        table[mask] = table[mask & (mask - 1)] << 8 | mask.trailing_zeros() as i64;
-        mask += 1;
-    }
-    table
-};
-
 /// Makes each method inline, with the unsafe block that its intrinsics need.
 macro_rules! intrinsics {
     ($(fn $name:ident($($parameters:tt)*) $(-> $result:ty)? $body:block)*) => {$(
@@ -90,6 +78,11 @@ impl Avx2 {
             let passes = _mm256_cmpgt_epi16(_mm256_abs_epi16(change), _mm256_set1_epi16(gate));
             let stays = _mm256_andnot_si256(passes, _mm256_cmpeq_epi16(weights, _mm256_setzero_si256()));
             _mm256_adds_epi16(weights, _mm256_andnot_si256(stays, change))
+        }
+        fn group_sums(self) -> [Self; 2] {
+            let twos = _mm256_add_ps(self.0, _mm256_permute_ps::<0b10_11_00_01>(self.0));
+            let fours = _mm256_add_ps(twos, _mm256_permute_ps::<0b01_00_11_10>(twos));
+            [Self(fours), Self(_mm256_add_ps(fours, _mm256_permute2f128_ps::<1>(fours, fours)))]
         }
         fn sum(self) -> f32 {
             let v = _mm_add_ps(_mm256_castps256_ps128(self.0), _mm256_extractf128_ps::<1>(self.0));
@@ -143,19 +136,22 @@ impl Simd for [Avx2; 4] {
     }
 
     intrinsics! {
-        fn weighted_sum(rows: &[WeightRow], pairs: Pairs) -> Self {
+        fn weighted_sum(rows: &[WeightRow], groups: Groups) -> Self {
             // One instruction multiplies two rows' weights by two values and adds the products. It
             // needs the rows interleaved, which leaves the lanes out of order until the end.
             let mut sums = [[_mm256_setzero_si256(); 2]; 2];
-            for ((&[first, second], &values), ahead) in pairs.slots.iter().zip(pairs.values).zip(pairs.ahead) {
+            for ((&[a, b, c, d], values), ahead) in groups.slots.iter().zip(groups.values).zip(groups.ahead) {
                 prefetch_rows(rows, ahead);
-                let values = _mm256_set1_epi32(must_cast(values));
-                let first: &[__m256i; 2] = must_cast_ref(&rows[first as usize]);
-                let second: &[__m256i; 2] = must_cast_ref(&rows[second as usize]);
-                for half in 0..2 {
-                    let low = _mm256_madd_epi16(_mm256_unpacklo_epi16(first[half], second[half]), values);
-                    let high = _mm256_madd_epi16(_mm256_unpackhi_epi16(first[half], second[half]), values);
-                    sums[half] = [_mm256_add_epi32(sums[half][0], low), _mm256_add_epi32(sums[half][1], high)];
+                let [of_ab, of_cd]: [i32; 2] = must_cast(*values);
+                for (first, second, values) in [(a, b, of_ab), (c, d, of_cd)] {
+                    let values = _mm256_set1_epi32(values);
+                    let first: &[__m256i; 2] = must_cast_ref(&rows[first as usize]);
+                    let second: &[__m256i; 2] = must_cast_ref(&rows[second as usize]);
+                    for half in 0..2 {
+                        let low = _mm256_madd_epi16(_mm256_unpacklo_epi16(first[half], second[half]), values);
+                        let high = _mm256_madd_epi16(_mm256_unpackhi_epi16(first[half], second[half]), values);
+                        sums[half] = [_mm256_add_epi32(sums[half][0], low), _mm256_add_epi32(sums[half][1], high)];
+                    }
                 }
             }
             let [[a, b], [c, d]] = sums;
@@ -166,38 +162,6 @@ impl Simd for [Avx2; 4] {
                 Avx2(_mm256_cvtepi32_ps(_mm256_permute2x128_si256::<0x31>(c, d))),
             ]
         }
-    }
-
-    #[inline(always)]
-    fn look_up(row: Nonzeros, slots: SlotFinder, terms: &mut Terms) {
-        terms.look_up_all(row, slots);
-        let (length, mut count) = (terms.len(), 0);
-        let (slots, values) = terms.reserve(length);
-        for start in (0..length).step_by(8) {
-            let found: [u32; 8] = slots[start..][..8].try_into().expect("it has 8");
-            let their_values: [i16; 8] = values[start..][..8].try_into().expect("it has 8");
-            // SAFETY: the processor has the instructions (see the top of this file).
-            unsafe {
-                let absent = _mm256_cmpeq_epi32(must_cast(found), _mm256_setzero_si256());
-                let in_row = (1_u32 << (length - start).min(8)) - 1;
-                let present = !_mm256_movemask_ps(_mm256_castsi256_ps(absent)) as u32 & in_row;
-                let order = _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(SET_BITS[present as usize]));
-                let found: [u32; 8] =
-                    must_cast(_mm256_permutevar8x32_epi32(must_cast(found), order));
-                let wide = _mm256_permutevar8x32_epi32(
-                    _mm256_cvtepi16_epi32(must_cast(their_values)),
-                    order,
-                );
-                let narrow: [i16; 8] = must_cast(_mm_packs_epi32(
-                    _mm256_castsi256_si128(wide),
-                    _mm256_extracti128_si256::<1>(wide),
-                ));
-                slots[count..][..8].copy_from_slice(&found);
-                values[count..][..8].copy_from_slice(&narrow);
-                count += present.count_ones() as usize;
-            }
-        }
-        terms.set_count(count);
     }
 
     #[inline(always)]
@@ -212,6 +176,13 @@ impl Simd for [Avx2; 4] {
         let [a, b, c, d] = self;
         a.add(c).add(b.add(d)).sum()
     }
+
+    #[inline(always)]
+    fn group_sums(self) -> [Self; 2] {
+        let [a, b, c, d] = self;
+        let [a, b, c, d] = [a.group_sums(), b.group_sums(), c.group_sums(), d.group_sums()];
+        [[a[0], b[0], c[0], d[0]], [a[1], b[1], c[1], d[1]]]
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -221,6 +192,12 @@ struct Avx512(__m512);
 impl Avx512 {
     intrinsics! {
         fn halves(self) -> [Avx2; 2] { std::mem::transmute::<Self, [Avx2; 2]>(self) }
+        fn group_sums(self) -> [Self; 2] {
+            let twos = _mm512_add_ps(self.0, _mm512_permute_ps::<0b10_11_00_01>(self.0));
+            let fours = _mm512_add_ps(twos, _mm512_permute_ps::<0b01_00_11_10>(twos));
+            let partners = _mm512_shuffle_f32x4::<0b10_11_00_01>(fours, fours);
+            [Self(fours), Self(_mm512_add_ps(fours, partners))]
+        }
     }
 }
 
@@ -269,16 +246,19 @@ impl Simd for [Avx512; 2] {
     }
 
     intrinsics! {
-        fn weighted_sum(rows: &[WeightRow], pairs: Pairs) -> Self {
+        fn weighted_sum(rows: &[WeightRow], groups: Groups) -> Self {
             // This works as the AVX2 form does.
             let (mut low, mut high) = (_mm512_setzero_si512(), _mm512_setzero_si512());
-            for ((&[first, second], &values), ahead) in pairs.slots.iter().zip(pairs.values).zip(pairs.ahead) {
+            for ((&[a, b, c, d], values), ahead) in groups.slots.iter().zip(groups.values).zip(groups.ahead) {
                 prefetch_rows(rows, ahead);
-                let values = _mm512_set1_epi32(must_cast(values));
-                let first: __m512i = *must_cast_ref(&rows[first as usize]);
-                let second: __m512i = *must_cast_ref(&rows[second as usize]);
-                low = _mm512_add_epi32(low, _mm512_madd_epi16(_mm512_unpacklo_epi16(first, second), values));
-                high = _mm512_add_epi32(high, _mm512_madd_epi16(_mm512_unpackhi_epi16(first, second), values));
+                let [of_ab, of_cd]: [i32; 2] = must_cast(*values);
+                for (first, second, values) in [(a, b, of_ab), (c, d, of_cd)] {
+                    let values = _mm512_set1_epi32(values);
+                    let first: __m512i = *must_cast_ref(&rows[first as usize]);
+                    let second: __m512i = *must_cast_ref(&rows[second as usize]);
+                    low = _mm512_add_epi32(low, _mm512_madd_epi16(_mm512_unpacklo_epi16(first, second), values));
+                    high = _mm512_add_epi32(high, _mm512_madd_epi16(_mm512_unpackhi_epi16(first, second), values));
+                }
             }
             let first = _mm512_permutex2var_epi64(low, _mm512_setr_epi64(0, 1, 8, 9, 2, 3, 10, 11), high);
             let second = _mm512_permutex2var_epi64(low, _mm512_setr_epi64(4, 5, 12, 13, 6, 7, 14, 15), high);
@@ -287,62 +267,14 @@ impl Simd for [Avx512; 2] {
     }
 
     #[inline(always)]
-    fn look_up(row: Nonzeros, slots: SlotFinder, terms: &mut Terms) {
-        let NonzeroFormat::Packed { feature_bits } = row.format else {
-            return terms.look_up_one_by_one(row, slots);
-        };
-        let ((slots_out, values_out), mut count) = (terms.reserve(row.words.len()), 0);
-        for chunk in row.words.chunks(16) {
-            let (slots_out, values_out) =
-                (&mut slots_out[count..][..16], &mut values_out[count..][..16]);
-            // SAFETY: the processor has the instructions (see the top of this file). The load reads
-            // only the chunk's own words, the gathers read only features that `slots` has, and the
-            // stores go to slices that have just been cut to 16 elements.
-            unsafe {
-                let in_chunk = ((1_u32 << chunk.len()) - 1) as u16;
-                let words = _mm512_maskz_loadu_epi32(in_chunk, chunk.as_ptr().cast());
-                let features = _mm512_and_si512(words, _mm512_set1_epi32((1 << feature_bits) - 1));
-                let mut known = _mm512_mask_cmplt_epu32_mask(
-                    in_chunk,
-                    features,
-                    _mm512_set1_epi32(slots.slots.len() as i32),
-                );
-                if let Some(present) = slots.present {
-                    let places = _mm512_srli_epi32::<5>(features);
-                    let words = _mm512_mask_i32gather_epi32::<4>(
-                        _mm512_setzero_si512(),
-                        known,
-                        places,
-                        present.as_ptr().cast(),
-                    );
-                    known = _mm512_test_epi32_mask(
-                        words,
-                        _mm512_rolv_epi32(_mm512_set1_epi32(1), features),
-                    );
-                }
-                let found = _mm512_mask_i32gather_epi32::<4>(
-                    _mm512_setzero_si512(),
-                    known,
-                    features,
-                    slots.slots.as_ptr().cast(),
-                );
-                let values = _mm512_srav_epi32(words, _mm512_set1_epi32(feature_bits as i32));
-                let present = _mm512_test_epi32_mask(found, found);
-                _mm512_storeu_si512(
-                    slots_out.as_mut_ptr().cast(),
-                    _mm512_maskz_compress_epi32(present, found),
-                );
-                let values = _mm512_cvtepi32_epi16(_mm512_maskz_compress_epi32(present, values));
-                _mm256_storeu_si256(values_out.as_mut_ptr().cast(), values);
-                count += present.count_ones() as usize;
-            }
-        }
-        terms.set_count(count);
-    }
-
-    #[inline(always)]
     fn sum(self) -> f32 {
         let [low, high] = self[0].add(self[1]).halves();
         low.add(high).sum()
+    }
+
+    #[inline(always)]
+    fn group_sums(self) -> [Self; 2] {
+        let [low, high] = [self[0].group_sums(), self[1].group_sums()];
+        [[low[0], high[0]], [low[1], high[1]]]
     }
 }

@@ -203,7 +203,7 @@ fn check_schedule(manifest: &Manifest, stored: &Schedule, schedule: &Schedule) -
 }
 
 fn check_normalizers(folder: &Folder, engine: &mut Engine, epoch: u32) -> Result<()> {
-    let (loss, saved) = (engine.finish_epoch()?, folder.normalizers(epoch)?);
+    let (loss, saved) = (engine.finish_epoch(epoch)?, folder.normalizers(epoch)?);
     engine.each(folder.manifest().shape.example_blocks as usize, |index| {
         let index = index as u32;
         let recomputed = engine.normalizers(index)?;

@@ -176,12 +176,12 @@ impl<'a> Engine<'a> {
     }
 
     /// Once every class block has made its lap, moves the normalizers on and returns the mean loss.
-    pub fn finish_epoch(&mut self) -> Result<f64> {
+    pub fn finish_epoch(&mut self, epoch: u32) -> Result<f64> {
         let loss = Mutex::new(LossSum::default());
         self.each_example_block(|engine, examples| {
             let old = engine.normalizers(examples.index())?;
             let (next, sum) = engine.tallies.update(examples.index(), |total| {
-                let next = engine.schedule.next_normalizers(examples, &old, total);
+                let next = engine.schedule.next_normalizers(epoch, examples, &old, total);
                 total.fill(Tally::default());
                 next
             })?;

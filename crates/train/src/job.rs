@@ -160,7 +160,7 @@ impl Job<'_> {
         for epoch in outputs.epoch()..=self.schedule.epochs() {
             engine.run_laps(epoch, &class_blocks, self.progress)?;
             let report = outputs.end_epoch(&EpochState {
-                loss: engine.finish_epoch()?,
+                loss: engine.finish_epoch(epoch)?,
                 block: &|index| engine.block(index),
                 normalizers: &|index| engine.normalizers(index),
                 model_bytes: engine.model_bytes(),

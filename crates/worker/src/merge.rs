@@ -71,7 +71,8 @@ fn make_span(
             format!("{problem} for example block {block} in epoch {}", own.epoch())
         })?;
         let old = own.normalizers(block).values();
-        let (new, part) = slice.schedule().next_normalizers(slice.examples(block), old, tallies);
+        let (new, part) =
+            slice.schedule().next_normalizers(own.epoch(), slice.examples(block), old, tallies);
         let section = pack_normalizers(&new);
         starts.push(starts[packed.len()] + section.len());
         packed.push(section);

@@ -134,7 +134,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["79d0347ffea4", "ef820a49ecb6", "ea0b09a9be85", "c7e3e4179840", "57ecf72d5baa"]
+        ["eaf7dea8c884", "9486f197d0fd", "5be88c0c02d4", "3c67948d9ebe", "397c6cbc4a81"]
     );
 }
 
