@@ -1,10 +1,12 @@
 """The layout of the web page, measured in a real browser."""
 
 import shutil
+from datetime import datetime, timezone
+from urllib.parse import urljoin
 
 import pytest
 from conftest import command, eventually
-from playwright.sync_api import sync_playwright
+from playwright.sync_api import expect, sync_playwright
 
 import rotamax
 
@@ -65,3 +67,41 @@ def test_a_job_shows_its_validation_figures(page, submit, cluster, catalogue):
     show(page, job)
     page.wait_for_selector(f'#jobs td:text-is("{figures["top1"]:.2%}")')
     assert f"{figures['log_loss']:.4f}" in page.inner_text('#detail .panel:has-text("Top-5")')
+
+
+def test_jobs_are_filtered_by_user_and_state_and_say_when_they_ran(page, submit, cluster):
+    def listed():
+        return [int(name.split()[0]) for name in page.locator("#jobs a").all_inner_texts()]
+
+    done = submit("--user", "ada", "--epochs", 1, "--wait")
+    cancelled, other = submit("--user", "ada", "--epochs", 2000), submit("--user", "bo")
+    command("cancel", cancelled["job"], "--cluster", cluster)
+    page.select_option("#user", "bo")
+    assert listed() == [other["job"]]
+    page.select_option("#user", "ada")
+    eventually(lambda: listed() == [cancelled["job"], done["job"]])
+    page.select_option("#state", "done")
+    page.reload()
+    eventually(lambda: listed() == [done["job"]])
+    submitted = datetime.fromtimestamp(done["submitted_at"], timezone.utc)
+    assert page.get_attribute("#jobs time", "datetime") == f"{submitted:%FT%T}.000Z"
+
+
+def test_details_stay_on_the_screen_and_a_long_error_stays_folded(page, submit):
+    show(page, submit("--epochs", 1, "--wait"))
+    overview = page.request.get(urljoin(page.url, "overview.json")).json()
+    failed = {**overview["jobs"][-1], "state": "failed", "error": {"message": "no room; " * 200}}
+    overview["jobs"] = [{**failed, "job": number} for number in range(1, 201)]
+    page.route("**/overview.json", lambda route: route.fulfill(json=overview))
+    page.wait_for_selector('a[href="#200"]')
+    show(page, {"job": 1})
+    expect(page.locator("#detail svg")).to_be_in_viewport(ratio=1)
+
+    def height(selector):
+        return page.eval_on_selector(selector, "it => it.offsetHeight")
+
+    assert height("#jobs .selected") < 50 and height("#detail details") < 30
+    page.click("#detail summary")
+    overview["jobs"][0]["name"] = "redrawn"
+    page.wait_for_selector('#detail h2:has-text("redrawn")')
+    assert height("#detail details") > 100

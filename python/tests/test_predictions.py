@@ -1,6 +1,8 @@
 """Answers that a team can act on: ids, abstention and taxonomies, through every front."""
 
 import json
+import os
+import re
 import subprocess
 from collections import Counter
 
@@ -10,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import tritonclient.http as triton
-from conftest import COMMAND, command
+from conftest import COMMAND, DOCS, command
 from test_serve import serving
 
 from rotamax import Client, Model
@@ -236,3 +238,23 @@ def test_the_gate_fails_only_for_a_model_that_is_worse(shop, tmp_path):
     assert run("compare", shop.model, poor, "--fail-if-worse").returncode == 2
     for old in poor, shop.model:
         assert run("compare", old, shop.model, shop.test, "--fail-if-worse").returncode == 0
+
+
+def test_the_weekly_example(tmp_path):
+    script, folder = DOCS.parent / "examples" / "weekly-retrain.sh", tmp_path / "weeks"
+    environment = {**os.environ, "PATH": f"{COMMAND.parent}{os.pathsep}{os.environ['PATH']}"}
+    subprocess.run([script, folder], env=environment, check=True, timeout=300)
+    assert (folder / "job-in-use").read_text() == "2\n"
+    assert not (folder / "week-3" / "answers.parquet").exists()
+    rows = pd.read_csv(folder / "week-2" / "test.csv")
+    rows = rows.merge(pd.read_parquet(folder / "week-2" / "answers.parquet"), on="sku").dropna(
+        subset="label"
+    )
+    is_right = [
+        given in path(truth) for given, truth in zip(rows["label"], rows["category"], strict=True)
+    ]
+    assert len(rows) > 4000 and np.mean(is_right) > 0.89
+    # The guide quotes the script, and must not drift from it.
+    quoted = re.findall(r"```bash\n(.*?)```", (DOCS / "weekly.md").read_text(), re.DOTALL)
+    code = [line.strip() for line in script.read_text().splitlines()]
+    assert quoted and all(line.strip() in code for line in "".join(quoted).splitlines())

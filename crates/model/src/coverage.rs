@@ -9,6 +9,9 @@ use serde::Serialize;
 
 /// The precisions for which a threshold is reported.
 const USUAL_PRECISIONS: [f64; 3] = [0.9, 0.95, 0.99];
+/// A few rows are often all right by luck. So a threshold must answer this many rows or, in a small
+/// test set, one row in this many.
+const FEWEST_ANSWERED: u64 = 100;
 const MILLION: f64 = 1e6;
 
 /// A threshold, and what it gives on some labelled rows.
@@ -44,13 +47,14 @@ impl CoverageCurve {
     pub fn points(&self) -> impl Iterator<Item = Coverage> {
         let all_rows: u64 = self.counts.values().map(|&(rows, _)| rows).sum();
         let (mut answered, mut right) = (0, 0);
-        self.counts.iter().rev().map(move |(&millionths, counts)| {
+        let fewest = FEWEST_ANSWERED.min(all_rows / FEWEST_ANSWERED);
+        self.counts.iter().rev().filter_map(move |(&millionths, counts)| {
             (answered, right) = (answered + counts.0, right + counts.1);
-            Coverage {
+            (answered >= fewest).then_some(Coverage {
                 precision: right as f64 / answered as f64,
                 threshold: Some(f64::from(millionths) / MILLION),
                 share: answered as f64 / all_rows as f64,
-            }
+            })
         })
     }
 
@@ -80,5 +84,13 @@ mod tests {
         }
         let found = curve.at_usual_precisions().map(|it| (it.threshold, it.share));
         assert_eq!(found, [(Some(0.6), 0.75), (Some(0.8123), 0.5), (None, 0.0)]);
+    }
+
+    #[test]
+    fn a_few_lucky_rows_give_no_threshold() {
+        let mut curve = CoverageCurve::default();
+        (0..3).for_each(|_| curve.add(0.999, true));
+        (0..3000).for_each(|row| curve.add(0.9, row % 12 > 0));
+        assert_eq!(curve.at_usual_precisions().map(|it| it.threshold), [Some(0.9), None, None]);
     }
 }

@@ -81,7 +81,7 @@ fn test_set(test: &TestSet) -> Markup {
         div.coverage {
             (coverage_plot(test))
             table {
-                tr { th { "rows answered" } th.old { "old" } th.new { "new" } }
+                tr { th { "rows answered (threshold)" } th.old { "old" } th.new { "new" } }
                 @for cells in test.coverage_cells() { tr { @for cell in cells { td { (cell) } } } }
             }
         }

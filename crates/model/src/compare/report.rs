@@ -120,7 +120,7 @@ impl TestSet {
     /// For each usual precision, the share of rows that each model answers, and its threshold.
     pub(super) fn coverage_cells(&self) -> impl Iterator<Item = [String; 3]> {
         let cell = |it: &Coverage| match it.threshold {
-            Some(threshold) => format!("{:.2}% (threshold {threshold})", 100.0 * it.share),
+            Some(threshold) => format!("{:.2}% ({threshold})", 100.0 * it.share),
             None => "none".to_owned(),
         };
         let pairs = self.coverage.old.iter().zip(&self.coverage.new);
@@ -188,7 +188,7 @@ impl fmt::Display for TestSet {
         });
         table(f, [&format!("{} rows", self.rows), "old", "new", "change", ""], "<<<<<", rows)?;
         writeln!(f)?;
-        table(f, ["rows answered", "old", "new"], "<<<", self.coverage_cells())?;
+        table(f, ["rows answered (threshold)", "old", "new"], "<<<", self.coverage_cells())?;
         writeln!(f, "\n{}", self.churn())?;
         for (title, classes, mistake) in self.movers().into_iter().filter(|m| !m.1.is_empty()) {
             let rows = classes.iter().take(CLASSES_SHOWN).map(|class| {

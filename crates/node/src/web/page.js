@@ -3,6 +3,14 @@
 const REFRESH_MS = 2000;
 const MOST_DOTS = 60;
 const ORDER = ["stalled", "training", "loading", "queued"];
+/** The fields of a job that the list can be filtered by. The choices are kept in the page's address. */
+const FILTERS = ["user", "state"];
+/** An error or a warning that is longer than this is folded. */
+const FOLDED_CHARACTERS = 140;
+
+/** The latest overview, and the messages that the reader has unfolded. */
+let overview = null;
+const unfolded = new Set();
 
 function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
@@ -16,12 +24,33 @@ const svg = (tag, attributes, ...children) =>
 const span = (kind, text) => html("span", { class: kind }, text);
 const row = (...children) => html("div", { class: "row" }, ...children);
 const panel = (title, ...children) => html("div", { class: "panel" }, html("h3", {}, title), ...children);
-const show = (id, children) => document.getElementById(id).replaceChildren(...children);
+
+/** Leaves the element alone if nothing has changed, so that a selection or an open menu survives. */
+function show(id, children) {
+  const [element, fresh] = [document.getElementById(id), html("div", {}, children)];
+  if (fresh.innerHTML !== element.innerHTML) element.replaceChildren(...fresh.childNodes);
+}
 
 function size(bytes) {
   const power = Math.min(4, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
   const value = bytes / 1024 ** power;
   return `${value.toFixed(power && value < 10 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
+}
+
+/** A time in seconds since 1970, in the reader's time zone. */
+function time(seconds, format) {
+  if (seconds === null) return "";
+  const date = new Date(1000 * seconds);
+  const text = date.toLocaleString("en-GB", format);
+  return html("time", { datetime: date.toISOString(), title: date.toString() }, text);
+}
+
+/** From submission to the end, or to now. */
+function duration({ submitted_at, ended_at }) {
+  if (submitted_at === null) return "";
+  const seconds = Math.max(0, Math.floor((ended_at ?? Date.now() / 1000) - submitted_at));
+  if (seconds < 120) return `${seconds} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
 
 /** Each part is a class and its share of the whole. */
@@ -71,26 +100,41 @@ function validationFigures({ done, failed }) {
   ].map(([title, value]) => row(span("quiet", title), value));
 }
 
-function jobRow(job) {
+function jobRow(job, selected) {
   const laps = job.state === "training" ? job.laps_done / Math.max(job.class_blocks, 1) : 0;
   const cells = [
     html("a", { class: "name", href: `#${job.job}`, title: job.name ?? "" }, `${job.job} ${job.name ?? ""}`),
     html("span", { class: "user", title: job.user }, job.user),
     span(job.state, job.state),
-    `${job.committed_epoch} of ${job.planned_epochs}`,
-    bar([job.state, (job.committed_epoch + laps) / Math.max(job.planned_epochs, 1)]),
+    time(job.submitted_at, { month: "short", day: "numeric", hour: "2-digit", minute: "2-digit" }),
+    duration(job),
+    [
+      `${job.committed_epoch} of ${job.planned_epochs}`,
+      bar([job.state, (job.committed_epoch + laps) / Math.max(job.planned_epochs, 1)]),
+    ],
     job.epochs.at(-1)?.loss.toFixed(4) ?? "",
     validationCell(job.validation),
     html("code", { title: job.fingerprint ?? "" }, job.fingerprint?.slice(0, 12) ?? ""),
     span(job.error ? "note failed" : "note quiet", job.error?.message ?? job.waiting_for ?? ""),
   ];
-  return html("tr", {}, cells.map((cell) => html("td", {}, cell)));
+  return html("tr", { class: job === selected ? "selected" : "" }, cells.map((cell) => html("td", {}, cell)));
 }
 
-function jobTable(jobs) {
-  if (!jobs.length) return span("quiet", "None yet. Start one with: rotamax submit DATA");
-  const titles = ["Job", "User", "State", "Epochs saved", "", "Running loss", "Validation top-1", "Fingerprint", "Note"];
-  return html("table", {}, html("tr", {}, titles.map((title) => html("th", {}, title))), jobs.map(jobRow));
+function jobTable(jobs, selected) {
+  if (!overview.jobs.length) return span("quiet", "None yet. Start one with: rotamax submit DATA");
+  if (!jobs.length) return span("quiet", "No job matches these filters.");
+  const titles = ["Job", "User", "State", "Submitted", "Took", "Epochs", "Loss", "Top-1", "Fingerprint", "Note"];
+  const head = html("tr", {}, titles.map((title) => html("th", {}, title)));
+  return html("table", {}, head, jobs.map((job) => jobRow(job, selected)));
+}
+
+/** The value that a field must have for a job to be listed, or "" for any. */
+const wanted = (field) => new URLSearchParams(location.search).get(field) ?? "";
+
+function filterOptions(field) {
+  const values = new Set(["", wanted(field), ...overview.jobs.map((job) => job[field])]);
+  const option = (value) => html("option", value === wanted(field) ? { value, selected: "" } : { value }, value || "all");
+  return [...values].sort().map(option);
 }
 
 /** Running jobs, then the queue from its oldest, then the rest from the newest. */
@@ -159,13 +203,27 @@ function slices(job, nodes) {
   ];
 }
 
+/** A long message shows only its first line until it is clicked. */
+function message(kind, text) {
+  if (text.length <= FOLDED_CHARACTERS) return html("p", { class: `message ${kind}` }, text);
+  const folded = html("details", { class: `message ${kind}` }, html("summary", {}, text));
+  folded.open = unfolded.has(text);
+  folded.ontoggle = () => (folded.open ? unfolded.add(text) : unfolded.delete(text));
+  return folded;
+}
+
 function detail(job, nodes) {
   if (!job) return [];
   const { shape } = job;
   const count = (what) => `${shape[what].toLocaleString("en")} ${what}`;
   const sizes = shape ? ["rows", "features", "classes"].map(count).join(", ") : "";
+  const when = (event, at) => (at === null ? [] : [event, time(at, { dateStyle: "medium", timeStyle: "medium" })]);
   return [
     html("h2", {}, `Job ${job.job} ${job.name ?? ""} `, span("quiet", sizes)),
+    html("p", { class: "message quiet" }, when("Submitted ", job.submitted_at), when(", ended ", job.ended_at)),
+    job.error ? message("failed", job.error.message) : null,
+    job.waiting_for ? message("quiet", job.waiting_for) : null,
+    ...job.warnings.map((warning) => message("warning", warning)),
     html(
       "div",
       { class: "columns" },
@@ -193,14 +251,19 @@ function nodeCard(node, leader) {
   );
 }
 
-function draw(overview) {
+function draw() {
+  if (!overview) return;
   const { leader, term, nodes } = overview.cluster;
-  const jobs = inOrder(overview.jobs);
+  const passes = (job) => FILTERS.every((field) => ["", job[field]].includes(wanted(field)));
+  const jobs = inOrder(overview.jobs.filter(passes));
+  const selected = jobs.find((job) => `#${job.job}` === location.hash) ?? jobs[0];
   nodes.sort((a, b) => a.spec.peer.name.localeCompare(b.spec.peer.name, "en", { numeric: true }));
   show("leader", [`led by ${leader} in term ${term}`]);
   show("summary", summary(overview));
-  show("jobs", [jobTable(jobs)]);
-  show("detail", detail(jobs.find((job) => `#${job.job}` === location.hash) ?? jobs[0], nodes));
+  for (const field of FILTERS) show(field, filterOptions(field));
+  show("shown", [jobs.length < overview.jobs.length ? `${jobs.length} of ${overview.jobs.length}` : ""]);
+  show("jobs", [jobTable(jobs, selected)]);
+  show("detail", detail(selected, nodes));
   show("nodes", nodes.map((node) => nodeCard(node, leader)));
 }
 
@@ -209,7 +272,8 @@ async function refresh() {
   try {
     const response = await fetch("overview.json");
     if (!response.ok) throw new Error(await response.text());
-    draw(await response.json());
+    overview = await response.json();
+    draw();
     trouble.hidden = true;
   } catch (error) {
     trouble.textContent = `This page is out of date: ${error.message}`;
@@ -218,7 +282,13 @@ async function refresh() {
   document.querySelector("main").classList.toggle("stale", !trouble.hidden);
 }
 
-addEventListener("hashchange", refresh);
+document.getElementById("filters").onchange = ({ target }) => {
+  const address = new URL(location);
+  address.searchParams.set(target.id, target.value);
+  history.replaceState(null, "", address);
+  draw();
+};
+addEventListener("hashchange", draw);
 for (;;) {
   await refresh();
   await new Promise((resume) => setTimeout(resume, REFRESH_MS));
