@@ -10,7 +10,7 @@ use std::{
 };
 
 use rotamax_base::Result;
-use rotamax_data::{Catalogue, Format, RowReader};
+use rotamax_data::{Catalogue, QueryOptions, RowReader};
 use rotamax_model::{Batch, BatchRow};
 
 /// The receiving end. If it is dropped early, the thread lasts until the process ends.
@@ -34,7 +34,7 @@ impl Arrivals {
     /// Starts reading. A batch takes at most about `bytes`, with answers of `top` classes.
     pub fn start(
         paths: Vec<PathBuf>,
-        format: Format,
+        reading: QueryOptions,
         id_column: Option<String>,
         catalogue: Catalogue,
         bytes: usize,
@@ -45,7 +45,7 @@ impl Arrivals {
         thread::spawn(move || {
             let read = || {
                 let mut reader = RowReader::open(&paths, &catalogue)?
-                    .with_format(format)
+                    .with_options(reading)
                     .with_id_column(id_column);
                 while let Some(row) = reader.next_row()? {
                     let row = BatchRow::new(reader.raw_row(), row);

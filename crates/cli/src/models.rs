@@ -7,7 +7,7 @@ use std::{
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_client::{Blocking, ModelName};
-use rotamax_data::Format;
+use rotamax_data::{Format, QueryOptions};
 use rotamax_model::{CompactModel, LocalModel, Scorer, default_memory};
 
 use crate::Global;
@@ -19,6 +19,10 @@ pub struct ScoreArgs {
     /// auto, libsvm, csv, tsv, fasttext or parquet
     #[arg(long, default_value = "auto")]
     pub format: Format,
+    /// Tolerate up to N rows that cannot be read. `predict` gives each an empty answer, and other
+    /// commands leave them out [default: what the model was trained with]
+    #[arg(long, value_name = "N")]
+    pub max_bad_rows: Option<u64>,
     /// [default: one for each core]
     #[arg(long, value_name = "T")]
     threads: Option<usize>,
@@ -29,6 +33,11 @@ pub struct ScoreArgs {
 }
 
 impl ScoreArgs {
+    /// How the rows are to be read.
+    pub fn reading(&self) -> QueryOptions {
+        QueryOptions { format: self.format, max_bad_rows: self.max_bad_rows }
+    }
+
     /// Runs `work` on the named models, which share the threads and the memory.
     pub fn with_models<const N: usize, T: Send>(
         &self,

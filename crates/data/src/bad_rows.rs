@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::place::{LineCounts, Place, Position};
 
 /// How many bad rows are reported one by one.
-const MOST_LISTED: usize = 100;
+pub(crate) const MOST_LISTED: usize = 100;
 
 /// Why a reader gave no row. Its error does not yet say where it happened.
 #[derive(Debug)]
@@ -85,6 +85,15 @@ pub(crate) struct BadRowLog {
 }
 
 impl BadRowLog {
+    /// A log that starts after `count` bad rows which were read elsewhere.
+    pub fn after(count: u64) -> Self {
+        Self { count, first: Vec::new() }
+    }
+
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
     /// Counts the next bad row, unless `limit` have been counted already. The error then says what
     /// to do, but not where the row is.
     pub fn add(&mut self, place: Place, error: Error, limit: u64) -> Result<()> {

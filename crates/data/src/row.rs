@@ -27,6 +27,8 @@ pub struct RawRow {
     pub(crate) text: Option<Terms>,
     /// The row is a file's first line, and reads like the names of columns.
     pub(crate) may_be_header: bool,
+    /// The row could not be read, so it has no label and no features. It may have its id.
+    pub is_bad: bool,
     /// The value of [`crate::ReadOptions::id_column`].
     pub id: RowId,
     /// If this is `Some`, a reader leaves the row's texts here, each with its place among the
@@ -108,11 +110,18 @@ impl RawRow {
     pub(crate) fn clear(&mut self) {
         self.label.clear();
         self.weight = 1.0;
-        self.may_be_header = false;
+        (self.may_be_header, self.is_bad) = (false, false);
         self.id = RowId::Missing;
         self.deferred_texts.iter_mut().for_each(Vec::clear);
         self.keys.clear();
         self.values.clear();
+    }
+
+    /// Drops all that was read of the row but its id.
+    pub(crate) fn make_bad(&mut self, is_text: bool) {
+        let id = std::mem::take(&mut self.id);
+        self.clear();
+        (self.id, self.is_bad, self.text) = (id, true, is_text.then(Terms::default));
     }
 
     /// Checks a row from any source and puts it in its one canonical form.

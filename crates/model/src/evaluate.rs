@@ -21,6 +21,9 @@ pub struct Metrics {
     pub rows: u64,
     /// Rows whose label the model does not have. They are wrong answers, and have no log-loss.
     pub unknown_label_rows: u64,
+    /// Rows that could not be read, and were left out under `--max-bad-rows`.
+    #[serde(default)]
+    pub bad_rows: u64,
     pub top1: f64,
     pub top5: f64,
     /// The mean, over the labels that occur, of the share of their rows that were answered rightly.
@@ -113,10 +116,11 @@ impl Report {
         let cells = confusions.iter().flat_map(|(truth, given)| {
             given.iter().map(move |(&class, &rows)| (&**truth, &*labels[class as usize], rows))
         });
+        let metrics = evaluation.finish(model.penalty() * model.squared_norm()? / 2.0)?;
         Ok(Self {
             fingerprint: model.provenance().fingerprint,
             epoch: model.provenance().epoch,
-            metrics: evaluation.finish(model.penalty() * model.squared_norm()? / 2.0)?,
+            metrics: Metrics { bad_rows: answers.bad_rows(), ..metrics },
             coverage: curve.at_usual_precisions(),
             levels: taxonomy.map(|it| it.accuracy_by_level(cells)).unwrap_or_default(),
             classes: if options.per_class { class_metrics(model, confusions) } else { Vec::new() },
@@ -200,6 +204,7 @@ impl Evaluation {
         Ok(Metrics {
             rows: self.rows,
             unknown_label_rows: self.rows - self.known_rows,
+            bad_rows: 0,
             top1: right as f64 / self.rows as f64,
             top5: self.in_top5 as f64 / self.rows as f64,
             macro_recall: recalls.sum::<f64>() / self.by_label.len() as f64,

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use rotamax_base::{Error, Result};
-use rotamax_data::{Catalogue, EncodedRow, Format, RawRow, RowId, RowReader};
+use rotamax_data::{Catalogue, EncodedRow, QueryOptions, RawRow, RowId, RowReader};
 
 use crate::{BlockWeights, Compaction, Partial, Provenance, Query, Scored};
 
@@ -47,6 +47,8 @@ pub struct Batch {
     /// Each row's value in the id column, if one was asked for.
     pub ids: Vec<RowId>,
     pub queries: Vec<Query>,
+    /// The places of the rows that could not be read. Their queries are empty.
+    pub bad_rows: Vec<usize>,
 }
 
 /// One row of a [`Batch`].
@@ -54,12 +56,18 @@ pub struct BatchRow {
     label: String,
     id: RowId,
     query: Query,
+    is_bad: bool,
 }
 
 impl BatchRow {
     /// Joins a row's features with its label and its id.
     pub fn new(raw: &RawRow, encoded: EncodedRow) -> Self {
-        Self { label: raw.label.clone(), id: raw.id.clone(), query: encoded.into() }
+        Self {
+            label: raw.label.clone(),
+            id: raw.id.clone(),
+            query: encoded.into(),
+            is_bad: raw.is_bad,
+        }
     }
 
     /// About how much memory it takes, together with an answer of `top` classes.
@@ -71,6 +79,7 @@ impl BatchRow {
 impl Batch {
     /// Adds a row at the end.
     pub fn push(&mut self, row: BatchRow) {
+        self.bad_rows.extend(row.is_bad.then_some(self.queries.len()));
         self.labels.push(row.label);
         self.ids.push(row.id);
         self.queries.push(row.query);
@@ -85,10 +94,10 @@ pub struct Batches<'a> {
 impl<'a> Batches<'a> {
     pub fn open(
         paths: &[impl AsRef<Path>],
-        format: Format,
+        options: impl Into<QueryOptions>,
         catalogue: &'a Catalogue,
     ) -> Result<Self> {
-        Ok(Self::new(RowReader::open(paths, catalogue)?.with_format(format)))
+        Ok(Self::new(RowReader::open(paths, catalogue)?.with_options(options)))
     }
 
     /// Takes its rows from a reader that is open already.
@@ -96,15 +105,15 @@ impl<'a> Batches<'a> {
         Self { reader }
     }
 
-    /// Reads rows whose feature indices are those of another model.
-    pub fn numbered_for(self, other: &Catalogue) -> Result<Self> {
-        Ok(Self { reader: self.reader.numbered_for(other)? })
-    }
-
-    /// Makes a row without a label an error.
+    /// Makes a row without a label a bad row, and leaves out the bad rows that are tolerated.
     #[must_use]
     pub fn labelled(self) -> Self {
         Self { reader: self.reader.labelled() }
+    }
+
+    /// How many rows so far could not be read.
+    pub fn bad_rows(&self) -> u64 {
+        self.reader.bad_rows()
     }
 
     /// The next rows, which take about `bytes` together with answers of `top` classes.
@@ -165,6 +174,11 @@ impl<'a> Answers<'a> {
     pub fn new(model: &'a dyn Scorer, batches: Batches<'a>, top: u32) -> Self {
         let top = top.min(model.catalogue().shape().classes);
         Self { model, batches, top, ready: Box::new(std::iter::empty()) }
+    }
+
+    /// How many rows so far could not be read.
+    pub fn bad_rows(&self) -> u64 {
+        self.batches.bad_rows()
     }
 
     pub fn next_answer(&mut self) -> Result<Option<Answer>> {

@@ -27,6 +27,7 @@ const BATCH_BYTES: usize = 128 << 10;
 
 pub(crate) struct Validation {
     batches: Vec<Batch>,
+    bad_rows: u64,
 }
 
 impl Validation {
@@ -41,7 +42,7 @@ impl Validation {
                 Error::bad_input("no row has a label of the training data").at("--validation")
             );
         }
-        Ok(Self { batches })
+        Ok(Self { batches, bad_rows: reader.bad_rows() })
     }
 
     pub fn memory_bytes(&self) -> u64 {
@@ -78,6 +79,7 @@ impl Validation {
                 evaluation.add(Answer { label: label.clone(), class: query.class, partial });
             }
         }
-        evaluation.finish(squared_norms.iter().sum::<f64>() * schedule.penalty() / 2.0)
+        let penalty = squared_norms.iter().sum::<f64>() * schedule.penalty() / 2.0;
+        Ok(Metrics { bad_rows: self.bad_rows, ..evaluation.finish(penalty)? })
     }
 }

@@ -124,7 +124,7 @@ impl Node {
         let budget = Budget::new(lease, fixed_bytes);
         let explain = |error| budget.explain(error);
 
-        let mut scoring = Scoring::default();
+        let (mut scoring, mut bad_rows) = (Scoring::default(), 0);
         for (piece, upload) in &step.pieces {
             budget.start_piece(upload.object.bytes).map_err(explain)?;
             let bytes = self.fetch(upload).await?;
@@ -142,7 +142,7 @@ impl Node {
                     allowance,
                     longest_line_bytes,
                 )?;
-                Ok(Batches::new(rows).labelled())
+                Ok(Batches::new(rows.after_bad_rows(bad_rows)).labelled())
             };
             let mut reader = self.runtime.blocking(open).await.map_err(explain)?;
             loop {
@@ -156,9 +156,10 @@ impl Node {
                     self.score_batch(step, &budget, &mut scoring).await?;
                 }
             }
+            bad_rows = reader.bad_rows();
         }
         self.score_batch(step, &budget, &mut scoring).await?;
-        Ok(scoring.evaluation.finish(penalty * scoring.squared_norm / 2.0)?)
+        Ok(Metrics { bad_rows, ..scoring.evaluation.finish(penalty * scoring.squared_norm / 2.0)? })
     }
 
     async fn score_batch(

@@ -36,8 +36,11 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
     if args.data.is_empty() && args.scoring.format != Format::Auto {
         return Err(Error::bad_input("--format applies to test rows, and none were given"));
     }
+    if args.data.is_empty() && args.scoring.max_bad_rows.is_some() {
+        return Err(Error::bad_input("--max-bad-rows applies to test rows, and none were given"));
+    }
     let comparison = args.scoring.with_models([&args.old, &args.new], global, |[old, new]| {
-        compare((&args.old, old), (&args.new, new), &args.data, args.scoring.format)
+        compare((&args.old, old), (&args.new, new), &args.data, args.scoring.reading())
     })?;
     if let Some(path) = &args.html {
         output::replace_file(path, |mut file| {

@@ -37,19 +37,30 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         label_separator: args.label_separator.as_deref(),
     };
     let report = args.scoring.with_models([&args.model], global, |[model]| {
-        let rows = Batches::open(&args.data, args.scoring.format, model.catalogue())?;
+        let rows = Batches::open(&args.data, args.scoring.reading(), model.catalogue())?;
         Report::measure(model, rows, options)
     })?;
     global.report(&report, |report| fmt::from_fn(|f| write_report(f, report)).to_string())
 }
 
 fn write_report(f: &mut fmt::Formatter<'_>, report: &Report) -> fmt::Result {
-    let Metrics { rows, unknown_label_rows, top1, top5, macro_recall, log_loss, objective } =
-        report.metrics;
+    let Metrics {
+        rows,
+        unknown_label_rows,
+        bad_rows,
+        top1,
+        top5,
+        macro_recall,
+        log_loss,
+        objective,
+    } = report.metrics;
     writeln!(f, "model         {} at epoch {}", report.fingerprint.short(), report.epoch)?;
     write!(f, "rows          {rows}")?;
     if unknown_label_rows > 0 {
         write!(f, " ({unknown_label_rows} with a label that the model lacks)")?;
+    }
+    if bad_rows > 0 {
+        write!(f, "\nbad rows      {bad_rows} left out")?;
     }
     writeln!(f, "\ntop-1         {:.2}%", 100.0 * top1)?;
     writeln!(f, "top-5         {:.2}%", 100.0 * top5)?;

@@ -109,17 +109,32 @@ fn the_same_bad_rows_are_skipped_and_named_everywhere() {
         assert_eq!(listed[2]["reason"], "column `price`: `free` is not a number");
     }
     cluster.exits(0, "audit model dirty.csv --blocks 1");
+    cluster.exits(0, "tune dirty.csv --config job.toml --max-bad-rows 3 --try C=9 --out tuned");
+
+    let answers = cluster.text("predict model dirty.csv --top 1 --id-column sku");
+    let (empty, given): (Vec<_>, Vec<_>) = answers.lines().partition(|it| it.ends_with('\t'));
+    assert_eq!(empty, ["\t", "x\t", "x\t"]);
+    assert!(cluster.text("predict model clean.csv --top 1 --id-column sku").lines().eq(given));
+    assert_eq!(cluster.json("predict model dirty.csv --out answers.csv")["bad_rows"], 3);
+    assert!(names_a_bad_line(&cluster.error(2, "evaluate model dirty.csv --max-bad-rows 2")));
+    assert_eq!(cluster.json("compare tuned model dirty.csv")["test"]["bad_rows"], 3);
+    let measured = cluster.json("evaluate model dirty.csv");
+    assert_eq!((&measured["rows"], &measured["bad_rows"]), (&40_000.into(), &3.into()));
 
     // The cluster's own record has the true line, for those who did not submit the job.
     let place = format!("dirty.csv:{}: ", lines[0]);
     assert!(
         names_a_bad_line(&cluster.text("status 1")) && cluster.text("status 3").contains(&place)
     );
-    let job = cluster.submit("clean.csv --config job.toml --validation dirty.csv");
-    let ended = eventually(|| {
-        let status = cluster.command(&format!("status {job} --json")).output().unwrap().stdout;
-        let status: Value = serde_json::from_slice(&status).unwrap();
-        if status["validation"] == "pending" { Err(status.to_string()) } else { Ok(status) }
-    });
-    assert!(ended["validation"].to_string().contains(&place), "{ended}");
+    let validate = |limit| {
+        let job = "clean.csv --config job.toml --validation dirty.csv --max-bad-rows";
+        let status = format!("status {} --json", cluster.submit(&format!("{job} {limit}")));
+        eventually(|| {
+            let job = cluster.command(&status).output().unwrap().stdout;
+            let found = serde_json::from_slice::<Value>(&job).unwrap()["validation"].take();
+            if found == "pending" { Err(found.to_string()) } else { Ok(found) }
+        })
+    };
+    assert!(validate(2).to_string().contains(&format!("dirty.csv:{}: ", lines[2])));
+    assert_eq!(validate(3)["done"]["bad_rows"], 3);
 }

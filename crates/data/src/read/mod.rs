@@ -4,25 +4,22 @@ pub(crate) mod libsvm;
 mod lines;
 pub(crate) mod needs;
 mod number;
-mod parallel;
 pub(crate) mod parquet;
 pub(crate) mod rows_file;
 pub(crate) mod sniff;
 pub(crate) mod table;
 pub(crate) mod text;
 
-use std::{io, ops::Deref, path::Path, sync::Arc};
+use std::{io, sync::Arc};
 
 use rotamax_base::{Error, Result};
 
 use crate::{
-    Allowance, Catalogue, EncodedRow, Format, Piece, RawRow, ReadOptions, Renumbering, StoredBytes,
+    Allowance, Format, Piece, RawRow, ReadOptions, StoredBytes,
     allowance::InOrder,
     bad_rows::{BadRowLog, ReadError},
     cell::Cell,
-    cut_pieces,
     features::Featuriser,
-    list_parts,
     message::name_list,
     names::Names,
     place::{self, Place},
@@ -326,152 +323,4 @@ fn no_such_column(
         ),
         _ => format!("there is no column `{name}`; choose among {present} with {flag}"),
     })
-}
-
-/// Streams rows to a model: the paths in the order given, and each folder's files by name.
-pub struct RowReader<'a> {
-    catalogue: Arc<dyn Deref<Target = Catalogue> + Send + Sync + 'a>,
-    options: ReadOptions,
-    waiting: std::vec::IntoIter<Piece>,
-    current: Option<PieceReader<'static>>,
-    row: RawRow,
-    renumbering: Option<Renumbering>,
-    only_held_out: bool,
-    needs_labels: bool,
-}
-
-impl<'a> RowReader<'a> {
-    pub fn open(paths: &[impl AsRef<Path>], catalogue: &'a Catalogue) -> Result<Self> {
-        let mut pieces = Vec::new();
-        for path in paths {
-            pieces.extend(cut_pieces(&list_parts(&[path])?, u64::MAX));
-        }
-        let options = catalogue.options().clone();
-        Ok(Self {
-            catalogue: Arc::new(catalogue),
-            options,
-            waiting: pieces.into_iter(),
-            current: None,
-            row: RawRow::default(),
-            renumbering: None,
-            only_held_out: false,
-            needs_labels: false,
-        })
-    }
-
-    /// Reads a piece that a client has uploaded, and never touches the piece's path. It refuses a
-    /// line of more than `longest_line` bytes.
-    pub fn of_upload(
-        piece: &Piece,
-        upload: Arc<dyn StoredBytes>,
-        format: Format,
-        catalogue: Arc<Catalogue>,
-        allowance: Arc<dyn Allowance>,
-        longest_line: usize,
-    ) -> Result<Self> {
-        let options = ReadOptions { format, ..catalogue.options().clone() };
-        let purpose = Purpose::Query { text: catalogue.is_text() };
-        let mut reader = PieceReader::from_stored(piece, upload, &options, purpose, allowance)?;
-        reader.set_longest_line(longest_line);
-        Ok(Self {
-            catalogue: Arc::new(catalogue),
-            options,
-            waiting: Vec::new().into_iter(),
-            current: Some(reader),
-            row: RawRow::default(),
-            renumbering: None,
-            only_held_out: false,
-            needs_labels: false,
-        })
-    }
-
-    #[must_use]
-    pub fn with_format(mut self, format: Format) -> Self {
-        self.options.format = format;
-        self
-    }
-
-    /// Reads each row's [`RawRow::id`] from this column, if there is one.
-    #[must_use]
-    pub fn with_id_column(mut self, name: Option<String>) -> Self {
-        self.options.id_column = name;
-        self
-    }
-
-    /// Makes a row without a label an error.
-    #[must_use]
-    pub fn labelled(self) -> Self {
-        Self { needs_labels: true, ..self }
-    }
-
-    /// Gives only the rows that the model's training left out. See [`ReadOptions::hold_out`].
-    #[must_use]
-    pub fn only_held_out(self) -> Self {
-        Self { only_held_out: true, ..self }
-    }
-
-    /// Reads rows whose indices are those of another model. See [`Catalogue::renumbering_from`].
-    pub fn numbered_for(mut self, other: &Catalogue) -> Result<Self> {
-        self.renumbering = self.catalogue.renumbering_from(other)?;
-        Ok(self)
-    }
-
-    /// The next row, in the catalogue's numbers.
-    pub fn next_row(&mut self) -> Result<Option<EncodedRow>> {
-        self.advance()?.then(|| self.catalogue.encode(&self.row)).transpose()
-    }
-
-    /// Reads the next row into `self.row`, and checks it. It is false at the end of the data.
-    fn advance(&mut self) -> Result<bool> {
-        loop {
-            if let Some(reader) = &mut self.current
-                && reader
-                    .next_row(&mut self.row)
-                    .map_err(|(ReadError::BadRow(e) | ReadError::Fatal(e))| reader.blame(e))?
-            {
-                if self.only_held_out && !self.row.is_held_out(self.options.hold_out) {
-                    continue;
-                }
-                // `monitor 16:9` is both, and only whoever wrote it knows which.
-                if self.catalogue.is_text() && !self.row.is_text() {
-                    return Err(reader.blame(Error::bad_input(
-                        "the model reads text, but this looks like LIBSVM; if it is text, use \
-                         --format tsv",
-                    )));
-                }
-                // Training would have taken a held-out row, even if its label is not in the model.
-                if !self.only_held_out {
-                    self.catalogue.check_query_label(&self.row).map_err(|e| reader.blame(e))?;
-                }
-                if let Some(renumbering) = &self.renumbering {
-                    renumbering.apply(&mut self.row.keys);
-                }
-                if self.row.is_text() && !self.catalogue.is_text() {
-                    let problem = "the model reads numbers, but was given text";
-                    return Err(reader.blame(Error::bad_input(problem)));
-                }
-                if self.needs_labels && self.row.label.is_empty() {
-                    let problem = "the row has no label to check the model's answer against";
-                    return Err(reader.blame(Error::bad_input(problem)));
-                }
-                return Ok(true);
-            }
-            let Some(piece) = self.waiting.next() else { return Ok(false) };
-            let purpose = Purpose::Query { text: self.catalogue.is_text() };
-            self.current = Some(PieceReader::open(&piece, &self.options, purpose, None)?);
-        }
-    }
-
-    /// The last row as its file has it. Its label is empty if it has none.
-    pub fn raw_row(&self) -> &RawRow {
-        &self.row
-    }
-
-    /// Adds the last row's file and line to an error.
-    pub fn blame(&self, error: Error) -> Error {
-        match &self.current {
-            Some(reader) => reader.blame(error),
-            None => error,
-        }
-    }
 }

@@ -9,7 +9,7 @@ mod test_set;
 use std::path::Path;
 
 use rotamax_base::Result;
-use rotamax_data::Format;
+use rotamax_data::QueryOptions;
 use serde::Serialize;
 
 pub use self::{
@@ -31,8 +31,8 @@ pub fn compare(
     old: (&str, &dyn Scorer),
     new: (&str, &dyn Scorer),
     data: &[impl AsRef<Path>],
-    format: Format,
+    options: impl Into<QueryOptions>,
 ) -> Result<Comparison> {
-    let test = (!data.is_empty()).then(|| TestSet::measure(old.1, new.1, data, format));
+    let test = (!data.is_empty()).then(|| TestSet::measure(old.1, new.1, data, options.into()));
     Ok(Comparison { identity: Identity::of(old, new), test: test.transpose()? })
 }

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, path::Path};
 
 use rotamax_base::{Error, Result};
-use rotamax_data::Format;
+use rotamax_data::{QueryOptions, RowReader};
 use serde::Serialize;
 
 use super::estimate::{Estimate, Paired, Pairs};
@@ -12,6 +12,8 @@ use crate::{Answer, Answers, Batches, Coverage, CoverageCurve, EVALUATED_TOP, Sc
 #[derive(Clone, Debug, Serialize)]
 pub struct TestSet {
     pub rows: u64,
+    /// Rows that could not be read, and were left out under `--max-bad-rows`.
+    pub bad_rows: u64,
     pub top1: Paired,
     pub top5: Paired,
     /// Its interval treats the labels, not the rows, as the sample.
@@ -69,7 +71,7 @@ impl TestSet {
         old: &dyn Scorer,
         new: &dyn Scorer,
         data: &[impl AsRef<Path>],
-        format: Format,
+        mut options: QueryOptions,
     ) -> Result<Self> {
         let twice =
             || Error::bad_input("the data is read once for each model, so it must be files");
@@ -78,16 +80,23 @@ impl TestSet {
         if data.iter().any(|path| is_stream(path.as_ref())) {
             return Err(twice());
         }
-        let rows =
-            |model| Batches::open(data, format, Scorer::catalogue(model)).map(Batches::labelled);
-        let mut old_answers =
-            Answers::new(old, rows(old)?.numbered_for(new.catalogue())?, EVALUATED_TOP);
-        let mut new_answers = Answers::new(new, rows(new)?, EVALUATED_TOP);
+        // Both must skip the same rows.
+        options.max_bad_rows = options.max_bad_rows.or(new.catalogue().options().max_bad_rows);
+        options.max_bad_rows.get_or_insert(0);
+        let rows = |model| {
+            RowReader::open(data, Scorer::catalogue(model))
+                .map(|it| it.with_options(options).labelled())
+        };
+        let old_rows = rows(old)?.without_warnings().numbered_for(new.catalogue())?;
+        let mut old_answers = Answers::new(old, Batches::new(old_rows), EVALUATED_TOP);
+        let mut new_answers = Answers::new(new, Batches::new(rows(new)?), EVALUATED_TOP);
         let mut counts = Counts::default();
         loop {
             match (old_answers.next_answer()?, new_answers.next_answer()?) {
                 (Some(a), Some(b)) if a.label == b.label => counts.add([(old, &a), (new, &b)]),
-                (None, None) => return counts.finish(),
+                (None, None) if old_answers.bad_rows() == new_answers.bad_rows() => {
+                    return counts.finish(new_answers.bad_rows());
+                }
                 _ => {
                     return Err(Error::bad_input(
                         "the two models read different rows from the data",
@@ -143,7 +152,7 @@ impl<'a> Counts<'a> {
         }
     }
 
-    fn finish(self) -> Result<TestSet> {
+    fn finish(self, bad_rows: u64) -> Result<TestSet> {
         let rows = self.top1.count();
         if rows == 0 {
             return Err(Error::bad_input("the data has no rows"));
@@ -163,6 +172,7 @@ impl<'a> Counts<'a> {
         let [old, new] = self.curves.each_ref().map(CoverageCurve::at_usual_precisions);
         let mut test = TestSet {
             rows,
+            bad_rows,
             top1: self.top1.shares(),
             top5: self.top5.shares(),
             macro_recall: recall.means(1.0),

@@ -64,6 +64,7 @@ struct Counts {
     rows: u64,
     with_class: u64,
     with_ancestor: u64,
+    bad_rows: u64,
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
@@ -110,13 +111,16 @@ impl Args {
         model: &'a dyn Scorer,
         mut sink: Box<dyn Sink<'a> + '_>,
     ) -> Result<Counts> {
-        let (catalogue, format, top) = (model.catalogue(), self.scoring.format, self.top(model));
+        let (catalogue, reading, top) =
+            (model.catalogue(), self.scoring.reading(), self.top(model));
         let separator = self.label_separator.as_deref();
         let taxonomy = separator.map(|it| Taxonomy::new(it, catalogue.labels())).transpose()?;
         let abstention = Abstention::new(self.min_probability, taxonomy.as_ref())?;
         let mut counts = Counts::default();
         let mut answer = |batch: Batch| {
-            let answers = predict(model, &batch.queries, top, abstention)?;
+            let mut answers = predict(model, &batch.queries, top, abstention)?;
+            batch.bad_rows.iter().for_each(|&row| answers[row].clear());
+            counts.bad_rows += batch.bad_rows.len() as u64;
             answers.iter().for_each(|row| counts.add(row.first()));
             sink.write(&batch, &answers)
         };
@@ -124,16 +128,19 @@ impl Args {
         if self.reads_pipe() && self.out.is_none() {
             // One batch is read while another is scored, so each gets half of the memory.
             let (paths, bytes) = (self.data.clone(), model.batch_bytes() / 2);
-            let rows = Arrivals::start(paths, format, id_column, catalogue.clone(), bytes, top);
+            let rows = Arrivals::start(paths, reading, id_column, catalogue.clone(), bytes, top);
             while let Some(batch) = rows.next_batch()? {
                 answer(batch)?;
             }
         } else {
-            let rows = RowReader::open(&self.data, catalogue)?.with_format(format);
+            let rows = RowReader::open(&self.data, catalogue)?.with_options(reading);
             let mut rows = Batches::new(rows.with_id_column(id_column));
             while let Some(batch) = rows.next_batch(model.batch_bytes(), top)? {
                 answer(batch)?;
             }
+        }
+        if counts.bad_rows > 0 {
+            tracing::warn!("bad rows that got an empty answer: {}", counts.bad_rows);
         }
         sink.finish().map(|()| counts)
     }
@@ -151,12 +158,13 @@ impl Counts {
 
     /// Says what was written to the file `out`.
     fn report(&self, model: &dyn Scorer, out: &Path, global: &Global) -> Result<()> {
-        let Self { rows, with_class, with_ancestor } = self;
+        let Self { rows, with_class, with_ancestor, bad_rows } = self;
         let without_label = rows - with_class - with_ancestor;
         let report = json!({
             "fingerprint": model.provenance().fingerprint,
             "epoch": model.provenance().epoch,
             "rows": rows,
+            "bad_rows": bad_rows,
             "rows_with_ancestor": with_ancestor,
             "rows_without_label": without_label,
         });

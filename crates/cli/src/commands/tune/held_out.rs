@@ -23,16 +23,13 @@ pub struct HeldOut {
 impl HeldOut {
     pub fn read(source: &HeldOutSource, catalogue: &Catalogue) -> Result<Self> {
         let open =
-            |paths, format| RowReader::open(paths, catalogue).map(|it| it.with_format(format));
+            |paths, format| RowReader::open(paths, catalogue).map(|it| it.with_options(format));
         let mut reader = match source {
-            HeldOutSource::Files(paths, format) => open(paths, *format)?,
+            HeldOutSource::Files(paths, format) => open(paths, *format)?.labelled(),
             HeldOutSource::PartOf(paths, format) => open(paths, *format)?.only_held_out(),
         };
         let (mut labels, mut queries) = (Vec::new(), Vec::new());
         while let Some(row) = reader.next_row()? {
-            if reader.raw_row().label.is_empty() {
-                return Err(reader.blame(Error::bad_input("a held-out row needs a label")));
-            }
             labels.push(reader.raw_row().label.clone());
             queries.push(Query::from(row));
         }
