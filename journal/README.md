@@ -22,6 +22,7 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 | [protocol.md](protocol.md), [records.md](records.md) | What is recorded in etcd, and how much of it |
 | [etcd-members.md](etcd-members.md), [recovery.md](recovery.md) | Replacing an etcd member, and making etcd's records again from the nodes |
 | [room.md](room.md) | How disk space is reserved |
+| [admission.md](admission.md) | An admitted job must run: what admission counts, what bounds it uses, and what `plan` can know |
 | [faulty-jobs.md](faulty-jobs.md) | A job that panics or crashes nodes fails alone |
 | [transport.md](transport.md), [ray.md](ray.md), [process.md](process.md) | Nodes use their own TLS streams, and what a node's process costs |
 | [retrain.md](retrain.md), [uneven-machines.md](uneven-machines.md), [scale.md](scale.md) | Earlier: rings and braids, slow machines, and runs on up to 200 machines |

@@ -9,7 +9,7 @@ use rotamax_algorithm::Examples;
 use rotamax_base::{ByteSize, Digest, Error};
 use rotamax_protocol::{
     Failure,
-    plan::{seat_budget_bytes, task_budget_bytes},
+    plan::{memory_for_task, seat_budget_bytes, task_budget_bytes},
 };
 use tokio::sync::Notify;
 
@@ -87,7 +87,9 @@ impl Memory {
     fn shortage(&self, bytes: u64) -> Failure {
         let (need, budget) = (ByteSize(bytes), ByteSize(self.budget_bytes));
         let error = Error::no_room(format!(
-            "one step needs {need} of memory, and a node has {budget} for all its work. Raise --memory"
+            "one step needs {need} of memory, and a node has {budget} for all its work. That step \
+             would fit with --memory {}",
+            memory_for_task(bytes)
         ));
         Failure { memory_bytes: Some(bytes), ..error.into() }
     }

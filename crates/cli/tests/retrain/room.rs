@@ -36,12 +36,12 @@ fn a_refusal_says_what_would_fit_and_plan_agrees() {
 
 #[test]
 fn plan_agrees_that_no_node_can_order_very_many_classes() {
-    let nodes = "--memory 44MiB";
-    let shape = "--rows 120000 --features 2000 --classes 60000";
-    let cluster = Cluster::start(shape, 6, nodes);
+    let nodes = "--memory 48MiB";
+    let shape = "--rows 240000 --features 2000 --classes 40000";
+    let cluster = Cluster::start(shape, 9, nodes);
     let refusal = cluster.error(3, "submit data/train");
     assert!(refusal.contains("grouping its classes needs"), "{refusal}");
-    let planned = cluster.error(3, &format!("plan {shape} --nodes 6 {nodes}"));
+    let planned = cluster.error(3, &format!("plan {shape} --nodes 9 {nodes}"));
     assert!(planned.contains("grouping its classes needs"), "{planned}");
 }
 

@@ -28,7 +28,7 @@ pub fn task_budget_bytes(memory_bytes: u64) -> u64 {
 pub const ORDERING_STEP: &str = "grouping its classes";
 
 /// A node with this much memory has a task budget of at least `task_bytes`.
-pub(crate) fn memory_for_task(task_bytes: u64) -> ByteSize {
+pub fn memory_for_task(task_bytes: u64) -> ByteSize {
     rounded_up(task_bytes + PROCESS_BYTES.max(task_bytes.div_ceil(23)))
 }
 

@@ -1,0 +1,90 @@
+# A job that is admitted must run
+
+## The problem
+
+At ef6f374 admission counted a job's slices and its disk, and little else. These were reproduced:
+
+| Job | What happened | Cause |
+|---|---|---|
+| A warm start with 600,000 features in 7 class blocks, on 4 nodes of 580 MiB | Admitted, and stalled for good | A block may use `2²⁴ / blocks` features. The worst case assumed the most blocks, and so the smallest ones |
+| 3,000 rows with the same parent, on 3 nodes of 60 MiB | Queued for ever, or the nodes aborted | Reading the parent was not counted, and took its memory after it had parsed |
+| A declared size far too big, just after a node went down | Accepted | "No verdict yet" was taken for a yes |
+| A data set with a long list of example blocks | Every leader resigned in turn | The list was one etcd value |
+| `--validation` with a line over 128 KiB | Failed when training was over | A fixed buffer |
+
+## What was chosen
+
+**One source for a step's memory** (a347380). `plan/steps.rs` gives the most that each single-node step takes. Admission refuses
+the job if no node has that much, the leader grants that much, and the node takes it before it parses. The first two jobs are
+now refused with advice of 609.4 MiB and 105.4 MiB, and finish there. The client measures the longest validation line. Growing
+the buffer on the node would have needed no new field, but a line that fitted no node would still have failed after training.
+
+**Long records are written in pages** (d4e4b84). The leader's log cuts any value over 256 KiB, so no record needs a limit of its
+own, and the limit of 4,096 class blocks in a parent went. Refusing large jobs was the other option. It would have had to start
+near 490 million rows, which is too close to the full-size job. Messages keep their limit of 8 MiB. Admission checks the
+lists that grow with a job, and any other task or result that is too long fails alone, without ending its session.
+
+**Only a task's own failures are counted.** A job fails after 40 failures in a minute that no peer, disk or missing copy explains.
+Counting every failure would have turned a long outage into a failed job.
+
+**The test of the promise** is `least_room.rs`. It draws a wide, an exact, a warm and a table job, follows the refusals' advice
+on real clusters until the job is admitted, and then bisects, first on memory and then on disk. Every trial that is admitted must
+give `train`'s fingerprint with no node dying. Twenty jobs, searched to 0.5%, all finished, at sizes from 33.7 to 206.4 MiB of memory.
+
+## How large a model is
+
+Ten epochs at ef6f374. The default recipe is held to 16 bytes for each non-zero of the data, and `--exact` only to a dense model.
+
+| Data | Features | Classes | Default: bytes a non-zero | Exact: bytes a non-zero | Exact: dense / real | Exact: real / predicted |
+|---|---|---|---|---|---|---|
+| WordNet | 45,134 | 2,404 | 3.2 | 26 | 9 | 1.2 |
+| WordNet with pairs | 168,986 | 2,404 | 2.7 | 37 | 14 | 1.2 |
+| places | 196,035 | 15,800 | 4.2 | 70 | 25 | 1.2 |
+| `catalogue` | 100,000 | 4,000 | 1.2 | 12 | 6 | 1.0 |
+| `many-classes` | 84,090 | 30,521 | 3.9 | 32 | 29 | 0.8 |
+| `three-rows` | 64,835 | 12,775 | 8.9 | 55 | 39 | 0.8 |
+| `next-word` | 94,171 | 9,755 | 4.9 | 50 | 23 | 1.0 |
+| `synth`, wide | 562,742 | 200 | 0.2 | 2 | 11 | 0.3 |
+
+The prediction is `12·√(non-zeros in a block × features)` bytes a block, and was fitted on these same sets. It replaced half the dense size.
+
+**We found no true bound for `--exact` that is under the dense size.** Any row can update any block, and a stale normalizer can make
+every such update certain. Even in expectation a row updates up to 100 blocks in each epoch, which is 73,000 bytes a non-zero over ten.
+
+| Option | Why, or why not |
+|---|---|
+| Reserve a multiple of the prediction, or of the first epoch | An admitted job could then fail for lack of disk, which breaks promise 5 |
+| Drop the smallest weights above a cap, as the default recipe does | It would no longer be exact, and would not say so |
+| **The user declares `--max-model-size`** (d5019ba) | The refusal offers twice the prediction. A job that passes it fails as one that passes `--rows` does, and no other job is harmed |
+
+So a sparse exact job is still refused by default if a dense model would not fit.
+
+## Plain reservations, or shared working space
+
+Jobs share the space that one of them needs to work in, and take turns if the disks fill ([room.md](room.md)). We built the plain
+alternative, in which every job keeps its own and none is pre-empted (14bd354).
+
+| | Shared | Plain |
+|---|---|---|
+| Lines | | 39 fewer |
+| Jobs done in 15,000 seeds with `--tight-disks`, each on the least disk that its own rule admits | 21,719 | 21,906 |
+| Times that a job was given the disks first | 138 | 0 |
+| Seeds with a violation | 4 | 1 |
+| Disk that a finished job keeps | Its real size | That, and room for its own rebuild |
+| A job that fits only after a running one | Queued | Refused |
+
+None of the violations is an admitted job out of disk. We read the logs of two, 5000317 (which fails under both rules) and 5000636: slow
+nodes were still committing when the checker's time ran out. 5005431 has the same message. In 5011820 an upload was refused while the disks were full.
+
+Most of `room.rs` is needed either way, to count what jobs take and to refuse files that arrive before their size is known. Working space
+is 65% of what `kernel` keeps and 89% of what `small` does, so a queue of trials would need that much more disk. Sharing stayed (1b50eaf).
+
+## Ordering the classes
+
+One node held every profile twice, and a table of all features. Each task that made profiles had such a table too. The profiles are now
+used in the bytes that they arrive in, and the tables are a bitmap and a hash map (d2a92c0). The order is the same.
+
+| The bound for 80,000 classes with full profiles | Before | After |
+|---|---|---|
+| 100,000 features | 64 MiB | 34 MiB |
+| 30 million features | 209 MiB | 60 MiB |
