@@ -210,14 +210,14 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
 
     def predict_proba(self, X: Any) -> NDArray[np.float64]:
         """Every class's probability, in the order of `classes_`."""
-        return np.asarray(softmax(self._scores(X), axis=1))
+        return np.asarray(softmax(self._scores(X, as_logits=True), axis=1))
 
     def predict_log_proba(self, X: Any) -> NDArray[np.float64]:
         """The logarithm of `predict_proba`."""
-        return np.asarray(log_softmax(self._scores(X), axis=1))
+        return np.asarray(log_softmax(self._scores(X, as_logits=True), axis=1))
 
     def decision_function(self, X: Any) -> NDArray[np.float64]:
-        """Every class's score or, for two classes, the log-odds of the second."""
+        """Every class's score or, for two classes, how far the second's is above the first's."""
         scores = self._scores(X)
         return scores[:, 1] - scores[:, 0] if len(self.classes_) == 2 else scores
 
@@ -238,12 +238,13 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         by_class = by_class[np.argsort(self._places)]
         return np.diff(by_class, axis=0) if len(by_class) == 2 else by_class
 
-    def _scores(self, X: Any) -> NDArray[np.float64]:
+    def _scores(self, X: Any, as_logits: bool = False) -> NDArray[np.float64]:
+        """Logits are the scores, with the best one lowered as the model's calibration says."""
         X = self._checked(X)
         rows = _inputs.queries(X, self.model_._reading)
         count = len(rows.row_starts) - 1 if isinstance(rows, _data.Matrix) else len(rows)
         table = np.empty((count, len(self.classes_)), np.float32)
-        self.model_._native.scores(rows, table, self._threads())
+        self.model_._native.scores(rows, table, self._threads(), as_logits)
         return table[:, np.argsort(self._places)].astype(np.float64)
 
     def _checked(self, X: Any) -> Any:

@@ -7,7 +7,9 @@
 
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice};
 use rotamax_base::{Buffer, Digest, Error, FormatVersion, Hasher, Result};
-use rotamax_kernel::{Calibration, LANES, ScreenState, WeightRow, nonzero_lanes, set_bits};
+use rotamax_kernel::{
+    Calibration, HeldOutSums, LANES, ScreenState, WeightRow, nonzero_lanes, set_bits,
+};
 
 use crate::encoding::RowReader;
 
@@ -48,8 +50,10 @@ pub(crate) struct Header {
     /// The intercepts as the model has them. They are set when a lap is finished.
     pub model_intercepts: [f32; LANES],
     pub screen: ScreenState,
+    /// See [`Calibration`]. It is set when a lap is finished.
+    pub odds_compression: f32,
     /// The sums over the example blocks that the lap has met so far. Zero once it is finished.
-    pub calibration: Calibration,
+    pub held_out: HeldOutSums,
 }
 
 impl Header {
@@ -116,6 +120,7 @@ impl ClassBlock {
             && (1..=LANES).contains(&(header.class_count as usize))
             && header.unit.is_normal()
             && header.temperature.is_normal()
+            && (0.0..f32::INFINITY).contains(&header.odds_compression)
             && HEADER_BYTES + header.columns as usize * size_of::<ScaledColumn>() <= bytes.len();
         if is_sound { Ok(Self { bytes }) } else { Err(damaged()) }
     }
@@ -161,8 +166,9 @@ impl ClassBlock {
     }
 
     /// The number that training's scores were divided by to calibrate the model's probabilities.
-    pub fn temperature(&self) -> f32 {
-        self.header().temperature
+    pub fn calibration(&self) -> Calibration {
+        let Header { temperature, odds_compression, .. } = *self.header();
+        Calibration { temperature, odds_compression }
     }
 
     /// The data set's number of features.
@@ -187,7 +193,7 @@ impl ClassBlock {
 
     pub(crate) fn row_visitor(&self) -> RowVisitor<'_> {
         RowVisitor {
-            unit: (self.header().unit / f64::from(self.temperature())) as f32,
+            unit: (self.header().unit / f64::from(self.header().temperature)) as f32,
             used_lanes: u32::MAX >> (LANES - self.classes().len()),
             columns: self.columns(),
             row: WeightRow::default(),

@@ -135,7 +135,7 @@ impl<S: Borrow<Schedule>> Combiner<S> {
             return Err(wrong_parts(header.index));
         }
         header.epoch += 1;
-        parts.iter().for_each(|part| header.calibration.add(&part.calibration));
+        parts.iter().for_each(|part| header.held_out.add(&part.held_out));
         schedule.finish_header(&mut header);
         header.screen = ScreenState::mean(&Vec::from_iter(parts.iter().map(|part| part.screen)));
         for lane in 0..header.class_count as usize {

@@ -170,7 +170,7 @@ impl LapRunner {
             mass: &mut mass.entries,
         });
         mass.tiles.push((examples.index(), mass.entries.len()));
-        header.calibration.add(normalizers.calibration());
+        header.held_out.add(normalizers.held_out());
         header.tiles_done += 1;
         work
     }

@@ -47,7 +47,7 @@ pub use layout::{BlockLayout, Layout};
 pub use order::{ClassOrder, Sampler};
 pub use packing::{add_packed_tallies, pack_normalizers, pack_tallies, unpack_normalizers};
 pub use reference::{EpochEnd, reference};
-pub use rotamax_kernel::{Kernel, LANES, Mass, Normalizer, Normalizers, Tally, Work};
+pub use rotamax_kernel::{Calibration, Kernel, LANES, Mass, Normalizer, Normalizers, Tally, Work};
 pub use row_coding::{RowCoding, RowKey};
 pub use schedule::{Examples, LossSum, Schedule};
 pub use shape::{

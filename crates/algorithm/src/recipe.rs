@@ -3,7 +3,7 @@
 //! `journal/recipe.md` has the measurements behind the defaults. The constants here are for rows of
 //! length 1. They are rescaled by a typical row's `‖x‖²`, so the units of the features do not matter.
 
-use rotamax_kernel::{ScreenRule, UpdateRule, exp, ln};
+use rotamax_kernel::{Calibration, ScreenRule, UpdateRule, exp, ln};
 use serde::{Deserialize, Serialize};
 
 use crate::{Config, DataStats, Layout, ParentBlock, Shape};
@@ -47,10 +47,11 @@ const ALWAYS_ADMITTED_LOG_ROWS: usize = 6;
 /// See [`crate::shrinkage`]. This is multiplied by the step.
 const COMMON_FEATURE_PENALTY: f64 = 0.075;
 
-/// The best single temperature over many data sets, for jobs too small or too short to fit one.
-const USUAL_TEMPERATURE: f32 = 1.18;
+/// The best single calibration over many small data sets. Large ones have the rows to fit their own.
+const USUAL_TEMPERATURE: f32 = 1.3;
+const USUAL_ODDS_COMPRESSION: f64 = 0.45;
 
-/// One row in this many is held out to fit the temperature, within the limits on their number.
+/// One row in this many is held out to fit the calibration, within the limits on their number.
 const HELD_OUT_ONE_IN: u64 = 128;
 const HELD_OUT_ROWS: std::ops::RangeInclusive<u64> = 32..=8192;
 
@@ -79,9 +80,9 @@ pub(crate) struct Recipe {
     pub common_feature_penalty: f64,
     /// As in [`DataStats`].
     pub frequency_steps: Vec<u32>,
-    /// The temperature that the model has until, or unless, one is fitted.
-    pub temperature: f32,
-    /// The share of the rows that are held out to fit the temperature.
+    /// The calibration that the model has until, or unless, one is fitted.
+    pub calibration: Calibration,
+    /// The share of the rows that are held out to fit the calibration.
     pub held_out_share: f64,
 }
 
@@ -131,7 +132,7 @@ impl Recipe {
             drop_below: 0.0,
             common_feature_penalty: 0.0,
             frequency_steps: stats.frequency_steps.clone(),
-            temperature: 1.0,
+            calibration: Calibration::NONE,
             held_out_share: 0.0,
         };
         if !config.exact {
@@ -145,7 +146,7 @@ impl Recipe {
         recipe
     }
 
-    /// Shared updates, the penalty on common features and the temperature. The margin is in
+    /// Shared updates, the penalty on common features and the calibration. The margin is in
     /// [`ClassRule`].
     fn add_changes_for_accuracy(
         &mut self,
@@ -162,8 +163,12 @@ impl Recipe {
             self.common_feature_penalty = COMMON_FEATURE_PENALTY * abundance(shape) * norm;
         }
         // The parent may have learnt from any of the rows, so a warm start cannot hold some out.
-        let usual = if config.epochs == 1 { 1.0 } else { USUAL_TEMPERATURE };
-        self.temperature = parent.map_or(usual, |block| block.temperature);
+        let usual = Calibration {
+            // A job of one epoch has had no time to become too sure of itself.
+            temperature: if config.epochs == 1 { 1.0 } else { USUAL_TEMPERATURE },
+            odds_compression: (USUAL_ODDS_COMPRESSION * competition(shape)) as f32,
+        };
+        self.calibration = parent.map_or(usual, |block| block.calibration);
         let held_out = (shape.rows / HELD_OUT_ONE_IN).min(*HELD_OUT_ROWS.end());
         if parent.is_none() && config.epochs >= 3 && HELD_OUT_ROWS.contains(&held_out) {
             self.held_out_share = held_out as f64 / shape.rows as f64;
@@ -246,7 +251,7 @@ pub(crate) struct ClassRule {
     pub margin: f32,
     /// The least probability with which one of its rows adds a feature to its block.
     pub admission: f32,
-    /// Whether it has enough rows to spare one for fitting the temperature.
+    /// Whether it has enough rows to spare one for fitting the calibration.
     pub may_hold_out: bool,
 }
 
@@ -259,10 +264,15 @@ impl ClassRule {
         // About 10 for a class of 3 rows, 7 for 32 rows, 3 for 1,000 rows and 1 for 100,000.
         let by_size = (7.0 + abundance(shape)) * exp(-0.25 * ln((rows as f64 + 8.0) / 40.0));
         // With few classes to beat, a large margin only makes the model too sure of itself.
-        let margin = by_size * (ln(shape.classes.into()) / ln(300.0)).min(1.0);
+        let margin = by_size * competition(shape);
         let admission = (1 << ALWAYS_ADMITTED_LOG_ROWS) as f32 / rows.max(1) as f32;
         Self { margin: margin as f32, admission, may_hold_out: rows >= 3 }
     }
+}
+
+/// Rises from 0.12 with two classes to 1 with 300.
+fn competition(shape: Shape) -> f64 {
+    (ln(shape.classes.into()) / ln(300.0)).min(1.0)
 }
 
 fn rows_per_class(shape: Shape) -> f64 {

@@ -2,8 +2,8 @@
 
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_kernel::{
-    BlockClasses, IndexedRows, IndexedRowsBuilder, LANES, MAX_ROWS, ScreenState, Target,
-    UNUSED_LANE, WeightRow, hash_words, ln, mix, nonzero_lanes,
+    BlockClasses, Calibration, IndexedRows, IndexedRowsBuilder, LANES, MAX_ROWS, ScreenState,
+    Target, UNUSED_LANE, WeightRow, hash_words, ln, mix, nonzero_lanes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -266,7 +266,11 @@ impl Schedule {
         let mut header = Header::blank();
         (header.index, header.features) = (class_block, self.layout.shape.features);
         (header.class_count, header.part) = (classes.len() as u32, FINISHED);
-        (header.unit, header.temperature) = (self.recipe.unit, self.recipe.temperature);
+        header.unit = self.recipe.unit;
+        Calibration {
+            temperature: header.temperature,
+            odds_compression: header.odds_compression,
+        } = self.recipe.calibration;
         header.screen = ScreenState::default();
         header.intercepts = [UNUSED_LANE; LANES];
         for (lane, &class) in classes.iter().enumerate() {
@@ -309,9 +313,12 @@ impl Schedule {
     pub(crate) fn finish_header(&self, header: &mut Header) {
         // Epoch 1 scores a model that is changing fast, against normalizers that are only a guess.
         // So the first held-out sums worth using are those that epoch 2 leaves for epoch 3.
-        let calibration = std::mem::take(&mut header.calibration);
+        let held_out = std::mem::take(&mut header.held_out);
         if header.epoch >= 3 && self.recipe.held_out_share > 0.0 {
-            header.temperature = calibration.temperature(self.recipe.temperature);
+            Calibration {
+                temperature: header.temperature,
+                odds_compression: header.odds_compression,
+            } = held_out.fit(self.recipe.calibration, self.layout.shape.classes);
         }
         (header.part, header.tiles_done) = (FINISHED, 0);
     }

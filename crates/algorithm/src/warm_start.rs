@@ -1,7 +1,7 @@
 //! Cutting the classes into class blocks, and making a warm start's first blocks from a parent model.
 
 use rotamax_base::{Error, Result};
-use rotamax_kernel::{LANES, WeightRow};
+use rotamax_kernel::{Calibration, LANES, WeightRow};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClassBlock, ClassOrder, Schedule};
@@ -16,8 +16,8 @@ pub struct ParentBlock {
     pub classes: Vec<u32>,
     /// Its stored size.
     pub bytes: u64,
-    /// Its [`ClassBlock::temperature`], which is the same for all of a model's blocks.
-    pub temperature: f32,
+    /// Its [`ClassBlock::calibration`], which is the same for all of a model's blocks.
+    pub calibration: Calibration,
 }
 
 /// The classes of one class block.
@@ -67,8 +67,8 @@ impl Schedule {
     /// A class block at epoch 0 of a warm start.
     ///
     /// `intercepts` and each of `rows` have the parent model's numbers for [`Self::classes_of`], lane
-    /// by lane. `rows` has this job's feature numbers, in any order. `temperature` is the parent's
-    /// [`ClassBlock::temperature`].
+    /// by lane. `rows` has this job's feature numbers, in any order. `temperature` is that of the
+    /// parent's [`ClassBlock::calibration`].
     pub fn inherited_block(
         &self,
         class_block: u32,

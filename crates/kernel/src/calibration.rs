@@ -1,51 +1,178 @@
-//! Fitting the temperature: one number that all of a model's scores are divided by.
+//! Calibration: making a model's probabilities as sure as its answers are right.
 //!
 //! A margin makes a model too sure or too unsure of itself, by an amount that depends on the data.
-//! So a few rows are *held out*: they are scored as usual, but change no weights until the last
-//! epoch. On them, the slope of the log-loss `L` in the scale of the scores is `L − H`, where `H` is
-//! the entropy of the predicted probabilities. The best temperature is close to `√(L / H)`.
+//! And on real data even the surest answers are sometimes wrong, far more often than a softmax says.
+//! So a model has two more numbers, which change no class's rank:
 //!
-//! A held-out row's loss and entropy are kept in its normalizer. Every lap meets every normalizer,
-//! so all class blocks arrive at the same temperature without hearing from each other.
+//! - All scores are divided by the *temperature*.
+//! - If the best class then has log-odds `z > 0`, they become `ln(1 + c·z) / c`, where `c` is the
+//!   *odds compression*. The other classes share what it gives up, in proportion.
+//!
+//! To fit them, some rows are *held out*: they are scored as usual, but change no weights until the
+//! last epoch. A held-out row's normalizer has its true class's log-odds and the entropy of its
+//! predicted probabilities. Every lap meets every normalizer, so all class blocks arrive at the same
+//! two numbers without hearing from each other. `journal/calibration.md` has the measurements.
 
 use bytemuck::{Pod, Zeroable};
+use serde::{Deserialize, Serialize};
 
 use crate::{Normalizer, exp, ln};
 
 /// A weighted loss or entropy of 1 in fixed point.
-const ONE: f64 = 65_536.0;
+const ONE: f64 = 256.0;
 
-/// The prior temperature counts as much as this many held-out rows.
-const PRIOR_ROWS: f64 = 32.0;
+/// The temperature is fitted on the rows with more entropy than this.
+const UNSURE_ENTROPY: f32 = 0.2;
+
+/// The odds compression is fitted on the rows with less entropy than this.
+const SURE_ENTROPY: f32 = 0.04;
+
+/// Sure rows that are right are counted by the nearest of these log-odds. Mass is summed in fixed
+/// point, which shows no odds beyond about 12.
+const LOG_ODDS: [f32; 4] = [5.75, 7.5, 9.5, 13.0];
+
+/// The usual entropy of the classes other than the best one, among themselves.
+const ENTROPY_OF_THE_REST: f64 = 2.0;
+
+/// The prior counts as much as this many unsure rows, and as this many wrong answers of sure rows.
+const PRIOR_ROWS: f64 = 16.0;
+const PRIOR_MISTAKES: f64 = 2.0;
+
+/// Log-odds beyond this are compressed no further, because a softmax's sum is not precise enough.
+const LARGEST_LOG_ODDS: f64 = 15.0;
+
+/// The two numbers that turn training's scores into a model's probabilities.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Calibration {
+    /// What the scores are divided by.
+    pub temperature: f32,
+    /// `c`. Zero leaves the softmax as it is.
+    pub odds_compression: f32,
+}
+
+impl Calibration {
+    /// Leaves the scores and the softmax as they are.
+    pub const NONE: Self = Self { temperature: 1.0, odds_compression: 0.0 };
+}
+
+/// By how much a model with this odds compression lowers the score of its best class, if the softmax
+/// gives that class these log-odds.
+pub fn lowering_of_best_score(log_odds: f64, odds_compression: f32) -> f64 {
+    let (z, c) = (log_odds.min(LARGEST_LOG_ODDS), f64::from(odds_compression));
+    if z > 0.0 && c > 0.0 { z - ln(1.0 + c * z) / c } else { 0.0 }
+}
 
 /// Sums over some held-out rows. They are integers, so the order of the rows does not matter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
-pub struct Calibration {
-    rows: u64,
-    loss: u64,
-    entropy: u64,
+pub struct HeldOutSums {
+    /// Of the unsure rows, as is `entropy`.
+    loss: u32,
+    entropy: u32,
+    unsure_rows: u16,
+    sure_and_wrong: u16,
+    /// By [`LOG_ODDS`].
+    sure_and_right: [u16; LOG_ODDS.len()],
 }
 
-impl Calibration {
+impl HeldOutSums {
     pub(crate) fn add_row(&mut self, normalizer: Normalizer, weight: f32) {
-        let weighted = |x: f32| (f64::from(x) * f64::from(weight) * ONE) as u64;
-        let [loss, entropy] = normalizer.loss_and_entropy().map(weighted);
-        self.add(&Self { rows: u64::from(weight > 0.0), loss, entropy });
+        let [log_odds, entropy] = normalizer.log_odds_and_entropy();
+        let (mut row, count) = (Self::default(), u16::from(weight > 0.0));
+        if entropy > UNSURE_ENTROPY {
+            let weighted = |x: f64| (x * f64::from(weight) * ONE + 0.5) as u32;
+            row.loss = weighted(ln(1.0 + exp(-f64::from(log_odds))));
+            (row.entropy, row.unsure_rows) = (weighted(entropy.into()), count);
+        } else if entropy < SURE_ENTROPY && log_odds < 0.0 {
+            row.sure_and_wrong = count;
+        } else if entropy < SURE_ENTROPY {
+            let is_nearer_the_next = |pair: &&[f32]| pair[0] + pair[1] < 2.0 * log_odds;
+            let nearest = LOG_ODDS.windows(2).filter(is_nearer_the_next).count();
+            row.sure_and_right[nearest] = count;
+        }
+        self.add(&row);
     }
 
     /// Adds the sums of some other rows.
     pub fn add(&mut self, other: &Self) {
-        self.rows += other.rows;
         self.loss = self.loss.saturating_add(other.loss);
         self.entropy = self.entropy.saturating_add(other.entropy);
+        self.unsure_rows = self.unsure_rows.saturating_add(other.unsure_rows);
+        self.sure_and_wrong = self.sure_and_wrong.saturating_add(other.sure_and_wrong);
+        for (count, other) in self.sure_and_right.iter_mut().zip(other.sure_and_right) {
+            *count = count.saturating_add(other);
+        }
     }
 
-    /// The fitted temperature, from 0.5 to 2.5. With few rows it stays close to `prior`.
-    pub fn temperature(&self, prior: f32) -> f32 {
+    /// The calibration of a model with this many classes. With few rows it stays close to `prior`.
+    pub fn fit(&self, prior: Calibration, classes: u32) -> Calibration {
+        let temperature = self.temperature(prior.temperature.into());
+        let odds_compression = self.odds_compression(prior.odds_compression, temperature, classes);
+        Calibration { temperature: temperature as f32, odds_compression }
+    }
+
+    /// The slope of the log-loss `L` in the scale of the scores is `L − H`, where `H` is the entropy.
+    /// The best temperature is close to `√(L / H)`.
+    fn temperature(&self, prior: f64) -> f64 {
         // Adding 1 to both sums keeps data that is predicted almost perfectly from a wild ratio.
-        let fitted = 0.5 * ln((self.loss as f64 + ONE) / (self.entropy as f64 + ONE));
-        let share = self.rows as f64 / (self.rows as f64 + PRIOR_ROWS);
-        exp(share * fitted + (1.0 - share) * ln(prior.into())).clamp(0.5, 2.5) as f32
+        let fitted = 0.5 * ln((f64::from(self.loss) + ONE) / (f64::from(self.entropy) + ONE));
+        let share = f64::from(self.unsure_rows) / (f64::from(self.unsure_rows) + PRIOR_ROWS);
+        exp(share * fitted + (1.0 - share) * ln(prior)).clamp(0.5, 2.5)
+    }
+
+    /// The compression at which the model expects as many mistakes of its sure rows as they made.
+    fn odds_compression(&self, prior: f32, temperature: f64, classes: u32) -> f32 {
+        let rest = ENTROPY_OF_THE_REST.min(ln(f64::from(classes - 1)));
+        // For each right answer with log-odds `z`, a calibrated model gives `exp(−z)` wrong ones.
+        let expected_mistakes = |compression: f32| {
+            let of_bin = |(&log_odds, rows): (&f32, u16)| {
+                let z = f64::from(log_odds) / temperature - (1.0 - 1.0 / temperature) * rest;
+                f64::from(rows) * exp(lowering_of_best_score(z, compression) - z)
+            };
+            LOG_ODDS.iter().zip(self.sure_and_right).map(of_bin).sum::<f64>()
+        };
+        let by_prior = expected_mistakes(prior);
+        if by_prior == 0.0 {
+            return prior;
+        }
+        let mistakes = f64::from(self.sure_and_wrong);
+        let wanted = by_prior * (mistakes + PRIOR_MISTAKES) / (by_prior + PRIOR_MISTAKES);
+        let (mut low, mut high) = (0.0, 4.0);
+        for _ in 0..10 {
+            let middle = (low + high) / 2.0;
+            *(if expected_mistakes(middle) < wanted { &mut low } else { &mut high }) = middle;
+        }
+        high
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PRIOR: Calibration = Calibration { temperature: 1.3, odds_compression: 0.4 };
+
+    #[test]
+    fn no_rows_give_the_prior() {
+        let fitted = HeldOutSums::default().fit(PRIOR, 100);
+        assert!((fitted.temperature - 1.3).abs() < 1e-6 && fitted.odds_compression == 0.4);
+    }
+
+    #[test]
+    fn sure_rows_get_the_odds_with_which_they_are_right() {
+        for wrong in [20_u16, 100, 600] {
+            // Equal loss and entropy give a temperature of 1.
+            let sums = HeldOutSums {
+                loss: 1 << 20,
+                entropy: 1 << 20,
+                unsure_rows: 4000,
+                sure_and_wrong: wrong,
+                sure_and_right: [0, 0, 6000, 0],
+            };
+            let z = f64::from(LOG_ODDS[2]);
+            let odds = exp(z - lowering_of_best_score(z, sums.fit(PRIOR, 100).odds_compression));
+            let ratio = odds * f64::from(wrong) / 6000.0;
+            assert!((0.88..1.12).contains(&ratio), "{wrong} wrong answers gave odds of {odds}");
+        }
     }
 }

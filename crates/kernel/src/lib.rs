@@ -23,7 +23,7 @@ mod weights;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
-pub use calibration::Calibration;
+pub use calibration::{Calibration, HeldOutSums, lowering_of_best_score};
 pub use dispatch::Kernel;
 pub use elementary::{exp, fast_exp, ln};
 pub use hash::{hash_words, mix};

@@ -6,7 +6,7 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::{Target, elementary::fast_ln, exp, fast_exp, ln, prefetch};
+use crate::{Target, elementary::fast_ln, fast_exp, ln, prefetch};
 
 /// A mass of 1 in fixed point. So the next `R` can be from 2^-17 to 2^15 times this epoch's `Z`.
 const MASS_ONE: f32 = (1 << 17) as f32;
@@ -17,7 +17,7 @@ const MAX_SCORE: f32 = 1e6;
 /// Marks a [`Mass`] that is added to [`Tally::scores`].
 const SCORE: u32 = 1 << 31;
 
-/// A held-out row's scores, loss and entropy are 16-bit numbers with this many steps to 1.
+/// A held-out row's scores, log-odds and entropy are 16-bit numbers with this many steps to 1.
 const SHORT_ONE: f32 = 256.0;
 
 /// A normalizer's 16-bit code has `ln Z` in its upper 9 bits, from this value up, and `ln Z − ln R`
@@ -33,8 +33,8 @@ const LARGEST_GAP: u16 = (1 << GAP_BITS) - 1;
 pub struct Normalizer {
     /// `ln Z`, as the bits of an `f32`.
     log_total: u32,
-    /// For most rows, `ln R` as the bits of an `f32`. For a held-out row, its loss in the lower half
-    /// and the entropy of its predicted probabilities in the upper half.
+    /// For most rows, `ln R` as the bits of an `f32`. For a held-out row, its true class's log-odds in
+    /// the lower half, and the entropy of its predicted probabilities in the upper half.
     rest: u32,
 }
 
@@ -42,7 +42,11 @@ impl Normalizer {
     /// The normalizer of a row whose `ln Z` is this and whose true class has this probability.
     pub fn new(log_total: f32, true_class: f64, target: Target) -> Self {
         match target.is_held_out() {
-            true => Self::held_out(log_total, -ln(true_class) as f32, 0.0),
+            true => Self::held_out(
+                log_total,
+                ln(true_class / (1.0 - true_class).max(1e-12)) as f32,
+                0.0,
+            ),
             false => {
                 Self::ordinary(log_total, log_total + ln((1.0 - true_class).max(1e-12)) as f32)
             }
@@ -54,9 +58,12 @@ impl Normalizer {
         Self { log_total: log_total.to_bits(), rest: log_rest.to_bits() }
     }
 
-    fn held_out(log_total: f32, loss: f32, entropy: f32) -> Self {
-        let short = |x: f32| u32::from((x * SHORT_ONE + 0.5) as u16);
-        Self { log_total: log_total.to_bits(), rest: short(entropy) << 16 | short(loss) }
+    fn held_out(log_total: f32, log_odds: f32, entropy: f32) -> Self {
+        let short = |x: f32| u32::from((x * SHORT_ONE + 0.5).floor() as i16 as u16);
+        Self {
+            log_total: log_total.to_bits(),
+            rest: short(entropy.max(0.0)) << 16 | short(log_odds),
+        }
     }
 
     /// The nearest normalizer that has a [`code`](Self::code). A held-out row's is left as it is,
@@ -103,13 +110,12 @@ impl Normalizer {
         if !target.is_held_out() {
             return f32::from_bits(self.rest);
         }
-        let loss = self.loss_and_entropy()[0].max(0.5 / SHORT_ONE);
-        self.log_total() + ln(1.0 - exp(-f64::from(loss))) as f32
+        self.log_total() - softplus(self.log_odds_and_entropy()[0])
     }
 
     /// Only for a held-out row.
-    pub(crate) fn loss_and_entropy(self) -> [f32; 2] {
-        [self.rest & 0xffff, self.rest >> 16].map(|short| short as f32 / SHORT_ONE)
+    pub(crate) fn log_odds_and_entropy(self) -> [f32; 2] {
+        [self.rest & 0xffff, self.rest >> 16].map(|short| f32::from(short as i16) / SHORT_ONE)
     }
 
     /// The next normalizer and the example's log-loss, once every class block is in `total`.
@@ -139,7 +145,7 @@ impl Normalizer {
         let growth = log_total - old_log_total;
         let mean_score =
             short(total.scores >> 16) * fast_exp(-growth) + short(total.scores) * fast_exp(-loss);
-        (Self::held_out(log_total, loss, growth - mean_score), loss)
+        (Self::held_out(log_total, true_score - log_rest, growth - mean_score), loss)
     }
 }
 

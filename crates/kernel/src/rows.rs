@@ -5,7 +5,7 @@ use rotamax_base::Buffer;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Calibration, LANES, MAX_ROWS, Normalizer,
+    HeldOutSums, LANES, MAX_ROWS, Normalizer,
     index::{Entries, Entry, IndexArrays, InvertedIndex},
     prefetch,
     screen::screening_key,
@@ -82,7 +82,7 @@ impl Target {
         self.position as usize % LANES
     }
 
-    /// Whether the row is kept for calibration. See [`Calibration`].
+    /// Whether the row is kept for held_out. See [`HeldOutSums`].
     #[inline(always)]
     pub fn is_held_out(self) -> bool {
         self.position & Self::HELD_OUT != 0
@@ -495,7 +495,7 @@ pub struct Normalizers {
     values: Vec<Normalizer>,
     /// Each row's [`screening_key`], padded to whole vectors.
     keys: Vec<[u16; LANES]>,
-    calibration: Calibration,
+    held_out: HeldOutSums,
 }
 
 impl Normalizers {
@@ -506,21 +506,21 @@ impl Normalizers {
     pub fn new(rows: &impl AsRef<IndexedRows>, values: Vec<Normalizer>) -> Self {
         let rows = rows.as_ref().view();
         assert_eq!(rows.len(), values.len(), "normalizers of another example block");
-        let mut calibration = Calibration::default();
+        let mut held_out = HeldOutSums::default();
         let mut keys = vec![[0; LANES]; values.len().div_ceil(LANES)];
         for (row, key) in keys.as_flattened_mut()[..values.len()].iter_mut().enumerate() {
             let target = rows.heads[row].target;
             *key = screening_key(rows.relative_sizes[row], values[row], target.weight);
             if target.is_held_out() {
-                calibration.add_row(values[row], target.weight);
+                held_out.add_row(values[row], target.weight);
             }
         }
-        Self { values, keys, calibration }
+        Self { values, keys, held_out }
     }
 
     /// What the last epoch measured on this example block's held-out rows.
-    pub fn calibration(&self) -> &Calibration {
-        &self.calibration
+    pub fn held_out(&self) -> &HeldOutSums {
+        &self.held_out
     }
 
     /// One for each row.

@@ -25,6 +25,8 @@ pub struct BlockWeights {
     pub intercepts: Vec<f32>,
     /// A feature's weights are adjacent, and in the order of their lanes.
     pub weights: Vec<Weight>,
+    /// The model's. See [`rotamax_algorithm::Calibration`].
+    pub odds_compression: f32,
 }
 
 impl BlockWeights {
@@ -35,6 +37,11 @@ impl BlockWeights {
             let weight = |(lane, value)| Weight { feature: row.feature, lane: lane as u32, value };
             weights.extend(row.nonzeros().map(weight));
         })?;
-        Ok(Self { classes: block.classes().into(), intercepts: block.intercepts().into(), weights })
+        Ok(Self {
+            classes: block.classes().into(),
+            intercepts: block.intercepts().into(),
+            weights,
+            odds_compression: block.calibration().odds_compression,
+        })
     }
 }

@@ -1,6 +1,6 @@
 //! A warm start: a new job's first weights are those of a parent model, matched by name.
 
-use rotamax_algorithm::{ClassBlock, LANES, ParentBlock, Schedule, Shape};
+use rotamax_algorithm::{Calibration, ClassBlock, LANES, ParentBlock, Schedule, Shape};
 use rotamax_base::{Error, Result};
 use rotamax_data::Catalogue;
 
@@ -43,9 +43,14 @@ impl Inheritance {
     }
 
     /// Describes the parent's block that has these classes and is stored in this many bytes.
-    pub fn parent_block(&self, classes: &[u32], bytes: u64, temperature: f32) -> ParentBlock {
+    pub fn parent_block(
+        &self,
+        classes: &[u32],
+        bytes: u64,
+        calibration: Calibration,
+    ) -> ParentBlock {
         let classes = classes.iter().filter_map(|&class| self.child_class(class));
-        ParentBlock { classes: classes.collect(), bytes, temperature }
+        ParentBlock { classes: classes.collect(), bytes, calibration }
     }
 
     /// The child's block at epoch 0. Features that the parent lacks start with no weights.
@@ -76,7 +81,12 @@ impl Inheritance {
             }
         })?;
         let intercepts = Vec::from_iter(lanes.iter().map(|&lane| parent.intercepts()[lane]));
-        Ok(schedule.inherited_block(class_block, parent.temperature(), &intercepts, rows))
+        Ok(schedule.inherited_block(
+            class_block,
+            parent.calibration().temperature,
+            &intercepts,
+            rows,
+        ))
     }
 
     /// The most memory that [`Self::inherit`] touches for a parent block with this many rows, with

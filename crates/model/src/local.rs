@@ -8,6 +8,7 @@ use std::{ops::Range, path::Path, sync::OnceLock};
 use rayon::prelude::*;
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_data::Catalogue;
+use rotamax_kernel::{fast_exp, ln, lowering_of_best_score};
 
 use crate::{
     BlockWeights, Folder, Partial, Provenance, Query, ScoreTable, Scorer, StoredBlock, TableSize,
@@ -89,6 +90,26 @@ impl LocalModel {
 
     /// Writes every class's score for each query into `table`, row by row.
     pub fn fill_scores(&self, queries: &[Query], table: &mut [f32]) -> Result<()> {
+        self.fill_scores_and_compression(queries, table).map(drop)
+    }
+
+    /// As [`Self::fill_scores`], but each row's best score is lowered so that the row's softmax is
+    /// the model's probabilities. See [`rotamax_algorithm::Calibration`].
+    pub fn fill_logits(&self, queries: &[Query], table: &mut [f32]) -> Result<()> {
+        let compression = self.fill_scores_and_compression(queries, table)?;
+        table.par_chunks_mut(self.catalogue().labels().len()).for_each(|scores| {
+            let best = (0..scores.len()).max_by(|&a, &b| scores[a].total_cmp(&scores[b]));
+            let best = best.expect("a model has classes");
+            let others = scores[..best].iter().chain(&scores[best + 1..]);
+            let rest: f64 = others.map(|&score| f64::from(fast_exp(score - scores[best]))).sum();
+            scores[best] -= lowering_of_best_score(-ln(rest.max(1e-300)), compression) as f32;
+        });
+        Ok(())
+    }
+
+    /// Returns the model's odds compression.
+    fn fill_scores_and_compression(&self, queries: &[Query], table: &mut [f32]) -> Result<f32> {
+        let mut compression = 0.0;
         let (classes, rows) = (self.catalogue().labels().len(), rows_per_task(queries));
         assert_eq!(table.len(), queries.len() * classes);
         self.each_group(|tables| {
@@ -96,7 +117,9 @@ impl LocalModel {
             tasks.for_each(|(queries, table)| {
                 tables.iter().for_each(|weights| weights.fill_scores(queries, classes, table));
             });
-        })
+            compression = tables.first().map_or(compression, |it| it.odds_compression());
+        })?;
+        Ok(compression)
     }
 
     /// Reads every class block from the disk in turn, and shows it to `visit`.

@@ -149,12 +149,16 @@ impl Model {
         rows: Rows,
         mut table: PyReadwriteArray2<f32>,
         threads: usize,
+        as_logits: bool,
     ) -> PyResult<()> {
         let (rows, table, classes) = (rows.view()?, table.as_slice_mut()?, self.labels().len());
         Task::run(py, self.threads_for(rows, threads), None, |_| {
             self.each_batch(rows, 0, |first, queries| {
                 let table = &mut table[first * classes..][..queries.len() * classes];
-                self.local()?.fill_scores(queries, table)
+                match as_logits {
+                    true => self.local()?.fill_logits(queries, table),
+                    false => self.local()?.fill_scores(queries, table),
+                }
             })
         })
     }

@@ -161,7 +161,7 @@ impl JobPlan {
         let parent = parent.zip(inheritance);
         let parent_blocks = parent.iter().flat_map(|(parent, inheritance)| {
             let describe = |it: &ClassBlock| {
-                inheritance.parent_block(it.classes(), it.as_bytes().len() as u64, it.temperature())
+                inheritance.parent_block(it.classes(), it.as_bytes().len() as u64, it.calibration())
             };
             parent.blocks.iter().map(describe)
         });

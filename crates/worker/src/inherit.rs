@@ -28,11 +28,11 @@ impl Node {
         let inheritance = self.match_parent(parent, lease).await?;
         // A schedule takes a few times its stored size once it is read, and so does the result.
         let held_bytes = inheritance.memory_bytes() as u64 + 4 * parent.schedule.object.bytes;
-        // All blocks have the same temperature, so the smallest one is read to find it.
+        // All blocks have the same calibration, so the smallest one is read to find it.
         let smallest = parent.blocks.iter().min_by_key(|block| block.object.bytes);
         let smallest = smallest.ok_or_else(|| Error::damaged("the parent has no class blocks"))?;
         lease.grow_to(held_bytes + smallest.object.bytes)?;
-        let temperature = ClassBlock::from_buffer(self.fetch(smallest).await?)?.temperature();
+        let calibration = ClassBlock::from_buffer(self.fetch(smallest).await?)?.calibration();
         let schedule = self.fetch(&parent.schedule).await?;
         let sizes = Vec::from_iter(parent.blocks.iter().map(|block| block.object.bytes));
         let describe = move || {
@@ -41,7 +41,7 @@ impl Node {
                 return Err(Error::damaged("the parent's class blocks do not match its schedule"));
             }
             let block = |(index, bytes)| {
-                inheritance.parent_block(schedule.classes_of(index), bytes, temperature)
+                inheritance.parent_block(schedule.classes_of(index), bytes, calibration)
             };
             Ok((0..).zip(sizes).map(block).collect())
         };

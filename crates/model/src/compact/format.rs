@@ -47,6 +47,9 @@ pub(super) struct Description {
     pub squared_norm: f64,
     /// `λ` of the source.
     pub penalty: f64,
+    /// The source's. See [`rotamax_algorithm::Calibration`].
+    #[serde(default)]
+    pub odds_compression: f32,
     pub source_weights: u64,
     pub kept_weights: u64,
     pub prune: f64,

@@ -109,6 +109,7 @@ impl CompactModel {
             intercepts: cast_slice(section(&self.sections.intercepts)),
             units: cast_slice(section(&self.sections.units)),
             starts: &self.starts,
+            odds_compression: self.description.odds_compression,
             lists: section(&self.sections.lists),
         }
     }

@@ -37,6 +37,7 @@ pub(super) struct Table<'a> {
     pub units: &'a [f32],
     pub starts: &'a [usize],
     pub lists: &'a [u8],
+    pub odds_compression: f32,
 }
 
 /// Memory that a thread uses again for each row.
@@ -136,9 +137,16 @@ impl WithSimd for Scoring<'_> {
         }
         let position = query.class.and_then(|class| table.positions.get(class as usize));
         let true_score = position.map(|&position| scores[position as usize]);
-        let sum = totals.iter().sum::<f64>() as f32;
+        let sum = totals.iter().sum::<f64>();
         let best = best_classes(table.classes, scores, peaks, top as usize);
-        Partial::whole(top, best, (largest, sum), true_score, &scores[..classes])
+        Partial::whole(
+            top,
+            best,
+            (largest, sum),
+            table.odds_compression,
+            true_score,
+            &scores[..classes],
+        )
     }
 }
 
@@ -149,8 +157,8 @@ fn add_exponentials(run: &[f32; RUN], largest: f32, totals: &mut [f64; LANES]) {
         *term = fast_exp(score - largest);
     }
     for (lane, total) in totals.iter_mut().enumerate() {
-        let term = |vector: usize| terms[vector * LANES + lane];
-        *total += f64::from((term(0) + term(1)) + (term(2) + term(3)));
+        let term = |vector: usize| f64::from(terms[vector * LANES + lane]);
+        *total += (term(0) + term(1)) + (term(2) + term(3));
     }
 }
 

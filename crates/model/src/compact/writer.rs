@@ -132,6 +132,7 @@ struct Spool {
     weights: u64,
     classes: Vec<u32>,
     intercepts: Vec<f32>,
+    odds_compression: f32,
     scales: Vec<Scale>,
     /// The sum of the squared sizes in each bucket of sizes.
     squares: Vec<f64>,
@@ -141,6 +142,7 @@ impl Spool {
     fn read(source: &dyn Scorer, file: File) -> Result<Self> {
         let scales = Scale::of_each_feature(source.catalogue());
         let (mut weights, mut classes, mut intercepts) = (0, Vec::new(), Vec::new());
+        let mut odds_compression = 0.0;
         let mut squares = vec![0.0; 1 << (32 - BUCKET_SHIFT)];
         let mut writer = BufWriter::with_capacity(1 << 20, &file);
         let unwritten = |error: std::io::Error| Error::from(error).at("a temporary file");
@@ -154,11 +156,12 @@ impl Spool {
             weights += block.weights.len() as u64;
             classes.extend(&block.classes);
             intercepts.extend(&block.intercepts);
+            odds_compression = block.odds_compression;
             Ok(())
         })?;
         writer.flush().map_err(unwritten)?;
         drop(writer);
-        Ok(Self { file, weights, classes, intercepts, scales, squares })
+        Ok(Self { file, weights, classes, intercepts, odds_compression, scales, squares })
     }
 
     fn each_weight(&self, mut visit: impl FnMut(usize, u32, f32)) -> Result<()> {
@@ -245,6 +248,7 @@ impl Spool {
             source: source.provenance().clone(),
             squared_norm: source.squared_norm()?,
             penalty: source.penalty(),
+            odds_compression: self.odds_compression,
             source_weights: self.weights,
             // The true number is not known yet. This one is at least as long in JSON.
             kept_weights: self.weights,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytemuck::cast_slice;
-use rotamax_algorithm::ClassBlock;
+use rotamax_algorithm::{Calibration, ClassBlock};
 use rotamax_base::{Buffer, Error, Result};
 use safetensors::Dtype;
 
@@ -77,10 +77,10 @@ impl Weights for StoredBlock {
         }
     }
 
-    fn temperature(&self) -> f32 {
+    fn calibration(&self) -> Calibration {
         match self {
-            Self::Sparse(block) => block.temperature(),
-            Self::Dense(_) => 1.0,
+            Self::Sparse(block) => block.calibration(),
+            Self::Dense(_) => Calibration::NONE,
         }
     }
 

@@ -66,7 +66,7 @@ impl Folder {
     pub fn parent_blocks(&self, inheritance: &Inheritance) -> Result<Vec<ParentBlock>> {
         let describe = |(index, entry): (usize, &super::BlockEntry)| {
             let block = self.block(index as u32)?;
-            Ok(inheritance.parent_block(block.classes(), entry.bytes, block.temperature()))
+            Ok(inheritance.parent_block(block.classes(), entry.bytes, block.calibration()))
         };
         self.saved.manifest.class_blocks.par_iter().enumerate().map(describe).collect()
     }

@@ -28,10 +28,10 @@ impl ExpSum {
 
     /// `factor · e^score`.
     #[inline(always)]
-    pub fn term(score: f32, factor: f32) -> Self {
+    pub fn term(score: f32, factor: f64) -> Self {
         let score = f64::from(score);
         let foot = (score / BAND).floor() * BAND;
-        let highest = (f64::from(factor) * exp_in_band(score - foot) * ONE) as u128;
+        let highest = (factor * exp_in_band(score - foot) * ONE) as u128;
         Self { foot, highest, below: 0 }
     }
 

@@ -1,5 +1,6 @@
 //! What some of the class blocks say about one query.
 
+use rotamax_kernel::{exp, ln, lowering_of_best_score};
 use serde::{Deserialize, Serialize};
 
 use super::exp_sum::ExpSum;
@@ -26,6 +27,10 @@ pub struct Partial {
     top: u32,
     best: Vec<Scored>,
     sum: ExpSum,
+    /// The largest score so far.
+    largest: f32,
+    /// The model's. See [`rotamax_algorithm::Calibration`].
+    odds_compression: f32,
     true_score: Option<f32>,
     classes_seen: u32,
     /// Kept only if `top` is 0. See [`Self::centred_true_score`].
@@ -39,6 +44,8 @@ impl Partial {
             top,
             best: Vec::new(),
             sum: ExpSum::EMPTY,
+            largest: f32::MIN,
+            odds_compression: 0.0,
             true_score: None,
             classes_seen: 0,
             score_sum: 0,
@@ -50,12 +57,22 @@ impl Partial {
     pub(crate) fn whole(
         top: u32,
         best: Vec<Scored>,
-        (largest, sum_exp): (f32, f32),
+        (largest, sum_exp): (f32, f64),
+        odds_compression: f32,
         true_score: Option<f32>,
         scores: &[f32],
     ) -> Self {
         let (sum, classes_seen) = (ExpSum::term(largest, sum_exp), scores.len() as u32);
-        let mut whole = Self { top, best, sum, true_score, classes_seen, score_sum: 0 };
+        let mut whole = Self {
+            top,
+            best,
+            sum,
+            largest,
+            odds_compression,
+            true_score,
+            classes_seen,
+            score_sum: 0,
+        };
         whole.add_to_score_sum(scores);
         whole
     }
@@ -76,6 +93,8 @@ impl Partial {
     pub fn merge(&mut self, other: &Self) {
         self.offer_all(other.best.iter().copied());
         self.sum.add(other.sum);
+        self.largest = self.largest.max(other.largest);
+        self.odds_compression = self.odds_compression.max(other.odds_compression);
         self.score_sum = self.score_sum.wrapping_add(other.score_sum);
         self.true_score = self.true_score.or(other.true_score);
         self.classes_seen = self.classes_seen.saturating_add(other.classes_seen);
@@ -91,15 +110,32 @@ impl Partial {
         self.classes_seen
     }
 
+    /// The softmax of the class's score, after the odds of the best class are compressed.
     pub fn probability(&self, scored: Scored) -> f64 {
         // `exp` stops falling at −700.
-        let log_share = self.sum.log_share(scored.score);
-        if log_share > -700.0 { rotamax_kernel::exp(log_share) } else { 0.0 }
+        let log_share = self.log_probability(scored.score);
+        if log_share > -700.0 { exp(log_share) } else { 0.0 }
     }
 
     /// `−ln p` of the query's true class, if it has one.
     pub fn loss(&self) -> Option<f64> {
-        self.true_score.map(|score| 0.0 - self.sum.log_share(score))
+        self.true_score.map(|score| 0.0 - self.log_probability(score))
+    }
+
+    fn log_probability(&self, score: f32) -> f64 {
+        let (log_share, log_best) = (self.sum.log_share(score), self.sum.log_share(self.largest));
+        let (best, rest) = (exp(log_best), (1.0 - exp(log_best)).max(1e-300));
+        let lowering = lowering_of_best_score(log_best - ln(rest), self.odds_compression);
+        if lowering == 0.0 {
+            return log_share;
+        }
+        // Its odds are over 1, so no other class ties with the best one.
+        let lowered = if score == self.largest { log_share - lowering } else { log_share };
+        (lowered - ln(best * exp(-lowering) + rest)).min(0.0)
+    }
+
+    pub(super) fn set_odds_compression(&mut self, odds_compression: f32) {
+        self.odds_compression = odds_compression;
     }
 
     pub(super) fn set_true_score(&mut self, score: f32) {
@@ -109,7 +145,8 @@ impl Partial {
     /// Takes in the `scores` of some `classes`, given the largest, `m`, and `Σ exp(s − m)`. If it
     /// [keeps many](Self::keeps_many), the caller must also pass them to [`Self::offer_all`].
     #[inline(always)]
-    pub(super) fn add(&mut self, classes: &[u32], scores: &[f32], largest: f32, sum_exp: f32) {
+    pub(super) fn add(&mut self, classes: &[u32], scores: &[f32], largest: f32, sum_exp: f64) {
+        self.largest = self.largest.max(largest);
         self.sum.add(ExpSum::term(largest, sum_exp));
         self.classes_seen += classes.len() as u32;
         self.add_to_score_sum(&scores[..classes.len()]);

@@ -1,7 +1,7 @@
 //! Scoring class blocks straight from a disk, for one batch of queries. Only the weights of the
 //! queries' features are kept, so it takes little memory however large the blocks are.
 
-use rotamax_algorithm::{BlockStream, ClassBlock, LANES, STREAM_PIECE_BYTES};
+use rotamax_algorithm::{BlockStream, Calibration, ClassBlock, LANES, STREAM_PIECE_BYTES};
 use rotamax_base::Result;
 
 use super::{
@@ -143,8 +143,8 @@ impl Weights for Excerpt {
         self.features
     }
 
-    fn temperature(&self) -> f32 {
-        self.front.temperature()
+    fn calibration(&self) -> Calibration {
+        self.front.calibration()
     }
 
     fn each_row(&self, mut visit: impl FnMut(Row)) -> Result<()> {

@@ -44,6 +44,8 @@ pub struct ScoreTable {
     /// 32-bit words. A dense feature has one weight for each column. Any other has pairs of a column
     /// and a weight, which take fewer words than that.
     words: Buffer,
+    /// The model's. See [`rotamax_algorithm::Calibration`].
+    odds_compression: f32,
 }
 
 /// The size of a class block, or the summed sizes of several.
@@ -132,7 +134,17 @@ impl ScoreTable {
         let mut columns = Vec::from_iter(classes.iter().copied().zip(0..));
         columns.sort_unstable();
         let words = Buffer::zeroed(4 * starts[starts.len() - 1] as usize);
-        let mut table = Self { classes, intercepts, columns, segments, features, starts, words };
+        let odds_compression = blocks.first().map_or(0.0, |it| it.calibration().odds_compression);
+        let mut table = Self {
+            classes,
+            intercepts,
+            columns,
+            segments,
+            features,
+            starts,
+            words,
+            odds_compression,
+        };
         table.copy_weights(&blocks)?;
         Ok(table)
     }
@@ -175,12 +187,14 @@ impl ScoreTable {
             #[inline(always)]
             |row, scores| {
                 let partial = &mut partials[row];
+                partial.set_odds_compression(self.odds_compression);
                 if let Some(column) = queries[row].class.and_then(|class| self.column_of(class)) {
                     partial.set_true_score(scores[column]);
                 }
                 for segment in &self.segments {
                     let padded = scores[segment.start..].first_chunk().expect("there is padding");
-                    let (largest, sum) = sum_exp(padded, segment.len());
+                    let (largest, sum) =
+                        sum_exp(padded, segment.len(), self.odds_compression > 0.0);
                     partial.add(&self.classes[segment.clone()], padded, largest, sum);
                 }
                 if partial.keeps_many() {
@@ -189,6 +203,11 @@ impl ScoreTable {
                 }
             },
         );
+    }
+
+    /// The model's. See [`rotamax_algorithm::Calibration`].
+    pub fn odds_compression(&self) -> f32 {
+        self.odds_compression
     }
 
     /// Writes the blocks' columns of `all_scores`, which has `classes` scores for each query.
@@ -359,8 +378,9 @@ fn clamp(scores: &mut [f32]) {
 }
 
 /// The largest `m` of the first `count` scores, and their `Σ exp(s − m)` in a fixed order.
+/// If it `needs_odds`, the sum keeps the small terms that an `f32` would lose beside a term of 1.
 #[inline(always)]
-fn sum_exp(padded: &[f32; LANES], count: usize) -> (f32, f32) {
+fn sum_exp(padded: &[f32; LANES], count: usize, needs_odds: bool) -> (f32, f64) {
     let mut scores = *padded;
     for (lane, score) in (0_u32..).zip(&mut scores) {
         *score = if lane < count as u32 { *score } else { -2.0 * MAX_SCORE };
@@ -369,7 +389,12 @@ fn sum_exp(padded: &[f32; LANES], count: usize) -> (f32, f32) {
     for score in &mut scores {
         *score = fast_exp(*score - largest);
     }
-    (largest, reduce(scores, |a, b| a + b))
+    let sum = reduce(scores, |a, b| a + b);
+    if needs_odds && sum < 1.01 {
+        let rest = scores.map(|term| if term < 0.5 { term } else { 0.0 });
+        return (largest, 1.0 + f64::from(reduce(rest, |a, b| a + b)));
+    }
+    (largest, sum.into())
 }
 
 /// Joins the upper half of the lanes to the lower half, until one is left.

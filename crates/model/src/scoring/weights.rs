@@ -1,6 +1,6 @@
 //! What scoring and warm starts need of a class block, however it is stored.
 
-use rotamax_algorithm::{ClassBlock, FeatureWeights, LANES};
+use rotamax_algorithm::{Calibration, ClassBlock, FeatureWeights, LANES};
 use rotamax_base::Result;
 use rotamax_kernel::nonzero_lanes;
 
@@ -15,8 +15,8 @@ pub trait Weights {
     fn intercepts(&self) -> &[f32];
     /// The model's number of features. Every row's feature is below it.
     fn features(&self) -> u32;
-    /// What training's scores were divided by. It is already part of the weights and intercepts.
-    fn temperature(&self) -> f32;
+    /// Its temperature is already part of the weights and intercepts.
+    fn calibration(&self) -> Calibration;
     /// Calls `visit` for each feature that has weights here, in rising order.
     fn each_row(&self, visit: impl FnMut(Row)) -> Result<()>;
 }
@@ -58,8 +58,8 @@ impl Weights for ClassBlock {
         self.features()
     }
 
-    fn temperature(&self) -> f32 {
-        self.temperature()
+    fn calibration(&self) -> Calibration {
+        self.calibration()
     }
 
     #[inline]

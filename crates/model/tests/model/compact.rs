@@ -80,6 +80,7 @@ impl Scorer for Listed {
                 })
             };
             visit(&BlockWeights {
+                odds_compression: 0.0,
                 classes: classes.to_vec(),
                 intercepts: classes.iter().map(|&class| intercept(class)).collect(),
                 weights: (0..shape.features).flat_map(row).filter(|it| it.value != 0.0).collect(),

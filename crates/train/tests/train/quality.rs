@@ -1,8 +1,9 @@
 //! The default recipe against the exact one, on rows that neither has seen.
 
 use rotamax_algorithm::{ClassWeight, Config};
+use rotamax_data::Format;
 use rotamax_kernel::mix;
-use rotamax_model::{Folder, Metrics};
+use rotamax_model::{Answers, Batches, Folder, LocalModel, Metrics, Scorer};
 use rotamax_train::Options;
 
 use crate::rows::{Bench, class_block, epochs, exact, synth_text};
@@ -17,8 +18,8 @@ fn run(text: &str, config: &Config) -> (Metrics, u64) {
     let metrics = train.train(config, &options).unwrap().epochs.pop().unwrap().validation.unwrap();
     let folder = Folder::open(&train.path("model")).unwrap();
     let blocks = &folder.manifest().class_blocks;
-    let temperature = |index| class_block(&folder, index).temperature();
-    assert!((0..blocks.len() as u32).all(|index| temperature(index) == temperature(0)));
+    let calibration = |index| class_block(&folder, index).calibration();
+    assert!((0..blocks.len() as u32).all(|index| calibration(index) == calibration(0)));
     (metrics, blocks.iter().map(|block| block.bytes).sum())
 }
 
@@ -48,6 +49,38 @@ fn sparse_rows_give_a_better_and_smaller_model_even_with_split_laps() {
 }
 
 /// Half of the features are negative, so hints need the smallest weights too.
+#[test]
+fn answers_given_over_nine_tenths_are_right_as_often_as_they_say() {
+    // One label in forty is wrong, whatever the row. No temperature can express that.
+    let text = synth_text(270_000, 3000, 100);
+    let relabel = |(row, line): (usize, &str)| match mix(row as u64) % 40 {
+        0 => format!("{} {}", mix(!row as u64) % 100, line.split_once(' ').unwrap().1),
+        _ => line.to_owned(),
+    };
+    let lines = Vec::from_iter(text.lines().enumerate().map(relabel));
+    let (train, test) = lines.split_at(260_000);
+    let (train, test) = (Bench::of(&train.join("\n")), Bench::of(&test.join("\n")));
+    train.train(&Config::default(), &train.saving("model")).unwrap();
+
+    let model = LocalModel::open(&train.path("model"), None).unwrap();
+    let batches = Batches::open(&test.data, Format::Auto, model.catalogue()).unwrap();
+    let mut answers = Answers::new(&model, batches, 100);
+    let (mut rows, mut right, mut expected) = (0.0, 0.0, 0.0);
+    while let Some(answer) = answers.next_answer().unwrap() {
+        let best = answer.partial.best().iter();
+        let probabilities = Vec::from_iter(best.map(|&it| answer.partial.probability(it)));
+        assert!((probabilities.iter().sum::<f64>() - 1.0).abs() < 1e-5);
+        assert!(probabilities.is_sorted_by(|a, b| a >= b));
+        if probabilities[0] > 0.9 {
+            rows += 1.0;
+            right += f64::from(u8::from(answer.is_in_top(1)));
+            expected += probabilities[0];
+        }
+    }
+    let gap = (right - expected).abs() / rows;
+    assert!(rows > 2000.0 && gap < 0.01, "{right} of {rows} were right, not {expected}");
+}
+
 #[test]
 fn sparse_signed_rows_lose_nothing() {
     let flip = |pair: &str| match pair.split_once(':') {

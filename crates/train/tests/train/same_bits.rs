@@ -134,7 +134,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["eaf7dea8c884", "9486f197d0fd", "5be88c0c02d4", "3c67948d9ebe", "397c6cbc4a81"]
+        ["010421096bb0", "acfc2c39cec2", "5be88c0c02d4", "0776bd3ff166", "397c6cbc4a81"]
     );
 }
 
