@@ -103,7 +103,12 @@ impl RawRow {
 
     /// Whether [`crate::ReadOptions::hold_out`] leaves the row out of training.
     pub(crate) fn is_held_out(&self, one_in: Option<u32>) -> bool {
-        let is_chosen = |one_in: u32| self.content_hash().is_multiple_of(one_in.into());
+        // Trials with different features of one text must be judged on the same rows.
+        let hash = || match &self.text {
+            Some(terms) => xxh3_64_with_seed(self.label.as_bytes(), terms.cells_hash),
+            None => self.content_hash(),
+        };
+        let is_chosen = |one_in: u32| hash().is_multiple_of(one_in.into());
         one_in.is_some_and(is_chosen) && !self.label.is_empty()
     }
 

@@ -72,7 +72,8 @@ fn without_validation_rows_are_held_out_and_the_best_is_trained_on_all() {
     for (options, complaint) in [
         ("--try epoch=1,2", "--try: unknown field `epoch`"),
         ("--try C=1,-1", "--try: C is -1"),
-        ("--try ngrams=1,2", "run tune once for each value"),
+        ("--try label_column=a,b", "run tune once for each value"),
+        ("--try ngrams=1,2", "--ngrams does not apply to LIBSVM"),
         ("--try C=1,2 -C 3", "C is given twice"),
         ("--local --warm-start here", "--warm-start needs --validation"),
         ("--threads 2", "--threads applies to this machine"),
@@ -86,6 +87,33 @@ fn without_validation_rows_are_held_out_and_the_best_is_trained_on_all() {
     let mut entries = Vec::from_iter(entries);
     entries.sort();
     assert_eq!(entries, ["cluster", "data", "here", "there"]);
+}
+
+#[test]
+fn features_are_tried_on_the_same_held_out_rows() {
+    let cluster = Cluster::start(TINY, 3, "--memory 128MiB");
+    cluster.text("synth --listings --rows 3000 --classes 40 --out shop");
+    let job = "shop/train --label-column category --text-column title --number-column price";
+    let sweep = format!("tune {job} --try epochs=1,2 --try ngrams=0,2 --try char-ngrams=none,3");
+    let here = cluster.json(&format!("{sweep} --local --out here"));
+    // Neither words nor characters is no trial.
+    assert_eq!(here["trials"].as_array().unwrap().len(), 6);
+    let best = &here["trials"][here["best"].as_u64().unwrap() as usize]["settings"];
+    let mut options = format!("--epochs {} --ngrams {}", best["epochs"], best["ngrams"]);
+    options += if best["char_ngrams"] == "none" { "" } else { " --char-ngrams 3" };
+    let single = cluster.json(&format!("train {job} {options} --no-save"));
+    assert_eq!(here["fingerprint"], single["fingerprint"]);
+
+    let there = cluster.json(&format!("{sweep} --keep-jobs --out there"));
+    assert_eq!(without_job(there), without_job(here.clone()));
+    let shapes = [1, 3, 5].map(|job| cluster.json(&format!("status {job}"))["shape"].clone());
+    for pair in shapes.windows(2) {
+        assert_ne!(pair[0]["features"], pair[1]["features"]);
+        assert_eq!(pair[0]["rows"], 3000 - here["held_out_rows"].as_u64().unwrap());
+        assert_eq!(pair[0]["rows"], pair[1]["rows"]);
+    }
+    let piped = sweep.replace("shop/train", "- --validation shop/test.csv");
+    assert!(cluster.error(2, &format!("{piped} --out bad")).contains("cannot come from a pipe"));
 }
 
 #[test]

@@ -102,6 +102,8 @@ pub(crate) struct Input {
 /// The names of a row's features, in the order of its keys.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Terms {
+    /// A hash of the row's cells, which does not depend on how they are cut into terms.
+    pub cells_hash: u64,
     /// Every term is a substring of this.
     text: String,
     /// Each key's group, and where its term is in `text`.
@@ -209,6 +211,7 @@ impl Featuriser {
         terms.text.clear();
         terms.places.clear();
         terms.numbers.clear();
+        terms.cells_hash = 0;
         terms.groups = self.groups.len();
         self.found.clear();
     }
@@ -223,13 +226,19 @@ impl Featuriser {
         }
         let terms = row.text.as_mut().expect("the row was begun");
         for group in self.inputs[input].groups.clone() {
-            self.add_to_group(group, cell, terms)
+            self.add_to_group(input, group, cell, terms)
                 .map_err(|error| error.at(format_args!("column `{}`", self.inputs[input].name)))?;
         }
         Ok(())
     }
 
-    fn add_to_group(&mut self, group: usize, cell: Cell, terms: &mut Terms) -> Result<()> {
+    fn add_to_group(
+        &mut self,
+        input: usize,
+        group: usize,
+        cell: Cell,
+        terms: &mut Terms,
+    ) -> Result<()> {
         let (kind, seed) = (self.groups[group].kind, self.groups[group].seed());
         let mut written = String::new();
         let text = match kind {
@@ -237,6 +246,14 @@ impl Featuriser {
             _ if self.untyped_cells => cell.untyped_spelling(kind == Kind::Category, &mut written),
             _ => cell.spelling(&mut written),
         };
+        // A sum, because the cells may come in any order.
+        let mut hash_cell = |bytes: &[u8]| {
+            terms.cells_hash =
+                terms.cells_hash.wrapping_add(xxh3_64_with_seed(bytes, input as u64));
+        };
+        if group == self.inputs[input].groups.start && !text.is_empty() {
+            hash_cell(text);
+        }
         let (found, group) = (&mut self.found, group as u16);
         let mut emit = |all: &str, span: Range<usize>, value| {
             let key = xxh3_64_with_seed(&all.as_bytes()[span.clone()], seed);
@@ -262,6 +279,7 @@ impl Featuriser {
                 Some(number) => {
                     // Adding zero turns -0 into 0.
                     emit("", 0..0, number + 0.0);
+                    hash_cell(&(number + 0.0).to_le_bytes());
                     terms.numbers.push((group, number + 0.0));
                 }
                 None => {}

@@ -1,4 +1,5 @@
-//! A sweep on a cluster. The first trial's job reads the data, and the others train on its copy.
+//! A sweep on a cluster. For each choice of features, the first trial's job reads the data, and the
+//! others train on its copy.
 
 use std::{collections::BTreeSet, num::NonZero};
 
@@ -10,8 +11,9 @@ use rotamax_protocol::{JobId, Source};
 
 use super::{
     Sweep,
-    grid::Trial,
+    grid::{Grid, Trial},
     held_out::HeldOut,
+    options_for_all_rows,
     results::{Report, Results},
 };
 use crate::{
@@ -75,6 +77,13 @@ fn pinned_model(cluster: &Blocking, name: &str) -> Result<ModelName> {
     Ok(ModelName { epoch: Some(epoch), ..model })
 }
 
+/// The trials so far, with their jobs in the same order.
+struct Progress {
+    trials: Vec<Trial>,
+    submitted: Vec<JobId>,
+    results: Results,
+}
+
 struct Jobs<'a> {
     cluster: Blocking,
     sweep: &'a Sweep,
@@ -87,18 +96,40 @@ struct Jobs<'a> {
 impl Jobs<'_> {
     fn run(&mut self, global: &Global) -> Result<Report> {
         let sweep = self.sweep;
-        let first_trial = sweep.grid.first();
-        let first = self.submit_files(self.trial_job(&first_trial), &sweep.read)?;
+        let mut progress =
+            Progress { trials: Vec::new(), submitted: Vec::new(), results: sweep.empty_results() };
+        sweep.grids.iter().try_for_each(|grid| self.run_grid(grid, &mut progress))?;
+        let Progress { trials, submitted, results } = progress;
+        let best = results.best().expect("a sweep has a trial");
+        let mut job = submitted[best];
+        if sweep.needs_final_training() {
+            submitted.into_iter().try_for_each(|job| self.discard(job))?;
+            let last = NewJob { name: Some(self.name().into()), ..self.trial_job(&trials[best]) };
+            job = self.submit_files(last, &options_for_all_rows(&trials[best]))?;
+            outcome(&follow(&self.cluster, job, Until::Ended)?)?;
+        }
+        self.disposable.remove(&job);
+        let fingerprint =
+            export(global, ModelName { job, epoch: None }, &sweep.out, Parts::All)?.fingerprint;
+        Ok(results.report(&sweep.out, fingerprint, Some(job)))
+    }
+
+    /// Runs trials that share one data set, and adds them to `progress`.
+    fn run_grid(&mut self, grid: &Grid, progress: &mut Progress) -> Result<()> {
+        let (sweep, Progress { trials, submitted, results }) = (self.sweep, progress);
+        let first_trial = grid.first();
+        let first = self.submit_files(self.trial_job(&first_trial), first_trial.read())?;
         // A job that has a model has stored its data and its catalogue.
         outcome(&follow(&self.cluster, first, Until::Committed)?)?;
         let model = self.cluster.open_model(ModelName { job: first, epoch: None })?;
-        let trials = sweep.grid.trials(model.catalogue())?;
+        let start = trials.len();
+        trials.extend(grid.trials(model.catalogue())?);
         let held_out = HeldOut::read(&sweep.held_out, model.catalogue())?;
         drop(model);
 
         let parallel = sweep.parallel.map_or(USUAL_TRIALS_AT_ONCE, NonZero::get);
-        let (mut submitted, mut results) = (vec![first], Results::new(sweep.metric, trials.len()));
-        for (index, trial) in trials.iter().enumerate() {
+        submitted.push(first);
+        for (index, trial) in trials.iter().enumerate().skip(start) {
             for later in trials.iter().take(index.saturating_add(parallel)).skip(submitted.len()) {
                 let data = Data::InPlace(Source::SameAs(first));
                 submitted.push(self.submit(&self.trial_job(later), &data)?);
@@ -112,23 +143,14 @@ impl Jobs<'_> {
             drop(model);
             // The first job stays to the end, because later jobs name it as their data's source.
             match results.add(index, trial, fingerprint, metrics) {
-                Some(beaten) if beaten > 0 => self.discard(submitted[beaten])?,
+                Some(beaten) if beaten != start => self.discard(submitted[beaten])?,
                 _ => {}
             }
         }
-
-        let best = results.best().expect("a sweep has a trial");
-        let mut job = submitted[best];
-        if sweep.needs_final_training() {
-            submitted.into_iter().try_for_each(|job| self.discard(job))?;
-            let last = NewJob { name: Some(self.name().into()), ..self.trial_job(&trials[best]) };
-            job = self.submit_files(last, &sweep.options_for_all_rows())?;
-            outcome(&follow(&self.cluster, job, Until::Ended)?)?;
+        if results.best() != Some(start) {
+            self.discard(first)?;
         }
-        self.disposable.remove(&job);
-        let fingerprint =
-            export(global, ModelName { job, epoch: None }, &sweep.out, Parts::All)?.fingerprint;
-        Ok(results.report(&sweep.out, fingerprint, Some(job)))
+        Ok(())
     }
 
     fn name(&self) -> &str {

@@ -5,14 +5,17 @@ use std::str::FromStr;
 use rotamax_algorithm::Config;
 use rotamax_base::{Error, Result};
 use rotamax_data::{Catalogue, ReadOptions};
+use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value};
 
 const MOST_TRIALS: usize = 256;
 /// The values of `C` that are tried by default, for rows of unit length.
 const USUAL_C: [f64; 4] = [10.0, 20.0, 100.0, 300.0];
 const USUAL_STEPS: [f64; 3] = [1.0, 2.0, 4.0];
+/// The reading options that can be tried. The data is read again for each combination of them.
+const FEATURE_KEYS: [&str; 4] = ["ngrams", "char_ngrams", "min_count", "max_features"];
 
-/// One job option, and the values to try for it.
+/// One option, and the values to try for it.
 #[derive(Clone)]
 pub struct Axis {
     key: String,
@@ -25,38 +28,53 @@ impl FromStr for Axis {
     fn from_str(text: &str) -> Result<Self, String> {
         let (key, values) = text.split_once('=').ok_or("write it like C=3,30,300")?;
         let key = if key == "c" { "C".to_owned() } else { key.replace('-', "_") };
-        if ReadOptions::KEYS.contains(&key.as_str()) {
-            return Err(format!(
-                "{key} changes how the data is read; run tune once for each value"
-            ));
+        if ReadOptions::KEYS.contains(&key.as_str()) && !is_feature_key(&key) {
+            return Err(format!("{key} changes what data is read; run tune once for each value"));
         }
         let value = |word: &str| match word {
             "default" => to_map(&Config::default()).remove(&key).unwrap_or_default(),
+            _ if key == "char_ngrams" => word.into(),
             _ => serde_json::from_str(word).unwrap_or_else(|_| word.into()),
         };
         Ok(Self { values: values.split(',').map(str::trim).map(value).collect(), key })
     }
 }
 
+/// The options of a job: those that decide its training, and those for reading its data.
+pub type JobOptions = (Config, ReadOptions);
+
 /// One combination of settings.
 #[derive(Clone)]
 pub struct Trial {
     settings: Map<String, Value>,
     config: Config,
+    read: ReadOptions,
 }
 
 impl Trial {
-    fn new(base: &Config, settings: Map<String, Value>) -> Result<Self> {
-        let mut keys = to_map(base);
-        keys.extend(settings.clone());
-        let config: Result<Config> = serde_json::from_value(keys.into()).map_err(Error::bad_input);
-        let config = config.and_then(|config| config.validate().map(|()| config));
-        Ok(Self { settings, config: config.map_err(|error| error.at("--try"))? })
+    fn new((config, read): &JobOptions, settings: Map<String, Value>) -> Result<Self> {
+        let (mut features, job): (Map<_, _>, Map<_, _>) =
+            settings.clone().into_iter().partition(|(key, _)| is_feature_key(key));
+        if has_no_characters(&features) {
+            features.insert("char_ngrams".into(), Value::Null);
+            // With neither option, the features would be the default ones.
+            features.entry("ngrams").or_insert(read.ngrams.unwrap_or(1).into());
+        }
+        let changed = || {
+            let (config, read) = (with_keys(config, job)?, with_keys(read, features)?);
+            config.validate().and(read.validate()).map(|()| Self { settings, config, read })
+        };
+        changed().map_err(|error| error.at("--try"))
     }
 
     /// The whole configuration of its job.
     pub fn config(&self) -> &Config {
         &self.config
+    }
+
+    /// The options that it reads the data with.
+    pub fn read(&self) -> &ReadOptions {
+        &self.read
     }
 
     /// The options that it sets, by their keys in a job file.
@@ -76,27 +94,34 @@ impl Trial {
     }
 }
 
-/// All the trials of a sweep.
+/// Trials that read the data with the same options, and so can share one data set.
 pub enum Grid {
-    /// Every combination of the user's values. The last option changes fastest.
+    /// Every combination of the user's values. The last option changes fastest, and features slowest.
     Chosen(Vec<Trial>),
     /// The configuration as it was given, and then changes of `C` alone and of `step` alone.
-    Usual(Config),
+    Usual(Box<JobOptions>),
 }
 
 impl Grid {
-    /// `base` is the configuration from the job file and the flags, and `in_file` that from the job
+    /// All the trials of a sweep, as one grid for each choice of features.
+    ///
+    /// `base` has the options from the job file and the flags, and `in_file` those from the job
     /// file alone. Like any flag, `--try` overrides the file, but it may not contradict a flag.
-    pub fn new(base: Config, in_file: &Config, axes: &[Axis]) -> Result<Self> {
+    pub fn all(base: JobOptions, in_file: &JobOptions, axes: &[Axis]) -> Result<Vec<Self>> {
         if axes.is_empty() {
-            if base.c.is_some() && base.step.is_some() {
+            if base.0.c.is_some() && base.0.step.is_some() {
                 return Err(Error::bad_input("C and step are both fixed; say what to --try"));
             }
-            return Ok(Self::Usual(base));
+            return Ok(vec![Self::Usual(base.into())]);
         }
-        let (given, in_file) = (to_map(&base), to_map(in_file));
+        let all_keys = |(config, read): &JobOptions| {
+            Map::from_iter(to_map(config).into_iter().chain(to_map(read)))
+        };
+        let (given, in_file) = (all_keys(&base), all_keys(in_file));
         let mut combinations = vec![Map::new()];
-        for Axis { key, values } in axes {
+        let mut axes = axes.to_vec();
+        axes.sort_by_key(|axis| !is_feature_key(&axis.key));
+        for Axis { key, values } in &axes {
             if given.get(key) != in_file.get(key) || combinations[0].contains_key(key) {
                 return Err(Error::bad_input(format!("{key} is given twice")));
             }
@@ -111,15 +136,33 @@ impl Grid {
             };
             combinations = combinations.iter().flat_map(with_each_value).collect();
         }
+        let has_features = |settings: &Map<String, Value>| {
+            settings.get("ngrams") != Some(&0.into()) || !has_no_characters(settings)
+        };
+        // If no combination has any, `Trial::new` says so.
+        if combinations.iter().any(has_features) {
+            combinations.retain(has_features);
+        }
         let trials = combinations.into_iter().map(|settings| Trial::new(&base, settings));
-        trials.collect::<Result<_>>().map(Self::Chosen)
+        let trials = trials.collect::<Result<Vec<_>>>()?;
+        Ok(trials.chunk_by(|a, b| a.read == b.read).map(|it| Self::Chosen(it.to_vec())).collect())
+    }
+
+    /// How many trials it has.
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Chosen(trials) => trials.len(),
+            Self::Usual(base) => 1 + usual_changes(&base.0, 1.0).count(),
+        }
     }
 
     /// The first of the trials, which is known before the data has been read.
     pub fn first(&self) -> Trial {
         match self {
             Self::Chosen(trials) => trials[0].clone(),
-            Self::Usual(base) => Trial { settings: Map::new(), config: base.clone() },
+            Self::Usual(base) => {
+                Trial { settings: Map::new(), config: base.0.clone(), read: base.1.clone() }
+            }
         }
     }
 
@@ -129,11 +172,7 @@ impl Grid {
             Self::Chosen(trials) => return Ok(trials.clone()),
             Self::Usual(base) => base,
         };
-        let to_two_digits = |number: f64| format!("{number:.1e}").parse().unwrap_or(number);
-        let scaled = USUAL_C.map(|c| ("C", to_two_digits(c / catalogue.stats().typical_norm)));
-        let changes = scaled.into_iter().filter(|_| base.c.is_none());
-        let steps = USUAL_STEPS.map(|step| ("step", step));
-        let changes = changes.chain(steps.into_iter().filter(|_| base.step.is_none()));
+        let changes = usual_changes(&base.0, catalogue.stats().typical_norm);
         let trial = |(key, value): (&str, f64)| {
             Trial::new(base, Map::from_iter([(key.into(), value.into())]))
         };
@@ -141,9 +180,33 @@ impl Grid {
     }
 }
 
-fn to_map(config: &Config) -> Map<String, Value> {
-    let Ok(Value::Object(keys)) = serde_json::to_value(config) else {
-        unreachable!("a configuration is a JSON object")
+/// The values that are tried by default, for the options that `base` leaves open.
+fn usual_changes(base: &Config, typical_norm: f64) -> impl Iterator<Item = (&'static str, f64)> {
+    let to_two_digits = |number: f64| format!("{number:.1e}").parse().unwrap_or(number);
+    let scaled = USUAL_C.map(|c| ("C", to_two_digits(c / typical_norm)));
+    let steps = USUAL_STEPS.map(|step| ("step", step));
+    let changes = scaled.into_iter().filter(|_| base.c.is_none());
+    changes.chain(steps.into_iter().filter(|_| base.step.is_none()))
+}
+
+fn is_feature_key(key: &str) -> bool {
+    FEATURE_KEYS.contains(&key)
+}
+
+fn has_no_characters(settings: &Map<String, Value>) -> bool {
+    settings.get("char_ngrams").is_some_and(|value| value == "none")
+}
+
+/// `options`, with these keys of a job file replaced.
+fn with_keys<T: Serialize + DeserializeOwned>(options: &T, keys: Map<String, Value>) -> Result<T> {
+    let mut all = to_map(options);
+    all.extend(keys);
+    serde_json::from_value(all.into()).map_err(Error::bad_input)
+}
+
+fn to_map(options: &impl Serialize) -> Map<String, Value> {
+    let Ok(Value::Object(keys)) = serde_json::to_value(options) else {
+        unreachable!("options are a JSON object")
     };
     keys
 }

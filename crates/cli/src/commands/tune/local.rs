@@ -20,6 +20,7 @@ use super::{
     Sweep,
     grid::Trial,
     held_out::HeldOut,
+    options_for_all_rows,
     results::{Report, Results},
 };
 use crate::training_view::TrainingView;
@@ -31,7 +32,6 @@ const MOST_TRIALS_AT_ONCE: usize = 4;
 
 pub fn run(sweep: &Sweep, machine: Machine) -> Result<Report> {
     let options = Options {
-        read: sweep.read.clone(),
         bounds: sweep.bounds,
         machine,
         out: Some(sweep.out.clone()),
@@ -39,29 +39,32 @@ pub fn run(sweep: &Sweep, machine: Machine) -> Result<Report> {
         ..Options::default()
     };
     let (parallel, machine) = share_machine(machine, sweep.parallel);
-    let trial_options = Options { machine, ..options.clone() };
-    let view = TrainingView::new();
-    let data = read_data(Source::Files(&sweep.data), &trial_options, &|event| view.show(event))?;
-    drop(view);
-
     // The trials' models go beside the best one, where there must be room for a model.
     let out = ModelWriter::resolve(&sweep.out)?;
     let scratch = tempfile::TempDir::with_prefix_in(".tune-", out.parent().unwrap_or(&out))?;
-    let trials = sweep.grid.trials(data.catalogue())?;
-    let runner = Runner {
-        held_out: HeldOut::read(&sweep.held_out, data.catalogue())?,
-        results: Mutex::new(Results::new(sweep.metric, trials.len())),
-        has_failed: AtomicBool::new(false),
-        options: trial_options,
-        scratch: scratch.path(),
-        data,
-    };
-    let results = runner.run_all(&trials, parallel)?;
+    let (mut trials, mut results) = (Vec::new(), sweep.empty_results());
+    for grid in &sweep.grids {
+        let options = Options { machine, read: grid.first().read().clone(), ..options.clone() };
+        let view = TrainingView::new();
+        let data = read_data(Source::Files(&sweep.data), &options, &|event| view.show(event))?;
+        drop(view);
+        let first = trials.len();
+        trials.extend(grid.trials(data.catalogue())?);
+        let runner = Runner {
+            held_out: HeldOut::read(&sweep.held_out, data.catalogue())?,
+            results: Mutex::new(results),
+            has_failed: AtomicBool::new(false),
+            options,
+            scratch: scratch.path(),
+            data,
+        };
+        results = runner.run_all(&trials, first, parallel)?;
+    }
     let best = results.best().expect("a sweep has a trial");
 
     let fingerprint = if sweep.needs_final_training() {
         drop(scratch);
-        let options = Options { read: sweep.options_for_all_rows(), ..options };
+        let options = Options { read: options_for_all_rows(&trials[best]), ..options };
         let (view, config) = (TrainingView::new(), trials[best].config());
         train(Source::Files(&sweep.data), config, &options, &|event| view.show(event))?.fingerprint
     } else {
@@ -99,9 +102,9 @@ struct Runner<'a> {
 }
 
 impl Runner<'_> {
-    /// The first failure stops every trial, and is returned.
-    fn run_all(self, trials: &[Trial], parallel: usize) -> Result<Results> {
-        let (next, failure) = (AtomicUsize::new(0), Mutex::new(None));
+    /// Runs the trials from index `first` on. The first failure stops every trial, and is returned.
+    fn run_all(self, trials: &[Trial], first: usize, parallel: usize) -> Result<Results> {
+        let (next, failure) = (AtomicUsize::new(first), Mutex::new(None));
         let work = || {
             let indices = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
             for index in indices.take_while(|&index| index < trials.len()) {
@@ -113,7 +116,7 @@ impl Runner<'_> {
             }
         };
         thread::scope(|scope| {
-            (0..parallel.min(trials.len())).for_each(|_| drop(scope.spawn(work)))
+            (0..parallel.min(trials.len() - first)).for_each(|_| drop(scope.spawn(work)))
         });
         let results = self.results.into_inner().expect("no thread panicked");
         failure.into_inner().expect("no thread panicked").map_or(Ok(results), Err)

@@ -6,17 +6,19 @@ mod held_out;
 mod local;
 mod results;
 
-use std::{num::NonZero, path::PathBuf};
+use std::{
+    num::NonZero,
+    path::{Path, PathBuf},
+};
 
-use rotamax_algorithm::Config;
 use rotamax_base::{Error, Result};
 use rotamax_data::{ReadOptions, list_parts};
 use rotamax_model::ModelWriter;
 
 use self::{
-    grid::{Axis, Grid},
+    grid::{Axis, Grid, Trial},
     held_out::HeldOutSource,
-    results::{Metric, Report},
+    results::{Metric, Report, Results},
 };
 use crate::{
     Global, bounds_args::BoundsArgs, job_args::JobArgs, machine_args::MachineArgs,
@@ -29,8 +31,8 @@ const HELD_OUT_BYTES: u64 = 64 << 20;
 
 /// Try several settings on held-out rows, and keep the best model
 ///
-/// All settings are trained from one reading of the data, several at a time. They run on the
-/// cluster if one is named. The same command always prints the same table and keeps the same model.
+/// Settings with the same features are trained from one reading of the data, several at a time. They
+/// run on the cluster if one is named. The same command always prints the same table and keeps the same model.
 #[derive(clap::Args)]
 pub struct Args {
     /// Files or folders. With --validation, - is stdin
@@ -39,7 +41,8 @@ pub struct Args {
     /// The folder for the best model
     #[arg(long, value_name = "MODEL")]
     out: PathBuf,
-    /// A job option and the values to try, such as C=3,30,300. Repeat it to try every combination
+    /// An option and the values to try, such as C=3,30,300, ngrams=1,2 or char-ngrams=none,2-4.
+    /// Repeat it to try every combination
     /// [default: a few values of C, and of step]
     #[arg(long = "try", value_name = "KEY=VALUES")]
     axes: Vec<Axis>,
@@ -84,10 +87,9 @@ impl Args {
 /// What to do, wherever it is done.
 struct Sweep {
     data: Vec<PathBuf>,
-    /// The options that the trials read the data with, which may hold rows out.
-    read: ReadOptions,
     bounds: rotamax_data::Bounds,
-    grid: Grid,
+    /// One for each choice of features.
+    grids: Vec<Grid>,
     held_out: HeldOutSource,
     metric: Metric,
     warm_start: Option<String>,
@@ -98,18 +100,23 @@ struct Sweep {
 impl Sweep {
     /// Whether the trials lacked some rows, so that the best of them must be trained again.
     fn needs_final_training(&self) -> bool {
-        self.read.hold_out.is_some()
+        matches!(self.held_out, HeldOutSource::PartOf(..))
     }
 
-    fn options_for_all_rows(&self) -> ReadOptions {
-        ReadOptions { hold_out: None, ..self.read.clone() }
+    fn empty_results(&self) -> Results {
+        Results::new(self.metric, self.grids.iter().map(Grid::len).sum())
     }
+}
+
+/// The options that read the data as `trial` does, but hold no rows out.
+fn options_for_all_rows(trial: &Trial) -> ReadOptions {
+    ReadOptions { hold_out: None, ..trial.read().clone() }
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     ModelWriter::check_destination(&args.out)?;
     let (config, read) = args.job.config()?;
-    let in_file: Config = args.job.file()?.0;
+    let in_file = args.job.file()?;
     let mut read = args.read.over(read)?;
     if args.warm_start.is_some() && args.validation.is_empty() {
         return Err(Error::bad_input(
@@ -117,6 +124,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
              parent may have seen rows that are held out of DATA, and they would flatter every trial",
         ));
     }
+    let has_pipe = args.data.iter().chain(&args.validation).any(is_pipe);
     let held_out = if args.validation.is_empty() {
         read.hold_out = Some(share_to_hold_out(&args.data, args.hold_out)?);
         HeldOutSource::PartOf(args.data.clone(), read.format)
@@ -125,10 +133,20 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         args.validation.iter().try_for_each(|path| list_parts(&[path]).map(drop))?;
         HeldOutSource::Files(args.validation, read.format)
     };
+    let grids = Grid::all((config, read), &in_file, &args.axes)?;
+    if grids.len() > 1 && has_pipe {
+        return Err(Error::bad_input(
+            "the data is read once for each choice of features, so it cannot come from a pipe",
+        ));
+    }
+    if grids.len() > 1 && args.warm_start.is_some() {
+        return Err(Error::bad_input(
+            "features cannot be tried with --warm-start, whose weights belong to its own features",
+        ));
+    }
     let sweep = Sweep {
-        grid: Grid::new(config, &in_file, &args.axes)?,
+        grids,
         data: args.data,
-        read,
         bounds: args.bounds.into(),
         held_out,
         metric: args.metric,
@@ -152,11 +170,13 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     global.report(&report, Report::to_string)
 }
 
+fn is_pipe(path: impl AsRef<Path>) -> bool {
+    let path = path.as_ref();
+    path.as_os_str() == "-" || (path.exists() && !path.is_file() && !path.is_dir())
+}
+
 /// The `N` for which one row in `N` is held out.
 fn share_to_hold_out(data: &[PathBuf], chosen: Option<u32>) -> Result<u32> {
-    let is_pipe = |path: &PathBuf| {
-        path.as_os_str() == "-" || (path.exists() && !path.is_file() && !path.is_dir())
-    };
     if data.iter().any(is_pipe) {
         return Err(Error::bad_input("rows cannot be held out of a pipe; give --validation"));
     }

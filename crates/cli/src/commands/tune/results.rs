@@ -123,7 +123,7 @@ impl Edge {
         let edge = |(key, value): (&String, &Value)| {
             let value = value.as_f64().filter(|_| key != "seed")?;
             let others = || tried.iter().filter_map(|settings| settings.get(key)?.as_f64());
-            let lowest_possible = if key == "epochs" { 1.0 } else { 0.0 };
+            let lowest_possible = if matches!(&**key, "epochs" | "min_count") { 1.0 } else { 0.0 };
             let side = match (others().any(|it| it < value), others().any(|it| it > value)) {
                 (true, false) => "largest",
                 (false, true) if value > lowest_possible => "smallest",
