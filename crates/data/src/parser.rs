@@ -88,6 +88,7 @@ impl<'a> Parser<'a> {
             self.summary.name_indices(names);
         }
         while !self.chunk.is_full(max_bytes) && self.next_row()? {
+            self.chunk.prefetch(&self.row);
             let label_key = self.summary.add(&self.row, || self.source.place());
             self.chunk.add(&self.row, label_key);
         }

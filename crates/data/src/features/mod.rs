@@ -8,6 +8,7 @@
 mod bins;
 mod class_sample;
 mod groups;
+mod order;
 mod scaling;
 mod tokens;
 
@@ -22,6 +23,7 @@ pub(crate) use self::{
     class_sample::ClassSample,
     groups::{FeatureGroups, NumberedRow},
 };
+use self::{order::KeySorter, tokens::Tokeniser};
 use crate::{
     CharNgrams, RawRow, ReadOptions, cell::Cell, message::name_list, options::DEFAULT_TEXT_COLUMN,
 };
@@ -107,7 +109,7 @@ pub(crate) struct Terms {
     /// Every term is a substring of this.
     text: String,
     /// Each key's group, and where its term is in `text`.
-    places: Vec<(u16, Range<usize>)>,
+    places: Vec<(u16, Range<u32>)>,
     /// The group and the value of each number column that is not missing.
     numbers: Vec<(u16, f32)>,
     /// How many groups the row would have if no cell were missing.
@@ -118,17 +120,29 @@ impl Terms {
     /// The group and the text of the row's key at `position`.
     pub fn get(&self, position: usize) -> (u16, &str) {
         let (group, span) = &self.places[position];
-        (*group, &self.text[span.clone()])
+        (*group, &self.text[span.start as usize..span.end as usize])
     }
 }
 
-/// One occurrence of a term in a row.
-#[derive(Clone, Debug)]
+/// Every occurrence of a term in a row, in the order in which they were found.
+#[derive(Clone, Debug, Default)]
 struct Found {
-    key: u64,
-    group: u16,
-    span: Range<usize>,
-    value: f32,
+    keys: Vec<u64>,
+    /// Each one's count or number, its group, and where its term is in the row's text.
+    details: Vec<(f32, u16, Range<u32>)>,
+}
+
+impl Found {
+    fn clear(&mut self) {
+        self.keys.clear();
+        self.details.clear();
+    }
+
+    #[inline]
+    fn push(&mut self, key: u64, value: f32, group: u16, span: Range<u32>) {
+        self.keys.push(key);
+        self.details.push((value, group, span));
+    }
 }
 
 /// Gives a row its keys. Call [`begin`](Self::begin), [`add`](Self::add) for each of the
@@ -137,9 +151,11 @@ struct Found {
 pub(crate) struct Featuriser {
     inputs: Vec<Input>,
     groups: Vec<Group>,
-    found: Vec<Found>,
-    /// Scratch space for cutting a text.
-    spans: Vec<Range<usize>>,
+    /// Each group's [`Group::seed`].
+    seeds: Vec<u64>,
+    found: Found,
+    sorter: KeySorter,
+    tokeniser: Tokeniser,
     /// See [`ReadOptions::untyped_cells`].
     untyped_cells: bool,
 }
@@ -171,7 +187,9 @@ impl Featuriser {
             }
         }
         let untyped_cells = options.untyped_cells;
-        Self { inputs, groups, found: Vec::new(), spans: Vec::new(), untyped_cells }
+        let seeds = groups.iter().map(Group::seed).collect();
+        let (found, sorter, tokeniser) = Default::default();
+        Self { inputs, groups, seeds, found, sorter, tokeniser, untyped_cells }
     }
 
     /// The columns that it reads. A column that is used in two ways is listed twice.
@@ -239,7 +257,7 @@ impl Featuriser {
         cell: Cell,
         terms: &mut Terms,
     ) -> Result<()> {
-        let (kind, seed) = (self.groups[group].kind, self.groups[group].seed());
+        let (kind, seed) = (self.groups[group].kind, self.seeds[group]);
         let mut written = String::new();
         let text = match kind {
             Kind::Number => &[],
@@ -257,15 +275,15 @@ impl Featuriser {
         let (found, group) = (&mut self.found, group as u16);
         let mut emit = |all: &str, span: Range<usize>, value| {
             let key = xxh3_64_with_seed(&all.as_bytes()[span.clone()], seed);
-            found.push(Found { key, group, span, value });
+            found.push(key, value, group, span.start as u32..span.end as u32);
         };
-        let (out, spans) = (&mut terms.text, &mut self.spans);
+        let (out, tokeniser) = (&mut terms.text, &mut self.tokeniser);
         match kind {
             Kind::Words(longest) => {
-                tokens::words(text, longest as usize, out, spans, |all, span| emit(all, span, 1.0));
+                tokeniser.words(text, longest as usize, out, |all, span| emit(all, span, 1.0));
             }
             Kind::Characters(lengths) => {
-                tokens::characters(text, lengths, out, spans, |all, span| emit(all, span, 1.0));
+                tokeniser.characters(text, lengths, out, |all, span| emit(all, span, 1.0));
             }
             Kind::Category => {
                 if let Some(span) = tokens::category(text, out) {
@@ -291,11 +309,12 @@ impl Featuriser {
     /// Writes the row's keys in ascending order, each with its count or its number.
     pub fn finish(&mut self, row: &mut RawRow) {
         let terms = row.text.as_mut().expect("the row was begun");
-        self.found.sort_unstable_by_key(|found| found.key);
-        for same in self.found.chunk_by(|a, b| a.key == b.key) {
-            row.keys.push(same[0].key);
-            row.values.push(same[0].value * same.len() as f32);
-            terms.places.push((same[0].group, same[0].span.clone()));
+        for same in self.sorter.sort(&self.found.keys).chunk_by(|a, b| a.0 == b.0) {
+            let (key, first) = same[0];
+            let (value, group, span) = self.found.details[first as usize].clone();
+            row.keys.push(key);
+            row.values.push(value * same.len() as f32);
+            terms.places.push((group, span));
         }
     }
 
@@ -306,12 +325,7 @@ impl Featuriser {
         let (Some(texts), Some(terms)) = (texts, &mut row.text) else { return Ok(()) };
         let others = row.keys.drain(..).zip(row.values.drain(..)).zip(terms.places.drain(..));
         self.found.clear();
-        self.found.extend(others.map(|((key, value), (group, span))| Found {
-            key,
-            group,
-            span,
-            value,
-        }));
+        others.for_each(|((key, value), (group, span))| self.found.push(key, value, group, span));
         texts.iter().try_for_each(|(input, text)| self.add(*input, Cell::Text(text), row))?;
         self.finish(row);
         Ok(())

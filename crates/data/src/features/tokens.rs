@@ -5,22 +5,123 @@ use std::ops::Range;
 
 use crate::CharNgrams;
 
-/// Reports every run of one to `longest` words. A word is a run of letters and digits, in lower
-/// case. `words` is scratch space.
-pub fn words(
-    text: &[u8],
-    longest: usize,
-    out: &mut String,
-    words: &mut Vec<Range<usize>>,
-    mut report: impl FnMut(&str, Range<usize>),
-) {
-    words.clear();
+/// By ASCII character: a letter or a digit in lower case, or else a space.
+const WORD_BYTES: [u8; 256] = {
+    let (mut table, mut byte) = ([b' '; 256], 0_u8);
+    while byte.is_ascii() {
+        if byte.is_ascii_alphanumeric() {
+            table[byte as usize] = byte.to_ascii_lowercase();
+        }
+        byte += 1;
+    }
+    table
+};
+
+/// ASCII text is cleaned this many bytes at a time.
+const BLOCK_BYTES: usize = 128;
+
+/// Cuts texts into runs of words or of characters. It keeps its memory from one text to the next.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Tokeniser {
+    /// Where each word or character starts in the cleaned text, and where one more would.
+    starts: Vec<usize>,
+}
+
+impl Tokeniser {
+    /// Reports every run of one to `longest` words. A word is a run of letters and digits, in lower
+    /// case.
+    #[inline]
+    pub fn words(
+        &mut self,
+        text: &[u8],
+        longest: usize,
+        out: &mut String,
+        mut report: impl FnMut(&str, Range<usize>),
+    ) {
+        self.starts.clear();
+        self.starts.push(out.len());
+        match text.is_ascii() {
+            true => clean_ascii_words(text, out, &mut self.starts),
+            false => clean_words(text, out, &mut self.starts),
+        }
+        for length in 1..=longest {
+            for run in self.starts.windows(length + 1) {
+                report(out, run[0]..run[length] - 1);
+            }
+        }
+    }
+
+    /// Reports the runs of characters that scikit-learn's `char_wb` analyser finds. The text is cut
+    /// at white space only, and each part is put in lower case with a space on either side. A part
+    /// that is too short for any run is reported whole.
+    #[inline]
+    pub fn characters(
+        &mut self,
+        text: &[u8],
+        lengths: CharNgrams,
+        out: &mut String,
+        mut report: impl FnMut(&str, Range<usize>),
+    ) {
+        for part in text.utf8_chunks().flat_map(|stretch| stretch.valid().split_whitespace()) {
+            let start = out.len();
+            out.push(' ');
+            self.starts.clear();
+            if part.is_ascii() {
+                out.push_str(part);
+                out[start..].make_ascii_lowercase();
+                self.starts.extend(start..out.len());
+            } else {
+                out.extend(part.chars().flat_map(char::to_lowercase));
+                self.starts.extend(out[start..].char_indices().map(|(at, _)| start + at));
+            }
+            self.starts.extend([out.len(), out.len() + 1]);
+            out.push(' ');
+            let characters = self.starts.len() - 1;
+            for length in lengths.lengths() {
+                let length = length.min(characters);
+                for run in self.starts.windows(length + 1) {
+                    report(out, run[0]..run[length]);
+                }
+                if length == characters {
+                    break;
+                }
+            }
+        }
+    }
+}
+
+/// Does what [`clean_words`] does, without a branch that depends on the text. Each byte is written
+/// out, and is then overwritten by the next unless it is wanted.
+fn clean_ascii_words(text: &[u8], out: &mut String, starts: &mut Vec<usize>) {
+    let (mut cleaned, mut ends) = ([0; BLOCK_BYTES], [0_u8; BLOCK_BYTES]);
+    let mut is_in_word = false;
+    for block in text.chunks(BLOCK_BYTES) {
+        let (mut bytes, mut words) = (0, 0);
+        for &byte in block {
+            let byte = WORD_BYTES[usize::from(byte)];
+            let was_in_word = std::mem::replace(&mut is_in_word, byte != b' ');
+            cleaned[bytes % BLOCK_BYTES] = byte;
+            bytes += usize::from(is_in_word | was_in_word);
+            ends[words % BLOCK_BYTES] = bytes as u8;
+            words += usize::from(was_in_word & !is_in_word);
+        }
+        starts.extend(ends[..words].iter().map(|&end| out.len() + usize::from(end)));
+        out.push_str(str::from_utf8(&cleaned[..bytes]).expect("it is ASCII"));
+    }
+    if is_in_word {
+        out.push(' ');
+        starts.push(out.len());
+    }
+}
+
+/// Appends each word with one space after it, and the place after that space to `starts`.
+fn clean_words(text: &[u8], out: &mut String, starts: &mut Vec<usize>) {
     let mut start = out.len();
     let mut end_word = |out: &mut String| {
         if out.len() > start {
-            words.push(start..out.len());
             out.push(' ');
             start = out.len();
+            starts.push(start);
         }
     };
     for stretch in text.utf8_chunks() {
@@ -39,11 +140,6 @@ pub fn words(
         }
         end_word(out);
     }
-    for (i, first) in words.iter().enumerate() {
-        for last in words[i..].iter().take(longest) {
-            report(out, first.start..last.end);
-        }
-    }
 }
 
 /// Combining accents, and the signs of Indic scripts, are not letters but belong to words.
@@ -57,34 +153,6 @@ fn is_ideograph(letter: char) -> bool {
     matches!(letter, '\u{3400}'..='\u{9fff}' | '\u{f900}'..='\u{faff}' | '\u{20000}'..='\u{3ffff}')
 }
 
-/// Reports the runs of characters that scikit-learn's `char_wb` analyser finds. The text is cut at
-/// white space only, and each part is put in lower case with a space on either side. A part that
-/// is too short for any run is reported whole. `letters` is scratch space.
-pub fn characters(
-    text: &[u8],
-    lengths: CharNgrams,
-    out: &mut String,
-    letters: &mut Vec<Range<usize>>,
-    mut report: impl FnMut(&str, Range<usize>),
-) {
-    for part in text.utf8_chunks().flat_map(|stretch| stretch.valid().split_whitespace()) {
-        letters.clear();
-        for letter in " ".chars().chain(part.chars().flat_map(char::to_lowercase)).chain([' ']) {
-            letters.push(out.len()..out.len() + letter.len_utf8());
-            out.push(letter);
-        }
-        for length in lengths.lengths() {
-            let length = length.min(letters.len());
-            for run in letters.windows(length) {
-                report(out, run[0].start..run[length - 1].end);
-            }
-            if length == letters.len() {
-                break;
-            }
-        }
-    }
-}
-
 /// The cell as the name of a category, unless it is blank. White space becomes one space.
 pub fn category(text: &[u8], out: &mut String) -> Option<Range<usize>> {
     let start = out.len();
@@ -93,4 +161,23 @@ pub fn category(text: &[u8], out: &mut String) -> Option<Range<usize>> {
         out.push_str(word);
     }
     (out.len() > start).then_some(start..out.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn ascii_is_cleaned_as_any_text_is(text in "[aZ9]{0,140}[\\x00-\\x7f]{0,300}") {
+            let [quick, general] = [clean_ascii_words, clean_words].map(|clean| {
+                let (mut out, mut starts) = ("earlier ".to_owned(), Vec::new());
+                clean(text.as_bytes(), &mut out, &mut starts);
+                (out, starts)
+            });
+            prop_assert_eq!(quick, general);
+        }
+    }
 }

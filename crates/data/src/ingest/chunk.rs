@@ -131,13 +131,18 @@ struct Dictionary {
 }
 
 impl Dictionary {
+    /// Asks for the slots that the row's terms will probably need.
+    fn prefetch(&self, row: &RawRow) {
+        for &key in &row.keys {
+            let slot = self.slots.as_ptr().wrapping_add(range_of(key, self.slots.len()));
+            rotamax_kernel::prefetch(slot, 1);
+        }
+    }
+
     /// Counts the row's terms, and overwrites `local_numbers` with theirs.
     fn add(&mut self, row: &RawRow, local_numbers: &mut Vec<u32>) {
         while 8 * (self.name_ends.len() + row.keys.len()) >= 5 * self.slots.len() {
             self.grow();
-        }
-        for &key in &row.keys {
-            rotamax_kernel::prefetch(&raw const self.slots[range_of(key, self.slots.len())], 1);
         }
         local_numbers.clear();
         for (position, &key) in row.keys.iter().enumerate() {
@@ -238,6 +243,11 @@ pub(crate) struct ChunkBuilder {
 }
 
 impl ChunkBuilder {
+    /// Starts to fetch the memory that adding the row needs, so that other work can go on meanwhile.
+    pub fn prefetch(&self, row: &RawRow) {
+        self.dictionary.prefetch(row);
+    }
+
     /// `label_key` stands for the row's label, as in [`rotamax_algorithm::ClassStats`].
     pub fn add(&mut self, row: &RawRow, label_key: u64) {
         self.dictionary.add(row, &mut self.local_numbers);

@@ -130,7 +130,9 @@ impl Record {
                      line; inside quotes, write a quote as \"\"",
                 ));
             }
-        } else if !line.contains(&b'"') || (self.separator == b'\t' && !self.is_well_quoted(line)) {
+        } else if memchr::memchr(b'"', line).is_none()
+            || (self.separator == b'\t' && !self.is_well_quoted(line))
+        {
             // Most programs write tab-separated text without quoting it, so there a quote that
             // does not enclose a whole field is an ordinary character.
             self.split_plainly(line);
