@@ -87,7 +87,7 @@ impl<'a> Cell<'a> {
     where
         'a: 'b,
     {
-        let is_integer = |text: &&[u8]| parse::<i128>(text).is_some();
+        let is_integer = |text: &&[u8]| str::from_utf8(text).is_ok_and(|it| it.parse::<i128>().is_ok());
         *scratch = match self {
             Self::Text(text) if !is_category => return text,
             Self::Text(text) => match (text.trim_ascii(), boolean(text.trim_ascii())) {
@@ -180,7 +180,10 @@ pub fn standard_label(label: &str) -> String {
 
 /// Labels are printed between tabs, one answer to a line, so they cannot hold control characters.
 fn label_text(bytes: &[u8]) -> Result<&str> {
-    let problem = match (str::from_utf8(bytes), bytes.iter().find(|it| it.is_ascii_control())) {
+    // Folds without an early exit, so that a good label is checked in SIMD.
+    let has_control = bytes.iter().fold(false, |so_far, byte| so_far | byte.is_ascii_control());
+    let control = has_control.then(|| bytes.iter().find(|it| it.is_ascii_control())).flatten();
+    let problem = match (str::from_utf8(bytes), control) {
         (Ok(text), None) => return Ok(text),
         (Err(_), _) => "is not UTF-8 text; save the file as UTF-8",
         (_, Some(b'\t')) => "has a tab in it; replace the tab with a space",
@@ -191,7 +194,7 @@ fn label_text(bytes: &[u8]) -> Result<&str> {
 }
 
 fn number_of_text(text: &[u8]) -> Result<Option<f32>> {
-    if let Some(number) = parse::<f64>(text) {
+    if let Ok(number) = fast_float2::parse(text) {
         return Cell::Float(number).number();
     }
     if MISSING_NUMBERS.iter().any(|word| text.eq_ignore_ascii_case(word.as_bytes())) {
@@ -208,7 +211,7 @@ fn spelt_number(text: &[u8]) -> Option<Cell<'static>> {
     if matches!(unsigned, [b'0', b'0'..=b'9', ..]) {
         return None;
     }
-    let number = parse::<f64>(text).filter(|number| number.is_finite())?;
+    let number = fast_float2::parse::<f64, _>(text).ok().filter(|number| number.is_finite())?;
     if unsigned.iter().any(|byte| matches!(byte, b'e' | b'E')) {
         let is_code = unsigned.iter().all(u8::is_ascii_alphanumeric);
         return (!is_code).then_some(Cell::Float(number));
@@ -237,10 +240,6 @@ fn decimal_value(digits: i128, places: u8) -> f64 {
 fn boolean(text: &[u8]) -> Option<bool> {
     let spells = |word: &str| text.eq_ignore_ascii_case(word.as_bytes());
     (spells("true") || spells("false")).then(|| spells("true"))
-}
-
-fn parse<T: std::str::FromStr>(text: &[u8]) -> Option<T> {
-    str::from_utf8(text).ok()?.parse().ok()
 }
 
 #[cfg(test)]
