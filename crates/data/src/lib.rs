@@ -26,6 +26,7 @@ mod columns;
 mod csr;
 mod estimate;
 mod features;
+mod file_name;
 mod ingest;
 mod key_map;
 mod labels;
@@ -57,6 +58,7 @@ pub use catalogue::{Catalogue, CatalogueHeader, Pages, Renumbering, catalogue_di
 pub use cell::standard_label;
 pub use csr::CsrRows;
 pub use estimate::LeastSize;
+pub use file_name::compare_names;
 pub use ingest::{
     Dataset, IngestOptions, Spill, Step,
     chunk::{Chunk, bucket_count},
@@ -67,8 +69,8 @@ pub use ingest::{
 };
 pub use options::{CharNgrams, Format, ReadOptions};
 pub use parser::Parser;
-pub use part::{Part, compare_names, list_parts};
-pub use piece::{Piece, cut_pieces, number_lines};
+pub use part::{Part, cut_pieces, list_parts};
+pub use piece::{Piece, number_lines};
 pub use read::needs::ReadingNeeds;
 pub use read::sniff::decompressor_bytes;
 pub use row::{EncodedRow, RawRow, RowId};

@@ -1,12 +1,12 @@
 //! The files of a data set, and their order.
 
-use std::{cmp::Ordering, path::Path};
+use std::path::Path;
 
 use rayon::prelude::*;
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{Format, ReadOptions, read::sniff, s3, store};
+use crate::{Format, Piece, ReadOptions, compare_names, read::sniff, s3, store};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
@@ -59,6 +59,28 @@ pub fn list_parts(paths: &[impl AsRef<Path>]) -> Result<Vec<Part>> {
     parts.into_iter().collect()
 }
 
+/// Cuts plain text and Parquet into pieces of about `target_bytes`, in row order. It reads nothing.
+pub fn cut_pieces(parts: &[Part], target_bytes: u64) -> Vec<Piece> {
+    let mut pieces = Vec::new();
+    for part in parts {
+        let count = part.bytes.div_ceil(target_bytes.max(1));
+        let Some(format) = part.cuttable.filter(|_| count > 1) else {
+            let format = part.cuttable.unwrap_or_default();
+            pieces.push(Piece { format, ..Piece::whole(&part.name, part.bytes) });
+            continue;
+        };
+        let cut = |i: u64| (u128::from(part.bytes) * u128::from(i) / u128::from(count)) as u64;
+        pieces.extend((0..count).map(|i| Piece {
+            name: part.name.clone(),
+            range: Some((cut(i), cut(i + 1))),
+            bytes: cut(i + 1) - cut(i),
+            format,
+            lines_before: None,
+        }));
+    }
+    pieces
+}
+
 fn list_one(path: &Path) -> Result<Vec<store::Entry>> {
     let entries = store::list(&store::name_of(path)?)?;
     if entries.is_empty() {
@@ -81,30 +103,4 @@ fn absolute(name: &str) -> String {
         }
     }
     plain.to_string_lossy().into_owned()
-}
-
-/// Byte order, except that runs of digits compare as numbers: `part-2` is before `part-10`.
-pub fn compare_names(a: &str, b: &str) -> Ordering {
-    fn atoms(name: &str) -> impl Iterator<Item = (u8, usize, &[u8])> {
-        name.as_bytes().chunk_by(|x, y| x.is_ascii_digit() && y.is_ascii_digit()).map(|atom| {
-            let digits = &atom[atom.iter().take_while(|&&byte| byte == b'0').count()..];
-            (if atom[0].is_ascii_digit() { b'0' } else { atom[0] }, digits.len(), digits)
-        })
-    }
-    atoms(a).cmp(atoms(b)).then_with(|| a.cmp(b))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn numbers_in_names_sort_as_numbers() {
-        let sorted = ["a", "a/x", "p-0", "p-02", "p-2", "p-2.gz", "p-10", "p-a", "q"];
-        for (i, a) in sorted.iter().enumerate() {
-            for (j, b) in sorted.iter().enumerate() {
-                assert_eq!(compare_names(a, b), i.cmp(&j), "{a} and {b}");
-            }
-        }
-    }
 }

@@ -1,12 +1,12 @@
 //! One row, as a file has it and as a model sees it.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, ops::Range};
 
 use bytemuck::cast_slice;
 use rotamax_base::{Error, Result};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{cell::Cell, features::Terms};
+use crate::cell::Cell;
 
 /// Weights are totalled in fixed point, which needs a bound.
 const LARGEST_WEIGHT: f32 = 1e12;
@@ -34,6 +34,29 @@ pub struct RawRow {
     /// If this is `Some`, a reader leaves the row's texts here, each with its place among the
     /// featuriser's inputs, so that another thread can cut them into terms.
     pub(crate) deferred_texts: Option<Vec<(usize, Vec<u8>)>>,
+}
+
+/// The names of a row's features, in the order of its keys.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Terms {
+    /// A hash of the row's cells, which does not depend on how they are cut into terms.
+    pub cells_hash: u64,
+    /// Every term is a substring of this.
+    pub text: String,
+    /// Each key's group, and where its term is in `text`.
+    pub places: Vec<(u16, Range<u32>)>,
+    /// The group and the value of each number column that is not missing.
+    pub numbers: Vec<(u16, f32)>,
+    /// How many groups the row would have if no cell were missing.
+    pub groups: usize,
+}
+
+impl Terms {
+    /// The group and the text of the row's key at `position`.
+    pub fn get(&self, position: usize) -> (u16, &str) {
+        let (group, span) = &self.places[position];
+        (*group, &self.text[span.start as usize..span.end as usize])
+    }
 }
 
 /// What identifies a row in the user's table. It keeps its type, so that it can be joined on.

@@ -87,7 +87,8 @@ impl<'a> Cell<'a> {
     where
         'a: 'b,
     {
-        let is_integer = |text: &&[u8]| str::from_utf8(text).is_ok_and(|it| it.parse::<i128>().is_ok());
+        let is_integer =
+            |text: &&[u8]| str::from_utf8(text).is_ok_and(|it| it.parse::<i128>().is_ok());
         *scratch = match self {
             Self::Text(text) if !is_category => return text,
             Self::Text(text) => match (text.trim_ascii(), boolean(text.trim_ascii())) {

@@ -26,6 +26,7 @@ pub(crate) use self::{
 use self::{order::KeySorter, tokens::Tokeniser};
 use crate::{
     CharNgrams, RawRow, ReadOptions, cell::Cell, message::name_list, options::DEFAULT_TEXT_COLUMN,
+    row::Terms,
 };
 
 /// The way in which features are made from a column.
@@ -99,29 +100,6 @@ pub(crate) struct Input {
     /// The kind of its first group.
     pub kind: Kind,
     pub groups: Range<usize>,
-}
-
-/// The names of a row's features, in the order of its keys.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Terms {
-    /// A hash of the row's cells, which does not depend on how they are cut into terms.
-    pub cells_hash: u64,
-    /// Every term is a substring of this.
-    text: String,
-    /// Each key's group, and where its term is in `text`.
-    places: Vec<(u16, Range<u32>)>,
-    /// The group and the value of each number column that is not missing.
-    numbers: Vec<(u16, f32)>,
-    /// How many groups the row would have if no cell were missing.
-    groups: usize,
-}
-
-impl Terms {
-    /// The group and the text of the row's key at `position`.
-    pub fn get(&self, position: usize) -> (u16, &str) {
-        let (group, span) = &self.places[position];
-        (*group, &self.text[span.start as usize..span.end as usize])
-    }
 }
 
 /// Every occurrence of a term in a row, in the order in which they were found.

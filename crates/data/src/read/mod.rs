@@ -5,6 +5,7 @@ mod lines;
 pub(crate) mod needs;
 mod number;
 pub(crate) mod parquet;
+mod piece_bytes;
 pub(crate) mod rows_file;
 pub(crate) mod sniff;
 pub(crate) mod table;
@@ -20,6 +21,7 @@ use crate::{
     bad_rows::{BadRowLog, ReadError},
     cell::Cell,
     features::Featuriser,
+    file_name,
     message::name_list,
     names::Names,
     place::{self, Place},
@@ -196,7 +198,8 @@ fn decoder<'a>(
         Format::Csv => {
             let (end, stream) = table::take_end(stream, piece)?;
             let mut lines = lines(stream);
-            let is_stated = options.format == Format::Csv || sniff::extension(&piece.name) == "csv";
+            let is_stated =
+                options.format == Format::Csv || file_name::extension(&piece.name) == "csv";
             if purpose == (Purpose::Query { text: false }) {
                 return Err(Error::bad_input(
                     "the model was trained on numbered features, so it cannot read a table",

@@ -9,7 +9,9 @@ use rotamax_base::Result;
 
 use super::{libsvm, lines::BYTE_ORDER_MARK, read_error, rows_file, text::LABEL_PREFIX};
 use crate::{
-    Format, s3,
+    Format,
+    file_name::extension,
+    s3,
     store::{self, Stream},
 };
 
@@ -123,12 +125,6 @@ fn compression(name: &str, head: &[u8]) -> Option<Compression> {
         },
         _ => None,
     }
-}
-
-/// The extension of a file's name, not counting that of its compression.
-pub fn extension(name: &str) -> &str {
-    let name = name.trim_end_matches(".gz").trim_end_matches(".zst").trim_end_matches(".bz2");
-    name.rsplit_once('.').map_or("", |(_, extension)| extension)
 }
 
 fn format(name: &str, head: &[u8]) -> Format {

@@ -3,11 +3,11 @@
 use csv_core::{ReadRecordResult, Reader, ReaderBuilder, Terminator};
 use rotamax_base::{Error, Result};
 
-use crate::read::sniff;
+use crate::file_name::extension;
 
 /// The separator of a table with this header line.
 pub(super) fn separator_of(file_name: &str, header: &[u8]) -> u8 {
-    let usual = if sniff::extension(file_name) == "tsv" { b'\t' } else { b',' };
+    let usual = if extension(file_name) == "tsv" { b'\t' } else { b',' };
     [b'\t', b',', b';'].into_iter().find(|byte| header.contains(byte)).unwrap_or(usual)
 }
 

@@ -1,0 +1,35 @@
+//! What a file's name says: its extension, and its place among the files of a data set.
+
+use std::cmp::Ordering;
+
+/// The extension of a file's name, not counting that of its compression.
+pub(crate) fn extension(name: &str) -> &str {
+    let name = name.trim_end_matches(".gz").trim_end_matches(".zst").trim_end_matches(".bz2");
+    name.rsplit_once('.').map_or("", |(_, extension)| extension)
+}
+
+/// Byte order, except that runs of digits compare as numbers: `part-2` is before `part-10`.
+pub fn compare_names(a: &str, b: &str) -> Ordering {
+    fn atoms(name: &str) -> impl Iterator<Item = (u8, usize, &[u8])> {
+        name.as_bytes().chunk_by(|x, y| x.is_ascii_digit() && y.is_ascii_digit()).map(|atom| {
+            let digits = &atom[atom.iter().take_while(|&&byte| byte == b'0').count()..];
+            (if atom[0].is_ascii_digit() { b'0' } else { atom[0] }, digits.len(), digits)
+        })
+    }
+    atoms(a).cmp(atoms(b)).then_with(|| a.cmp(b))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_in_names_sort_as_numbers() {
+        let sorted = ["a", "a/x", "p-0", "p-02", "p-2", "p-2.gz", "p-10", "p-a", "q"];
+        for (i, a) in sorted.iter().enumerate() {
+            for (j, b) in sorted.iter().enumerate() {
+                assert_eq!(compare_names(a, b), i.cmp(&j), "{a} and {b}");
+            }
+        }
+    }
+}
