@@ -1,5 +1,7 @@
 //! The leader alone, given records and events that a simulated cluster would take too long to reach.
 
+mod timing;
+
 use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_algorithm::{Config, Layout, Shape};

@@ -1,0 +1,151 @@
+//! How long jobs of realistic size take under the real leader, in virtual time.
+//!
+//! The nodes only model what tasks cost, so this says nothing about results; the simulator does that.
+//! `cargo test -p rotamax-protocol --test leader report -- --ignored --nocapture` prints every figure.
+
+mod cluster;
+mod job;
+mod node;
+
+use self::{
+    cluster::{Fault, Strike, Timing, time},
+    job::{Job, fraction},
+    node::Machine,
+};
+
+const FOR_EVER: f64 = f64::INFINITY;
+
+fn machines(count: usize, threads: u32, mebibytes: u64) -> Vec<Machine> {
+    let link_bytes_per_second = 78e6 * f64::from(threads);
+    vec![
+        Machine { threads, memory_bytes: mebibytes << 20, speed: 1.0, link_bytes_per_second };
+        count
+    ]
+}
+
+/// A job, its machines and what goes wrong.
+#[derive(Clone)]
+struct Trial {
+    job: Job,
+    machines: Vec<Machine>,
+    strikes: Vec<Strike>,
+    /// The nodes that no fault has been aimed at, in a random order. The leader is not among them.
+    victims: Vec<usize>,
+}
+
+impl Trial {
+    fn new(job: Job, machines: Vec<Machine>, seed: u64) -> Self {
+        let mut victims = Vec::from_iter(1..machines.len());
+        victims.sort_by_key(|&node| (1e3 * fraction(seed << 16 | node as u64)) as u64);
+        Self { job, machines, strikes: Vec::new(), victims }
+    }
+
+    fn victim(&mut self) -> usize {
+        self.victims.rotate_left(1);
+        self.victims[0]
+    }
+
+    fn slow_node(mut self) -> Self {
+        let node = self.victim();
+        self.machines[node].speed /= 3.0;
+        self
+    }
+
+    fn slow_link(mut self) -> Self {
+        let node = self.victim();
+        self.machines[node].link_bytes_per_second /= 3.0;
+        self
+    }
+
+    fn strike(mut self, epochs: f64, nodes: usize, fault: Fault) -> Self {
+        for _ in 0..nodes {
+            let node = self.victim();
+            self.strikes.push(Strike { epochs, node, fault });
+        }
+        self
+    }
+
+    fn every(self, epochs: f64, fault: Fault) -> Self {
+        let count = (f64::from(self.job.config.epochs) / epochs) as u32;
+        (0..count).fold(self, |it, turn| it.strike((f64::from(turn) + 0.5) * epochs, 1, fault))
+    }
+
+    /// The day of `benches/retrain/bad_day.py`. A small cluster gets a third of it.
+    fn bad_day(self) -> Self {
+        let (epochs, is_small) = (f64::from(self.job.config.epochs), self.machines.len() < 16);
+        let (day, several) = if is_small { (self, 1) } else { (self.slow_node(), 3) };
+        (day.slow_node().slow_link())
+            .strike(0.15 * epochs, 1, Fault::Killed(FOR_EVER))
+            .strike(0.33 * epochs, several, Fault::Silent(5.0))
+            .strike(0.64 * epochs, several, Fault::Silent(8.0))
+    }
+
+    fn run(&self) -> Timing {
+        time(&self.job, &self.machines, &self.strikes)
+    }
+}
+
+type Trouble = fn(Trial) -> Trial;
+
+const TROUBLES: [(&str, Trouble); 8] = [
+    ("calm", |it| it),
+    ("slow node", Trial::slow_node),
+    ("slow link", Trial::slow_link),
+    ("one killed", |it| it.strike(2.5, 1, Fault::Killed(FOR_EVER))),
+    ("slow and destroyed", |it| it.slow_node().strike(0.5, 1, Fault::Killed(FOR_EVER))),
+    ("pauses", |it| it.every(1.3, Fault::Silent(2.0))),
+    ("two kills an epoch", |it| it.every(0.5, Fault::Killed(0.3))),
+    ("bad day", Trial::bad_day),
+];
+
+#[test]
+#[ignore = "it only prints"]
+fn report() {
+    let setups = [
+        ("small on 24", Job::small(40), machines(24, 1, 256)),
+        ("many on 24", Job::many(10), machines(24, 1, 256)),
+        ("many on 52", Job::many(30), machines(52, 1, 1024)),
+        ("text on 5 x 8", Job::text(10), machines(5, 8, 32 << 10)),
+        ("text on 8 x 8", Job::text(10), machines(8, 8, 32 << 10)),
+        ("text on 52", Job::text(10), machines(52, 1, 4 << 10)),
+        ("full on 64 x 8", Job::full(10), machines(64, 8, 32 << 10)),
+    ];
+    let only = std::env::var("ONLY").unwrap_or_default();
+    let describe = |(name, job, machines): &(&str, Job, Vec<Machine>)| {
+        let (mut text, mut calm_seconds) = (String::new(), 0.0);
+        for (trouble, strike) in TROUBLES {
+            if !format!("{name} {trouble}").contains(&only) {
+                continue;
+            }
+            let seeds = if trouble == "calm" || name.starts_with("full") { 0..1 } else { 0..3 };
+            let run = |seed| strike(Trial::new(job.clone(), machines.clone(), seed)).run();
+            let runs = Vec::from_iter(seeds.map(run));
+            let seconds = runs.iter().map(|it| it.seconds).sum::<f64>() / runs.len() as f64;
+            calm_seconds = if trouble == "calm" { seconds } else { calm_seconds };
+            let cuts = Vec::from_iter(runs.iter().map(|it| it.cuts));
+            let rebuilds = runs.iter().filter(|it| it.has_rebuilt).count();
+            let last = runs[0].placements.last().unwrap();
+            let time = runs[0].epochs.last().unwrap().time;
+            text += &format!(
+                "{name:15}{trouble:19}{seconds:6.1} s {:.2}x  cuts {cuts:?} rebuilds {rebuilds}; at last \
+                 {} on {}: {:.2} + wait {:.2} + tail {:.2} + commit {:.2}\n",
+                seconds / calm_seconds,
+                last.len(),
+                last.iter().sum::<usize>(),
+                time.arithmetic_seconds,
+                time.waiting_seconds,
+                time.tail_seconds,
+                time.commit_seconds,
+            );
+            for run in runs.iter().filter(|_| !only.is_empty()) {
+                let epochs = Vec::from_iter(run.epochs.iter().map(|it| it.seconds));
+                text += &format!("  {epochs:.1?}\n  {:?}\n", run.placements.last().unwrap());
+            }
+        }
+        text
+    };
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(setups.iter().map(|it| scope.spawn(|| describe(it))));
+        threads.into_iter().for_each(|thread| print!("{}", thread.join().unwrap()));
+    });
+}
