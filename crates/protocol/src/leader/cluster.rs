@@ -87,7 +87,7 @@ impl Cluster {
     }
 
     pub fn is_benched(&self, member: &Member) -> bool {
-        member.benched_until > self.now || member.is_late
+        member.benched_until > self.now || member.is_late()
     }
 
     /// It is benched, and has failed to reach a peer or to be reached by one.
@@ -143,7 +143,7 @@ impl Cluster {
         let (now, limit) = (self.now, LATE_AFTER_BEATS * self.timeouts.beat());
         let is_silent = |it: &&Member| it.meters.is_some_and(|(_, at)| now > at + limit);
         let late = Vec::from_iter(
-            self.up().filter(is_silent).filter(|it| !it.is_late).map(Member::name).cloned(),
+            self.up().filter(is_silent).filter(|it| !it.is_late()).map(Member::name).cloned(),
         );
         // If most seem late, it is more likely the leader that has been held up.
         if 2 * self.up().filter(is_silent).count() > self.circle.len() {
@@ -151,13 +151,23 @@ impl Cluster {
         }
         for node in &late {
             tracing::warn!("{node} has missed its heartbeats");
-            self.member_mut(node).is_late = true;
+            self.member_mut(node).late_since = Some(now);
             let sessions =
-                self.members.values().filter(|it| !it.is_late).filter_map(|it| it.session);
+                self.members.values().filter(|it| !it.is_late()).filter_map(|it| it.session);
             self.actions
                 .extend(sessions.map(|it| Action::Order(it, Order::PeerIsLate(node.clone()))));
         }
         !late.is_empty()
+    }
+
+    /// Marks the nodes whose links have lately been much slower than the others'.
+    pub fn find_slow_links(&mut self) {
+        let gauges = Vec::from_iter(self.members.values().map(|it| (&it.gauge, it.spec.threads)));
+        let are_slow = super::pace::slow_links(&gauges);
+        self.members
+            .values_mut()
+            .zip(are_slow)
+            .for_each(|(it, is_slow)| it.has_slow_link = is_slow);
     }
 
     pub fn release_retired(&mut self) {
@@ -166,7 +176,7 @@ impl Cluster {
             if let Some(member) = member.filter(|member| member.session == Some(post.session)) {
                 member.claimed_bytes -= post.memory_bytes;
                 member.ingest_tasks -= u32::from(post.is_ingest);
-                match member.is_late {
+                match member.is_late() {
                     true => member.unreleased.push((ticket, post.has_mass)),
                     false => self.actions.push(Action::Order(post.session, Order::Release(ticket))),
                 }

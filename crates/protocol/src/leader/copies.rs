@@ -30,7 +30,7 @@ impl Cluster {
 
     /// A node that is not late has it. A task that needs it otherwise would only wait and fail.
     pub fn can_read(&self, object: &Object) -> bool {
-        self.holders(object).any(|holder| !self.members[holder].is_late)
+        self.holders(object).any(|holder| !self.members[holder].is_late())
     }
 
     /// It has had no copy for longer than a node takes to restart.
@@ -65,7 +65,7 @@ impl Cluster {
         holders.dedup_by_key(|member| member.name());
         let count = holders.len().max(1);
         holders.rotate_left(turn % count);
-        holders.sort_by_key(|member| self.is_benched(member));
+        holders.sort_by_key(|member| (self.is_benched(member), member.has_slow_link));
         let holders = holders.iter().take(MAX_HOLDERS).map(|member| member.spec.peer.clone());
         Located { object, holders: holders.collect() }
     }
@@ -128,6 +128,14 @@ impl Cluster {
         to
     }
 
+    /// Whether objects can have one copy more than `replicas`, in disk that no job is near to needing.
+    /// A small cluster goes without, because several of its machines seldom fail together.
+    pub fn can_spare_a_copy(&self, replicas: u8) -> bool {
+        let hosts = BTreeSet::from_iter(self.up().map(|member| &member.spec.host));
+        hosts.len() >= 4 * usize::from(replicas)
+            && self.up().all(|member| member.stored_bytes < member.spec.disk_bytes / 2)
+    }
+
     /// It has room for many such objects, because other saves that have not been counted yet are on
     /// their way.
     fn is_sound_for(&self, member: &Member, bytes: u64) -> bool {
@@ -166,7 +174,9 @@ impl Cluster {
         let abroad = |member: &Member| {
             member.name() == near || home_zone.is_none() || member.spec.zone.as_ref() != home_zone
         };
-        let sound = |member: &Member| self.is_sound_for(member, bytes);
+        let sound = |member: &Member| {
+            self.is_sound_for(member, bytes) && (member.name() == near || !member.has_slow_link)
+        };
         let mut chosen: Vec<NodeName> = round
             .clone()
             .filter(|member| sound(member) && abroad(member))

@@ -37,6 +37,8 @@ pub(super) struct Inputs<'a> {
     /// How many copies to make of the epoch's class blocks, and of its normalizers.
     pub replicas: u8,
     pub normalizer_replicas: u8,
+    /// Further copies of each class block, which a commit can do without and nothing repairs.
+    pub spare_copies: u8,
 }
 
 /// How soon lost objects are to be rebuilt.
@@ -98,6 +100,7 @@ impl History {
             normalizers: before.map_or(&[], |before| &before.normalizers),
             replicas: self.copies_for(epoch),
             normalizer_replicas: self.replicas,
+            spare_copies: 0,
         }
     }
 

@@ -12,8 +12,8 @@ pub(super) struct Member {
     pub session: Option<SessionId>,
     /// In a session, with its whole inventory reported.
     pub up: bool,
-    /// It has missed several heartbeats, but is not yet taken to be down.
-    pub is_late: bool,
+    /// When it was found to have missed several heartbeats, if it is not yet taken to be down.
+    pub late_since: Option<Duration>,
     /// When it was last heard from again after being late.
     pub caught_up_at: Option<Duration>,
     /// Its tickets that were retired while it was late. It is told when it is next heard from. With
@@ -23,6 +23,8 @@ pub(super) struct Member {
     /// The latest totals, and when they came.
     pub meters: Option<(Meters, Duration)>,
     pub gauge: Gauge,
+    /// Objects are read from it, and saved to it, only if other nodes will not do.
+    pub has_slow_link: bool,
     /// What its tasks hold.
     pub claimed_bytes: u64,
     pub ingest_tasks: u32,
@@ -48,12 +50,13 @@ impl Member {
             spec,
             session: None,
             up: false,
-            is_late: false,
+            late_since: None,
             unreleased: Vec::new(),
             caught_up_at: None,
             down_since: now,
             meters: None,
             gauge: Gauge::default(),
+            has_slow_link: false,
             claimed_bytes: 0,
             ingest_tasks: 0,
             stored_bytes: 0,
@@ -65,6 +68,11 @@ impl Member {
 
     pub fn name(&self) -> &NodeName {
         &self.spec.peer.name
+    }
+
+    /// It has missed several heartbeats, but is not yet taken to be down.
+    pub fn is_late(&self) -> bool {
+        self.late_since.is_some()
     }
 
     /// The example blocks that it has in memory for the job with this schedule.
@@ -84,7 +92,7 @@ impl Member {
         if let Some((before, then)) = self.meters {
             self.gauge.observe(&before, &meters, (now - then).as_secs_f64());
         }
-        if std::mem::take(&mut self.is_late) {
+        if self.late_since.take().is_some() {
             self.caught_up_at = Some(now);
         }
         self.meters = Some((meters, now));

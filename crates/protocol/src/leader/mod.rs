@@ -242,6 +242,7 @@ impl Leader {
 
     /// Looks at every object, so it is done a few times a second, and less often if they are many.
     fn review(&mut self) {
+        self.cluster.find_slow_links();
         self.expire_jobs();
         self.make_room();
         let mut wanted = Wanted::default();
@@ -329,6 +330,7 @@ impl Leader {
         let (ticket, result) = match report {
             Report::Beat(meters) => {
                 let now = cluster.now;
+                self.stirred |= cluster.members[&node].is_late();
                 cluster.member_mut(&node).beat(meters, now);
                 let fenced = cluster.release_held_back(&node);
                 return fenced.into_iter().for_each(|ticket| self.reject(&node, ticket));

@@ -11,6 +11,8 @@ const LEAST_EVIDENCE_SECONDS: f64 = 0.2;
 const LEAST_SECONDS_FOR_THE_MEDIAN: f64 = 0.02;
 /// Evidence fades over about this long, so that a passing slowness changes no slice.
 const MEMORY_SECONDS: f64 = 10.0;
+/// It fades more slowly while a node is idle, because trying a slow node again may take two new cuts.
+const IDLE_MEMORY_SECONDS: f64 = 60.0;
 
 /// Sums that fade with time. A node left out for being slow fades to unknown, and is tried again.
 #[derive(Clone, Copy, Debug, Default)]
@@ -19,7 +21,9 @@ pub(super) struct Gauge([Rate; 3]);
 impl Gauge {
     pub fn observe(&mut self, before: &Meters, after: &Meters, elapsed_seconds: f64) {
         let rates = |meters: &Meters| [meters.arithmetic, meters.sending, meters.receiving];
-        let kept = 1.0 / (1.0 + elapsed_seconds / MEMORY_SECONDS);
+        let is_idle = after.arithmetic.seconds == before.arithmetic.seconds;
+        let memory_seconds = if is_idle { IDLE_MEMORY_SECONDS } else { MEMORY_SECONDS };
+        let kept = 1.0 / (1.0 + elapsed_seconds / memory_seconds);
         let changes = rates(before).into_iter().zip(rates(after));
         for (sum, (before, after)) in self.0.iter_mut().zip(changes) {
             sum.amount = sum.amount * kept + (after.amount - before.amount);
@@ -60,4 +64,16 @@ pub(super) fn paces(nodes: &[(&Gauge, u32)]) -> Vec<(Pace, bool)> {
         )
     };
     speeds.iter().zip(nodes).map(pace).collect()
+}
+
+/// For each node, whether its link is much slower than the others'.
+pub(super) fn slow_links(nodes: &[(&Gauge, u32)]) -> Vec<bool> {
+    let links = Vec::from_iter(paces(nodes).iter().map(|(pace, _)| pace.link_bytes_per_second));
+    let mut sorted = links.clone();
+    sorted.sort_by(f64::total_cmp);
+    let is_measured = |gauge: &Gauge| gauge.speeds(LEAST_EVIDENCE_SECONDS)[1].is_some();
+    let is_slow = |(link, (gauge, _)): (&f64, &(&Gauge, u32))| {
+        is_measured(gauge) && *link < STRAGGLER_BELOW * sorted[sorted.len() / 2]
+    };
+    links.iter().zip(nodes).map(is_slow).collect()
 }

@@ -20,13 +20,18 @@ pub(super) struct Want {
     keep_scratch: bool,
     /// A commit is waiting for it, so a restarting holder is not waited for.
     urgent: bool,
+    /// One copy more than `replicas` is left alone, if there is one.
+    keep_spare: bool,
 }
 
 impl Want {
-    pub const KEPT: Self = Self { replicas: 0, keep_scratch: true, urgent: false };
+    pub const KEPT: Self =
+        Self { replicas: 0, keep_scratch: true, urgent: false, keep_spare: false };
+    /// To be added to another wish for the same object.
+    pub const SPARE: Self = Self { keep_scratch: false, keep_spare: true, ..Self::KEPT };
 
     pub fn saved(replicas: u8) -> Self {
-        Self { replicas, keep_scratch: false, urgent: false }
+        Self { replicas, keep_scratch: false, ..Self::KEPT }
     }
 
     pub fn urgently(replicas: u8) -> Self {
@@ -44,6 +49,7 @@ impl Wanted {
             sum.replicas = sum.replicas.max(want.replicas);
             sum.keep_scratch |= want.keep_scratch;
             sum.urgent |= want.urgent;
+            sum.keep_spare |= want.keep_spare;
         }
     }
 
@@ -174,8 +180,8 @@ impl Cluster {
     ) -> Vec<&'a (NodeName, StoredCopy)> {
         let mut surplus: Vec<_> = copies.iter().filter(|(node, _)| self.is_up(node)).collect();
         if let Some(want) = want {
-            let replicas = usize::from(want.replicas);
-            if replicas == 0
+            let replicas = usize::from(want.replicas) + usize::from(want.keep_spare);
+            if want.replicas == 0
                 || surplus.len() <= replicas
                 || !self.is_saved(&copies[0].1.object, want.replicas)
             {

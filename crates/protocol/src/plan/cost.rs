@@ -168,8 +168,21 @@ impl Problem<'_> {
         }
         let leader = groups * (slices.len() + 2) as f64 * LEADER_SECONDS_PER_STAGE;
         // Holders are partly idle while the first laps set out and the last ones come in.
-        let laps = (slowest.max(leader) + usual_lap).max(longest_lap);
+        // That is no loss if each lap has a thread to itself, and then more threads gain nothing.
+        let share_alone =
+            (threads as f64 / groups).min(1.0) * (1.0 - slices.len() as f64 / threads as f64);
+        let laps = (slowest.max(leader) + usual_lap * (1.0 - share_alone)).max(longest_lap);
         laps + barrier + BARRIER_SECONDS
+    }
+
+    /// Every slice opens, closes and passes on the whole model, however small it is. That takes as
+    /// long as the tiles of this many bytes of data.
+    pub(super) fn hop_cost_in_bytes(&self) -> f64 {
+        let Workload { core_seconds, model_bytes } = self.workload;
+        let byte_seconds =
+            seconds_per_opened_byte(self.footprint.layout()) + CORE_SECONDS_PER_TRANSFERRED_BYTE;
+        self.footprint.all_slices_bytes() as f64 * model_bytes * byte_seconds
+            / core_seconds.max(1e-9)
     }
 
     /// How long one holder would take over all of its slice's `work` and `link` seconds.
@@ -183,7 +196,7 @@ impl Problem<'_> {
         (work / f64::from(allowance.threads)).max(link).max((work + link) / at_once)
     }
 
-    /// The predicted seconds until every holder has the example blocks that it lacks.
+    /// The predicted seconds that are lost while holders fetch the example blocks that they lack.
     pub(super) fn load_seconds(&self, slices: &[SlicePlan], nodes: &[Candidate]) -> f64 {
         let shape = self.footprint.layout().shape;
         let block_bytes = shape.data_bytes() as f64 / f64::from(shape.example_blocks);
@@ -196,7 +209,11 @@ impl Problem<'_> {
             let fetching = 1.0 / node.pace.link_bytes_per_second;
             setup + bytes * (indexing.max(fetching) + indexing.min(fetching) / 2.0)
         };
-        let all = slices.iter().flat_map(|it| it.holders.iter().map(|&at| seconds(it, &nodes[at])));
-        all.fold(0.0, f64::max)
+        // A slice can begin once its first holder is ready, and runs slowly until the last is.
+        let delay = |slice: &SlicePlan| {
+            let each = slice.holders.iter().map(|&node| seconds(slice, &nodes[node]));
+            each.sum::<f64>() / slice.holders.len() as f64
+        };
+        slices.iter().map(delay).fold(0.0, f64::max)
     }
 }

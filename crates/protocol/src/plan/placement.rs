@@ -1,13 +1,20 @@
 //! Cutting the data into slices, and choosing the nodes that hold each.
 
-use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::{Footprint, Pace, Workload, footprint::seat_budget_bytes};
 
-/// A placement on fewer nodes is preferred unless more nodes save over this share of the time.
-const WORTH_MORE_NODES: f64 = 0.04;
-/// Slices that are loaded already stay as they are unless a change saves over this share.
-const WORTH_A_CHANGE: f64 = 0.1;
+/// Placements are compared by their time multiplied by this power of their nodes. So twice the nodes
+/// must be 11% faster, or they are left for other jobs.
+const PRICE_OF_NODES: f64 = 0.15;
+/// A new cut of the data must save this share of the time, because the estimates are rough.
+const WORTH_A_NEW_CUT: f64 = 0.06;
+/// Changing only the holders stops nothing, so it need save less.
+const WORTH_OTHER_HOLDERS: f64 = 0.01;
 
 /// When a slice's only holder is slow or lost, every other node waits for it. So two holders are
 /// preferred unless one saves over this share of the time.
@@ -22,6 +29,8 @@ pub struct Problem<'a> {
     pub(super) laps: u64,
     pub(super) longest_lap_share: f64,
     epochs_left: u32,
+    /// How long the nodes are expected to stay as they are.
+    steady_seconds: f64,
     holders_each: Option<u32>,
 }
 
@@ -103,7 +112,16 @@ impl<'a> Problem<'a> {
         }
         let (workload, longest_lap_share) =
             (Workload::estimated(layout), longest as f64 / all as f64);
-        Self { footprint, workload, replicas, laps, longest_lap_share, epochs_left, holders_each }
+        Self {
+            footprint,
+            workload,
+            replicas,
+            laps,
+            longest_lap_share,
+            epochs_left,
+            steady_seconds: f64::INFINITY,
+            holders_each,
+        }
     }
 
     /// What an epoch is taken to have to do.
@@ -117,6 +135,18 @@ impl<'a> Problem<'a> {
         Self { workload, ..self }
     }
 
+    /// Replaces the estimate of the longest lap's share of the work.
+    #[must_use]
+    pub(crate) fn with_longest_lap(self, longest_lap_share: f64) -> Self {
+        Self { longest_lap_share, ..self }
+    }
+
+    /// Allows only a new cut that pays for its loading within the next epoch and this many seconds.
+    #[must_use]
+    pub(crate) fn steady_for(self, steady_seconds: f64) -> Self {
+        Self { steady_seconds, ..self }
+    }
+
     /// The placement that should finish the job soonest, if there is any. It leaves out nodes that
     /// would gain little, and keeps the slices that the nodes have loaded unless a change pays.
     pub fn place(&self, nodes: &[Candidate]) -> Option<Placement> {
@@ -126,26 +156,113 @@ impl<'a> Problem<'a> {
         if self.holders_each.is_some() && fresh.as_ref().is_some_and(has_more_holders) {
             return fresh;
         }
-        let bar = (1.0 - WORTH_A_CHANGE) * self.score(&held);
-        let changes = self.adjustments(&held, nodes).into_iter().chain(fresh);
-        let best = changes.min_by(|a, b| self.score(a).total_cmp(&self.score(b)));
-        Some(best.filter(|it| self.score(it) < bar).unwrap_or(held))
+        let most_holders = held.slices.iter().map(|slice| slice.holders.len()).max().unwrap_or(0);
+        let most_nodes =
+            fresh.as_ref().map_or(0, Placement::nodes).max(most_holders * held.slices.len());
+        let staffings = self.staffings(&held, nodes, most_nodes);
+        let recut = |it: &Placement| {
+            let sets = Vec::from_iter(it.slices.iter().map(|slice| slice.holders.clone()));
+            Some(self.assess(self.cut(&sets, nodes)?, nodes))
+        };
+        let cuts = Vec::from_iter(staffings.iter().chain([&held]).filter_map(recut).chain(fresh));
+        let kept = self.best_unless_close(held, staffings, WORTH_OTHER_HOLDERS);
+        let pays_soon = |it: &Placement| {
+            let epochs = 1.0 + self.steady_seconds / kept.epoch_seconds;
+            let gain =
+                self.with_risk(&kept, kept.epoch_seconds) - self.with_risk(it, it.epoch_seconds);
+            it.load_seconds <= gain * epochs
+        };
+        let cuts = Vec::from_iter(cuts.into_iter().filter(pays_soon));
+        Some(self.best_unless_close(kept, cuts, WORTH_A_NEW_CUT))
     }
 
-    /// Small changes, which load little: the same sets of holders, with or without their stragglers,
-    /// on slices whose ends have been moved to suit their speeds.
-    fn adjustments(&self, held: &Placement, nodes: &[Candidate]) -> Vec<Placement> {
+    /// The best of `changes`, if that saves over `share` of the time of `present`.
+    fn best_unless_close(
+        &self,
+        present: Placement,
+        changes: Vec<Placement>,
+        share: f64,
+    ) -> Placement {
+        let bar = (1.0 - share) * self.score(&present);
+        let best = changes.into_iter().min_by(|a, b| self.score(a).total_cmp(&self.score(b)));
+        best.filter(|it| self.score(it) < bar).unwrap_or(present)
+    }
+
+    /// Other holders for the same slices: with or without the stragglers, with free nodes added up
+    /// to `most_nodes`, and with holders moved from the fastest slices to the slowest.
+    fn staffings(
+        &self,
+        held: &Placement,
+        nodes: &[Candidate],
+        most_nodes: usize,
+    ) -> Vec<Placement> {
+        if self.holders_each.is_some() {
+            return Vec::new();
+        }
         let mut sound = held.slices.clone();
-        for slice in sound.iter_mut().filter(|_| self.holders_each.is_none()) {
+        for slice in &mut sound {
             if slice.holders.iter().any(|&it| !nodes[it].straggler) {
                 slice.holders.retain(|&it| !nodes[it].straggler);
             }
         }
-        let recut = |slices: &[SlicePlan]| {
-            self.cut(&Vec::from_iter(slices.iter().map(|slice| slice.holders.clone())), nodes)
+        let used = BTreeSet::from_iter(held.slices.iter().flat_map(|slice| &slice.holders));
+        let mut free = Vec::from_iter((0..nodes.len()).filter(|node| !used.contains(node)));
+        free.sort_by(|&a, &b| nodes[b].speed().total_cmp(&nodes[a].speed()));
+        let mut options = Vec::new();
+        for mut slices in [held.slices.clone(), sound] {
+            options.push(slices.clone());
+            let count: usize = slices.iter().map(|slice| slice.holders.len()).sum();
+            for &node in free.iter().take(most_nodes.saturating_sub(count)) {
+                self.add_to_slowest(&mut slices, node, nodes);
+            }
+            options.push(slices.clone());
+            self.even_out(&mut slices, nodes);
+            options.push(slices);
+        }
+        options.dedup();
+        options.into_iter().map(|slices| self.assess(slices, nodes)).collect()
+    }
+
+    /// A slice's work for each unit of its holders' speed, if they had `more_speed`.
+    fn burden(&self, slice: &SlicePlan, nodes: &[Candidate], more_speed: f64) -> f64 {
+        let speed: f64 = slice.holders.iter().map(|&it| nodes[it].speed()).sum();
+        let bytes = self.footprint.slice_bytes(&slice.example_blocks) as f64;
+        (bytes + self.hop_cost_in_bytes()) / (speed + more_speed).max(0.0)
+    }
+
+    /// The slowest of the slices that this node has room for.
+    fn slowest_for(&self, slices: &[SlicePlan], node: usize, nodes: &[Candidate]) -> Option<usize> {
+        let Candidate { memory_bytes, threads, .. } = nodes[node];
+        let fits = |&it: &usize| {
+            self.footprint.allowance(&slices[it].example_blocks, memory_bytes, threads).is_some()
         };
-        let options = [recut(&held.slices), recut(&sound), Some(sound)];
-        options.into_iter().flatten().map(|slices| self.assess(slices, nodes)).collect()
+        let burden = |&it: &usize| self.burden(&slices[it], nodes, 0.0);
+        (0..slices.len()).filter(fits).max_by(|a, b| burden(a).total_cmp(&burden(b)))
+    }
+
+    fn add_to_slowest(&self, slices: &mut [SlicePlan], node: usize, nodes: &[Candidate]) {
+        if let Some(slowest) = self.slowest_for(slices, node, nodes) {
+            slices[slowest].holders.push(node);
+        }
+    }
+
+    /// Moves holders to the slowest slice, while the slices that they leave stay faster than it was.
+    fn even_out(&self, slices: &mut [SlicePlan], nodes: &[Candidate]) {
+        for _ in 0..slices.len() {
+            let donors = slices.iter().enumerate().filter(|(_, slice)| slice.holders.len() > 1);
+            let moves = donors.flat_map(|(from, slice)| {
+                let without = move |node: usize| self.burden(slice, nodes, -nodes[node].speed());
+                let sound = slice.holders.iter().filter(|&&node| !nodes[node].straggler);
+                sound.map(move |&node| (without(node), from, node))
+            });
+            let Some((burden, from, node)) = moves.min_by(|a, b| a.0.total_cmp(&b.0)) else {
+                return;
+            };
+            let is_worse = |&to: &usize| self.burden(&slices[to], nodes, 0.0) > 1.05 * burden;
+            let Some(to) = self.slowest_for(slices, node, nodes).filter(is_worse) else { return };
+            slices[from].holders.retain(|&other| other != node);
+            slices[to].holders.push(node);
+        }
     }
 
     /// From now to the last commit.
@@ -155,10 +272,14 @@ impl<'a> Problem<'a> {
 
     /// What placements are compared by: their time, and more for each slice that has one holder.
     fn score(&self, placement: &Placement) -> f64 {
+        self.with_risk(placement, self.job_seconds(placement))
+    }
+
+    fn with_risk(&self, placement: &Placement, seconds: f64) -> f64 {
         let slices = &placement.slices;
         let alone = slices.iter().filter(|slice| slice.holders.len() == 1).count();
         let share = if slices.len() > 1 { alone as f64 / slices.len() as f64 } else { 0.0 };
-        self.job_seconds(placement) * (1.0 + RISK_OF_ONE_HOLDER * share)
+        seconds * (1.0 + RISK_OF_ONE_HOLDER * share)
     }
 
     fn assess(&self, slices: Vec<SlicePlan>, nodes: &[Candidate]) -> Placement {
@@ -190,12 +311,35 @@ impl<'a> Problem<'a> {
                 let counts = (1..=usable.len().min(most as usize)).rev();
                 counts.map(options_with).find(|options| !options.is_empty())?
             }
-            None => holder_counts(usable.len(), sound).flat_map(options_with).collect(),
+            None => {
+                let even = holder_counts(usable.len(), sound).flat_map(options_with);
+                let uneven = crews.iter().flat_map(|crew| self.cuts_for_all(crew, nodes));
+                even.chain(uneven.map(|slices| self.assess(slices, &empty))).collect()
+            }
         };
-        let best = options.iter().map(|it| self.score(it)).min_by(f64::total_cmp)?;
-        let good =
-            options.into_iter().filter(|it| self.score(it) <= best / (1.0 - WORTH_MORE_NODES));
-        good.min_by(|a, b| a.nodes().cmp(&b.nodes()).then(self.score(a).total_cmp(&self.score(b))))
+        let price = |it: &Placement| self.score(it) * (it.nodes() as f64).powf(PRICE_OF_NODES);
+        options.into_iter().min_by(|a, b| price(a).total_cmp(&price(b)))
+    }
+
+    /// Some ways to use every node of `crew`, in which the slices' holders differ in number.
+    fn cuts_for_all(&self, crew: &[usize], nodes: &[Candidate]) -> Vec<Vec<SlicePlan>> {
+        let most = crew.len().min(self.footprint.example_blocks() as usize);
+        let mut fastest_first = crew.to_vec();
+        fastest_first.sort_by(|&a, &b| nodes[b].speed().total_cmp(&nodes[a].speed()));
+        fastest_first.sort_by_key(|&it| nodes[it].straggler);
+        let deal = |count: usize| {
+            let mut sets = vec![(0.0, Vec::new()); count];
+            for &node in &fastest_first {
+                let slowest = sets.iter_mut().min_by(|a, b| f64::total_cmp(&a.0, &b.0));
+                let (speed, set) = slowest.expect("there is a slice");
+                *speed += nodes[node].speed();
+                set.push(node);
+            }
+            spread_evenly(sets)
+        };
+        let counts = std::iter::successors(Some(1_usize), |count| Some(count + (count / 8).max(1)));
+        let counts = counts.take_while(|&count| count <= most);
+        counts.filter_map(|count| self.cut(&deal(count), nodes)).collect()
     }
 
     /// Some ways to give the first nodes of `crew` slices with `holders` holders each: as few
@@ -228,7 +372,8 @@ impl<'a> Problem<'a> {
         let fits = |&margin: &Margin| self.fill(sets, nodes, margin, f64::MAX).is_some();
         let margin = [Margin::Roomy, Margin::Least].into_iter().find(fits)?;
         // Bisects for the fewest bytes for each unit of speed at which the slices cover the data.
-        let (mut too_few, mut enough) = (0.0, self.footprint.all_slices_bytes() as f64);
+        let (mut too_few, mut enough) =
+            (0.0, self.footprint.all_slices_bytes() as f64 + self.hop_cost_in_bytes());
         let mut best = self.fill(sets, nodes, margin, f64::MAX)?;
         for _ in 0..24 {
             let level = (too_few + enough) / 2.0;
@@ -244,7 +389,8 @@ impl<'a> Problem<'a> {
         Some(best.into_iter().zip(sets).map(slice).collect())
     }
 
-    /// Gives each set in turn `level` bytes for each unit of its speed, or what its memory allows.
+    /// Gives each set in turn `level` bytes for each unit of its speed, less the cost of a hop, or
+    /// what its memory allows.
     fn fill(
         &self,
         sets: &[Vec<usize>],
@@ -259,14 +405,16 @@ impl<'a> Problem<'a> {
                 Margin::Least => footprint.least_overhead_bytes(),
             })
         };
+        let hop_bytes = self.hop_cost_in_bytes();
         let (mut ranges, mut start) = (Vec::with_capacity(sets.len()), 0);
         for (place, set) in sets.iter().enumerate() {
             let holders = || set.iter().map(|&index| &nodes[index]);
             let speed: f64 = holders().map(Candidate::speed).sum();
             let later_sets = (sets.len() - 1 - place) as u32;
-            let end = (footprint.slice_end(start, (level * speed) as u64).max(start + 1))
-                .min(footprint.slice_end(start, holders().map(room).min()?))
-                .min(footprint.example_blocks().checked_sub(later_sets)?);
+            let end =
+                (footprint.slice_end(start, (level * speed - hop_bytes) as u64).max(start + 1))
+                    .min(footprint.slice_end(start, holders().map(room).min()?))
+                    .min(footprint.example_blocks().checked_sub(later_sets)?);
             if end <= start {
                 return None;
             }
@@ -307,8 +455,7 @@ impl<'a> Problem<'a> {
             }
         }
         // Nodes that have been left out may still hold slices of an earlier cut, which lead nowhere.
-        let mut leads_to_the_end =
-            std::collections::BTreeSet::from([self.footprint.example_blocks()]);
+        let mut leads_to_the_end = BTreeSet::from([self.footprint.example_blocks()]);
         for &(start, end) in holders.keys().rev() {
             if leads_to_the_end.contains(&end) {
                 leads_to_the_end.insert(start);
@@ -325,6 +472,15 @@ impl<'a> Problem<'a> {
         }
         Some(self.assess(slices, nodes))
     }
+}
+
+/// Orders sets of holders, given with their speeds, so that slow and fast ones alternate. Each slice
+/// then starts near to where it would if all were equal, and a later cut moves little data.
+fn spread_evenly(mut sets: Vec<(f64, Vec<usize>)>) -> Vec<Vec<usize>> {
+    sets.sort_by(|a, b| a.0.total_cmp(&b.0));
+    let mut sets = Vec::from_iter((0_u32..).zip(sets));
+    sets.sort_by_key(|(rank, _)| rank.wrapping_mul(0x9e37_79b9));
+    sets.into_iter().map(|(_, (_, set))| set).collect()
 }
 
 fn fewest_holders(placement: &Placement) -> usize {

@@ -84,9 +84,12 @@ pub fn time(job: &Job, machines: &[Machine], strikes: &[Strike]) -> Timing {
         given_seconds: 0.0,
         timing: Timing::default(),
     };
+    // As on a real cluster, a copy's neighbours have nothing to do with the nodes' numbers.
+    let mut ring = Vec::from_iter(0..machines.len());
+    ring.sort_by_key(|&node| rotamax_kernel::mix(node as u64));
     for (index, object) in job.example_blocks().into_iter().chain([object()]).enumerate() {
         for node in [index, index + 1 + index / machines.len() % 2] {
-            cluster.nodes[node % machines.len()].store(object, Durability::Fsynced, Pin::None);
+            cluster.nodes[ring[node % ring.len()]].store(object, Durability::Fsynced, Pin::None);
         }
     }
     let (mut strikes, epoch_seconds) = (strikes.to_vec(), job.epoch_seconds());

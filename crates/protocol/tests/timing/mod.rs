@@ -104,7 +104,7 @@ fn report() {
     let setups = [
         ("small on 24", Job::small(40), machines(24, 1, 256)),
         ("many on 24", Job::many(10), machines(24, 1, 256)),
-        ("many on 52", Job::many(30), machines(52, 1, 1024)),
+        ("many on 52", Job::many(20), machines(52, 1, 1024)),
         ("text on 5 x 8", Job::text(10), machines(5, 8, 32 << 10)),
         ("text on 8 x 8", Job::text(10), machines(8, 8, 32 << 10)),
         ("text on 52", Job::text(10), machines(52, 1, 4 << 10)),
@@ -114,7 +114,7 @@ fn report() {
     let describe = |(name, job, machines): &(&str, Job, Vec<Machine>)| {
         let (mut text, mut calm_seconds) = (String::new(), 0.0);
         for (trouble, strike) in TROUBLES {
-            if !format!("{name} {trouble}").contains(&only) {
+            if !only.split('|').any(|it| format!("{name} {trouble}").contains(it)) {
                 continue;
             }
             let seeds = if trouble == "calm" || name.starts_with("full") { 0..1 } else { 0..3 };
@@ -137,7 +137,7 @@ fn report() {
                 time.tail_seconds,
                 time.commit_seconds,
             );
-            for run in runs.iter().filter(|_| !only.is_empty()) {
+            for run in runs.iter().filter(|_| std::env::var("EPOCHS").is_ok()) {
                 let epochs = Vec::from_iter(run.epochs.iter().map(|it| it.seconds));
                 text += &format!("  {epochs:.1?}\n  {:?}\n", run.placements.last().unwrap());
             }

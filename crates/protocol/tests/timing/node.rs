@@ -60,7 +60,7 @@ pub struct Node {
     pub machine: Machine,
     pub meters: Meters,
     pub copies: BTreeMap<u64, StoredCopy>,
-    pub running: BTreeMap<Ticket, Running>,
+    pub running: BTreeMap<Ticket, Box<Running>>,
     pub orders: Vec<Order>,
     pub reports: Vec<Report>,
     /// The example blocks in its memory.
@@ -112,7 +112,7 @@ impl Node {
     /// Removes a task that has no step left, and reports it.
     pub fn finish(&mut self, ticket: Ticket) {
         let Running { mut outcome, tile_seconds, work_seconds, .. } =
-            self.running.remove(&ticket).unwrap();
+            *self.running.remove(&ticket).unwrap();
         if let Outcome::Ran { seconds, .. } = &mut outcome {
             *seconds = tile_seconds as f32;
             self.meters.arithmetic.amount += work_seconds * 1e6;
@@ -153,7 +153,7 @@ impl Node {
             }
             Task::Open(open) => {
                 let slice = &self.holds[&open.hold];
-                for span in &open.normalizers {
+                for span in staggered(&open.normalizers, ticket.serial as usize) {
                     let blocks = span.blocks.clone().filter(|it| slice.contains(it)).count() as u64;
                     steps.receive(&span.object.holders, blocks * block_rows * ROW_BYTES);
                 }
@@ -200,7 +200,10 @@ impl Node {
             }
             Task::Merge(merge) => {
                 let rows = merge.blocks.len() as u64 * block_rows;
-                merge.sources.iter().for_each(|(peer, _)| steps.receive([peer], rows * ROW_BYTES));
+                let own = merge.sources.iter().position(|it| it.1 == merge.accumulator).unwrap();
+                for (peer, _) in staggered(&merge.sources, own) {
+                    steps.receive([peer], rows * ROW_BYTES);
+                }
                 steps.push(Kind::Other, rows as f64 * SECONDS_PER_MERGED_ROW);
                 let epoch = self.contents[&merge.accumulator].0;
                 let normalizers = named((epoch, &merge.blocks), rows * ROW_BYTES);
@@ -215,8 +218,13 @@ impl Node {
         };
         let steps = steps.list;
         let task = Running { steps, outcome, waiting_since: None, tile_seconds: 0.0, work_seconds };
-        self.running.insert(ticket, task);
+        self.running.insert(ticket, Box::new(task));
     }
+}
+
+/// Tasks that read from the same nodes begin at different ones, as real tasks do.
+fn staggered<T>(items: &[T], first: usize) -> impl Iterator<Item = &T> {
+    items.iter().cycle().skip(first % items.len().max(1)).take(items.len())
 }
 
 struct Steps {

@@ -156,7 +156,11 @@ impl Training {
         }
         // A new cut could push out of memory the only copy of an example block that is in reach.
         let is_stored = self.data.example_blocks.iter().all(|block| cluster.has(block));
-        let problem = self.problem(history);
+        // A fault is expected to last as long again as it has lasted already.
+        let absent = cluster.members.values().filter(|member| !member.up || member.is_late());
+        let latest = absent.map(|member| member.late_since.unwrap_or(member.down_since)).max();
+        let steady_seconds = latest.map_or(f64::INFINITY, |it| (cluster.now - it).as_secs_f64());
+        let problem = self.problem(history).steady_for(steady_seconds);
         let as_held = if is_stored { None } else { problem.placement_as_held(&candidates) };
         let Some(placement) = as_held.or_else(|| problem.place(&candidates)) else { return false };
         self.placement.apply(cluster, &self.footprint, &placement.slices, &nodes);
@@ -167,6 +171,7 @@ impl Training {
         let epochs_left = self.config.last_epoch().saturating_sub(history.last_epoch()).max(1);
         let problem =
             Problem::new(&self.footprint, history.replicas, epochs_left, self.holders_each);
+        let problem = problem.with_longest_lap(self.costs.longest_share(self.footprint.layout()));
         match history.epochs.last() {
             Some(last) => problem.with_workload(last.view.work),
             None => problem,

@@ -14,24 +14,25 @@ use rotamax_algorithm::{Layout, LossSum, Normalizer};
 use rotamax_base::{Result, Sabotage};
 
 use super::{
+    costs::{LapCosts, LapTimer},
     decisions::{Decisions, Writer},
     groups::{Group, GroupLimits, Lap},
     merges::Merges,
     placement::SlicePlacement,
     results::Results,
-    stages::{Assignment, Capacity, HolderId, StageQueue},
+    stages::{Assignment, Capacity, Health, HolderId, StageQueue},
     stopwatch::Spent,
 };
 use crate::{
-    Combine, Durability, JobId, LapTiles, Merge, Object, Open, Outcome, Peer, SavedBlock, Span,
-    Stage, StageInput, Task, Ticket,
+    Combine, Durability, JobId, LapTiles, Merge, NodeName, Object, Open, Outcome, Peer, SavedBlock,
+    Span, Stage, StageInput, Task, Ticket,
     leader::{
         cluster::Cluster,
         history::{Goal, Inputs},
         tickets::{Claim, Fault},
         upkeep::{Want, Wanted},
     },
-    plan::{GROUPS_PER_THREAD, Workload},
+    plan::{Allowance, GROUPS_PER_THREAD},
 };
 
 /// So many groups of the largest size fit in the smallest buffer, unless a single lap is larger.
@@ -50,6 +51,8 @@ struct Accumulator {
     capacity: Capacity,
     claim: Claim,
     is_open: bool,
+    /// Of its threads, where a usual one has 1.
+    speed: f64,
 }
 
 /// A split lap whose parts are being combined.
@@ -81,6 +84,7 @@ pub(super) struct EpochDriver {
     results: Results,
     merges: Merges,
     spent: Spent,
+    timer: LapTimer,
     log: Decisions,
     /// The cluster's count of lost copies when the results were last checked.
     copies_lost: u64,
@@ -94,10 +98,11 @@ impl EpochDriver {
         job: JobId,
         goal: Goal,
         layout: Arc<Layout>,
+        costs: &LapCosts,
         by_bounds: bool,
         placement: &SlicePlacement,
     ) -> Self {
-        let laps = laps_of(&goal.class_blocks, &layout, by_bounds);
+        let laps = laps_of(&goal.class_blocks, &layout, costs, by_bounds);
         let groups = GROUPS_PER_THREAD * u64::from(placement.threads());
         let limits = GroupLimits {
             cost: laps.iter().map(|lap| lap.cost).sum::<u64>() / groups.max(1),
@@ -117,6 +122,7 @@ impl EpochDriver {
             results: Results::new(log),
             merges: Merges::new(&cut),
             spent: Spent::default(),
+            timer: LapTimer::new(costs.clone()),
             copies_lost: 0,
             next_check: Duration::ZERO,
             goal,
@@ -149,6 +155,17 @@ impl EpochDriver {
 
     pub fn spent(&self) -> &Spent {
         &self.spent
+    }
+
+    /// What the laps have been found to cost.
+    pub fn costs(&self) -> LapCosts {
+        self.timer.costs(self.layout.shape.example_blocks)
+    }
+
+    /// Whether to keep a node that has been suspected for this long, for the work that it holds.
+    pub fn is_worth_waiting_for(&self, node: &NodeName, waited: Duration) -> bool {
+        let mut held = self.accumulators.iter().filter(|(_, it)| it.peer.name == *node);
+        held.any(|(&id, _)| self.stages.is_worth_waiting_for(id, waited))
     }
 
     /// The class blocks that have been saved so far.
@@ -207,6 +224,7 @@ impl EpochDriver {
         placement: &SlicePlacement,
         faults: &mut Vec<Fault>,
     ) -> Result<()> {
+        self.stages.set_time(cluster.now);
         self.follow(placement);
         self.poll_opens(cluster, faults);
         self.poll_stages(cluster, faults);
@@ -277,10 +295,14 @@ impl EpochDriver {
         );
         let mut spoilt = BTreeSet::new();
         for (group, holder, outcome) in ended {
-            let node = &self.accumulators[&holder].peer.name;
+            let Accumulator { peer: Peer { name: node, .. }, speed, .. } =
+                &self.accumulators[&holder];
             match outcome {
                 Ok(&Outcome::Ran { bytes, seconds }) => {
-                    self.spent.add_stage(node, bytes, seconds);
+                    let stage = self.stages.stage_of(group);
+                    let laps = self.stages.groups()[group].tiles_of(stage, &self.cut);
+                    self.spent.add_stage(node, &laps, bytes, seconds);
+                    self.timer.add_stage(&laps, f64::from(seconds) * speed);
                     self.stages.finished(group, bytes);
                 }
                 Ok(Outcome::NotStarted(failure)) => {
@@ -341,11 +363,26 @@ impl EpochDriver {
     pub fn dispatch(&mut self, cluster: &mut Cluster, placement: &SlicePlacement, inputs: Inputs) {
         self.follow(placement);
         self.open_accumulators(cluster, placement, inputs);
+        self.follow_health(cluster, placement);
         self.start_saves(cluster, inputs);
         self.start_combining(cluster, inputs);
         self.start_stages(cluster, inputs);
         if self.goal.merge {
-            self.start_merges(cluster, inputs);
+            self.start_merges(cluster, placement, inputs);
+        }
+    }
+
+    /// Tells the queue how fast each holder is now, and which are still to come.
+    fn follow_health(&mut self, cluster: &Cluster, placement: &SlicePlacement) {
+        self.stages.set_time(cluster.now);
+        self.stages.set_planned_threads(&placement.threads_by_slice());
+        for (&id, accumulator) in &mut self.accumulators {
+            let node = &accumulator.peer.name;
+            accumulator.speed = placement.speed_of(node);
+            let is_late = cluster.members.get(node).is_none_or(|member| member.is_late());
+            let health =
+                if is_late { Health::Suspected } else { Health::Working(accumulator.speed) };
+            self.stages.set_health(id, health);
         }
     }
 
@@ -372,13 +409,14 @@ impl EpochDriver {
             }
             let open = Open { hold: holder.ticket, epoch: self.goal.epoch, normalizers };
             let claim = cluster.start(&holder.peer.name, Task::Open(open), 0);
-            let (window, buffer_bytes) = (holder.allowance.window, holder.allowance.buffer_bytes);
+            let Allowance { threads, window, buffer_bytes, .. } = holder.allowance;
             let accumulator = Accumulator {
                 peer: holder.peer.clone(),
                 hold: holder.ticket,
-                capacity: Capacity { slice: holder.slice, window, buffer_bytes },
+                capacity: Capacity { slice: holder.slice, threads, window, buffer_bytes },
                 claim,
                 is_open: false,
+                speed: holder.speed,
             };
             self.accumulators.insert(accumulator.claim.ticket, accumulator);
         }
@@ -419,7 +457,7 @@ impl EpochDriver {
             let node = &self.accumulators[&output.holder].peer.name;
             let (copies, durability) = match self.stages.groups()[index].is_part() {
                 true => (1, Durability::Scratch),
-                false => (inputs.replicas, Durability::Fsynced),
+                false => (inputs.replicas + inputs.spare_copies, Durability::Fsynced),
             };
             let to = cluster.destination(node, output.bytes, copies, durability);
             let claim = cluster.start(node, Task::Save { stage: output.task.ticket, to }, 0);
@@ -442,19 +480,20 @@ impl EpochDriver {
             };
             let Accumulator { peer, hold, .. } = &self.accumulators[&holder];
             let bytes = parts.values().map(|part| part.bytes).max().unwrap_or(0);
+            let copies = inputs.replicas + inputs.spare_copies;
             let combine = Combine {
                 hold: *hold,
                 class_block,
                 start: start.map(|object| cluster.locate(object)),
                 parts: parts.values().map(|&part| cluster.locate(part)).collect(),
-                to: cluster.destination(&peer.name, bytes, inputs.replicas, Durability::Fsynced),
+                to: cluster.destination(&peer.name, bytes, copies, Durability::Fsynced),
             };
             let claim = cluster.start(&peer.name, Task::Combine(Box::new(combine)), 0);
             self.combining.insert(class_block, Combining { claim, holder });
         }
     }
 
-    fn start_merges(&mut self, cluster: &mut Cluster, inputs: Inputs) {
+    fn start_merges(&mut self, cluster: &mut Cluster, placement: &SlicePlacement, inputs: Inputs) {
         let shape = self.layout.shape;
         let block_bytes =
             shape.rows.div_ceil(shape.example_blocks.into()) * size_of::<Normalizer>() as u64;
@@ -464,14 +503,22 @@ impl EpochDriver {
             }
             let holders =
                 self.accumulators.values().filter(|it| it.is_open && it.capacity.slice == slice);
-            let sources = Vec::from_iter(holders.map(|it| (it.peer.clone(), it.claim.ticket)));
+            if holders.clone().any(|it| cluster.members[&it.peer.name].is_late()) {
+                continue;
+            }
+            let source = |it: &Accumulator| (it.peer.clone(), it.claim.ticket);
+            let sources = Vec::from_iter(holders.clone().map(source));
+            // The commit waits for the slowest merge, so stragglers do none if others can.
+            let sound = holders.filter(|it| !placement.is_straggler(&it.peer.name));
+            let mergers = Some(Vec::from_iter(sound.map(source))).filter(|it| !it.is_empty());
+            let mergers = mergers.as_ref().unwrap_or(&sources);
             self.log.merging(slice);
             let mut turn = cluster.next_turn();
-            let bytes = block_bytes * self.cut[slice].len() as u64 / sources.len() as u64;
+            let bytes = block_bytes * self.cut[slice].len() as u64 / mergers.len() as u64;
             let merges_each = (bytes / LEAST_MERGED_BYTES).clamp(1, MAX_MERGES_PER_HOLDER) as usize;
-            self.merges.start(slice, merges_each * sources.len(), |blocks| {
+            self.merges.start(slice, merges_each * mergers.len(), |blocks| {
                 turn += 1;
-                let (peer, accumulator) = &sources[turn % sources.len()];
+                let (peer, accumulator) = &mergers[turn % mergers.len()];
                 let bytes = block_bytes * blocks.len() as u64;
                 let to = cluster.destination(
                     &peer.name,
@@ -488,11 +535,16 @@ impl EpochDriver {
 }
 
 /// The laps and parts of these class blocks.
-fn laps_of(class_blocks: &BTreeSet<u32>, layout: &Layout, by_bounds: bool) -> Vec<Lap> {
+fn laps_of(
+    class_blocks: &BTreeSet<u32>,
+    layout: &Layout,
+    costs: &LapCosts,
+    by_bounds: bool,
+) -> Vec<Lap> {
     let mut laps = Vec::new();
     for &class_block in class_blocks {
         let parts = layout.block(class_block).parts;
-        let cost = (Workload::lap_cost(layout, class_block) / u64::from(parts)).max(1);
+        let cost = ((1e9 * costs.part_seconds(layout, class_block)) as u64).max(1);
         for part in 0..parts {
             let mut example_blocks = layout.tiles(class_block, part);
             let first = example_blocks.next().expect("a part has a tile");

@@ -11,7 +11,6 @@ use crate::LapTiles;
 
 /// More laps than this in a group save nothing that can be measured.
 const MAX_GROUP_LAPS: usize = 64;
-
 /// A whole lap, or one part of a split lap.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Lap {
@@ -19,7 +18,7 @@ pub(super) struct Lap {
     pub tiles: LapTiles,
     /// True if it is one of several parts, whose results must be combined.
     pub is_part: bool,
-    /// Its estimated share of an epoch's work, in any unit.
+    /// Its expected nanoseconds on a usual thread.
     pub cost: u64,
     /// The bytes that its class block is expected to stay under between two stages.
     pub usual_bytes: u64,
@@ -38,6 +37,7 @@ pub(super) struct GroupLimits {
 #[derive(Clone, Debug)]
 pub(super) struct Group {
     laps: Vec<Lap>,
+    cost: u64,
     /// The slice of each stage. A lap that starts inside a slice comes back to it at the end.
     route: Vec<usize>,
 }
@@ -53,12 +53,15 @@ impl Group {
             let key = (route[0], route.len());
             let has_room = |&index: &usize| !lap.is_part && groups[index].can_take(&lap, limits);
             match open.get(&key).copied().filter(has_room) {
-                Some(index) => groups[index].laps.push(lap),
+                Some(index) => {
+                    groups[index].cost += lap.cost;
+                    groups[index].laps.push(lap);
+                }
                 None => {
                     if !lap.is_part && lap.cost < limits.cost {
                         open.insert(key, groups.len());
                     }
-                    groups.push(Self { laps: vec![lap], route });
+                    groups.push(Self { laps: vec![lap], cost: lap.cost, route });
                 }
             }
         }
@@ -85,7 +88,17 @@ impl Group {
     }
 
     pub fn cost(&self) -> u64 {
-        self.laps.iter().map(|lap| lap.cost).sum()
+        self.cost
+    }
+
+    /// A cost in seconds.
+    pub fn seconds_of(cost: u64) -> f64 {
+        cost as f64 * 1e-9
+    }
+
+    /// The mean seconds of its stages on a usual thread.
+    pub fn stage_seconds(&self) -> f64 {
+        Self::seconds_of(self.cost) / self.route.len() as f64
     }
 
     pub fn usual_bytes(&self) -> u64 {

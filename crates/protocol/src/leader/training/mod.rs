@@ -4,6 +4,7 @@
 //! runs what. `choice` asks the planner which nodes to use.
 
 mod choice;
+mod costs;
 mod decisions;
 mod epoch;
 mod groups;
@@ -20,13 +21,14 @@ use rotamax_base::{Error, Result};
 
 pub(super) use self::{choice::Offer, epoch::MAX_MERGES_PER_HOLDER};
 use self::{
+    costs::LapCosts,
     epoch::{EpochDriver, EpochResult},
     placement::{Contents, SlicePlacement},
     stopwatch::Stopwatch,
 };
 use super::{
     cluster::Cluster,
-    history::{Committed, Goal, History},
+    history::{Committed, Goal, History, Inputs},
     log::put,
     retries::RetryLimit,
     tickets::Fault,
@@ -59,10 +61,14 @@ pub(super) struct Training {
     /// A committed epoch, to rebuild what is lost of it. It goes first.
     replay: Option<Pass>,
     stopwatch: Stopwatch,
+    costs: LapCosts,
     /// How many nodes are worth having, and how many were up when that was worked out.
     useful_nodes: Option<(usize, usize)>,
     /// An epoch has just been committed, so the placement can be changed without losing work.
     is_between_epochs: bool,
+    /// Class blocks are saved on one more machine than a commit needs. An epoch stops if every copy
+    /// of one is cut off, and with two copies that is likely whenever a few nodes fail together.
+    has_spare_copies: bool,
     /// A group of laps has outgrown its buffer, so no more is assumed than the layout's bounds.
     groups_by_bounds: bool,
     /// After a fault that a retry may meet again, nothing new starts until then.
@@ -84,6 +90,7 @@ impl Training {
             config: submission.config.clone(),
             data,
             schedule,
+            costs: LapCosts::estimated(footprint.layout()),
             footprint,
             holders_each: submission.rings,
             placement: SlicePlacement::new(job),
@@ -92,6 +99,7 @@ impl Training {
             stopwatch: Stopwatch::default(),
             useful_nodes: None,
             is_between_epochs: false,
+            has_spare_copies: false,
             groups_by_bounds: false,
             resting_until: Duration::ZERO,
             last_fault: None,
@@ -201,7 +209,14 @@ impl Training {
     }
 
     /// Says which objects it wants, and has its holders sent the schedule.
-    pub fn review(&self, cluster: &mut Cluster, wanted: &mut Wanted, history: &History) {
+    pub fn review(&mut self, cluster: &mut Cluster, wanted: &mut Wanted, history: &History) {
+        self.placement.measure_speeds(cluster);
+        self.has_spare_copies =
+            self.forward.is_some() && cluster.can_spare_a_copy(history.replicas);
+        if self.has_spare_copies {
+            let last = history.epochs.last().into_iter().flat_map(|last| &last.blocks);
+            wanted.add(last.chain(self.next_blocks()).map(|block| &block.object), Want::SPARE);
+        }
         self.placement.spread_schedule(cluster, self.schedule);
         wanted.add([&self.schedule], Want::KEPT);
         for driver in self.drivers() {
@@ -219,6 +234,10 @@ impl Training {
     /// Takes in what the holders have finished. An error means that the job must fail.
     pub fn collect(&mut self, cluster: &mut Cluster, history: &mut History) -> Result<()> {
         let mut faults = self.placement.poll(cluster, self.schedule);
+        self.placement.remove_late_holders(cluster, |node, waited| {
+            let mut drivers = self.forward.iter().chain(&self.replay).flat_map(|it| &it.driver);
+            drivers.any(|driver| driver.is_worth_waiting_for(node, waited))
+        });
         let done_before = self.laps_done();
         for pass in self.forward.iter_mut().chain(&mut self.replay) {
             if let Some(driver) = &mut pass.driver {
@@ -296,7 +315,8 @@ impl Training {
         assert_eq!(epoch, progress.committed_epoch + 1, "the counter moves by one");
         let (slices, threads) = (self.placement.cut().len(), self.placement.threads());
         let (seconds, time) = self.stopwatch.lap(cluster.now, driver.spent(), threads);
-        let work = driver.spent().workload(self.footprint.layout(), slices);
+        self.costs = driver.costs();
+        let work = driver.spent().workload(self.footprint.layout(), &self.costs, slices);
         let digests = Vec::from_iter(blocks.iter().map(|it| it.object.digest));
         let fingerprint = fingerprint(Some(self.data.catalogue_digest), &digests);
         let view = EpochView {
@@ -370,12 +390,16 @@ impl Training {
                 self.job,
                 goal,
                 layout,
+                &self.costs,
                 self.groups_by_bounds,
                 &self.placement,
             ));
         }
         if let Some(driver) = &mut pass.driver {
-            driver.dispatch(cluster, &self.placement, history.inputs_of(driver.epoch()));
+            let is_new = driver.epoch() > history.last_epoch();
+            let spare_copies = u8::from(self.has_spare_copies && is_new);
+            let inputs = Inputs { spare_copies, ..history.inputs_of(driver.epoch()) };
+            driver.dispatch(cluster, &self.placement, inputs);
             self.stopwatch.observe(
                 cluster.now,
                 driver.has_queued_laps(),

@@ -3,7 +3,7 @@
 //! The cut of the data into slices outlasts its holders. When one is lost the others carry on, and
 //! its place is filled by a free node or, if the slice has no other holder, from a richer slice.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use crate::{
     Hold, JobId, NodeName, Object, Peer, SliceView, Task, Ticket,
@@ -11,6 +11,7 @@ use crate::{
         SessionId,
         cluster::Cluster,
         members::Member,
+        pace::paces,
         tickets::{Claim, Fault},
     },
     plan::{Allowance, Footprint, SlicePlan},
@@ -45,6 +46,9 @@ struct Holder {
     slice: usize,
     allowance: Allowance,
     load: Load,
+    /// Of its threads, where those of a usual holder have 1.
+    speed: f64,
+    is_straggler: bool,
 }
 
 /// A holder that has loaded its slice.
@@ -55,6 +59,7 @@ pub(super) struct LoadedHolder<'a> {
     pub ticket: Ticket,
     pub slice: usize,
     pub allowance: Allowance,
+    pub speed: f64,
 }
 
 /// A job's slices and their holders.
@@ -62,8 +67,8 @@ pub(super) struct SlicePlacement {
     job: JobId,
     /// Empty while the job has no nodes.
     cut: Vec<Range<u32>>,
-    /// How many holders a slice should have.
-    holders_each: usize,
+    /// How many holders each slice should have.
+    planned: Vec<usize>,
     holders: BTreeMap<NodeName, Holder>,
     /// Whether etcd has been told of the latest change.
     is_recorded: bool,
@@ -71,7 +76,13 @@ pub(super) struct SlicePlacement {
 
 impl SlicePlacement {
     pub fn new(job: JobId) -> Self {
-        Self { job, cut: Vec::new(), holders_each: 0, holders: BTreeMap::new(), is_recorded: true }
+        Self {
+            job,
+            cut: Vec::new(),
+            planned: Vec::new(),
+            holders: BTreeMap::new(),
+            is_recorded: true,
+        }
     }
 
     pub fn cut(&self) -> &[Range<u32>] {
@@ -88,7 +99,7 @@ impl SlicePlacement {
             else {
                 return None;
             };
-            Some(LoadedHolder { peer, ticket: claim.ticket, slice, allowance })
+            Some(LoadedHolder { peer, ticket: claim.ticket, slice, allowance, speed: holder.speed })
         })
     }
 
@@ -107,6 +118,34 @@ impl SlicePlacement {
         self.holders.values().map(|holder| holder.allowance.threads).sum()
     }
 
+    /// The threads of each slice's holders, loaded or not.
+    pub fn threads_by_slice(&self) -> Vec<u32> {
+        let mut threads = vec![0; self.cut.len()];
+        self.holders.values().for_each(|holder| threads[holder.slice] += holder.allowance.threads);
+        threads
+    }
+
+    /// The speed of a holder's threads, where those of a usual one have 1.
+    pub fn speed_of(&self, node: &NodeName) -> f64 {
+        self.holders.get(node).map_or(1.0, |holder| holder.speed)
+    }
+
+    /// Whether a holder's threads or its link are much slower than the others'.
+    pub fn is_straggler(&self, node: &NodeName) -> bool {
+        self.holders.get(node).is_some_and(|holder| holder.is_straggler)
+    }
+
+    /// Takes the holders' speeds from their latest heartbeats.
+    pub fn measure_speeds(&mut self, cluster: &Cluster) {
+        let mut holders = Vec::from_iter(
+            self.holders.iter_mut().filter_map(|(node, it)| Some((cluster.members.get(node)?, it))),
+        );
+        let gauges = Vec::from_iter(holders.iter().map(|(it, _)| (&it.gauge, it.spec.threads)));
+        for ((_, holder), (pace, is_straggler)) in holders.iter_mut().zip(paces(&gauges)) {
+            (holder.speed, holder.is_straggler) = (pace.speed, is_straggler);
+        }
+    }
+
     /// True if every slice has a holder, though perhaps one that is still loading.
     pub fn is_whole(&self) -> bool {
         !self.cut.is_empty() && self.counts().iter().all(|&count| count > 0)
@@ -114,7 +153,7 @@ impl SlicePlacement {
 
     /// True if some slice has fewer holders than it should.
     pub fn has_vacancy(&self) -> bool {
-        self.holders.len() < self.cut.len() * self.holders_each
+        self.holders.len() < self.planned.iter().sum()
     }
 
     fn counts(&self) -> Vec<usize> {
@@ -161,7 +200,7 @@ impl SlicePlacement {
                 self.add(&cluster.members[node], footprint, slice);
             }
         }
-        self.holders_each = plan.iter().map(|slice| slice.holders.len()).max().unwrap_or(0);
+        self.planned = plan.iter().map(|slice| slice.holders.len()).collect();
     }
 
     /// Gives the poorest slices up to `most` of the `free` nodes, preferring those that have them
@@ -180,7 +219,7 @@ impl SlicePlacement {
         let mut free = Vec::from_iter(free.iter().map(|node| &cluster.members[node]));
         let mut counts = self.counts();
         for _ in 0..most.min(free.len()) {
-            let vacant = (0..counts.len()).filter(|&slice| counts[slice] < self.holders_each);
+            let vacant = (0..counts.len()).filter(|&slice| counts[slice] < self.planned[slice]);
             let options = vacant.flat_map(|slice| (0..free.len()).map(move |node| (slice, node)));
             let must_load = |slice: usize, node: usize| {
                 free[node].slice_of(contents.schedule) != Some(&self.cut[slice])
@@ -216,6 +255,8 @@ impl SlicePlacement {
             slice,
             allowance: allowance.expect("only nodes that have room are given slices"),
             load: Load::NotBegun,
+            speed: 1.0,
+            is_straggler: false,
         };
         self.holders.insert(spec.peer.name.clone(), holder);
         self.is_recorded = false;
@@ -238,6 +279,7 @@ impl SlicePlacement {
         Vec::from_iter(self.nodes().cloned()).iter().for_each(|node| self.remove(node, why));
         self.is_recorded &= self.cut.is_empty();
         self.cut.clear();
+        self.planned.clear();
     }
 
     /// Notes which holders have finished loading, and removes those that have failed.
@@ -271,16 +313,25 @@ impl SlicePlacement {
             }
         }
         faults.iter().for_each(|it| self.remove(&it.node, &it.failure.error.to_string()));
-        self.remove_late_holders(cluster);
         faults
     }
 
-    /// A slice's last holder is waited for until it is down, since losing it costs far more.
-    fn remove_late_holders(&mut self, cluster: &Cluster) {
-        let is_late = |node: &NodeName| cluster.members[node].is_late;
-        let has_stand_in =
-            |slice| self.loaded().any(|it| it.slice == slice && !is_late(&it.peer.name));
-        let late = self.holders.iter().filter(|(node, it)| is_late(node) && has_stand_in(it.slice));
+    /// Removes the holders that have missed their heartbeats, but for those that are worth waiting
+    /// for after so long. A slice's last holder is always waited for, until it is down.
+    pub fn remove_late_holders(
+        &mut self,
+        cluster: &Cluster,
+        is_worth_waiting_for: impl Fn(&NodeName, Duration) -> bool,
+    ) {
+        let late_since = |node: &NodeName| cluster.members[node].late_since;
+        let has_stand_in = |slice| {
+            self.loaded().any(|it| it.slice == slice && late_since(&it.peer.name).is_none())
+        };
+        let late = self.holders.iter().filter(|(node, it)| {
+            late_since(node).is_some_and(|since| {
+                has_stand_in(it.slice) && !is_worth_waiting_for(node, cluster.now - since)
+            })
+        });
         for node in Vec::from_iter(late.map(|(node, _)| node.clone())) {
             self.remove(&node, "it has missed its heartbeats");
         }

@@ -4,29 +4,37 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_algorithm::Layout;
 
-use crate::{EpochTime, NodeName, plan::Workload};
+use super::costs::LapCosts;
+use crate::{EpochTime, LapTiles, NodeName, plan::Workload};
 
 /// What an epoch's stages have cost so far.
 #[derive(Default)]
 pub(super) struct Spent {
     /// Of all threads together.
     arithmetic_seconds: f64,
+    tiles: u64,
     /// The class blocks that each node's stages have made. All of them leave it, but for the first
     /// copy of a finished block.
     output_bytes: BTreeMap<NodeName, u64>,
 }
 
 impl Spent {
-    pub fn add_stage(&mut self, node: &NodeName, bytes: u64, seconds: f32) {
+    pub fn add_stage(&mut self, node: &NodeName, laps: &[LapTiles], bytes: u64, seconds: f32) {
+        self.tiles += laps.iter().map(|lap| u64::from(lap.count)).sum::<u64>();
         self.arithmetic_seconds += f64::from(seconds);
         *self.output_bytes.entry(node.clone()).or_default() += bytes;
     }
 
     /// What another epoch would cost, going by this one, which ran on this many slices.
-    pub fn workload(&self, layout: &Layout, slices: usize) -> Workload {
+    pub fn workload(&self, layout: &Layout, costs: &LapCosts, slices: usize) -> Workload {
         let stages_in_a_lap = if slices == 1 { 1 } else { slices + 1 };
-        let model_bytes = self.output_bytes.values().sum::<u64>() as f64 / stages_in_a_lap as f64;
-        Workload::measured(layout, self.arithmetic_seconds, model_bytes, stages_in_a_lap)
+        let sent_bytes = self.output_bytes.values().sum::<u64>() as f64;
+        // Stages that were run again after a fault will not be in the next epoch.
+        let repeats = self.tiles as f64
+            / f64::from(layout.class_blocks())
+            / f64::from(layout.shape.example_blocks);
+        let model_bytes = sent_bytes / repeats.max(1.0) / stages_in_a_lap as f64;
+        Workload::measured(layout, costs.epoch_seconds(), model_bytes, stages_in_a_lap)
     }
 }
 

@@ -22,16 +22,19 @@
 //! and started again until the oldest one has room. It then has, because every buffer can hold two of
 //! the largest group. The oldest group is never dropped, so it finishes, and so in turn does each other.
 
+mod dispatch;
+mod holder;
 #[cfg(test)]
 mod tests;
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    time::Duration,
 };
 
-use rotamax_base::Sabotage;
-
+use self::holder::Holder;
+pub(super) use self::holder::{Capacity, Health};
 use super::groups::Group;
 use crate::Ticket;
 
@@ -40,16 +43,6 @@ pub(super) type HolderId = Ticket;
 
 /// After this many failures to read an input from memory, the group starts again without it.
 const MAX_INPUT_FAILURES: u32 = 2;
-
-/// What one holder can take.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Capacity {
-    pub slice: usize,
-    /// How many tasks it may have been given and not have finished.
-    pub window: u32,
-    /// Its memory for class blocks. It is at least [`StageQueue::least_buffer_bytes`].
-    pub buffer_bytes: u64,
-}
 
 /// The class blocks that a stage has left in its holder's memory. Dropping `task` frees them.
 pub(super) struct Output<T> {
@@ -91,6 +84,16 @@ enum State<T> {
     Saving(Output<T>),
 }
 
+impl<T> State<T> {
+    /// The stage that is running, or is to be run next.
+    fn stage(&self) -> usize {
+        match *self {
+            Self::Running { stage, .. } | Self::Waiting { stage, .. } => stage,
+            _ => 0,
+        }
+    }
+}
+
 struct Progress<T> {
     state: State<T>,
     /// For each stage, the holder that has counted it or is about to.
@@ -105,13 +108,13 @@ struct Progress<T> {
     avoid: Option<HolderId>,
 }
 
-struct Holder {
-    capacity: Capacity,
-    tasks: u32,
-    /// The real size of its outputs, and the room of those that are still being made.
-    used_bytes: u64,
-    /// When it was last given a stage, as a count of all stages given.
-    last_given: u64,
+/// The work that would have to be done again if a holder were lost.
+#[derive(Default)]
+struct Stake {
+    /// Of the stages that it has counted.
+    stage_seconds: f64,
+    /// To run one of their laps again, as far as that stage.
+    longest_lap_seconds: f64,
 }
 
 /// Group numbers, with the most work left first.
@@ -120,6 +123,8 @@ type Ready = BTreeSet<(Reverse<u64>, usize)>;
 #[derive(Default)]
 struct Slice {
     holders: Vec<HolderId>,
+    /// Of the nodes that are loading it or opening the epoch, and will soon be added.
+    expected_threads: u32,
     queued: Ready,
     waiting: Ready,
     needs_mass: bool,
@@ -136,6 +141,11 @@ pub(super) struct StageQueue<T> {
     progress: Vec<Progress<T>>,
     slices: Vec<Slice>,
     holders: BTreeMap<HolderId, Holder>,
+    stakes: BTreeMap<HolderId, Stake>,
+    /// Of the stages that have not ended.
+    cost_left: u64,
+    /// In seconds.
+    now: f64,
     /// The groups that are running, waiting or being saved.
     in_flight: BTreeSet<usize>,
     stages_given: u64,
@@ -168,6 +178,9 @@ impl<T> StageQueue<T> {
             groups,
             slices: (0..slice_count).map(|_| Slice { needs_mass, ..Slice::default() }).collect(),
             holders: BTreeMap::new(),
+            stakes: BTreeMap::new(),
+            cost_left: 0,
+            now: 0.0,
             in_flight: BTreeSet::new(),
             stages_given: 0,
             has_oversized_group: false,
@@ -205,7 +218,7 @@ impl<T> StageQueue<T> {
 
     /// True if no holder has a task and nothing is being saved.
     pub fn is_idle(&self) -> bool {
-        self.holders.values().all(|holder| holder.tasks == 0) && self.saving().next().is_none()
+        self.holders.values().all(|holder| holder.tasks() == 0) && self.saving().next().is_none()
     }
 
     /// True once the slice's present holders have counted each of its stages between them.
@@ -221,6 +234,11 @@ impl<T> StageQueue<T> {
         })
     }
 
+    /// The stage that a group is running.
+    pub fn stage_of(&self, group: usize) -> usize {
+        self.progress[group].state.stage()
+    }
+
     /// Each group whose result is to be saved.
     pub fn saving(&self) -> impl Iterator<Item = (usize, &Output<T>)> {
         self.in_flight.iter().filter_map(|&group| match &self.progress[group].state {
@@ -231,14 +249,33 @@ impl<T> StageQueue<T> {
 
     pub fn add_holder(&mut self, id: HolderId, capacity: Capacity) {
         self.slices[capacity.slice].holders.push(id);
-        self.holders.insert(id, Holder { capacity, tasks: 0, used_bytes: 0, last_given: 0 });
+        self.holders.insert(id, Holder::new(capacity));
+    }
+
+    /// Sets the time at which stages are taken to begin and end.
+    pub fn set_time(&mut self, now: Duration) {
+        self.now = now.as_secs_f64();
+    }
+
+    /// It does nothing if the holder has not been added.
+    pub fn set_health(&mut self, id: HolderId, health: Health) {
+        self.holders.get_mut(&id).into_iter().for_each(|holder| holder.set_health(health));
+    }
+
+    /// Says how many threads each slice will have once all its holders have been added.
+    pub fn set_planned_threads(&mut self, threads: &[u32]) {
+        for (slice, planned) in self.slices.iter_mut().zip(threads) {
+            let added = slice.holders.iter().map(|id| self.holders[id].capacity().threads);
+            slice.expected_threads = planned.saturating_sub(added.sum());
+        }
     }
 
     /// Forgets a holder, its accumulator and its outputs. Returns how many stages it had counted
     /// that must now be counted again.
     pub fn remove_holder(&mut self, id: HolderId) -> usize {
         let Some(holder) = self.holders.remove(&id) else { return 0 };
-        let slice = holder.capacity.slice;
+        let slice = holder.capacity().slice;
+        self.stakes.remove(&id);
         self.slices[slice].holders.retain(|&other| other != id);
         let before = self.slices[slice].uncounted;
         for group in 0..self.groups.len() {
@@ -283,13 +320,14 @@ impl<T> StageQueue<T> {
         let most = self.groups[group].bound_bytes().min(self.most_room_bytes);
         progress.room_bytes = room_bytes.max((bytes + bytes / 2).min(most));
         (progress.input_failures, progress.avoid) = (0, None);
-        self.release(holder, room_bytes);
+        let ran_on = self.holders.get_mut(&holder).expect("its holder is present");
+        ran_on.end_stage(group, room_bytes, self.now);
         if bytes > room_bytes {
             self.has_oversized_group |= bytes > most;
             return self.repeat(group, stage, input);
         }
+        ran_on.keep_output(bytes);
         self.free(input);
-        self.holders.get_mut(&holder).expect("its holder is present").used_bytes += bytes;
         let output = Output { holder, task, bytes };
         if !self.is_needed_from(group, stage + 1) {
             self.free(Some(output));
@@ -332,141 +370,23 @@ impl<T> StageQueue<T> {
 
     /// Sets aside a place in some holder's window, and `bytes` of its buffer, for other work.
     pub fn reserve(&mut self, bytes: u64) -> Option<HolderId> {
-        let id = self.pick(self.holders.keys(), bytes, false, None)?;
-        self.occupy(id, bytes);
+        let roomy = self.holders.iter_mut().filter(|(_, holder)| holder.has_room(bytes, false));
+        let load = |holder: &Holder| f64::from(holder.tasks() + 1) / holder.throughput();
+        let (&id, holder) = roomy.min_by(|a, b| load(a.1).total_cmp(&load(b.1)))?;
+        holder.begin_other_task(bytes);
         Some(id)
     }
 
     /// Undoes [`Self::reserve`]. It does nothing if the holder has been removed.
     pub fn release(&mut self, id: HolderId, bytes: u64) {
-        if let Some(holder) = self.holders.get_mut(&id) {
-            holder.tasks -= 1;
-            holder.used_bytes -= bytes;
-        }
-    }
-
-    /// Starts every stage that has room. `can_begin` says whether a group's weights can be read.
-    /// `context` is passed on to both functions.
-    pub fn dispatch<C>(
-        &mut self,
-        context: &mut C,
-        can_begin: impl Fn(&C, &Group) -> bool,
-        start: impl Fn(&mut C, Assignment<T>) -> T,
-    ) {
-        // Enough groups are in flight to fill every window, and half as many again. More would only
-        // put off their saving until the end of the epoch.
-        let windows: u32 = self.holders.values().map(|holder| holder.capacity.window).sum();
-        let most = (windows + windows / 2) as usize + self.saving().count();
-        let mut has_begun = true;
-        while std::mem::take(&mut has_begun) && self.in_flight.len() < most {
-            let is_readable = |&(_, group): &(_, usize)| can_begin(context, &self.groups[group]);
-            let first = |slice: &Slice| slice.queued.iter().copied().find(is_readable);
-            for (_, group) in Ready::from_iter(self.slices.iter().filter_map(first)) {
-                has_begun |= self.in_flight.len() < most
-                    && self.try_start(group, &mut |stage| start(context, stage));
-            }
-        }
-        let start = &mut |stage: Assignment<T>| start(context, stage);
-        for slice in 0..self.slices.len() {
-            while let Some(&(_, group)) = self.slices[slice].waiting.first()
-                && self.try_start(group, start)
-            {}
-        }
-        if self.is_idle() && self.slices.iter().all(|slice| !slice.holders.is_empty()) {
-            self.make_room_for_oldest(start);
-        }
-    }
-
-    /// Called when nothing runs, so every group in flight is waiting.
-    fn make_room_for_oldest(&mut self, start: &mut impl FnMut(Assignment<T>) -> T) {
-        let mut by_age = Vec::from_iter(self.in_flight.iter().copied());
-        by_age.sort_by_key(|&group| self.progress[group].started);
-        let Some((&oldest, younger)) = by_age.split_first() else { return };
-        let State::Waiting { stage, .. } = self.progress[oldest].state else { return };
-        let wanted = self.groups[oldest].route()[stage];
-        for &group in younger.iter().rev() {
-            if self.try_start(oldest, start) {
-                return;
-            }
-            if let State::Waiting { input, .. } = &self.progress[group].state
-                && self.holders[&input.holder].capacity.slice == wanted
-            {
-                self.restart(group);
-            }
-        }
-        self.try_start(oldest, start);
-    }
-
-    /// Starts the next stage of a group that is queued or waiting, if a holder has room for it.
-    fn try_start(&mut self, index: usize, start: &mut impl FnMut(Assignment<T>) -> T) -> bool {
-        let (group, progress) = (&self.groups[index], &self.progress[index]);
-        let stage = if let State::Waiting { stage, .. } = progress.state { stage } else { 0 };
-        let (slice, bytes) = (&self.slices[group.route()[stage]], progress.room_bytes);
-        let Some(holder) = self.pick(&slice.holders, bytes, stage == 0, progress.avoid) else {
-            return false;
-        };
-        let counts = slice.needs_mass && progress.counted_by[stage].is_none();
-        self.occupy(holder, bytes);
-        let input = match self.take_state(index) {
-            State::Waiting { input, .. } => Some(input),
-            _ => None,
-        };
-        let progress = &mut self.progress[index];
-        // The failpoint forgets the first order, so that it is given again.
-        let forgets = Sabotage::PartTwice.is_on() && self.stages_given == 1;
-        self.slices[self.groups[index].route()[stage]].uncounted += usize::from(counts && forgets);
-        if stage == 0 {
-            progress.started = self.stages_given;
-        }
-        if counts && !forgets {
-            progress.counted_by[stage] = Some(holder);
-        }
-        let group = &self.groups[index];
-        let task = start(Assignment {
-            group,
-            stage,
-            holder,
-            counts,
-            room_bytes: bytes,
-            input: input.as_ref(),
-        });
-        self.set_state(index, State::Running { stage, holder, task, counts, input });
-        true
-    }
-
-    /// The least busy holder with room. A slow holder stays busy for longer, so it is given less.
-    fn pick<'a>(
-        &self,
-        among: impl IntoIterator<Item = &'a HolderId>,
-        bytes: u64,
-        must_leave_half: bool,
-        avoid: Option<HolderId>,
-    ) -> Option<HolderId> {
-        let has_room = |(_, holder): &(HolderId, &Holder)| {
-            let Capacity { window, buffer_bytes, .. } = holder.capacity;
-            let limit = if must_leave_half { buffer_bytes / 2 } else { buffer_bytes };
-            holder.tasks < window && holder.used_bytes + bytes <= limit
-        };
-        let load = |(id, holder): &(HolderId, &Holder)| {
-            (avoid == Some(*id), holder.tasks * 64 / holder.capacity.window, holder.last_given)
-        };
-        let holders = among.into_iter().map(|id| (*id, &self.holders[id]));
-        holders.filter(has_room).min_by_key(load).map(|(id, _)| id)
-    }
-
-    fn occupy(&mut self, id: HolderId, bytes: u64) {
-        self.stages_given += 1;
-        let holder = self.holders.get_mut(&id).expect("it was just picked");
-        holder.tasks += 1;
-        holder.used_bytes += bytes;
-        holder.last_given = self.stages_given;
+        self.holders.get_mut(&id).into_iter().for_each(|holder| holder.end_other_task(bytes));
     }
 
     fn free(&mut self, output: Option<Output<T>>) {
         if let Some(output) = output
             && let Some(holder) = self.holders.get_mut(&output.holder)
         {
-            holder.used_bytes -= output.bytes;
+            holder.free_output(output.bytes);
         }
     }
 
@@ -475,7 +395,9 @@ impl<T> StageQueue<T> {
         let State::Running { stage, holder, counts, input, .. } = self.take_state(group) else {
             panic!("only a stage that is running can be taken back");
         };
-        self.release(holder, self.progress[group].room_bytes);
+        if let Some(holder) = self.holders.get_mut(&holder) {
+            holder.end_stage(group, self.progress[group].room_bytes, self.now);
+        }
         if counts {
             self.progress[group].counted_by[stage] = None;
         }
@@ -523,6 +445,7 @@ impl<T> StageQueue<T> {
             ready.remove(&key);
         }
         self.in_flight.remove(&group);
+        self.cost_left -= self.cost_left_of(group);
         std::mem::replace(&mut self.progress[group].state, State::Done)
     }
 
@@ -531,21 +454,29 @@ impl<T> StageQueue<T> {
             self.in_flight.insert(group);
         }
         self.progress[group].state = state;
+        self.cost_left += self.cost_left_of(group);
         if let Some((ready, key)) = self.place_in_queue(group) {
             ready.insert(key);
         }
     }
 
-    /// The parts of split laps go first, because they must still be combined after their last stage.
-    fn place_in_queue(&mut self, index: usize) -> Option<(&mut Ready, (Reverse<u64>, usize))> {
+    fn cost_left_of(&self, index: usize) -> u64 {
         let (group, state) = (&self.groups[index], &self.progress[index].state);
-        let route = group.route();
-        let (ready, stage) = match *state {
-            State::Queued => (&mut self.slices[route[0]].queued, 0),
-            State::Waiting { stage, .. } => (&mut self.slices[route[stage]].waiting, stage),
+        let stages = group.route().len() as u64;
+        match state {
+            State::Done | State::Saving(_) => 0,
+            _ => group.cost() * (stages - state.stage() as u64) / stages,
+        }
+    }
+
+    /// A part of a split lap counts double, because it must still be combined after its last stage.
+    fn place_in_queue(&mut self, index: usize) -> Option<(&mut Ready, (Reverse<u64>, usize))> {
+        let (group, left) = (&self.groups[index], self.cost_left_of(index));
+        let ready = match self.progress[index].state {
+            State::Queued => &mut self.slices[group.route()[0]].queued,
+            State::Waiting { stage, .. } => &mut self.slices[group.route()[stage]].waiting,
             _ => return None,
         };
-        let left = group.cost() * (route.len() - stage) as u64 / route.len() as u64;
-        Some((ready, (Reverse(left | u64::from(group.is_part()) << 63), index)))
+        Some((ready, (Reverse(left << u32::from(group.is_part())), index)))
     }
 }

@@ -35,13 +35,16 @@ impl Bench {
     fn add_holder(&mut self, slice: usize) {
         self.holders_made += 1;
         let id = Ticket { term: 1, serial: self.holders_made };
-        self.queue.add_holder(id, Capacity { slice, window: 3, buffer_bytes: 2 * LARGEST_BYTES });
+        self.queue.add_holder(
+            id,
+            Capacity { slice, threads: 1, window: 3, buffer_bytes: 2 * LARGEST_BYTES },
+        );
         self.accumulators.insert(id, Vec::new());
     }
 
     fn replace_holder(&mut self, choice: usize) -> usize {
         let id = *self.accumulators.keys().nth(choice % self.accumulators.len()).unwrap();
-        let slice = self.queue.holders[&id].capacity.slice;
+        let slice = self.queue.holders[&id].capacity().slice;
         self.accumulators.remove(&id);
         let lost = self.queue.remove_holder(id);
         self.add_holder(slice);
@@ -56,8 +59,8 @@ impl Bench {
             |_, it| (it.group.laps()[0].tiles.class_block, it.stage, it.counts),
         );
         for holder in self.queue.holders.values() {
-            assert!(holder.used_bytes <= holder.capacity.buffer_bytes);
-            assert!(holder.tasks <= holder.capacity.window);
+            assert!(holder.used_bytes() <= holder.capacity().buffer_bytes);
+            assert!(holder.tasks() <= holder.capacity().window);
         }
         let running = Vec::from_iter(self.queue.running().map(|it| (it.0, it.1, *it.2)));
         let saving = Vec::from_iter(self.queue.saving().map(|it| it.0));
@@ -86,7 +89,7 @@ impl Bench {
             self.queue.progress.iter().all(|it| matches!(it.state, State::Done)),
             "it is stuck"
         );
-        assert!(self.queue.holders.values().all(|holder| holder.used_bytes == 0));
+        assert!(self.queue.holders.values().all(|holder| holder.used_bytes() == 0));
         assert!((0..self.queue.slices.len()).all(|slice| self.queue.is_counted(slice)));
         let mut counted = Vec::from_iter(self.accumulators.values().flatten().copied());
         counted.sort_unstable();
