@@ -85,6 +85,7 @@ pub struct Leader {
     name: NodeName,
     term: Term,
     elected_at: Duration,
+    last_join: Duration,
     record: ClusterRecord,
     cluster: Cluster,
     sessions: BTreeMap<SessionId, NodeName>,
@@ -116,6 +117,7 @@ impl Leader {
             name,
             term,
             elected_at: now,
+            last_join: now,
             record: ClusterRecord { id: random, next_job: 1, deleted: Default::default() },
             cluster: Cluster::new(term, timeouts, now),
             sessions: BTreeMap::new(),
@@ -197,6 +199,8 @@ impl Leader {
             .any(|training| training.resting_until() + self.cluster.timeouts.beat() > now);
         if self.cluster.settled && (std::mem::take(&mut self.stirred) || review_is_due || rested) {
             self.advance_jobs(review_is_due);
+        } else if self.may_resume_training() {
+            self.resume_training();
         }
         let cluster = &mut self.cluster;
         cluster.release_retired();
@@ -219,15 +223,38 @@ impl Leader {
             self.review();
         }
         self.for_each_job(Job::finish);
+        self.dispatch_training();
+        if review_is_due {
+            self.find_stalled_jobs();
+        }
+    }
+
+    fn dispatch_training(&mut self) {
         self.share_nodes();
         self.for_each_job(|job, cluster| {
             if let Some(training) = &mut job.training {
                 training.dispatch(cluster, &job.history);
             }
         });
-        if review_is_due {
-            self.find_stalled_jobs();
-        }
+    }
+
+    /// A new leader has not settled, but half of the nodes have joined and no more are arriving.
+    fn may_resume_training(&self) -> bool {
+        let cluster = &self.cluster;
+        !cluster.settled
+            && 2 * cluster.circle.len() >= cluster.members.len()
+            && cluster.now >= self.last_join + 2 * cluster.timeouts.beat()
+    }
+
+    /// Runs the laps of jobs that were training, which is harmless whatever the missing nodes have.
+    /// Nothing is committed, removed or taken for lost until the leader has settled.
+    fn resume_training(&mut self) {
+        self.for_each_job(|job, cluster| {
+            if job.is_active() && job.progress.committed_epoch > 0 {
+                job.collect(cluster);
+            }
+        });
+        self.dispatch_training();
     }
 
     /// Runs one step for each job. The tasks that it starts, and any crash, are charged to that job.
@@ -261,7 +288,7 @@ impl Leader {
         gone.iter().for_each(|node| self.forget(node).expect("it is down"));
     }
 
-    /// Nothing is planned, and nothing taken for lost, until the nodes have had time to find this
+    /// Nothing is admitted, and nothing taken for lost, until the nodes have had time to find this
     /// leader. One that stays away is most likely the leader before.
     fn settle(&mut self) {
         let (up, known) = (self.cluster.circle.len(), self.cluster.members.len());
@@ -313,6 +340,7 @@ impl Leader {
         cluster.members.insert(name.clone(), member);
         cluster.log.once_confirmed(Action::Order(session, Order::Users(self.users.clone())));
         self.sessions.insert(session, name);
+        self.last_join = self.cluster.now;
         Ok(Welcome { cluster: self.record.id, term: self.term })
     }
 

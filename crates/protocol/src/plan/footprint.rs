@@ -64,6 +64,8 @@ pub struct Allowance {
     pub window: u32,
     /// For class blocks that are arriving, being worked on, or waiting for their next stage.
     pub buffer_bytes: u64,
+    /// The buffer has room to combine any split lap. One holder of each job must have.
+    pub can_combine: bool,
     /// All but the example blocks themselves.
     pub working_bytes: u64,
     /// With the example blocks.
@@ -77,7 +79,9 @@ pub struct Footprint {
     /// The memory for example blocks `0..i`, with their normalizers and tallies.
     before: Vec<u64>,
     largest_block_bytes: u64,
+    /// For stages and for combining a split lap, and for stages alone.
     least_buffer_bytes: u64,
+    lean_buffer_bytes: u64,
     usual_block_bytes: u64,
     runner_bytes: u64,
 }
@@ -108,6 +112,7 @@ impl Footprint {
         Self {
             largest_block_bytes: before.windows(2).map(|it| it[1] - it[0]).max().unwrap_or(0),
             least_buffer_bytes: combining.max(2 * largest),
+            lean_buffer_bytes: 2 * largest,
             usual_block_bytes: layout.max_model_bytes() / u64::from(layout.class_blocks()),
             // A stage learns that its output has no room only when it has made it.
             runner_bytes: layout.runner_bytes() + if layout.exact { 0 } else { largest },
@@ -150,6 +155,11 @@ impl Footprint {
         self.schedule_bytes() + self.runner_bytes + self.least_buffer_bytes
     }
 
+    /// What it needs if it leaves the combining of split laps to other holders.
+    pub(crate) fn lean_overhead_bytes(&self) -> u64 {
+        self.schedule_bytes() + self.runner_bytes + self.lean_buffer_bytes
+    }
+
     /// What it needs to keep all its threads and its link busy.
     pub(crate) fn roomy_overhead_bytes(&self, threads: u32) -> u64 {
         let runners = u64::from(threads) * self.runner_bytes;
@@ -177,10 +187,13 @@ impl Footprint {
         threads: u32,
     ) -> Option<Allowance> {
         let (budget, slice_bytes) = (seat_budget_bytes(memory_bytes), self.slice_bytes(slice));
-        let spare = budget.checked_sub(slice_bytes + self.least_overhead_bytes())?;
-        let more_threads = spare / (self.runner_bytes + self.usual_block_bytes).max(1);
+        let spare = budget.checked_sub(slice_bytes + self.lean_overhead_bytes())?;
+        let combining_bytes = self.least_buffer_bytes - self.lean_buffer_bytes;
+        let can_combine = spare >= combining_bytes;
+        let for_threads = if can_combine { spare - combining_bytes } else { spare };
+        let more_threads = for_threads / (self.runner_bytes + self.usual_block_bytes).max(1);
         let used_threads = u64::from(threads).min(1 + more_threads);
-        let available = self.least_buffer_bytes + spare - (used_threads - 1) * self.runner_bytes;
+        let available = self.lean_buffer_bytes + spare - (used_threads - 1) * self.runner_bytes;
         // The rest is left for other jobs' ingest.
         let buffer_bytes = available.min((4 * self.roomy_buffer_bytes(threads)).max(budget / 4));
         let overhead = self.schedule_bytes() + used_threads * self.runner_bytes + buffer_bytes;
@@ -191,6 +204,7 @@ impl Footprint {
             // Every stage in the window may be given a thread at once, if the node has one idle.
             window: if used_threads == threads { window(threads) } else { used_threads },
             buffer_bytes,
+            can_combine,
             working_bytes: overhead + rows * slice.len() as u64 * STATE_ROW_BYTES,
             memory_bytes: overhead + slice_bytes,
         })

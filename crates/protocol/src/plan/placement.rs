@@ -93,6 +93,8 @@ impl Placement {
 enum Margin {
     Roomy,
     Least,
+    /// None for combining split laps, which is left to the holders of a shorter slice.
+    Lean,
 }
 
 impl<'a> Problem<'a> {
@@ -162,9 +164,12 @@ impl<'a> Problem<'a> {
         let staffings = self.staffings(&held, nodes, most_nodes);
         let recut = |it: &Placement| {
             let sets = Vec::from_iter(it.slices.iter().map(|slice| slice.holders.clone()));
-            Some(self.assess(self.cut(&sets, nodes)?, nodes))
+            let margins = [Margin::Roomy, Margin::Least, Margin::Lean].into_iter();
+            margins.filter_map(move |margin| self.cut_with(&sets, nodes, margin))
         };
-        let cuts = Vec::from_iter(staffings.iter().chain([&held]).filter_map(recut).chain(fresh));
+        let cuts = staffings.iter().chain([&held]).flat_map(recut);
+        let cuts = cuts.filter(|slices| self.can_combine(slices, nodes));
+        let cuts = Vec::from_iter(cuts.map(|slices| self.assess(slices, nodes)).chain(fresh));
         let kept = self.best_unless_close(held, staffings, WORTH_OTHER_HOLDERS);
         let pays_soon = |it: &Placement| {
             let epochs = 1.0 + self.steady_seconds / kept.epoch_seconds;
@@ -220,6 +225,7 @@ impl<'a> Problem<'a> {
             options.push(slices);
         }
         options.dedup();
+        options.retain(|slices| self.can_combine(slices, nodes));
         options.into_iter().map(|slices| self.assess(slices, nodes)).collect()
     }
 
@@ -280,6 +286,17 @@ impl<'a> Problem<'a> {
         let alone = slices.iter().filter(|slice| slice.holders.len() == 1).count();
         let share = if slices.len() > 1 { alone as f64 / slices.len() as f64 } else { 0.0 };
         seconds * (1.0 + RISK_OF_ONE_HOLDER * share)
+    }
+
+    /// Whether some holder has room to combine split laps.
+    fn can_combine(&self, slices: &[SlicePlan], nodes: &[Candidate]) -> bool {
+        slices.iter().any(|slice| {
+            slice.holders.iter().map(|&it| &nodes[it]).any(|node| {
+                let blocks = &slice.example_blocks;
+                let allowance = self.footprint.allowance(blocks, node.memory_bytes, node.threads);
+                allowance.is_some_and(|it| it.can_combine)
+            })
+        })
     }
 
     fn assess(&self, slices: Vec<SlicePlan>, nodes: &[Candidate]) -> Placement {
@@ -369,8 +386,15 @@ impl<'a> Problem<'a> {
 
     /// Cuts the data among these sets of holders, in proportion to their speeds where memory allows.
     fn cut(&self, sets: &[Vec<usize>], nodes: &[Candidate]) -> Option<Vec<SlicePlan>> {
-        let fits = |&margin: &Margin| self.fill(sets, nodes, margin, f64::MAX).is_some();
-        let margin = [Margin::Roomy, Margin::Least].into_iter().find(fits)?;
+        [Margin::Roomy, Margin::Least].into_iter().find_map(|it| self.cut_with(sets, nodes, it))
+    }
+
+    fn cut_with(
+        &self,
+        sets: &[Vec<usize>],
+        nodes: &[Candidate],
+        margin: Margin,
+    ) -> Option<Vec<SlicePlan>> {
         // Bisects for the fewest bytes for each unit of speed at which the slices cover the data.
         let (mut too_few, mut enough) =
             (0.0, self.footprint.all_slices_bytes() as f64 + self.hop_cost_in_bytes());
@@ -403,6 +427,7 @@ impl<'a> Problem<'a> {
             seat_budget_bytes(node.memory_bytes).saturating_sub(match margin {
                 Margin::Roomy => footprint.roomy_overhead_bytes(node.threads),
                 Margin::Least => footprint.least_overhead_bytes(),
+                Margin::Lean => footprint.lean_overhead_bytes(),
             })
         };
         let hop_bytes = self.hop_cost_in_bytes();
@@ -470,7 +495,7 @@ impl<'a> Problem<'a> {
             slices.push(SlicePlan { example_blocks: start..end, holders: set[..count].to_vec() });
             start = end;
         }
-        Some(self.assess(slices, nodes))
+        self.can_combine(&slices, nodes).then(|| self.assess(slices, nodes))
     }
 }
 

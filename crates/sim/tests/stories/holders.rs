@@ -7,6 +7,10 @@ use crate::*;
 /// Sixteen nodes of unlike speeds, with small buffers and many laps, in four slices. Returns the
 /// holders, slice after slice.
 async fn replicated_job(replicas: u8) -> (Cluster, JobId, Vec<usize>) {
+    replicated_job_slowed(replicas, 1).await
+}
+
+async fn replicated_job_slowed(replicas: u8, slowness: u32) -> (Cluster, JobId, Vec<usize>) {
     let plan = JobPlan {
         rows: 200,
         classes: 100,
@@ -17,7 +21,7 @@ async fn replicated_job(replicas: u8) -> (Cluster, JobId, Vec<usize>) {
         ..JobPlan::default()
     };
     let node = |plan: NodePlan| NodePlan {
-        longest_work: plan.longest_work * (2 + plan.host as u32 % 2),
+        longest_work: plan.longest_work * slowness * (2 + plan.host as u32 % 2),
         ..plan
     };
     let nodes = nodes_for_slices(16, &plan, 4).into_iter().map(node).collect();
@@ -124,20 +128,39 @@ fn a_brief_outage_of_both_copies_of_old_normalizers_starts_no_rebuild() {
     });
 }
 
+/// Pauses a holder for two seconds, once an epoch is under way. Returns whether it was fenced off.
+async fn pause_a_holder(cluster: &Cluster, job: JobId, members: &[usize]) -> bool {
+    let leader = cluster.leader().await;
+    let paused = *members.iter().find(|&&it| it != leader).unwrap();
+    let mut is_fenced = false;
+    let wait = async {
+        sleep(seconds(2)).await;
+        is_fenced = !holders(job).contains(&paused);
+        assert_eq!(holders(job).len(), 16 - usize::from(is_fenced));
+    };
+    cluster.pause(paused, wait).await;
+    assert_finishes(cluster, job).await;
+    assert_eq!(count_of("recovered: nodes worked round"), 0, "no link was at fault");
+    is_fenced
+}
+
 #[test]
-fn a_paused_holder_is_worked_round_before_it_is_taken_to_be_down() {
+fn a_paused_holder_with_no_work_to_lose_is_fenced_before_it_is_taken_to_be_down() {
     tell(|| async {
         let (cluster, job, members) = replicated_job(2).await;
-        cluster.eventually("every slice has been loaded", async || counter(job) > 0).await;
-        let leader = cluster.leader().await;
-        let paused = *members.iter().find(|&&it| it != leader).unwrap();
-        let wait = async {
-            sleep(seconds(2)).await;
-            assert!(!holders(job).contains(&paused) && holders(job).len() == 15);
-        };
-        cluster.pause(paused, wait).await;
-        assert_finishes(&cluster, job).await;
-        assert_eq!(count_of("recovered: nodes worked round"), 0, "no link was at fault");
+        Moment::BeforeCommit.comes().await;
+        assert!(pause_a_holder(&cluster, job, &members).await);
+    });
+}
+
+#[test]
+fn a_holder_that_pauses_in_a_long_epoch_keeps_its_work() {
+    tell(|| async {
+        let (cluster, job, members) = replicated_job_slowed(2, 8).await;
+        as_soon_as("an epoch is committed", async || counter(job) > 0).await;
+        as_soon_as("laps end", async || cluster.look(job).await.unwrap().laps_done > 0).await;
+        assert!(!pause_a_holder(&cluster, job, &members).await);
+        assert_eq!(count_of("recovered: stages counted again"), 0);
     });
 }
 

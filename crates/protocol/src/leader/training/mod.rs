@@ -308,7 +308,7 @@ impl Training {
         let Some(EpochResult { blocks, normalizers, loss }) = driver.result() else { return false };
         let objects = normalizers.iter().map(|span| &span.object);
         let mut objects = objects.chain(blocks.iter().map(|block| &block.object));
-        if !objects.all(|object| cluster.is_saved(object, history.replicas)) {
+        if !cluster.settled || !objects.all(|object| cluster.is_saved(object, history.replicas)) {
             return false;
         }
         let epoch = driver.epoch();

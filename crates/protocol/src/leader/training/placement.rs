@@ -146,9 +146,11 @@ impl SlicePlacement {
         }
     }
 
-    /// True if every slice has a holder, though perhaps one that is still loading.
+    /// True if every slice has a holder, though perhaps one that is still loading, and some holder
+    /// can combine split laps.
     pub fn is_whole(&self) -> bool {
-        !self.cut.is_empty() && self.counts().iter().all(|&count| count > 0)
+        self.holders.values().any(|holder| holder.allowance.can_combine)
+            && self.counts().iter().all(|&count| count > 0)
     }
 
     /// True if some slice has fewer holders than it should.
