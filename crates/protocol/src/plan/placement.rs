@@ -12,7 +12,7 @@ use super::{Footprint, Pace, Workload, footprint::seat_budget_bytes};
 /// must be 11% faster, or they are left for other jobs.
 const PRICE_OF_NODES: f64 = 0.15;
 /// A new cut of the data must save this share of the time, because the estimates are rough.
-const WORTH_A_NEW_CUT: f64 = 0.06;
+const WORTH_A_NEW_CUT: f64 = 0.04;
 /// Changing only the holders stops nothing, so it need save less.
 const WORTH_OTHER_HOLDERS: f64 = 0.01;
 

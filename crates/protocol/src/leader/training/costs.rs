@@ -59,13 +59,17 @@ impl LapTimer {
         }
     }
 
-    /// What was measured, or what was expected of a lap that has not been.
+    /// Their total is what was measured. Each lap's share of it is halfway between the measured one
+    /// and the expected one, because a single measurement is noisy.
     pub fn costs(&self, example_blocks: u32) -> LapCosts {
         let cost = |(&(seconds, tiles), &expected): (&(f64, u32), &f64)| match seconds > 0.0 {
             true => seconds / f64::from(tiles) * f64::from(example_blocks),
             false => expected,
         };
-        LapCosts(self.totals.iter().zip(&self.expected.0).map(cost).collect())
+        let measured = LapCosts(self.totals.iter().zip(&self.expected.0).map(cost).collect());
+        let scale = measured.epoch_seconds() / self.expected.epoch_seconds();
+        let blend = |(measured, expected): (&f64, &f64)| (measured + scale * expected) / 2.0;
+        LapCosts(measured.0.iter().zip(&self.expected.0).map(blend).collect())
     }
 }
 
@@ -80,6 +84,8 @@ mod tests {
         for _ in 0..3 {
             timer.add_stage(&[half(0), half(1)], 8.0);
         }
-        assert_eq!(timer.costs(8).0, [4.0, 12.0, 5.0]);
+        timer.add_stage(&[half(2)], 1.0);
+        // Measured: 4, 12 and 2. Expected, at the same total: 2, 6 and 10.
+        assert_eq!(timer.costs(8).0, [3.0, 9.0, 6.0]);
     }
 }

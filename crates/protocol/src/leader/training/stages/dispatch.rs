@@ -24,10 +24,10 @@ impl<T> StageQueue<T> {
         start: impl Fn(&mut C, Assignment<T>) -> T,
     ) {
         let horizon = self.seconds_left();
-        // Enough groups are in flight to fill every window, and as many again. More would only
+        // Enough groups are in flight to fill every window, and half as many again. More would only
         // put off their saving until the end of the epoch.
         let windows: u32 = self.holders.values().map(|holder| holder.capacity().window).sum();
-        let most = 2 * windows as usize + self.saving().count();
+        let most = (windows + windows / 2) as usize + self.saving().count();
         let mut open_slices = BTreeSet::from_iter(0..self.slices.len());
         while !open_slices.is_empty() {
             // Each slice in turn starts one stage, so that all get a share of the groups in flight.
@@ -58,7 +58,7 @@ impl<T> StageQueue<T> {
         let others = slice.holders.iter().filter(|&&other| other != id);
         let throughput: f64 = others.map(|other| self.holders[other].throughput()).sum();
         let redo_seconds = (stake.stage_seconds / throughput).max(stake.longest_lap_seconds);
-        let is_free = self.has_queued() && self.seconds_left() > 2.0 * stake.longest_lap_seconds;
+        let is_free = self.seconds_left() > 2.0 * stake.longest_lap_seconds;
         slice.needs_mass && (is_free || waited.as_secs_f64() < redo_seconds)
     }
 
