@@ -80,3 +80,27 @@ fn a_very_slow_link_loses_its_slice_to_a_spare_node() {
     (nodes[slow].pace.link_bytes_per_second, nodes[slow].straggler) = (2e6, true);
     assert!(place(&nodes, Some(1)).slices.iter().all(|slice| !slice.holders.contains(&slow)));
 }
+
+#[test]
+fn a_job_gets_no_more_threads_than_it_has_laps() {
+    let config = Config { exact: true, ..Config::default() };
+    let layout = Layout::estimate(&config, Shape::new(2_000_000, 60_000_000, 200_000, 3_000));
+    let footprint = Footprint::estimated(Arc::new(layout));
+    let placement = Problem::new(&footprint, 2, 10, None).place(&nodes(246, 4 << 30)).unwrap();
+    assert_eq!(footprint.layout().class_blocks(), 94);
+    assert!((40..=110).contains(&placement.nodes()), "{} nodes", placement.nodes());
+}
+
+#[test]
+fn a_number_of_nodes_that_has_no_divisors_is_used_in_full() {
+    assert_eq!(place(&nodes(23, 512 << 20), None).nodes(), 23);
+}
+
+#[test]
+fn nodes_that_come_back_join_the_slices_that_were_cut_without_them() {
+    let mut nodes = nodes(42, 512 << 20);
+    let before = place(&nodes, None);
+    load(&mut nodes, &before);
+    nodes.extend(self::nodes(9, 512 << 20));
+    assert!(place(&nodes, None).nodes() >= 48);
+}

@@ -19,7 +19,7 @@ use crate::{EpochView, Object, SavedBlock, Span};
 /// if the next epoch cannot go on without them.
 const DELAYS_BEFORE_A_WHOLE_EPOCH: u32 = 3;
 /// What no epoch is waiting for is rebuilt only after this many, since its nodes may well return.
-const DELAYS_BEFORE_AN_UNHURRIED_REBUILD: u32 = 20;
+pub(super) const DELAYS_BEFORE_AN_UNHURRIED_REBUILD: u32 = 20;
 
 /// Laps to run, and whether their mass is to be merged, which takes all of an epoch's laps.
 #[derive(Clone, Debug, PartialEq)]

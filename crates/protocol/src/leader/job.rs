@@ -8,7 +8,7 @@ use rotamax_base::{ByteSize, Error};
 use super::{
     cluster::Cluster,
     health::Motion,
-    history::{History, Rebuild},
+    history::{DELAYS_BEFORE_AN_UNHURRIED_REBUILD, History, Rebuild},
     ingest::{Ingest, Inheriting, Scheduling, Validating},
     training::Training,
     upkeep::{Want, Wanted},
@@ -529,6 +529,14 @@ impl Job {
             return Ok(());
         };
         if self.can_read_again() {
+            // Reading the files would slow the training, for data whose nodes will probably return.
+            let can_wait = cluster.members.values().any(|member| !member.up)
+                && self.scheduling.is_none()
+                && self.training.as_ref().is_some_and(|it| it.has_data_in_reach(cluster))
+                && !cluster.is_lost_for(lost, DELAYS_BEFORE_AN_UNHURRIED_REBUILD);
+            if can_wait {
+                return Ok(());
+            }
             self.ingest.get_or_insert_with(Ingest::new);
         } else if cluster.members.values().all(|member| member.up) {
             let what = match data.example_blocks.iter().position(|block| block == lost) {

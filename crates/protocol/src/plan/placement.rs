@@ -158,6 +158,11 @@ impl<'a> Problem<'a> {
         if self.holders_each.is_some() && fresh.as_ref().is_some_and(has_more_holders) {
             return fresh;
         }
+        // Holders that were asked for are not given up for speed.
+        let fresh = fresh.filter(|it| {
+            let has_enough = |wanted| fewest_holders(it) >= wanted as usize;
+            self.holders_each.is_none_or(has_enough) || it.nodes() >= held.nodes()
+        });
         let most_holders = held.slices.iter().map(|slice| slice.holders.len()).max().unwrap_or(0);
         let most_nodes =
             fresh.as_ref().map_or(0, Placement::nodes).max(most_holders * held.slices.len());

@@ -6,7 +6,7 @@ use rotamax_base::Error;
 use rotamax_protocol::{
     Durability, EpochView, Failure, Order, Outcome, Pin, Report, Ticket, Timeouts,
     leader::{Action, Event, Leader},
-    record::{JobKey, Key, PlacementRecord},
+    record::{JobKey, Key, PlacementRecord, Progress},
 };
 
 use super::{
@@ -208,6 +208,9 @@ impl Cluster<'_> {
             Key::Job(_, JobKey::Epoch(_)) => {
                 self.timing.epochs.push(serde_json::from_slice(value).unwrap());
                 self.given_seconds = 0.0;
+            }
+            Key::Job(_, JobKey::Progress) => {
+                assert_eq!(serde_json::from_slice::<Progress>(value).unwrap().failure, None);
             }
             Key::Job(_, JobKey::Placement) => {
                 let PlacementRecord { slices } = serde_json::from_slice(value).unwrap();

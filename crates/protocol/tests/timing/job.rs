@@ -6,7 +6,7 @@ use rotamax_algorithm::{Config, Layout, Shape};
 use rotamax_base::Digest;
 use rotamax_kernel::mix;
 use rotamax_protocol::{
-    LapTiles, Object, Submission,
+    LapTiles, Object, Source, Submission,
     record::{DataRecord, JobKey, Key, Progress},
 };
 
@@ -103,7 +103,10 @@ impl Job {
         let (mut records, shape) = (records(0, 1), self.layout.shape);
         let data: DataRecord =
             serde_json::from_slice(&records[&Key::Job(1, JobKey::Data)]).unwrap();
-        let submission = Submission { config: self.config.clone(), rings: None, ..submission(1) };
+        // The nodes are not modelled reading files, so the data is said to have come from none.
+        let source = Source::Uploaded(Vec::new());
+        let submission =
+            Submission { config: self.config.clone(), source, rings: None, ..submission(1) };
         let progress = Progress { shape: Some(shape), started: true, ..Progress::default() };
         let data = DataRecord { shape, example_blocks: self.example_blocks(), ..data };
         records.extend([

@@ -1,7 +1,8 @@
 //! How long jobs of realistic size take under the real leader, in virtual time.
 //!
 //! The nodes only model what tasks cost, so this says nothing about results; the simulator does that.
-//! `cargo test -p rotamax-protocol --test leader report -- --ignored --nocapture` prints every figure.
+//! `cargo test -p rotamax-protocol --test leader report -- --ignored --nocapture` prints every figure,
+//! or with `ONLY="calm|bad day"` those whose names contain one of these.
 
 mod cluster;
 mod job;
@@ -85,6 +86,32 @@ impl Trial {
     }
 }
 
+/// Real text on eight machines of eight cores.
+fn text_on_eight() -> Trial {
+    Trial::new(Job::text(6), machines(8, 8, 32 << 10), 0)
+}
+
+#[test]
+fn eight_machines_train_over_six_times_as_fast_as_one_and_a_fault_costs_its_own_size() {
+    let (trial, calm) = (text_on_eight(), text_on_eight().run());
+    let alone_seconds = 6.0 * trial.job.epoch_seconds() / 8.0;
+    assert!(calm.seconds < alone_seconds / 6.0, "{} s", calm.seconds);
+    let slowed = trial.clone().slow_node().run().seconds;
+    assert!(slowed < 1.15 * calm.seconds, "{slowed} s against {}", calm.seconds);
+    let killed = trial.strike(2.5, 1, Fault::Killed(FOR_EVER)).run().seconds;
+    assert!(killed < calm.seconds + calm.epochs[5].seconds + 3.0, "{killed} s");
+}
+
+#[test]
+fn nodes_that_were_cut_off_are_used_again_and_nothing_is_rebuilt() {
+    for seed in 0..3 {
+        let trial = Trial::new(Job::small(20), machines(24, 1, 256), seed);
+        let timing = trial.strike(3.2, 3, Fault::Silent(8.0)).run();
+        assert_eq!(timing.placements.last().unwrap().iter().sum::<usize>(), 24, "seed {seed}");
+        assert!(!timing.has_rebuilt, "seed {seed}");
+    }
+}
+
 type Trouble = fn(Trial) -> Trial;
 
 const TROUBLES: [(&str, Trouble); 8] = [
@@ -137,10 +164,6 @@ fn report() {
                 time.tail_seconds,
                 time.commit_seconds,
             );
-            for run in runs.iter().filter(|_| std::env::var("EPOCHS").is_ok()) {
-                let epochs = Vec::from_iter(run.epochs.iter().map(|it| it.seconds));
-                text += &format!("  {epochs:.1?}\n  {:?}\n", run.placements.last().unwrap());
-            }
         }
         text
     };

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rotamax_base::Digest;
 use rotamax_protocol::{
-    Destination, Durability, LapTiles, Located, Meters, Object, Order, Outcome, Peer, Pin, Report,
-    StageInput, StoredCopy, Task, Ticket,
+    Destination, Durability, LapTiles, Located, Meters, Object, Order, Outcome, Peer, Pin,
+    ReadSchedule, Report, Scheduled, StageInput, Step as _, StoredCopy, Task, Ticket,
 };
 
 use super::job::{Job, fraction, named};
@@ -132,7 +132,8 @@ impl Node {
         let (mut steps, mut work_seconds) = (Steps { me, list: VecDeque::new() }, 0.0);
         let outcome = match task {
             Task::Ingest { .. } => {
-                Outcome::Scheduled { schedule: object(), layout: job.layout.clone() }
+                let layout = job.layout.clone();
+                Outcome::Step(ReadSchedule::wrap(Scheduled { schedule: object(), layout }))
             }
             Task::Hold(hold) => {
                 let has = |block: &u32| self.slice.as_ref().is_some_and(|it| it.contains(block));

@@ -36,14 +36,18 @@ impl Training {
         }
     }
 
-    /// True if it is placed already, or each example block is on some node's disk or in its memory.
+    /// True if it is placed already, or could be.
     pub fn can_reach_data(&self, cluster: &Cluster) -> bool {
+        self.is_placed() || self.has_data_in_reach(cluster)
+    }
+
+    /// True if each example block is on some node's disk or in its memory.
+    pub fn has_data_in_reach(&self, cluster: &Cluster) -> bool {
         let in_memory = |block: u32| {
             cluster.up().any(|it| it.slice_of(self.schedule).is_some_and(|it| it.contains(&block)))
         };
         let is_there = |(block, object): (u32, &Object)| cluster.has(object) || in_memory(block);
-        self.is_placed()
-            || (cluster.has(&self.schedule) && (0..).zip(&self.data.example_blocks).all(is_there))
+        cluster.has(&self.schedule) && (0..).zip(&self.data.example_blocks).all(is_there)
     }
 
     /// How many of the nodes that are up would make the job faster.
