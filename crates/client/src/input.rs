@@ -83,7 +83,7 @@ impl Input {
         Ok(inputs)
     }
 
-    /// A model's catalogue, its schedule and then each of its class blocks, as a cluster stores them.
+    /// The parts of a model's catalogue, its schedule and then each of its class blocks, as a cluster stores them.
     pub(crate) fn of_model(folder: &Arc<Folder>) -> Result<Vec<Self>> {
         let (name, blocks) = (folder.path().display().to_string(), &folder.manifest().class_blocks);
         if folder.manifest().provenance.config.recipe != rotamax_algorithm::RECIPE {
@@ -93,7 +93,8 @@ impl Input {
             )
             .at(name));
         }
-        let tables = [folder.catalogue().to_bytes(), folder.schedule()?.to_bytes()];
+        let mut tables = folder.catalogue().to_parts();
+        tables.push(folder.schedule()?.to_bytes());
         let blocks = (0..).zip(blocks).map(|(index, entry)| Self {
             piece: Piece::whole(&name, entry.bytes),
             content: Content::ClassBlock(folder.clone(), index),

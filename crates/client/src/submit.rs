@@ -275,12 +275,14 @@ impl Upload<'_> {
             let needs = self.client.runtime.blocking(measure).await?;
             submission.validation_needs = submission.validation_needs.and(needs);
         }
-        if let [catalogue, schedule, ref blocks @ ..] = objects[objects.len() - parent.len()..]
-            && let Some(folder) = &self.job.parent_folder
-        {
+        if let Some(folder) = &self.job.parent_folder {
+            let parent = &objects[objects.len() - parent.len()..];
+            let (tables, blocks) =
+                parent.split_at(parent.len() - folder.manifest().class_blocks.len());
+            let (&schedule, catalogue) = tables.split_last().expect("a model has a schedule");
             let rows = folder.manifest().class_blocks.iter().map(|block| block.stored_rows);
             submission.uploaded_parent = Some(ParentRecord {
-                catalogue: vec![catalogue],
+                catalogue: catalogue.into(),
                 catalogue_digest: folder.manifest().catalogue_digest,
                 schedule,
                 blocks: blocks.into(),

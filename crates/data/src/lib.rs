@@ -54,7 +54,10 @@ mod warnings;
 pub use allowance::{Allowance, StoredBytes};
 pub use bad_rows::{BadRow, BadRows};
 pub use bounds::{Bounds, ExcessSearch};
-pub use catalogue::{Catalogue, CatalogueHeader, Pages, Renumbering, catalogue_digest, data_hash};
+pub use catalogue::{
+    Catalogue, CatalogueHeader, FeatureMatcher, NO_MATCH, Pages, Renumbering, catalogue_digest,
+    data_hash,
+};
 pub use cell::standard_label;
 pub use csr::CsrRows;
 pub use estimate::LeastSize;

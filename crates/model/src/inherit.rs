@@ -2,12 +2,9 @@
 
 use rotamax_algorithm::{Calibration, ClassBlock, LANES, ParentBlock, Schedule, Shape};
 use rotamax_base::{Error, Result};
-use rotamax_data::Catalogue;
+use rotamax_data::{Catalogue, CatalogueHeader, NO_MATCH};
 
 use crate::Weights;
-
-/// Marks a class or a feature of the parent that the child does not have.
-const GONE: u32 = u32::MAX;
 
 /// Which of a parent's classes and features are which of its child's.
 ///
@@ -18,7 +15,7 @@ const GONE: u32 = u32::MAX;
 #[derive(Clone, Debug)]
 pub struct Inheritance {
     /// By the parent's class.
-    child_classes: Vec<u32>,
+    child_classes: Vec<Option<u32>>,
     /// By the parent's feature.
     child_features: Vec<u32>,
 }
@@ -26,20 +23,23 @@ pub struct Inheritance {
 impl Inheritance {
     /// Fails if the two have no label in common, or no feature.
     pub fn new(child: &Catalogue, parent: &Catalogue) -> Result<Self> {
-        let mut child_classes = vec![GONE; parent.labels().len()];
-        for (class, label) in (0..).zip(child.labels()) {
-            if let Some(parent_class) = parent.class_of(label) {
-                child_classes[parent_class as usize] = class;
-            }
-        }
-        if child_classes.iter().all(|&class| class == GONE) {
+        let classes = Self::of_classes(child.header(), parent.header())?;
+        Ok(classes.with_features(child.match_features(parent)?))
+    }
+
+    /// Matches only the classes, which is enough for [`Self::parent_block`].
+    pub fn of_classes(child: &CatalogueHeader, parent: &CatalogueHeader) -> Result<Self> {
+        let child_classes = child.match_classes(parent);
+        if child_classes.iter().all(Option::is_none) {
             return Err(Error::bad_input("the parent model has none of the data's labels"));
         }
-        let mut child_features = vec![GONE; parent.shape().features as usize];
-        for (parent_feature, child_feature) in child.shared_features(parent)? {
-            child_features[parent_feature as usize] = child_feature;
-        }
-        Ok(Self { child_classes, child_features })
+        Ok(Self { child_classes, child_features: Vec::new() })
+    }
+
+    /// Adds the result of a [`rotamax_data::FeatureMatcher`], which [`Self::inherit`] needs.
+    #[must_use]
+    pub fn with_features(self, child_features: Vec<u32>) -> Self {
+        Self { child_features, ..self }
     }
 
     /// Describes the parent's block that has these classes and is stored in this many bytes.
@@ -74,7 +74,7 @@ impl Inheritance {
         let mut rows = Vec::new();
         parent.each_row(|row| {
             let feature = self.child_features[row.feature as usize];
-            if feature != GONE && row.lanes & wanted != 0 {
+            if feature != NO_MATCH && row.lanes & wanted != 0 {
                 let mut weights = [0.0; LANES];
                 weights.iter_mut().zip(&lanes).for_each(|(to, &from)| *to = row.weights[from]);
                 rows.push((feature, weights));
@@ -103,16 +103,10 @@ impl Inheritance {
 
     /// The same, before it is made, for a parent of this shape.
     pub fn most_memory_bytes(parent: Shape) -> u64 {
-        (u64::from(parent.classes) + u64::from(parent.features)) * size_of::<u32>() as u64
-    }
-
-    /// The most memory that [`Self::new`] takes besides its result and the two catalogues: a key and
-    /// a pair of numbers for each of the parent's features.
-    pub fn matching_bytes(parent: Shape) -> u64 {
-        16 * u64::from(parent.features)
+        8 * u64::from(parent.classes) + 4 * u64::from(parent.features)
     }
 
     fn child_class(&self, parent_class: u32) -> Option<u32> {
-        self.child_classes.get(parent_class as usize).copied().filter(|&class| class != GONE)
+        self.child_classes.get(parent_class as usize).copied().flatten()
     }
 }

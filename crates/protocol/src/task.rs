@@ -73,8 +73,8 @@ pub struct ParentModel {
     pub catalogue: Vec<Located>,
     pub schedule: Located,
     pub blocks: Vec<Located>,
-    /// The most memory that reading and matching the two catalogues takes.
-    pub matching_bytes: u64,
+    /// The most memory that reading the headers of the two catalogues takes.
+    pub headers_bytes: u64,
 }
 
 /// Make and save some class blocks of a warm start's epoch 0.

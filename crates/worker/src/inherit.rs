@@ -1,13 +1,16 @@
 //! A warm start's work on a node: matching the parent model to the new job, and making the class
-//! blocks of epoch 0 with one block of each model in memory at a time.
+//! blocks of epoch 0. It has one page of a catalogue, or one block of each model, in memory at a time.
 
 use std::sync::Arc;
 
+use futures::{StreamExt, stream};
 use rotamax_algorithm::{ClassBlock, ParentBlock, Schedule};
 use rotamax_base::{Buffer, Error};
-use rotamax_data::Catalogue;
+use rotamax_data::{CatalogueHeader, FeatureMatcher};
 use rotamax_model::Inheritance;
-use rotamax_protocol::{Failure, Inherit, Object, ParentModel, Ticket};
+use rotamax_protocol::{
+    Failure, Inherit, Located, Object, ParentModel, Ticket, plan::PAGES_AT_ONCE,
+};
 
 use crate::{Node, memory::Lease};
 
@@ -25,7 +28,7 @@ impl Node {
         parent: &ParentModel,
         lease: &mut Lease,
     ) -> Result<Vec<ParentBlock>, Failure> {
-        let inheritance = self.match_parent(parent, lease).await?;
+        let (inheritance, _) = self.match_classes(parent, lease).await?;
         // A schedule takes a few times its stored size once it is read, and so does the result.
         let held_bytes = inheritance.memory_bytes() as u64 + 4 * parent.schedule.object.bytes;
         // All blocks have the same calibration, so the smallest one is read to find it.
@@ -75,16 +78,54 @@ impl Node {
         Ok(saved)
     }
 
-    async fn match_parent(
+    /// Returns the headers of the child's catalogue and of the parent's too.
+    async fn match_classes(
         &self,
         parent: &ParentModel,
         lease: &mut Lease,
+    ) -> Result<(Inheritance, [CatalogueHeader; 2]), Failure> {
+        lease.grow_to(parent.headers_bytes)?;
+        let (Some(child), Some(parent)) =
+            (parent.child_catalogue.first(), parent.catalogue.first())
+        else {
+            return Err(Error::bad_input("the parent model has no catalogue").into());
+        };
+        let (child, parent) = futures::try_join!(self.fetch(child), self.fetch(parent))?;
+        let parse = move || -> Result<_, Failure> {
+            let headers =
+                [CatalogueHeader::from_bytes(&child)?, CatalogueHeader::from_bytes(&parent)?];
+            Ok((Inheritance::of_classes(&headers[0], &headers[1])?, headers))
+        };
+        self.runtime.blocking(parse).await
+    }
+
+    /// Matches the classes, and then the features.
+    async fn match_parent(
+        &self,
+        model: &ParentModel,
+        lease: &mut Lease,
     ) -> Result<Inheritance, Failure> {
-        lease.grow_to(parent.matching_bytes)?;
-        let child = self.fetch_joined(&parent.child_catalogue).await?;
-        let parent = self.fetch_joined(&parent.catalogue).await?;
-        let parse = |bytes: Vec<u8>| Catalogue::from_bytes(&bytes);
-        Ok(self.runtime.blocking(move || Inheritance::new(&parse(child)?, &parse(parent)?)).await?)
+        let (classes, [child, parent]) = self.match_classes(model, lease).await?;
+        let (child_pages, parent_pages) = (&model.child_catalogue[1..], &model.catalogue[1..]);
+        let pages: Vec<&Located> = child_pages.iter().chain(parent_pages).collect();
+        let page_bytes = pages.iter().map(|page| page.object.bytes).max().unwrap_or(0);
+        let table_bytes =
+            FeatureMatcher::most_memory_bytes(child.stats().shape, parent.stats().shape);
+        lease.grow_to(model.headers_bytes + table_bytes + PAGES_AT_ONCE as u64 * page_bytes)?;
+
+        let mut matcher = self.runtime.blocking(move || FeatureMatcher::new(child, parent)).await;
+        let mut fetches = stream::iter(Vec::from_iter(pages.iter().map(|page| self.fetch(page))))
+            .buffered(PAGES_AT_ONCE)
+            .enumerate();
+        while let Some((place, page)) = fetches.next().await {
+            let (page, is_childs) = (page?, place < child_pages.len());
+            let add = move || match is_childs {
+                true => matcher.add_child_page(&page).map(|()| matcher),
+                false => matcher.add_parent_page(&page).map(|()| matcher),
+            };
+            matcher = self.runtime.blocking(add).await?;
+        }
+        Ok(classes.with_features(self.runtime.blocking(move || matcher.finish()).await?))
     }
 }
 

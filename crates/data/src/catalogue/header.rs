@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
+use foldhash::HashMap;
 use rotamax_algorithm::{DataStats, MAX_EXAMPLE_BLOCKS};
 use rotamax_base::{Digest, Error, FormatVersion, Hasher, Result};
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,7 @@ use crate::{
     ReadOptions,
     features::{FeatureGroups, Featuriser},
     names::Names,
+    summary::{LabelKey, label_key},
 };
 
 /// The stored form starts with this, and then with one byte for its version.
@@ -87,6 +89,57 @@ impl CatalogueHeader {
     pub(super) fn take(bytes: &[u8]) -> Option<(Self, &[u8])> {
         let ((options, index_names, contents), rest) = postcard::take_from_bytes(bytes).ok()?;
         Some((Self { options: serde_json::from_str(options).ok()?, index_names, contents }, rest))
+    }
+
+    /// Reads what [`to_bytes`](Self::to_bytes) wrote.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let (&version, rest) =
+            bytes.strip_prefix(MARK).and_then(<[u8]>::split_first).ok_or_else(damaged)?;
+        VERSION.check(version.into())?;
+        match Self::take(rest) {
+            Some((header, [])) if header.is_sound() => Ok(header),
+            _ => Err(damaged()),
+        }
+    }
+
+    /// The most memory that reading a header takes, with its stored bytes and with the tables in
+    /// which its labels and the names of its indices are looked up.
+    pub fn most_memory_bytes(classes: u32, stored_bytes: u64) -> u64 {
+        4 * stored_bytes + 96 * u64::from(classes)
+    }
+
+    /// For each of `parent`'s classes, the class here that has the same label.
+    pub fn match_classes(&self, parent: &Self) -> Vec<Option<u32>> {
+        let parent_classes = parent.class_by_label();
+        let mut matches = vec![None; parent.contents.labels.len()];
+        for (class, label) in (0..).zip(&self.contents.labels) {
+            if let Some(&parent_class) = parent_classes.get(&label_key(label.as_bytes())) {
+                matches[parent_class as usize] = Some(class);
+            }
+        }
+        matches
+    }
+
+    pub(super) fn class_by_label(&self) -> HashMap<LabelKey, u32> {
+        let labels = &self.contents.labels;
+        let label_keys = labels.iter().map(|label| label_key(label.as_bytes()));
+        // An old model may have a class `101.0`, which is now read as `101`.
+        let old_labels = labels.iter().filter(|_| self.options.untyped_cells);
+        let respelt = old_labels.map(|label| label_key(crate::standard_label(label).as_bytes()));
+        respelt.zip(0..).chain(label_keys.zip(0..)).collect()
+    }
+
+    pub(super) fn is_text(&self) -> bool {
+        self.contents.groups.is_some()
+    }
+
+    /// The key of the feature that has this name, and is at this offset in a run of `group`.
+    pub(super) fn key_of(&self, group: u16, offset: u32, name: &[u8]) -> u64 {
+        match &self.contents.groups {
+            Some(groups) if groups.bins(group) > 0 => groups.bin_key(group, offset),
+            Some(groups) => groups.term_key(group, name),
+            None => index_named(name),
+        }
     }
 
     /// What training needs to know about the data.
@@ -196,6 +249,34 @@ impl Pages {
     /// The page that a feature is on.
     pub(crate) fn page_of(self, feature: u32) -> u32 {
         feature / self.page_features
+    }
+}
+
+/// Reads a catalogue's pages in order, and keeps its place among the header's runs.
+#[derive(Default)]
+pub(super) struct PageReader {
+    run: usize,
+    offset: u32,
+}
+
+impl PageReader {
+    /// Calls `visit` with each feature's group, its offset in its run, and its name.
+    pub fn read(
+        &mut self,
+        header: &CatalogueHeader,
+        mut page: &[u8],
+        mut visit: impl FnMut(u16, u32, &[u8]),
+    ) -> Result<()> {
+        while !page.is_empty() {
+            let run = header.contents.runs.get(self.run).ok_or_else(damaged)?;
+            if self.offset == run.features {
+                *self = Self { run: self.run + 1, offset: 0 };
+                continue;
+            }
+            visit(run.group, self.offset, take_name(&mut page)?);
+            self.offset += 1;
+        }
+        Ok(())
     }
 }
 

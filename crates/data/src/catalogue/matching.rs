@@ -4,11 +4,20 @@
 //! are matched by name if both models have names, and otherwise by index. A vectoriser that is
 //! fitted again gives the same indices new meanings, so indices are checked before they are trusted.
 
-use foldhash::HashMap;
+use std::{borrow::Borrow, hash::BuildHasher};
+
+use foldhash::{HashMap, fast::FixedState};
+use hashbrown::HashTable;
+use rotamax_algorithm::Shape;
 use rotamax_base::{Error, Result};
 
-use super::Catalogue;
-use crate::features::FeatureGroups;
+use super::{
+    Catalogue, CatalogueHeader,
+    header::{PageReader, damaged, index_named},
+};
+
+/// Stands for a feature of the parent that the child does not have.
+pub const NO_MATCH: u32 = u32::MAX;
 
 /// A feature is evidence only if the other data set should have it in at least this many rows.
 const LEAST_EXPECTED_ROWS: f64 = 8.0;
@@ -29,56 +38,138 @@ impl Renumbering {
     }
 }
 
-impl Catalogue {
-    /// The features that a warm start takes from `parent`, as pairs of the parent's feature number
-    /// and this catalogue's. They ascend by the first, and no feature is in two pairs.
-    ///
-    /// It fails if there are none, or if the two evidently number their features differently.
-    pub fn shared_features(&self, parent: &Self) -> Result<Vec<(u32, u32)>> {
-        let pairs = match (self.groups(), parent.groups()) {
-            (Some(new), Some(old)) => self.shared_terms(new, (parent, old)),
-            (None, None) => {
-                let mut keys = parent.feature_keys().to_vec();
-                let renumbering = match self.options().same_indices {
-                    true => None,
-                    false => self.renumbering_from(parent).map_err(|error| {
-                        Error::bad_input(format!(
-                            "{error}. If the indices do mean the same, pass --same-indices"
-                        ))
-                    })?,
-                };
-                renumbering.inspect(|renumbering| renumbering.apply(&mut keys));
-                (0..)
-                    .zip(keys)
-                    .filter_map(|(old, key)| Some((old, self.feature_of(key)?)))
-                    .collect()
-            }
-            _ => Vec::new(),
-        };
-        if pairs.is_empty() {
-            return Err(Error::bad_input("the parent model has none of the data's features"));
+/// Finds the features that a warm start (the child) takes from its parent, with one page of either
+/// catalogue in memory at a time.
+///
+/// Give it all of the child's pages in order, then all of the parent's, and then call
+/// [`finish`](Self::finish).
+pub struct FeatureMatcher<H> {
+    child: H,
+    parent: H,
+    child_pages: PageReader,
+    parent_pages: PageReader,
+    /// By the child's feature.
+    child_keys: Vec<u64>,
+    /// The child's features, by the hashes of their keys.
+    child_features: HashTable<u32>,
+    /// The child's indices, by the hashes of their names. It is empty unless they are to be matched so.
+    child_indices: HashTable<u32>,
+    /// By the parent's feature: the child's feature, or [`NO_MATCH`].
+    matches: Vec<u32>,
+}
+
+fn hash(value: impl std::hash::Hash) -> u64 {
+    FixedState::default().hash_one(value)
+}
+
+impl FeatureMatcher<CatalogueHeader> {
+    /// The most memory that it takes for data of these shapes, without the headers or a page.
+    pub fn most_memory_bytes(child: Shape, parent: Shape) -> u64 {
+        // A key, and up to 16/7 slots of 5 bytes in the hash table.
+        (8 + 12) * u64::from(child.features) + 4 * u64::from(parent.features)
+    }
+}
+
+impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
+    /// For the catalogues that have these headers.
+    pub fn new(child: H, parent: H) -> Self {
+        let (names, parent_names) = (&child.borrow().index_names, &parent.borrow().index_names);
+        let by_name = parent_names.len() > 0 && !child.borrow().options.same_indices;
+        let named = if by_name { names.len() } else { 0 };
+        let (mut child_indices, hash_name) =
+            (HashTable::with_capacity(named), |&index: &u32| hash(names.get(index as usize)));
+        for index in 0..named as u32 {
+            child_indices.insert_unique(hash_name(&index), index, hash_name);
         }
-        Ok(pairs)
+        let features = |header: &H| header.borrow().stats().shape.features as usize;
+        Self {
+            child_pages: PageReader::default(),
+            parent_pages: PageReader::default(),
+            child_keys: Vec::with_capacity(features(&child)),
+            child_features: HashTable::with_capacity(features(&child)),
+            child_indices,
+            matches: Vec::with_capacity(features(&parent)),
+            child,
+            parent,
+        }
     }
 
-    /// [`Self::shared_features`] for two models of text or tables, which have these groups.
-    fn shared_terms(
-        &self,
-        new: &FeatureGroups,
-        parent: (&Self, &FeatureGroups),
-    ) -> Vec<(u32, u32)> {
-        let (parent, old) = parent;
-        let groups_here = new.matches_for(self.options(), (old, parent.options()));
-        let counterpart = |feature: u32| {
-            let old_group = parent.run(feature).group;
-            let group = groups_here[usize::from(old_group)]?;
-            let Some(old_bin) = parent.bin_of(feature) else {
-                return self.feature_of(new.term_key(group, parent.term(feature)));
-            };
-            let bin = new.matching_bin(group, old, (old_group, old_bin))?;
-            Some(self.feature_of(new.bin_key(group, 0))? + bin)
+    /// Takes the next of the child's pages, or several of them end to end.
+    pub fn add_child_page(&mut self, page: &[u8]) -> Result<()> {
+        let Self { child, child_keys: keys, child_features, .. } = self;
+        let child = (*child).borrow();
+        self.child_pages.read(child, page, |group, offset, name| {
+            let (feature, key) = (keys.len() as u32, child.key_of(group, offset, name));
+            keys.push(key);
+            child_features.insert_unique(hash(key), feature, |&other| hash(keys[other as usize]));
+        })
+    }
+
+    /// The same for the parent, once the child has no pages left.
+    pub fn add_parent_page(&mut self, page: &[u8]) -> Result<()> {
+        let (child, parent) = (self.child.borrow(), self.parent.borrow());
+        let feature_of = |key: u64| {
+            let has_key = |&feature: &u32| self.child_keys[feature as usize] == key;
+            self.child_features.find(hash(key), has_key).copied()
         };
-        (0..parent.shape().features).filter_map(|old| Some((old, counterpart(old)?))).collect()
+        let groups = child.contents.groups.as_ref().zip(parent.contents.groups.as_ref());
+        let child_groups =
+            groups.map(|(new, old)| new.matches_for(&child.options, (old, &parent.options)));
+        let counterpart = |old_group: u16, offset: u32, name: &[u8]| match groups {
+            Some((new, old)) => {
+                let group = child_groups.as_ref()?[usize::from(old_group)]?;
+                if old.bins(old_group) == 0 {
+                    return feature_of(new.term_key(group, name));
+                }
+                let bin = new.matching_bin(group, old, (old_group, offset))?;
+                Some(feature_of(new.bin_key(group, 0))? + bin)
+            }
+            None if child.is_text() || parent.is_text() => None,
+            None if self.child_indices.is_empty() => feature_of(index_named(name)),
+            None => {
+                let names = &parent.index_names;
+                let index = Some(index_named(name) as usize).filter(|&it| it < names.len())?;
+                let has_name = |&it: &u32| child.index_names.get(it as usize) == names.get(index);
+                feature_of(u64::from(*self.child_indices.find(hash(names.get(index)), has_name)?))
+            }
+        };
+        self.parent_pages.read(parent, page, |group, offset, name| {
+            self.matches.push(counterpart(group, offset, name).unwrap_or(NO_MATCH));
+        })
+    }
+
+    /// By the parent's feature: the child's feature, or [`NO_MATCH`].
+    ///
+    /// It fails if none matches, or if the two evidently number their features differently.
+    pub fn finish(self) -> Result<Vec<u32>> {
+        let Self { child, parent, child_keys, child_features, child_indices, matches, .. } = self;
+        let (child, parent) = (child.borrow(), parent.borrow());
+        let features = [child, parent].map(|header| header.stats().shape.features as usize);
+        if [child_keys.len(), matches.len()] != features {
+            return Err(damaged());
+        }
+        drop((child_keys, child_features));
+        let is_by_index = !child.is_text() && !parent.is_text() && child_indices.is_empty();
+        if is_by_index && !child.options.same_indices {
+            check_numbering(child, parent, &matches).map_err(|error| {
+                let advice = "If the indices do mean the same, pass --same-indices";
+                Error::bad_input(format!("{error}. {advice}"))
+            })?;
+        }
+        if matches.iter().all(|&feature| feature == NO_MATCH) {
+            return Err(Error::bad_input("the parent model has none of the data's features"));
+        }
+        Ok(matches)
+    }
+}
+
+impl Catalogue {
+    /// The features that a warm start takes from `parent`: see [`FeatureMatcher::finish`].
+    pub fn match_features(&self, parent: &Self) -> Result<Vec<u32>> {
+        let mut matcher = FeatureMatcher::new(&self.header, &parent.header);
+        matcher.add_child_page(&self.pages)?;
+        matcher.add_parent_page(&parent.pages)?;
+        matcher.finish()
     }
 
     /// What must be done to rows that are numbered for `other` before this model can score them.
@@ -94,43 +185,76 @@ impl Catalogue {
             let pairs = names.filter_map(|(index, name)| Some((index, self.index_named(name)?)));
             return Ok(Some(Renumbering(pairs.collect())));
         }
-        // New classes bring new features, which moves features one way only.
-        let moved = self.moved_share(other).min(other.moved_share(self));
-        if moved > MOVED_SHARE {
-            return Err(Error::bad_input(format!(
-                "the two models number their features differently: {:.0}% of what is common in \
-                 one's training data is rare in the other's. This happens when a vectoriser is \
-                 fitted again. Keep one fitted vectoriser, give both models `feature_names` in \
-                 Python, or train on the raw text",
-                100.0 * moved
-            )));
-        }
-        Ok(None)
+        let matches = other.keys.iter().map(|&key| self.feature_of(key).unwrap_or(NO_MATCH));
+        check_numbering(&self.header, &other.header, &Vec::from_iter(matches)).map(|()| None)
+    }
+}
+
+/// Fails if two data sets of numbered features evidently give their indices different meanings.
+/// For each of `old`'s features, `matches` has the one of `new` with the same index.
+fn check_numbering(new: &CatalogueHeader, old: &CatalogueHeader, matches: &[u32]) -> Result<()> {
+    let mut inverse = vec![NO_MATCH; new.stats().shape.features as usize];
+    for (old_feature, &feature) in (0..).zip(matches).filter(|&(_, &it)| it != NO_MATCH) {
+        inverse[feature as usize] = old_feature;
+    }
+    let (new, old) = (Frequencies::of(new), Frequencies::of(old));
+    // New classes bring new features, which moves features one way only.
+    let moved = new.moved_share(&old, &inverse).min(old.moved_share(&new, matches));
+    if moved <= MOVED_SHARE {
+        return Ok(());
+    }
+    Err(Error::bad_input(format!(
+        "the two models number their features differently: {:.0}% of what is common in one's \
+         training data is rare in the other's. This happens when a vectoriser is fitted again. \
+         Keep one fitted vectoriser, give both models `feature_names` in Python, or train on the \
+         raw text",
+        100.0 * moved
+    )))
+}
+
+/// How common each feature of one data set is.
+struct Frequencies<'a> {
+    header: &'a CatalogueHeader,
+    /// For each of the header's runs, the feature that follows it.
+    run_ends: Vec<u32>,
+    rows: f64,
+}
+
+impl<'a> Frequencies<'a> {
+    fn of(header: &'a CatalogueHeader) -> Self {
+        let run_ends = header.contents.runs.iter().scan(0, |end, run| {
+            *end += run.features;
+            Some(*end)
+        });
+        Self { header, run_ends: run_ends.collect(), rows: header.stats().shape.rows as f64 }
     }
 
-    /// Of the non-zeros of this data set's common features, the share whose index is rare in `other`.
-    fn moved_share(&self, other: &Self) -> f64 {
-        let rows_here = self.shape().rows as f64;
-        // A catalogue of version 1 has its features in order of frequency, but no counts. It is
-        // taken to have the other's frequencies, rank for rank.
-        let share = |of: &Self, or_else: &Self, feature: usize| {
-            let counted = |it: &Self| {
-                let feature = Some(feature as u32).filter(|&feature| feature < it.shape().features);
-                Some(it.rows_with(feature?)? as f64 / it.shape().rows as f64)
-            };
-            counted(of).or_else(|| counted(or_else)).unwrap_or(0.0)
+    /// The share of the rows that have the feature. A catalogue of version 1 has its features in
+    /// order of frequency, but no counts. It is taken to have those of `or_else`, rank for rank.
+    fn share(&self, feature: u32, or_else: &Self) -> f64 {
+        let counted = |of: &Self| {
+            let run =
+                of.header.contents.runs.get(of.run_ends.partition_point(|&it| it <= feature))?;
+            (run.rows > 0).then(|| run.rows as f64 / of.rows)
         };
-        let rows_there = other.shape().rows as f64;
-        let most_rows_if_dropped = other.options().min_count.unwrap_or(1).saturating_sub(1) as f64;
+        counted(self).or_else(|| counted(or_else)).unwrap_or(0.0)
+    }
+
+    /// Of the non-zeros of this data set's common features, the share whose index is rare in
+    /// `other`. For each feature here, `matches` has the one there with the same index.
+    fn moved_share(&self, other: &Self, matches: &[u32]) -> f64 {
+        let most_rows_if_dropped = other.header.options.min_count.unwrap_or(1).saturating_sub(1);
         let (mut witnesses, mut all, mut moved) = (0, 0.0, 0.0);
-        for (feature, &key) in self.feature_keys().iter().enumerate() {
-            let [rows, expected] = [rows_here, rows_there].map(|n| n * share(self, other, feature));
+        for (feature, &counterpart) in (0..).zip(matches) {
+            let [rows, expected] = [self.rows, other.rows].map(|n| n * self.share(feature, other));
             if rows.min(expected) >= LEAST_EXPECTED_ROWS {
-                let there =
-                    other.feature_of(key).map(|it| rows_there * share(other, self, it as usize));
+                let there = match counterpart {
+                    NO_MATCH => most_rows_if_dropped as f64,
+                    _ => other.rows * other.share(counterpart, self),
+                };
                 witnesses += 1;
                 all += rows;
-                if there.unwrap_or(most_rows_if_dropped) * MOVED_RATIO < expected {
+                if there * MOVED_RATIO < expected {
                     moved += rows;
                 }
             }

@@ -17,7 +17,7 @@ pub(crate) use self::header::{
 use self::header::{MARK, VERSION, damaged};
 pub use self::{
     header::{CatalogueHeader, Pages, catalogue_digest},
-    matching::Renumbering,
+    matching::{FeatureMatcher, NO_MATCH, Renumbering},
 };
 use crate::{
     EncodedRow, RawRow, ReadOptions,
@@ -58,7 +58,7 @@ struct NameIndex {
 impl Catalogue {
     /// Joins a header with all its pages, which are given end to end.
     pub(crate) fn new(header: CatalogueHeader, pages: Vec<u8>) -> Result<Self> {
-        let Contents { stats, labels, groups, runs, .. } = &header.contents;
+        let Contents { stats, runs, .. } = &header.contents;
         let features = stats.shape.features as usize;
         // Every name takes at least a byte.
         if !header.is_sound() || features > pages.len() {
@@ -70,24 +70,15 @@ impl Catalogue {
             run_of.extend(repeat_n(place, run.features as usize));
             for offset in 0..run.features {
                 name_starts.push(pages.len() - rest.len());
-                let name = take_name(&mut rest)?;
-                keys.push(match groups {
-                    Some(groups) if groups.bins(run.group) > 0 => groups.bin_key(run.group, offset),
-                    Some(groups) => groups.term_key(run.group, name),
-                    None => header::index_named(name),
-                });
+                keys.push(header.key_of(run.group, offset, take_name(&mut rest)?));
             }
         }
         if !rest.is_empty() {
             return Err(damaged());
         }
         name_starts.push(pages.len());
-        let label_keys = labels.iter().map(|label| label_key(label.as_bytes()));
-        // An old model may have a class `101.0`, which is now read as `101`.
-        let old_labels = labels.iter().filter(|_| header.options.untyped_cells);
-        let respelt = old_labels.map(|label| label_key(crate::standard_label(label).as_bytes()));
         Ok(Self {
-            class_by_label: respelt.zip(0..).chain(label_keys.zip(0..)).collect(),
+            class_by_label: header.class_by_label(),
             featuriser: Featuriser::new(&header.options),
             header,
             pages,
@@ -102,6 +93,16 @@ impl Catalogue {
     /// The stored form: the header, and then the pages.
     pub fn to_bytes(&self) -> Vec<u8> {
         [&self.header.to_bytes()[..], &self.pages].concat()
+    }
+
+    /// The stored form in the parts that a cluster keeps: the header, and then each page.
+    pub fn to_parts(&self) -> Vec<Vec<u8>> {
+        [self.header.to_bytes()].into_iter().chain(self.each_page().map(<[u8]>::to_vec)).collect()
+    }
+
+    /// All of it but the names of its features.
+    pub fn header(&self) -> &CatalogueHeader {
+        &self.header
     }
 
     /// Reads what [`to_bytes`](Self::to_bytes) wrote, in this release or an earlier one.
@@ -121,22 +122,22 @@ impl Catalogue {
     /// Leaves out the read options and the names of indices, so that the same rows in another
     /// format have the same digest.
     pub fn digest(&self) -> Digest {
-        catalogue_digest(self.header.digest(), self.page_digests())
+        catalogue_digest(self.header.digest(), self.each_page().map(Digest::of))
     }
 
     /// The catalogue's part of a model's fingerprint. It covers all that [`digest`](Self::digest)
     /// does, which is the labels and all that gives a feature its value. It also covers the names by
     /// which a row's cells are found: those of a table's columns, or of a matrix's.
     pub fn prediction_digest(&self) -> Digest {
-        catalogue_digest(self.header.prediction_digest(), self.page_digests())
+        catalogue_digest(self.header.prediction_digest(), self.each_page().map(Digest::of))
     }
 
-    fn page_digests(&self) -> impl Iterator<Item = Digest> {
+    fn each_page(&self) -> impl Iterator<Item = &[u8]> {
         let pages = Pages::new(self.shape().features);
         (0..pages.count()).map(move |page| pages.features_on(page)).map(|features| {
             let [start, end] =
                 [features.start, features.end].map(|it| self.name_starts[it as usize]);
-            Digest::of(&self.pages[start..end])
+            &self.pages[start..end]
         })
     }
 
@@ -226,7 +227,7 @@ impl Catalogue {
 
     /// Whether the model reads text or tables, and not numbered features.
     pub fn is_text(&self) -> bool {
-        self.groups().is_some()
+        self.header.is_text()
     }
 
     /// The columns of a table that features are made from. There are none for numbered features.

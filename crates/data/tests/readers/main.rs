@@ -206,3 +206,12 @@ fn synthetic(rows: u64) -> Vec<u8> {
     Synth::new(spec).unwrap().write_rows(0..rows, &mut text);
     text
 }
+
+/// The features that a warm start takes, as pairs of the parent's number and the child's.
+fn shared_features(
+    child: &rotamax_data::Catalogue,
+    parent: &rotamax_data::Catalogue,
+) -> rotamax_base::Result<Vec<(u32, u32)>> {
+    let matches = (0..).zip(child.match_features(parent)?);
+    Ok(matches.filter(|&(_, feature)| feature != rotamax_data::NO_MATCH).collect())
+}

@@ -269,7 +269,7 @@ fn a_warm_start_matches_features_by_column_and_term() {
     options.text_columns.push("notes".into());
     let table = "category,title,notes,brand,price\ncups,lid,red,Zed,3.9\ntoys,kite,,Other,11\n";
     let child = catalogue_of(table, &options);
-    let pairs = child.shared_features(&parent).unwrap().into_iter();
+    let pairs = crate::shared_features(&child, &parent).unwrap().into_iter();
     let mut names =
         Vec::from_iter(pairs.map(|(a, b)| parent.feature_name(a) + " > " + &child.feature_name(b)));
     names.sort();

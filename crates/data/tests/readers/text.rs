@@ -77,7 +77,7 @@ fn a_catalogue_of_version_1_makes_the_same_features() {
     let row = old.encode_line("toys\tred cup, blue lid").unwrap();
     assert_eq!((row.features.len(), row.class), (5, Some(1)));
     // Equally common features are numbered in another order now.
-    let shared = new.catalogue().shared_features(&old).unwrap();
+    let shared = crate::shared_features(new.catalogue(), &old).unwrap();
     assert_eq!(shared.len(), old.feature_keys().len());
     let features = row.features.iter().map(|&feature| shared[feature as usize].1).collect();
     let renumbered = rotamax_data::EncodedRow { features, ..row };

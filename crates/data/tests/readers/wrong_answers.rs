@@ -106,8 +106,9 @@ fn vectorised(shift: u32, is_named: bool, keys: serde_json::Value) -> Dataset {
 
 #[test]
 fn renumbered_features_are_matched_by_name_or_refused() {
-    let shared =
-        |child: &Dataset, parent: &Dataset| child.catalogue().shared_features(parent.catalogue());
+    let shared = |child: &Dataset, parent: &Dataset| {
+        crate::shared_features(child.catalogue(), parent.catalogue())
+    };
     let unnamed = |shift| vectorised(shift, false, json!({}));
     assert_eq!(shared(&unnamed(0), &unnamed(0)).unwrap().len(), 2040);
     let refusal = shared(&unnamed(1), &unnamed(0)).unwrap_err().message;

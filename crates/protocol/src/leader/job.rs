@@ -147,7 +147,10 @@ impl Job {
         });
         let mut steps = StepMemory::new(&layout, self.measured());
         steps = steps.with_validation(&layout, &self.submission);
-        steps = self.parent.iter().fold(steps, StepMemory::with_parent);
+        steps = self
+            .parent
+            .iter()
+            .fold(steps, |steps, it| steps.with_parent(shape, self.measured(), it));
         let footprint = match &self.data {
             Some(data) => {
                 let stored = Vec::from_iter(data.example_blocks.iter().map(|block| block.bytes));
@@ -184,6 +187,7 @@ impl Job {
             _ if self.progress.shape.is_some() => self.progress.measured,
             (Some(data), _) => Measured {
                 scaled_columns: data.scaled_columns,
+                header_bytes: data.catalogue[0].bytes + data.stats.bytes,
                 ..Measured::new(Object::total_bytes(&data.catalogue) + data.stats.bytes, &[], &[])
             },
             (None, ingest) => ingest.as_ref().map(Ingest::measured).unwrap_or_default(),
@@ -455,7 +459,7 @@ impl Job {
         if self.inheriting.is_none() {
             let schedule = self.schedule.expect("training needs it");
             let needs = self.needs(training.data().shape);
-            self.inheriting = Some(Inheriting::new(cluster, schedule, &needs));
+            self.inheriting = Some(Inheriting::new(cluster, schedule, &needs, parent));
         }
         let (Some(training), Some(inheriting)) = (&mut self.training, &mut self.inheriting) else {
             unreachable!("both have just been seen")

@@ -6,11 +6,14 @@
 
 use rotamax_algorithm::{Layout, Shape};
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_data::Catalogue;
+use rotamax_data::{Catalogue, CatalogueHeader, FeatureMatcher, Pages};
 use rotamax_model::{Inheritance, TableSize};
 
 use super::{Measured, footprint::memory_for_task};
 use crate::{Submission, record::ParentRecord};
+
+/// A warm start fetches this many pages of the catalogues together.
+pub const PAGES_AT_ONCE: usize = 2;
 
 /// Validation scores this many bytes of rows at a time, and fetches the whole model for each batch.
 pub const VALIDATION_BATCH_BYTES: u64 = 3 << 20;
@@ -33,8 +36,8 @@ const SCHEDULING_COLUMN_BYTES: u64 = 64;
 pub struct StepMemory {
     /// Reading the job's catalogue. It is part of the steps that need the catalogue.
     pub catalogue_bytes: u64,
-    /// Matching the job's features and labels with its parent's. It is part of the next two.
-    pub matching_bytes: u64,
+    /// Reading the headers of the job's catalogue and its parent's. It is part of the next two.
+    pub headers_bytes: u64,
     /// Making the schedule.
     pub scheduling_bytes: u64,
     /// Making class blocks of epoch 0 from the parent's.
@@ -56,23 +59,31 @@ impl StepMemory {
 
     /// Adds the steps of a warm start.
     #[must_use]
-    pub fn with_parent(self, parent: &ParentRecord) -> Self {
-        let inheritance_bytes = Inheritance::most_memory_bytes(parent.shape);
-        let matching_bytes = self.catalogue_bytes
-            + Catalogue::most_memory_bytes(
-                parent.shape,
-                crate::Object::total_bytes(&parent.catalogue),
-            )
-            + inheritance_bytes
-            + Inheritance::matching_bytes(parent.shape);
+    pub fn with_parent(self, shape: Shape, measured: Measured, parent: &ParentRecord) -> Self {
+        let mut parent_parts = parent.catalogue.iter().map(|part| part.bytes);
+        let headers_bytes =
+            CatalogueHeader::most_memory_bytes(shape.classes, measured.header_bytes)
+                + CatalogueHeader::most_memory_bytes(
+                    parent.shape.classes,
+                    parent_parts.next().unwrap_or(0),
+                );
+        // The job's own pages are not made yet. One may have far longer names than the others.
+        let names_bytes = measured.catalogue_bytes.saturating_sub(measured.header_bytes);
+        let mean_page_bytes = names_bytes / u64::from(Pages::new(shape.features).count().max(1));
+        let page_bytes = parent_parts.fold(names_bytes.min(8 * mean_page_bytes), u64::max);
+        let matching_bytes = headers_bytes
+            + FeatureMatcher::most_memory_bytes(shape, parent.shape)
+            + PAGES_AT_ONCE as u64 * page_bytes;
+
+        // The catalogues have been dropped by the time that any of this is held.
         let block_bytes = parent.blocks.iter().map(|block| block.bytes).max().unwrap_or(0);
-        // Both catalogues have been dropped by the time that any of this is held.
-        let held_bytes = inheritance_bytes + block_bytes + self.scheduling_bytes;
+        let held_bytes = block_bytes + self.scheduling_bytes;
         let describing_bytes = schedule_bytes(parent.shape, parent.blocks.len() as u64);
-        let converting_bytes = Inheritance::working_bytes(parent.most_block_rows);
+        let converting_bytes = Inheritance::most_memory_bytes(parent.shape)
+            + Inheritance::working_bytes(parent.most_block_rows);
         Self {
-            matching_bytes,
-            scheduling_bytes: matching_bytes.max(held_bytes + describing_bytes),
+            headers_bytes,
+            scheduling_bytes: headers_bytes.max(held_bytes + describing_bytes),
             inheriting_bytes: matching_bytes.max(held_bytes + converting_bytes),
             ..self
         }

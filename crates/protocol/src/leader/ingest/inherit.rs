@@ -36,11 +36,14 @@ struct Share {
 }
 
 impl Inheriting {
-    pub fn new(cluster: &Cluster, schedule: Object, needs: &Needs) -> Self {
+    pub fn new(cluster: &Cluster, schedule: Object, needs: &Needs, parent: &ParentRecord) -> Self {
         let layout = needs.footprint.layout();
         let class_blocks = layout.class_blocks();
-        // Each step reads both catalogues, so there are only enough to keep every node busy.
-        let each = class_blocks.div_ceil(2 * cluster.circle.len().max(1) as u32);
+        // Each step reads both catalogues, so it is given at least as many bytes of weights.
+        let worthwhile =
+            Object::total_bytes(&parent.blocks) / Object::total_bytes(&parent.catalogue).max(1);
+        let steps = worthwhile.min(2 * cluster.circle.len() as u64).max(1);
+        let each = class_blocks.div_ceil(steps as u32);
         let share = |start: u32| Share {
             class_blocks: start..class_blocks.min(start + each),
             slot: Slot::default(),
@@ -143,7 +146,7 @@ pub(super) fn locate_parent(
     memory: StepMemory,
 ) -> ParentModel {
     ParentModel {
-        matching_bytes: memory.matching_bytes,
+        headers_bytes: memory.headers_bytes,
         child_catalogue: cluster.locate_all(&data.catalogue),
         catalogue: cluster.locate_all(&parent.catalogue),
         schedule: cluster.locate(parent.schedule),
