@@ -88,3 +88,17 @@ used in the bytes that they arrive in, and the tables are a bitmap and a hash ma
 |---|---|---|
 | 100,000 features | 64 MiB | 34 MiB |
 | 30 million features | 209 MiB | 60 MiB |
+
+## Refusing a job early
+
+There were three mechanisms: declared bounds, a sample by the client, and a sample by the nodes for files that they read themselves.
+Bounds are part of the interface, and are the only way for a pipe. The client's sample is all that saves a user who declares nothing from a
+long upload. So both stayed. The nodes' sample went, with its step: the leader now judges the rows that have been parsed so far. That
+needs no statistics, and works for compressed files and Parquet too. It knows nothing of the rows' length, so a job that is only a few
+times too big is now refused when its parsing ends.
+
+## Matching a parent's features
+
+Both catalogues were read whole, by the step that makes the schedule and again by two steps on every node. Their bound was about 190 bytes a
+feature, which would have refused a retrain of 2.5 million listings on the nodes that had trained its parent. `FeatureMatcher` takes one page at a time, and
+keeps only the child's keys and the result: 24 bytes a feature. The schedule needs only the two headers.

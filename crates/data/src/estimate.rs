@@ -90,15 +90,9 @@ impl LeastSize {
         Self { rows, nonzeros, features, classes }
     }
 
-    /// The bound for two sets of rows together. They may share all their labels and features.
-    #[must_use]
-    pub fn and(self, other: Self) -> Self {
-        Self {
-            rows: self.rows.saturating_add(other.rows),
-            nonzeros: self.nonzeros.saturating_add(other.nonzeros),
-            features: self.features.max(other.features),
-            classes: self.classes.max(other.classes),
-        }
+    /// For data of which nothing is known but that it has at least this many rows.
+    pub fn of_rows(rows: u64) -> Self {
+        Self { rows, ..Self::default() }
     }
 
     /// The shape to judge the job by: this size, or what was declared where that is more.

@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc};
 
 use rotamax_algorithm::{Layout, Shape};
 use rotamax_base::Digest;
-use rotamax_data::{Bounds, LeastSize, Part, Piece, ReadOptions, ReadReport};
+use rotamax_data::{Bounds, Part, Piece, ReadOptions, ReadReport};
 use rotamax_model::Metrics;
 use serde::{Deserialize, Serialize};
 
@@ -63,7 +63,6 @@ macro_rules! steps {
 
 steps! {
     ListParts -> Vec<Part>,
-    SampleSize -> LeastSize,
     Parse -> Parsed,
     MergeSummaries -> StoredSummary,
     CountTerms -> Object,
@@ -103,17 +102,6 @@ pub struct SourcesAt {
 pub struct ListParts {
     /// Files, folders or S3 addresses.
     pub paths: Vec<String>,
-}
-
-/// Find a size that some pieces are sure to reach, by reading only a little of them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SampleSize {
-    /// Pieces that the node can open.
-    pub pieces: Vec<Piece>,
-    /// How to read them.
-    pub options: ReadOptions,
-    /// How much to read.
-    pub sample_bytes: u64,
 }
 
 /// Turn a piece into chunks and a summary.

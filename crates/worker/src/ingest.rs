@@ -6,10 +6,10 @@ use std::{
 };
 
 use rotamax_base::{Error, ErrorKind};
-use rotamax_data::{LeastSize, Part, Summary, list_parts};
+use rotamax_data::{Part, Summary, list_parts};
 use rotamax_protocol::{
-    Destination, Failure, IngestStep, ListParts, Object, SampleSize, Sources, Step, StepOutput,
-    StoredSummary, Ticket,
+    Destination, Failure, IngestStep, ListParts, Object, Sources, Step, StepOutput, StoredSummary,
+    Ticket,
 };
 
 use crate::{
@@ -92,7 +92,6 @@ impl Node {
         };
         match &step {
             IngestStep::ListParts(it) => output_of(&**it, list(context(permit), it)).await,
-            IngestStep::SampleSize(it) => output_of(&**it, sample(context(permit), it)).await,
             IngestStep::Parse(it) => output_of(&**it, self.parse(ticket, it, permit)).await,
             IngestStep::MergeSummaries(it) => {
                 output_of(&**it, numbering::merge_summaries(context(permit), it)).await
@@ -152,14 +151,4 @@ async fn list(cx: StepContext, step: &ListParts) -> Result<Vec<Part>, Failure> {
         Ok(parts)
     };
     cx.compute(list).await
-}
-
-async fn sample(cx: StepContext, step: &SampleSize) -> Result<LeastSize, Failure> {
-    let (machine, SampleSize { pieces, options, sample_bytes }) =
-        (cx.node.machine.clone(), step.clone());
-    let sample = move || {
-        pieces.iter().try_for_each(|piece| machine.readable(&piece.name)).map_err(unreadable)?;
-        Ok(LeastSize::sample(&pieces, &options, sample_bytes))
-    };
-    cx.compute(sample).await
 }

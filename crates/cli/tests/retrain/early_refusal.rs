@@ -49,10 +49,10 @@ fn a_sample_refuses_data_that_would_take_minutes_to_read() {
     for copy in 1..1000 {
         fs::hard_link(cluster.path("big/0.svm"), cluster.path(&format!("big/{copy}.svm"))).unwrap();
     }
-    for source in ["", "--shared"] {
+    for (source, evidence) in [("", "a sample"), ("--shared", "the part that has been read")] {
         let submitted = Instant::now();
         let refusal = cluster.error(3, &format!("submit big {source}"));
-        assert!(refusal.contains("would fit") && refusal.contains("a sample"), "{refusal}");
+        assert!(refusal.contains("would fit") && refusal.contains(evidence), "{refusal}");
         // The promise is 5 s. This leaves a margin for a machine that is running other tests.
         assert!(submitted.elapsed() < Duration::from_secs(15), "{:?}", submitted.elapsed());
         println!("`submit {source}` was refused after {:?}", submitted.elapsed());

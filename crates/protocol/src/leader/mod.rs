@@ -219,7 +219,7 @@ impl Leader {
         });
         self.admit_jobs();
         if review_is_due {
-            self.refuse_sampled_jobs();
+            self.refuse_partly_parsed_jobs();
             self.review();
         }
         self.for_each_job(Job::finish);

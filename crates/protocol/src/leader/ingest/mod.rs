@@ -11,6 +11,7 @@
 //! start whatever leads to it.
 
 mod counting;
+mod excess;
 mod exchange;
 mod inherit;
 mod listing;
@@ -18,7 +19,6 @@ mod order;
 mod parsing;
 mod scheduling;
 mod shuffle;
-mod size;
 mod steps;
 mod validate;
 
@@ -26,14 +26,14 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_algorithm::Shape;
 use rotamax_base::{Error, Result};
-use rotamax_data::{LeastSize, ReadReport, catalogue_digest, data_hash, rank_bytes};
+use rotamax_data::{ReadReport, catalogue_digest, data_hash, rank_bytes};
 
 use self::{
     counting::Counting,
+    excess::ExcessFinder,
     listing::Listing,
     parsing::Parsing,
     shuffle::{Shuffle, Shuffled},
-    size::{ExcessFinder, Sampling},
     steps::StepScheduler,
 };
 pub(super) use self::{inherit::Inheriting, scheduling::Scheduling, validate::Validating};
@@ -73,7 +73,6 @@ enum State {
 /// All the steps that follow the listing.
 struct Pipeline {
     parsing: Parsing,
-    sampling: Sampling,
     counting: Counting,
     excess: ExcessFinder,
     shuffle: Shuffle,
@@ -101,9 +100,9 @@ impl Ingest {
         self.pipeline()?.numbered().map(|(data, _)| data.shape)
     }
 
-    /// What samples of the files show, if any have been taken.
-    pub fn least_size(&self) -> Option<LeastSize> {
-        self.pipeline()?.sampling.least_size()
+    /// How many rows have been parsed so far.
+    pub fn parsed_rows(&self) -> u64 {
+        self.pipeline().map_or(0, |it| it.parsing.outputs().map(|parsed| parsed.rows).sum())
     }
 
     /// What the user should be told about the data. It is known once the [`shape`](Self::shape) is.
@@ -154,7 +153,7 @@ impl Ingest {
             && let Some(pieces) = listing.advance(&mut cx)?
         {
             let parsing = Parsing::new(cx.cluster, pieces, submission.options.clone());
-            self.state = State::Reading(Box::new(Pipeline::new(cx.cluster, parsing)));
+            self.state = State::Reading(Box::new(Pipeline::new(parsing)));
             cx.ended.push(IngestPhase::List);
         }
         let data = match &mut self.state {
@@ -179,9 +178,8 @@ impl Ingest {
 }
 
 impl Pipeline {
-    fn new(cluster: &Cluster, parsing: Parsing) -> Self {
+    fn new(parsing: Parsing) -> Self {
         Self {
-            sampling: Sampling::new(cluster, &parsing),
             parsing,
             counting: Counting::default(),
             excess: ExcessFinder::default(),
@@ -203,10 +201,6 @@ impl Pipeline {
         self.shuffle.collect(cx)?;
         cx.ended.extend(self.parsing.is_complete().then_some(IngestPhase::Parse));
         cx.ended.extend(self.counting.is_counted().then_some(IngestPhase::Count));
-        if cx.steps.is_admitted() || self.counting.result().is_some() {
-            self.sampling.stop();
-        }
-        self.sampling.advance(cx, &self.parsing)?;
         let data = match self.counting.result() {
             None => {
                 self.shuffle.cancel();

@@ -90,11 +90,6 @@ impl Parsing {
         self.pieces.len()
     }
 
-    /// The pieces, in row order.
-    pub fn pieces(&self) -> impl Iterator<Item = (&Piece, &Origin)> {
-        self.pieces.iter().map(|state| (&state.piece, &state.origin))
-    }
-
     /// Whether every piece has been parsed at some time.
     pub fn is_complete(&self) -> bool {
         self.pieces.iter().all(|state| state.slot.output().is_some())
