@@ -19,7 +19,8 @@ use crate::{Global, job_args::JobArgs};
 /// Say whether a job would fit on a cluster, how it would be placed, and how long it would take
 ///
 /// It needs no cluster and no data. The verdict is the one that `submit` would give on an idle
-/// cluster: a refusal has the same words, and exit status 3. The times depend on how hard the classes
+/// cluster, but for some disk that depends on the parsed rows. A refusal has exit status 3.
+/// The times depend on how hard the classes
 /// are to tell apart, which only a run can show, so give --like if you can.
 #[derive(clap::Args)]
 pub struct Args {

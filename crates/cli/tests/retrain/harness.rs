@@ -102,6 +102,13 @@ impl Cluster {
         assert!(output.status.success(), "{output:?}");
     }
 
+    /// Replaces the cluster by a new one, with these options of `cluster up`.
+    pub fn restart_empty(&self, options: &str) {
+        self.text("cluster down");
+        fs::remove_dir_all(self.path("cluster")).unwrap();
+        self.text(&format!("cluster up --dir cluster {options}"));
+    }
+
     /// Restarts what is down, and adds nodes until there are this many.
     pub fn up(&self, nodes: usize) {
         self.text(&format!("cluster up --dir cluster --nodes {nodes} {}", self.options));
@@ -190,6 +197,12 @@ pub fn eventually<T>(mut look: impl FnMut() -> Result<T, String>) -> T {
         }
         thread::sleep(Duration::from_millis(20));
     }
+}
+
+/// The size that follows the last of these words in a message.
+pub fn size_after(message: &str, words: &str) -> Option<u64> {
+    let after: Vec<&str> = message.rsplit_once(words)?.1.split(' ').take(2).collect();
+    Some(after.join(" ").parse::<rotamax_base::ByteSize>().ok()?.0)
 }
 
 pub fn files_under(path: &Path) -> Vec<PathBuf> {

@@ -12,7 +12,7 @@ use std::{
 use rotamax_base::ByteSize;
 use serde_json::Value;
 
-use crate::harness::{Cluster, TINY};
+use crate::harness::{Cluster, TINY, size_after};
 
 /// No node starts with less.
 const LEAST_MEMORY_BYTES: u64 = 32 << 20;
@@ -89,10 +89,8 @@ impl Case {
     /// Runs the job on a new cluster of this size. Returns the refusal if it is not admitted.
     fn run(&self, memory_bytes: u64, disk_bytes: u64) -> Result<(), String> {
         let Self { folder, nodes, job, validation, .. } = self;
-        folder.text("cluster down");
-        fs::remove_dir_all(folder.path("cluster")).unwrap();
         let size = format!("--nodes {nodes} --memory {memory_bytes} --disk {disk_bytes}");
-        folder.text(&format!("cluster up --dir cluster {size}"));
+        folder.restart_empty(&size);
         let pids = || Vec::from_iter((0..*nodes).map(|node| folder.pid(node)));
         let (first_pids, began) = (pids(), Instant::now());
 
@@ -128,12 +126,6 @@ impl Case {
     }
 }
 
-/// The size that follows these words in a refusal.
-fn advice(refusal: &str, words: &str) -> Option<u64> {
-    let after: Vec<&str> = refusal.rsplit_once(words)?.1.split(' ').take(2).collect();
-    Some(after.join(" ").parse::<ByteSize>().ok()?.0)
-}
-
 /// The least size at which `run` is admitted, to within one part in `parts`. It starts from `size`,
 /// and follows the refusals' advice until it is admitted.
 fn least_admitted(
@@ -167,14 +159,17 @@ fn finishes_in_the_least_room(kind: Kind) {
             LEAST_MEMORY_BYTES,
             parts,
             |memory_bytes| case.run(memory_bytes, AMPLE_DISK_BYTES),
-            |_, refusal| advice(refusal, "with --memory "),
+            |_, refusal| size_after(refusal, "with --memory "),
         );
         let disk_bytes = least_admitted(
             2 << 20,
             parts,
             |disk_bytes| case.run(memory_bytes, disk_bytes),
             |size, refusal| {
-                Some(size + advice(refusal, "would fit with ")?.div_ceil(case.nodes as u64) + 4096)
+                Some(
+                    size + size_after(refusal, "would fit with ")?.div_ceil(case.nodes as u64)
+                        + 4096,
+                )
             },
         );
         let (memory, disk, Case { job, nodes, .. }) =

@@ -111,10 +111,6 @@ impl StepScheduler {
         }
     }
 
-    pub fn is_admitted(&self) -> bool {
-        self.is_admitted
-    }
-
     /// Call it when the job has been admitted.
     pub fn admit(&mut self) {
         self.is_admitted = true;
