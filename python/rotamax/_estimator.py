@@ -205,8 +205,8 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
     def predict_top_k(self, X: Any, k: int = 5) -> Predictions:
         """Each row's `k` likeliest classes and their probabilities, without a table of them all."""
         X = self._checked(X)
-        best, probabilities, _ = self.model_._best(X, k, self._threads())
-        return Predictions(self.classes_[self._places[best]], probabilities)
+        best = self.model_._best(X, k, self._threads())
+        return Predictions(self.classes_[self._places[best.places]], best.probabilities)
 
     def predict_proba(self, X: Any) -> NDArray[np.float64]:
         """Every class's probability, in the order of `classes_`."""

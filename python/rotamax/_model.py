@@ -6,7 +6,7 @@ import shutil
 import tempfile
 import warnings
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -27,6 +27,15 @@ class Predictions(NamedTuple):
     probabilities: NDArray[np.float64]
 
 
+class _Best(NamedTuple):
+    """Predictions whose labels are places in `labels`, which starts with the model's own."""
+
+    places: NDArray[np.uint32]
+    probabilities: NDArray[np.float64]
+    labels: NDArray[Any]
+    unseen: list[dict[str, Any]]
+
+
 class Comparison(dict[str, Any]):
     """What `rotamax compare --json` prints. As a string, it is the report in words."""
 
@@ -42,7 +51,7 @@ class Comparison(dict[str, Any]):
     def _repr_html_(self) -> str:
         test = self["test"] or {"gained": [], "lost": []}
         movers = sum(min(len(test[kind]), 20) + 3 for kind in ("gained", "lost") if test[kind])
-        rows = 8 + len(self["differences"]) + (20 + movers if self["test"] else 0)
+        rows = 8 + len(self["differences"]) + (26 + movers if self["test"] else 0)
         return _display.page(self.html, height=min(36 * rows, 900))
 
 
@@ -152,29 +161,36 @@ class Model:
         `None` for its labels. If labels are paths with `label_separator` between their parts, such
         a row first gets the deepest ancestor whose classes together are likely enough.
         """
-        places, probabilities, others = self._best(
-            X, top, threads, min_probability, label_separator
-        )
-        labels = (
-            self.labels if min_probability is None else np.append(self.labels, np.array(others))
-        )
-        return Predictions(labels[places], probabilities)
+        best = self._best(X, top, threads, min_probability, label_separator)
+        return Predictions(best.labels[best.places], best.probabilities)
 
-    def predict_frame(self, X: Any, top: int = 1, **options: Any) -> Any:
-        """What `predict` gives with these options, as a pandas DataFrame with the index of `X`.
+    def predict_frame(
+        self,
+        X: Any,
+        top: int = 1,
+        *,
+        min_probability: float | None = None,
+        label_separator: str | None = None,
+        threads: int | None = None,
+    ) -> Any:
+        """What `predict` gives, as a pandas DataFrame with the index of `X`.
 
         Its columns are `label` and `probability`, then `label_2`, `probability_2` and so on.
+        `attrs["unseen"]` says how much of each column of `X` the model has never seen.
         """
         import pandas as pd
 
-        labels, probabilities = self.predict(X, top, **options)
+        best = self._best(X, top, threads, min_probability, label_separator)
+        labels, probabilities = best.labels[best.places], best.probabilities
         columns = {}
         for rank in range(labels.shape[1]):
             suffix = f"_{rank + 1}" if rank else ""
             columns[f"label{suffix}"] = labels[:, rank]
             columns[f"probability{suffix}"] = probabilities[:, rank]
         index = X.index if isinstance(X, pd.DataFrame | pd.Series) else None
-        return pd.DataFrame(columns, index=index)
+        frame = pd.DataFrame(columns, index=index)
+        frame.attrs["unseen"] = best.unseen
+        return frame
 
     def evaluate(
         self, data: Any, y: ArrayLike | None = None, *, label_separator: str | None = None
@@ -184,7 +200,9 @@ class Model:
         With `label_separator`, labels are paths, and `levels` has the accuracy at each level.
         """
         with _inputs.test_files(data, y, [self._reading]) as files:
-            return dict(json.loads(self._native.evaluate(files, False, label_separator)))
+            report = dict(json.loads(self._native.evaluate(files, False, label_separator)))
+        _warn((column["warning"] for column in report["unseen"]), stacklevel=2)
+        return report
 
     def evaluate_per_class(self, data: Any, y: ArrayLike | None = None) -> list[dict[str, Any]]:
         """What `rotamax evaluate --per-class` says of each label. `pandas.DataFrame` takes it."""
@@ -211,7 +229,9 @@ class Model:
         """
         names = self.name, new.name
         with _inputs.test_files(data, y, [self._reading, new._reading]) as files:
-            return Comparison(*self._native.compare(new._native, names, files))
+            found, text, html, problems = self._native.compare(new._native, names, files)
+        _warn(problems, stacklevel=2)
+        return Comparison(found, text, html)
 
     def save(self, folder: StrPath, *, normalizers: bool = True) -> None:
         """Writes the model's folder or compact file, which appears whole or not at all.
@@ -228,15 +248,19 @@ class Model:
         threads: int | None,
         min_probability: float | None = None,
         label_separator: str | None = None,
-    ) -> tuple[NDArray[np.uint32], NDArray[np.float64], list[str | None]]:
-        """Each label is a place among the model's own, followed by the list of others."""
+    ) -> _Best:
         if top < 1:
             raise BadInputError(f"top is {top}; it must be at least 1")
         top = min(top, len(self.labels))
-        places, probabilities, others = self._native.predict(
+        places, probabilities, others, unseen = self._native.predict(
             _inputs.queries(X, self._reading), top, threads or 0, min_probability, label_separator
         )
-        return places.reshape(-1, top), probabilities.reshape(-1, top), others
+        labels = (
+            self.labels if min_probability is None else np.append(self.labels, np.array(others))
+        )
+        columns = json.loads(unseen)
+        _warn((column["warning"] for column in columns), stacklevel=3)
+        return _Best(places.reshape(-1, top), probabilities.reshape(-1, top), labels, columns)
 
     def __repr__(self) -> str:
         return f"<Model {self.fingerprint[:12]}: {len(self.labels)} classes, epoch {self.epoch}>"
@@ -317,6 +341,11 @@ def train(
         return Model._temporary(write)
     write(Path(out))
     return Model.load(out)
+
+
+def _warn(messages: Iterable[str | None], stacklevel: int) -> None:
+    for message in filter(None, messages):
+        warnings.warn(message, UserWarning, stacklevel=stacklevel + 1)
 
 
 def _size(size: int | str | None) -> str | None:

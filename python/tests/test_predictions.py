@@ -240,6 +240,50 @@ def test_the_gate_fails_only_for_a_model_that_is_worse(shop, tmp_path):
         assert run("compare", old, shop.model, shop.test, "--fail-if-worse").returncode == 0
 
 
+def test_rows_like_the_training_rows_have_the_expected_share_of_unseen_values(shop):
+    found = run("--json", "evaluate", shop.model, shop.test)
+    unseen = json.loads(found.stdout)["unseen"]
+    assert [it["column"] for it in unseen] == ["title", "brand", "price"] and not found.stderr
+    for column in unseen:
+        assert column["share"] == pytest.approx(column["expected"], abs=0.02)
+    brands, known = shop.rows["brand"].dropna(), pd.read_csv(shop.train)["brand"].value_counts()
+    assert unseen[1]["share"] == np.mean(brands.map(known).fillna(0) < 2) > 0.01
+
+    assert command("evaluate", shop.compact, shop.test)["unseen"] == unseen
+    assert command("predict", shop.compact, shop.test, "--top", 1)["unseen"] == unseen
+    both = command("compare", shop.model, shop.compact, shop.test)["test"]["unseen"]
+    assert both == {"old": unseen, "new": unseen}
+    assert Model.load(shop.model).predict_frame(shop.rows).attrs["unseen"] == unseen
+    rows = json.loads(shop.rows[["title", "brand", "price"]].to_json(orient="records"))
+    with serving(shop.compact) as server:
+        assert server.ask("/predict", {"rows": rows})[0] == 200
+        assert server.metric('unseen_values_total{column="brand"}') == unseen[1]["unseen"]
+        assert server.metric('values_total{column="title"}') == unseen[0]["values"]
+
+
+@pytest.mark.parametrize(
+    ("column", "change"),
+    [
+        ("title", lambda titles: titles.str.replace(" ", "+20")),
+        ("brand", lambda brands: "brand:" + brands),
+        ("brand", lambda brands: None),
+        ("price", lambda prices: 100 * prices),
+    ],
+)
+def test_a_change_of_format_gives_a_warning_that_names_the_column(shop, tmp_path, column, change):
+    rows, file = shop.rows[:1000].copy(), tmp_path / "changed.csv"
+    rows[column] = change(rows[column])
+    rows.to_csv(file, index=False)
+    for words in ["predict"], ["evaluate"], ["compare", shop.compact]:
+        found = run(*words, shop.model, file)
+        warned = re.findall(r"^warning: .*`(\w+)`", found.stderr, re.MULTILINE)
+        assert found.returncode == 0 and warned == [column] * len(words)
+    model = Model.load(shop.model)
+    for call in model.predict, model.evaluate, lambda rows: model.compare(model, rows):
+        with pytest.warns(UserWarning, match=f"`{column}`"):
+            call(rows)
+
+
 def test_the_weekly_example(tmp_path):
     script, folder = DOCS.parent / "examples" / "weekly-retrain.sh", tmp_path / "weeks"
     environment = {**os.environ, "PATH": f"{COMMAND.parent}{os.pathsep}{os.environ['PATH']}"}

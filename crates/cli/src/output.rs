@@ -11,6 +11,7 @@ use std::{
 };
 
 use rotamax_base::{Error, Result};
+use rotamax_data::UnseenValues;
 use serde::Serialize;
 
 use crate::Global;
@@ -44,6 +45,17 @@ pub fn replace_file<T>(path: &Path, write: impl FnOnce(&File) -> Result<T>) -> R
     let result = write(file.as_file())?;
     file.as_file().sync_all().map_err(at_path)?;
     file.persist(path).map(|_| result).map_err(|failure| at_path(failure.error))
+}
+
+/// Prints each warning on stderr.
+pub fn warn(warnings: impl Iterator<Item = impl Display>) {
+    warnings.for_each(|warning| drop(writeln!(io::stderr(), "warning: {warning}")));
+}
+
+/// A table of how much of each column a model has never seen.
+pub fn unseen_table(columns: &[UnseenValues]) -> String {
+    let rows = columns.iter().map(|it| [it.column.clone(), it.to_string()]);
+    table(["column", "values never seen"], rows)
 }
 
 /// Lines up the columns of some rows under a header.

@@ -25,7 +25,7 @@ fn shop() -> TempDir {
     folder
 }
 
-/// Feature `i` adds 2 to the score of class `i`.
+/// Index `i` adds 2 to the score of class `i`.
 fn write_model(folder: &Path, name: &str, rows: &str) {
     fs::write(folder.join("rows.svm"), rows).unwrap();
     let data = ingest(&[folder.join("rows.svm")], &IngestOptions::default()).unwrap();
@@ -37,7 +37,7 @@ fn write_model(folder: &Path, name: &str, rows: &str) {
     let rows = schedule.classes_of(0).iter().enumerate().map(|(lane, &class)| {
         let mut weights = [0.0; LANES];
         weights[lane] = 2.0;
-        (class, weights)
+        (catalogue.feature_of(class.into()).unwrap(), weights)
     });
     let block = schedule.inherited_block(0, 1.0, &[0.0; 3], rows.collect());
     let out = folder.join(name);

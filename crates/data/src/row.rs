@@ -6,7 +6,7 @@ use bytemuck::cast_slice;
 use rotamax_base::{Error, Result};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::cell::Cell;
+use crate::{ValueCounts, cell::Cell};
 
 /// Weights are totalled in fixed point, which needs a bound.
 const LARGEST_WEIGHT: f32 = 1e12;
@@ -99,6 +99,8 @@ pub struct EncodedRow {
     pub weight: f32,
     pub features: Vec<u32>,
     pub values: Vec<f32>,
+    /// How much of each column the catalogue knew. See [`crate::Catalogue::unseen_values`].
+    pub counts: ValueCounts,
 }
 
 impl RawRow {

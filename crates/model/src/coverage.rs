@@ -9,9 +9,6 @@ use serde::Serialize;
 
 /// The precisions for which a threshold is reported.
 const USUAL_PRECISIONS: [f64; 3] = [0.9, 0.95, 0.99];
-/// A few rows are often all right by luck. So a threshold must answer this many rows or, in a small
-/// test set, one row in this many.
-const FEWEST_ANSWERED: u64 = 100;
 const MILLION: f64 = 1e6;
 
 /// A threshold, and what it gives on some labelled rows.
@@ -43,28 +40,36 @@ impl CoverageCurve {
         *right += u64::from(is_right);
     }
 
-    /// What each threshold gives, from the highest down.
-    pub fn points(&self) -> impl Iterator<Item = Coverage> {
-        let all_rows: u64 = self.counts.values().map(|&(rows, _)| rows).sum();
+    /// For each threshold from the highest down: the threshold, the rows that it answers, and how
+    /// many of those are right.
+    fn totals(&self) -> impl Iterator<Item = (f64, f64, f64)> {
         let (mut answered, mut right) = (0, 0);
-        let fewest = FEWEST_ANSWERED.min(all_rows / FEWEST_ANSWERED);
-        self.counts.iter().rev().filter_map(move |(&millionths, counts)| {
+        self.counts.iter().rev().map(move |(&millionths, counts)| {
             (answered, right) = (answered + counts.0, right + counts.1);
-            (answered >= fewest).then_some(Coverage {
-                precision: right as f64 / answered as f64,
-                threshold: Some(f64::from(millionths) / MILLION),
-                share: answered as f64 / all_rows as f64,
-            })
+            (f64::from(millionths) / MILLION, answered as f64, right as f64)
         })
     }
 
+    fn rows(&self) -> f64 {
+        self.counts.values().map(|&(rows, _)| rows).sum::<u64>() as f64
+    }
+
+    /// The coverage and the precision of each threshold, from the highest down.
+    pub fn points(&self) -> impl Iterator<Item = (f64, f64)> {
+        let rows = self.rows();
+        self.totals().map(move |(_, answered, right)| (answered / rows, right / answered))
+    }
+
     /// The lowest thresholds that give precisions of 90, 95 and 99%.
+    ///
+    /// A threshold must still give its precision if one more answer is wrong. Otherwise a few lucky
+    /// rows would pass for 99%, and the lowest threshold would promise too much for new rows.
     pub fn at_usual_precisions(&self) -> [Coverage; 3] {
         USUAL_PRECISIONS.map(|precision| {
-            match self.points().filter(|point| point.precision >= precision).last() {
-                Some(lowest) => Coverage { precision, ..lowest },
-                None => Coverage { precision, threshold: None, share: 0.0 },
-            }
+            let good =
+                self.totals().filter(|&(_, answered, right)| right / (answered + 1.0) >= precision);
+            let (threshold, answered) = good.last().map_or((None, 0.0), |it| (Some(it.0), it.1));
+            Coverage { precision, threshold, share: answered / self.rows() }
         })
     }
 }
@@ -76,9 +81,9 @@ mod tests {
     #[test]
     fn a_threshold_is_the_lowest_that_gives_the_precision() {
         let mut curve = CoverageCurve::default();
-        // The precision falls to 50%, rises to 95%, and falls again.
+        // The precision falls to 50%, rises to 98%, and falls again.
         for (probability, right, wrong) in
-            [(0.999_95, 1, 1), (0.812_37, 18, 0), (0.6, 8, 2), (0.3, 0, 10)]
+            [(0.999_95, 1, 1), (0.812_37, 48, 0), (0.6, 21, 4), (0.3, 0, 25)]
         {
             (0..right + wrong).for_each(|row| curve.add(probability, row < right));
         }

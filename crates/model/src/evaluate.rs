@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, path::Path};
 
 use rotamax_base::{Digest, Error, Result};
-use rotamax_data::Format;
+use rotamax_data::{Format, UnseenValues};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -71,6 +71,8 @@ pub struct Report {
     pub metrics: Metrics,
     /// The thresholds for precisions of 90, 95 and 99%.
     pub coverage: [Coverage; 3],
+    /// How much of each column the model has never seen.
+    pub unseen: Vec<UnseenValues>,
     /// Empty without [`ReportOptions::label_separator`].
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub levels: Vec<LevelAccuracy>,
@@ -122,6 +124,7 @@ impl Report {
             epoch: model.provenance().epoch,
             metrics: Metrics { bad_rows: answers.bad_rows(), ..metrics },
             coverage: curve.at_usual_precisions(),
+            unseen: answers.unseen_values(),
             levels: taxonomy.map(|it| it.accuracy_by_level(cells)).unwrap_or_default(),
             classes: if options.per_class { class_metrics(model, confusions) } else { Vec::new() },
         })

@@ -3,7 +3,9 @@
 use std::path::Path;
 
 use rotamax_base::{Error, Result};
-use rotamax_data::{Catalogue, EncodedRow, QueryOptions, RawRow, RowId, RowReader};
+use rotamax_data::{
+    Catalogue, EncodedRow, QueryOptions, RawRow, RowId, RowReader, UnseenValues, ValueCounts,
+};
 
 use crate::{BlockWeights, Compaction, Partial, Provenance, Query, Scored};
 
@@ -49,6 +51,8 @@ pub struct Batch {
     pub queries: Vec<Query>,
     /// The places of the rows that could not be read. Their queries are empty.
     pub bad_rows: Vec<usize>,
+    /// How much of each column the model knows, in the other rows.
+    pub counts: ValueCounts,
 }
 
 /// One row of a [`Batch`].
@@ -57,12 +61,14 @@ pub struct BatchRow {
     id: RowId,
     query: Query,
     is_bad: bool,
+    counts: ValueCounts,
 }
 
 impl BatchRow {
     /// Joins a row's features with its label and its id.
-    pub fn new(raw: &RawRow, encoded: EncodedRow) -> Self {
+    pub fn new(raw: &RawRow, mut encoded: EncodedRow) -> Self {
         Self {
+            counts: std::mem::take(&mut encoded.counts),
             label: raw.label.clone(),
             id: raw.id.clone(),
             query: encoded.into(),
@@ -72,14 +78,20 @@ impl BatchRow {
 
     /// About how much memory it takes, together with an answer of `top` classes.
     pub fn bytes(&self, top: u32) -> usize {
-        self.label.len() + self.id.to_bytes().len() + row_bytes(self.query.nonzeros.len(), top)
+        self.label.len()
+            + self.id.to_bytes().len()
+            + self.counts.memory_bytes()
+            + row_bytes(self.query.nonzeros.len(), top)
     }
 }
 
 impl Batch {
     /// Adds a row at the end.
     pub fn push(&mut self, row: BatchRow) {
-        self.bad_rows.extend(row.is_bad.then_some(self.queries.len()));
+        match row.is_bad {
+            true => self.bad_rows.push(self.queries.len()),
+            false => self.counts.add(&row.counts),
+        }
         self.labels.push(row.label);
         self.ids.push(row.id);
         self.queries.push(row.query);
@@ -168,12 +180,24 @@ pub struct Answers<'a> {
     batches: Batches<'a>,
     top: u32,
     ready: Box<dyn Iterator<Item = Answer>>,
+    counts: ValueCounts,
 }
 
 impl<'a> Answers<'a> {
     pub fn new(model: &'a dyn Scorer, batches: Batches<'a>, top: u32) -> Self {
         let top = top.min(model.catalogue().shape().classes);
-        Self { model, batches, top, ready: Box::new(std::iter::empty()) }
+        Self {
+            model,
+            batches,
+            top,
+            ready: Box::new(std::iter::empty()),
+            counts: ValueCounts::default(),
+        }
+    }
+
+    /// How much of each column the model has never seen, in the rows so far.
+    pub fn unseen_values(&self) -> Vec<UnseenValues> {
+        self.model.catalogue().unseen_values(&self.counts)
     }
 
     /// How many rows so far could not be read.
@@ -191,6 +215,7 @@ impl<'a> Answers<'a> {
             return Ok(None);
         };
         let partials = score_all_classes(self.model, &batch.queries, self.top)?;
+        self.counts.add(&batch.counts);
         self.ready = Box::new(batch.answered(partials));
         Ok(self.ready.next())
     }

@@ -7,7 +7,7 @@ use pyo3::prelude::*;
 use rayon::prelude::*;
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::ClusterModel;
-use rotamax_data::{Catalogue, CsrRows, Format, RawRow};
+use rotamax_data::{Catalogue, CsrRows, EncodedRow, Format, RawRow, ValueCounts};
 use rotamax_model::{
     Abstention, Batches, BlockWeights, CompactModel, Compaction, DEFAULT_PRUNE, LocalModel,
     Partial, Parts, Provenance, Query, Report, ReportOptions, Scorer, Taxonomy, Weights, compact,
@@ -48,7 +48,7 @@ enum RowsRef<'a> {
 }
 
 type Array<'py, T> = Bound<'py, PyArray1<T>>;
-type OtherLabels<'a> = Vec<Option<&'a str>>;
+type Predictions<'py, 'a> = (Array<'py, u32>, Array<'py, f64>, Vec<Option<&'a str>>, String);
 
 #[pymethods]
 impl Model {
@@ -102,6 +102,7 @@ impl Model {
 
     /// `top` labels and their probabilities for each row, row after row. A label is a place among
     /// the model's labels followed by the list that is returned, which has `None` and the ancestors.
+    /// Last comes how much of each column the model has never seen, as JSON.
     fn predict<'py>(
         &self,
         py: Python<'py>,
@@ -110,7 +111,7 @@ impl Model {
         threads: usize,
         min_probability: Option<f64>,
         label_separator: Option<&str>,
-    ) -> PyResult<(Array<'py, u32>, Array<'py, f64>, OtherLabels<'_>)> {
+    ) -> PyResult<Predictions<'py, '_>> {
         let rows = rows.view()?;
         let taxonomy = label_separator.map(|it| Taxonomy::new(it, self.labels()));
         let taxonomy = taxonomy.transpose().map_err(exception)?;
@@ -129,17 +130,20 @@ impl Model {
             Ok(())
         };
         let is_small = rows.len() * self.labels().len() <= SCORES_PER_THREAD;
-        match &self.0 {
+        let counts = match &self.0 {
             // Starting a thread would take many times longer than the scoring.
             Home::Folder(model) if is_small && model.is_loaded() => {
-                let queries = (0..rows.len()).map(|row| rows.query(row, self.catalogue()));
-                py.detach(|| answer(&queries.collect::<Result<Vec<_>>>()?)).map_err(exception)?;
+                let mut counts = ValueCounts::default();
+                let encoded = (0..rows.len()).map(|row| rows.encode(row, self.catalogue()));
+                py.detach(|| answer(&queries_of(encoded, &mut counts)?)).map_err(exception)?;
+                counts
             }
             _ => Task::run(py, self.threads_for(rows, threads), None, |_| {
                 self.each_batch(rows, top, |_, queries| answer(queries))
             })?,
-        }
-        Ok((places.into_pyarray(py), probabilities.into_pyarray(py), others))
+        };
+        let unseen = to_json(&self.catalogue().unseen_values(&counts));
+        Ok((places.into_pyarray(py), probabilities.into_pyarray(py), others, unseen))
     }
 
     /// Fills `table`, which has a row for each row and a column for each class.
@@ -161,6 +165,7 @@ impl Model {
                 }
             })
         })
+        .map(drop)
     }
 
     fn intercepts(&self, py: Python) -> PyResult<Vec<f32>> {
@@ -223,17 +228,17 @@ impl Model {
         Ok(to_json(&all))
     }
 
-    /// The comparison as JSON, as text and as a web page.
+    /// The comparison as JSON, as text and as a web page, and its warnings.
     fn compare(
         &self,
         py: Python,
         new: &Self,
         names: (String, String),
         data: Vec<PathBuf>,
-    ) -> PyResult<(String, String, String)> {
+    ) -> PyResult<(String, String, String, Vec<String>)> {
         Task::run(py, 0, None, |_| {
             let found = compare((&names.0, self), (&names.1, new), &data, Format::Auto)?;
-            Ok((to_json(&found), found.to_string(), found.to_html()))
+            Ok((to_json(&found), found.to_string(), found.to_html(), found.warnings().collect()))
         })
     }
 
@@ -291,22 +296,34 @@ impl Model {
         }
     }
 
-    /// Gives `visit` the number of each batch's first row, and its queries.
+    /// Gives `visit` the number of each batch's first row, and its queries. Returns how much of all
+    /// the rows the model knew.
     fn each_batch(
         &self,
         rows: RowsRef,
         top: u32,
         mut visit: impl FnMut(usize, &[Query]) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<ValueCounts> {
         let batch_rows = (self.batch_bytes() / row_bytes(rows.mean_nonzeros(), top)).max(1);
-        let catalogue = self.catalogue();
-        (0..rows.len()).step_by(batch_rows).try_for_each(|first| {
+        let (catalogue, mut counts) = (self.catalogue(), ValueCounts::default());
+        for first in (0..rows.len()).step_by(batch_rows) {
             carry_on()?;
             let batch = (first..rows.len().min(first + batch_rows)).into_par_iter();
-            let queries = batch.map(|row| rows.query(row, catalogue));
-            visit(first, &queries.collect::<Result<Vec<_>>>()?)
-        })
+            let encoded: Vec<_> = batch.map(|row| rows.encode(row, catalogue)).collect();
+            visit(first, &queries_of(encoded, &mut counts)?)?;
+        }
+        Ok(counts)
     }
+}
+
+/// Turns rows into queries, and adds their values to `counts`.
+fn queries_of(
+    rows: impl IntoIterator<Item = Result<EncodedRow>>,
+    counts: &mut ValueCounts,
+) -> Result<Vec<Query>> {
+    rows.into_iter()
+        .map(|row| row.inspect(|row| counts.add(&row.counts)).map(Query::from))
+        .collect()
 }
 
 /// The model itself, but for stopping between batches after Ctrl-C.
@@ -374,19 +391,18 @@ impl RowsRef<'_> {
         total / self.len().max(1)
     }
 
-    fn query(self, index: usize, catalogue: &Catalogue) -> Result<Query> {
-        let row = match self {
+    fn encode(self, index: usize, catalogue: &Catalogue) -> Result<EncodedRow> {
+        match self {
             Self::Matrix(matrix) => {
                 let mut row = RawRow::default();
                 matrix.read_row(index, &mut row)?;
-                catalogue.encode(&row)?
+                catalogue.encode(&row)
             }
             Self::Objects(objects) => serde_json::from_str(&objects[index])
                 .map_err(Error::bad_input)
                 .and_then(|object| catalogue.encode_json(&object))
-                .map_err(|error| error.at(format_args!("row {index}")))?,
-        };
-        Ok(row.into())
+                .map_err(|error| error.at(format_args!("row {index}"))),
+        }
     }
 }
 

@@ -193,7 +193,7 @@ impl<'a> Request<'a> {
         bytes.extend(b"]}");
         let json_bytes = outputs.iter().any(|&(_, is_binary)| is_binary).then_some(bytes.len());
         bytes.append(&mut binary);
-        Ok(Answer { rows: self.rows(), bytes, json_bytes })
+        Ok(Answer { rows: self.rows(), unseen: predictions.unseen, bytes, json_bytes })
     }
 
     /// Each output that is wanted, and whether it is wanted as binary data.

@@ -1,6 +1,6 @@
 //! What `/metrics` reports to Prometheus.
 
-use std::time::Duration;
+use std::{sync::atomic::AtomicU64, time::Duration};
 
 use prometheus_client::{
     encoding::text::encode,
@@ -12,6 +12,7 @@ use prometheus_client::{
     },
     registry::Registry,
 };
+use rotamax_data::UnseenValues;
 
 use crate::served::Identity;
 
@@ -22,6 +23,9 @@ pub(crate) struct Metrics {
     requests: Family<Label<u16>, Counter>,
     seconds: Histogram,
     rows: Counter,
+    values: Family<Label<String>, Counter>,
+    unseen_values: Family<Label<String>, Counter>,
+    expected_unseen_share: Family<Label<String>, Gauge<f64, AtomicU64>>,
     reloads: Family<Label<&'static str>, Counter>,
     model: Family<Vec<(&'static str, String)>, Gauge>,
     reserved_bytes: Gauge,
@@ -48,6 +52,21 @@ impl Metrics {
             ),
             seconds: add(all, ("request_seconds", "From a request's start to its answer"), seconds),
             rows: add(all, ("rows", "Rows that were scored"), Counter::default()),
+            values: add(
+                all,
+                ("values", "Terms, categories or numbers, by column"),
+                Family::default(),
+            ),
+            unseen_values: add(
+                all,
+                ("unseen_values", "Values that were new to the model"),
+                Family::default(),
+            ),
+            expected_unseen_share: add(
+                all,
+                ("expected_unseen_share", "What rows like the training rows would give"),
+                Family::default(),
+            ),
             reloads: add(all, ("reloads", "Attempts to replace the model"), Family::default()),
             model: add(all, ("model", "The current model, in the labels"), Family::default()),
             reserved_bytes: add(
@@ -64,8 +83,17 @@ impl Metrics {
         self.seconds.observe(took.as_secs_f64());
     }
 
-    pub fn count_rows(&self, rows: usize) {
+    pub fn count_rows(&self, rows: usize, columns: &[UnseenValues]) {
         self.rows.inc_by(rows as u64);
+        for column in columns {
+            // These characters would break the text format.
+            let label = [("column", column.column.replace(['"', '\\', '\n'], "_"))];
+            self.values.get_or_create(&label).inc_by(column.values);
+            self.unseen_values.get_or_create(&label).inc_by(column.unseen);
+            if let Some(expected) = column.expected {
+                self.expected_unseen_share.get_or_create(&label).set(expected);
+            }
+        }
     }
 
     pub fn count_reload(&self, succeeded: bool) {

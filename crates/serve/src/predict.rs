@@ -3,6 +3,7 @@
 use std::fmt;
 
 use rotamax_base::{ByteSize, Error, Result};
+use rotamax_data::UnseenValues;
 use serde::{
     Deserialize, Deserializer,
     de::{self, SeqAccess, Visitor},
@@ -23,6 +24,7 @@ pub(crate) const MOST_ROWS: usize = 100_000;
 /// The body of an answer.
 pub(crate) struct Answer {
     pub rows: usize,
+    pub unseen: Vec<UnseenValues>,
     pub bytes: Vec<u8>,
     /// If binary data follows the JSON, the length of the JSON.
     pub json_bytes: Option<usize>,
@@ -83,7 +85,7 @@ impl<'a> Request<'a> {
             bytes.push(b']');
         }
         bytes.extend(b"]}");
-        Ok(Answer { rows: self.rows(), bytes, json_bytes: None })
+        Ok(Answer { rows: self.rows(), unseen: predictions.unseen, bytes, json_bytes: None })
     }
 }
 

@@ -136,7 +136,7 @@ impl App {
             let (app, model) = (self.clone(), model()?);
             pool.run(move || {
                 let answer = protocol.answer(&app.name, &body, &model, &mut memory)?;
-                app.metrics.count_rows(answer.rows);
+                app.metrics.count_rows(answer.rows, &answer.unseen);
                 Ok(into_response(answer, memory))
             })
             .await

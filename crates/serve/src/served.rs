@@ -17,7 +17,7 @@ use std::{
 
 use rayon::prelude::*;
 use rotamax_base::{ByteSize, Digest, Error, Result};
-use rotamax_data::EncodedRow;
+use rotamax_data::{EncodedRow, UnseenValues, ValueCounts};
 use rotamax_model::{
     Abstention, CompactModel, LocalModel, Prediction, Query, Scorer, Taxonomy, predict,
     score_all_classes,
@@ -82,6 +82,8 @@ pub(crate) struct Predictions<'a> {
     /// Row after row, and best first. A row that is under the minimum probability fills only its
     /// first place.
     pub best: Vec<Option<Prediction<'a>>>,
+    /// How much of each column the model has never seen, in these rows.
+    pub unseen: Vec<UnseenValues>,
 }
 
 impl Model {
@@ -91,6 +93,7 @@ impl Model {
             Source::Path(path) => Box::new(open_folder(path)?),
             Source::Other(open) => open()?,
         };
+        scorer.catalogue().prepare_for_queries();
         // This reads a folder's weights, so that a damaged one is never made current.
         score_all_classes(&*scorer, &[Query::default()], 1)?;
         let identity = Identity {
@@ -154,18 +157,22 @@ impl Model {
         let top = top.min(self.scorer.catalogue().shape().classes);
         memory.add(rows.saturating_mul(top as usize * BYTES_PER_PREDICTION))?;
         let mut best = Vec::with_capacity(rows * top as usize);
+        let mut counts = ValueCounts::default();
         for first in (0..rows).step_by(ROWS_AT_ONCE) {
             let range = (first..rows.min(first + ROWS_AT_ONCE)).into_par_iter();
-            let query = |row| encode(row).map(Query::from).map_err(|e| e.at(format!("row {row}")));
+            let encode = |row| encode(row).map_err(|e| e.at(format!("row {row}")));
             // Collected in two steps, so that the error is always that of the first bad row.
-            let queries: Vec<_> = range.with_min_len(ROWS_PER_TASK).map(query).collect();
-            let queries = queries.into_iter().collect::<Result<Vec<_>>>()?;
+            let rows: Vec<_> = range.with_min_len(ROWS_PER_TASK).map(encode).collect();
+            let rows = rows.into_iter().collect::<Result<Vec<_>>>()?;
+            rows.iter().for_each(|row| counts.add(&row.counts));
+            let queries = Vec::from_iter(rows.into_iter().map(Query::from));
             for row in predict(&*self.scorer, &queries, top, abstention)? {
                 best.extend((0..top as usize).map(|rank| row.get(rank).copied()));
             }
         }
         memory.add(best.iter().flatten().filter_map(|it| it.label).map(str::len).sum())?;
-        Ok(Predictions { top: top as usize, best })
+        let unseen = self.scorer.catalogue().unseen_values(&counts);
+        Ok(Predictions { top: top as usize, best, unseen })
     }
 }
 

@@ -49,6 +49,7 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
         })?;
     }
     let printed = global.report(&comparison, Comparison::to_string);
+    output::warn(comparison.warnings());
     // The verdict stands even if nobody reads the report, as with `| head`.
     match comparison.why_worse().filter(|_| args.fail_if_worse) {
         Some(reason) => {

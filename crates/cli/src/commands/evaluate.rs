@@ -5,7 +5,7 @@ use rotamax_model::{
     Batches, ClassMetrics, Coverage, LevelAccuracy, Metrics, Report, ReportOptions,
 };
 
-use crate::{Global, models::ScoreArgs};
+use crate::{Global, models::ScoreArgs, output};
 
 /// Measure a model on labelled rows
 ///
@@ -40,7 +40,9 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         let rows = Batches::open(&args.data, args.scoring.reading(), model.catalogue())?;
         Report::measure(model, rows, options)
     })?;
-    global.report(&report, |report| fmt::from_fn(|f| write_report(f, report)).to_string())
+    global.report(&report, |report| fmt::from_fn(|f| write_report(f, report)).to_string())?;
+    output::warn(report.unseen.iter().flat_map(|column| &column.warning));
+    Ok(())
 }
 
 fn write_report(f: &mut fmt::Formatter<'_>, report: &Report) -> fmt::Result {
@@ -73,6 +75,7 @@ fn write_report(f: &mut fmt::Formatter<'_>, report: &Report) -> fmt::Result {
         let threshold = threshold.map_or("none gives it".to_owned(), |it| it.to_string());
         writeln!(f, "{:>8.0}%  {threshold:<17}  {:>12.2}%", 100.0 * precision, 100.0 * share)?;
     }
+    write!(f, "\n{}", output::unseen_table(&report.unseen))?;
     if !report.levels.is_empty() {
         writeln!(f, "\nlevel       rows  accuracy")?;
     }

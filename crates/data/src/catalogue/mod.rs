@@ -4,6 +4,7 @@ mod header;
 mod matching;
 mod old_versions;
 mod query;
+mod unseen;
 
 use std::{iter::repeat_n, sync::OnceLock};
 
@@ -18,6 +19,7 @@ use self::header::{MARK, VERSION, damaged};
 pub use self::{
     header::{CatalogueHeader, Pages, catalogue_digest},
     matching::{FeatureMatcher, NO_MATCH, Renumbering},
+    unseen::{UnseenValues, ValueCounts},
 };
 use crate::{
     EncodedRow, RawRow, ReadOptions,
@@ -333,7 +335,8 @@ impl Catalogue {
         }
         self.groups().inspect(|groups| groups.weigh(&mut numbered));
         let NumberedRow { features, values, .. } = numbered;
-        Ok(EncodedRow { class: self.class_of(&row.label), weight: row.weight, features, values })
+        let (class, counts) = (self.class_of(&row.label), self.count_values(row));
+        Ok(EncodedRow { class, weight: row.weight, features, values, counts })
     }
 }
 

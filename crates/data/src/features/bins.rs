@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::RawRow;
 
 /// How many values of each column the quantiles are taken from.
-const SAMPLE_VALUES: usize = 1024;
+pub(super) const SAMPLE_VALUES: usize = 1024;
 const FEWEST_BINS: u64 = 4;
 const MOST_BINS: u64 = 32;
 

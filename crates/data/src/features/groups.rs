@@ -66,6 +66,22 @@ impl FeatureGroups {
         self.centres[usize::from(group)].len() as u32
     }
 
+    /// Whether the group is a number column, and `number` is beyond its outermost centres.
+    pub fn is_outside_bins(&self, group: u16, number: f32) -> bool {
+        let centres = &self.centres[usize::from(group)];
+        centres
+            .first()
+            .zip(centres.last())
+            .is_some_and(|(&low, &high)| number < low || number > high)
+    }
+
+    /// About what share of the values in rows like the `rows` training rows is outside the bins. The
+    /// outermost centres are the extremes of a sample, and either may be passed by one more value.
+    pub fn share_outside_bins(&self, group: u16, rows: u64) -> f64 {
+        let sampled = rows.min(bins::SAMPLE_VALUES as u64);
+        if self.bins(group) > 0 { 2.0 / (sampled + 1) as f64 } else { 0.0 }
+    }
+
     /// The key of one of the group's terms.
     pub fn term_key(&self, group: u16, term: &[u8]) -> u64 {
         self.groups[usize::from(group)].key(term)

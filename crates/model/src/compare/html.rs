@@ -25,6 +25,7 @@ impl Comparison {
                 body {
                     p.quiet { "rotamax compare" }
                     h1 { (identity.verdict()) }
+                    @for warning in self.warnings() { p.worse { "Warning, " (warning) "." } }
                     (inputs(identity))
                     @if let Some(test) = &self.test { (test_set(test)) }
                     (labels("Classes added", &identity.classes_added))
@@ -85,6 +86,11 @@ fn test_set(test: &TestSet) -> Markup {
                 @for cells in test.coverage_cells() { tr { @for cell in cells { td { (cell) } } } }
             }
         }
+        h2 { "Values that the model has never seen" }
+        table {
+            tr { th { "column" } th { "old" } th { "new" } }
+            @for cells in test.unseen_cells() { tr { @for cell in cells { td { (cell) } } } }
+        }
         @for (title, classes, mistake) in test.movers() {
             @if !classes.is_empty() { (movers(title, classes, mistake, largest.unwrap_or(1))) }
         }
@@ -102,7 +108,9 @@ fn coverage_plot(test: &TestSet) -> Markup {
         format!("{:.1}", bottom - (bottom - top) * (precision.max(floor) - floor) / (1.0 - floor))
     };
     let line = |curve: &CoverageCurve| {
-        let mut points = Vec::from_iter(curve.points().map(|it| (x(it.share), y(it.precision))));
+        // The precision of the first few rows is mostly luck.
+        let points = curve.points().filter(|&(share, _)| share >= 0.01);
+        let mut points = Vec::from_iter(points.map(|(share, precision)| (x(share), y(precision))));
         points.dedup_by(|a, b| a.0 == b.0);
         Vec::from_iter(points.iter().map(|(x, y)| format!("{x},{y}"))).join(" ")
     };

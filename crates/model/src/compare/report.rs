@@ -2,9 +2,12 @@
 
 use std::fmt;
 
+use rotamax_data::UnseenValues;
 use serde_json::Value;
 
-use super::{ClassChange, Comparison, Difference, Estimate, Identity, Input, Paired, TestSet};
+use super::{
+    ClassChange, Comparison, Difference, Estimate, Identity, Input, OldAndNew, Paired, TestSet,
+};
 use crate::Coverage;
 
 const CLASSES_SHOWN: usize = 10;
@@ -129,6 +132,19 @@ impl TestSet {
         })
     }
 
+    /// For each column that either model reads, the share of its values that each has never seen.
+    pub(super) fn unseen_cells(&self) -> impl Iterator<Item = [String; 3]> {
+        let OldAndNew { old, new } = &self.unseen;
+        let only_new = new.iter().filter(|it| old.iter().all(|old| old.column != it.column));
+        old.iter().chain(only_new).map(move |UnseenValues { column, .. }| {
+            let [old, new] = [old, new].map(|columns| {
+                let shares = columns.iter().filter(|it| it.column == *column);
+                Vec::from_iter(shares.map(UnseenValues::to_string)).join(", ")
+            });
+            [column.clone(), old, new]
+        })
+    }
+
     pub(super) fn churn(&self) -> String {
         let Self { changed, fixed_rows, broken_rows, .. } = self;
         let [value, low, high] = [changed.value, changed.low, changed.high].map(|s| s * 100.0);
@@ -145,6 +161,15 @@ impl TestSet {
 }
 
 impl Comparison {
+    /// A sentence for each column in which the test rows are unlike a model's training rows.
+    pub fn warnings(&self) -> impl Iterator<Item = String> {
+        let sides =
+            self.test.iter().flat_map(|it| [("old", &it.unseen.old), ("new", &it.unseen.new)]);
+        sides.flat_map(|(side, columns)| {
+            columns.iter().flat_map(|it| &it.warning).map(move |it| format!("{side} model: {it}"))
+        })
+    }
+
     /// If the new model is worse on the test rows, a sentence that says in what and by how much.
     pub fn why_worse(&self) -> Option<String> {
         let reasons = Vec::from_iter(self.test.as_ref()?.worse_metrics().map(|metric| {
@@ -189,6 +214,8 @@ impl fmt::Display for TestSet {
         table(f, [&format!("{} rows", self.rows), "old", "new", "change", ""], "<<<<<", rows)?;
         writeln!(f)?;
         table(f, ["rows answered (threshold)", "old", "new"], "<<<", self.coverage_cells())?;
+        writeln!(f)?;
+        table(f, ["values never seen", "old", "new"], "<<<", self.unseen_cells())?;
         writeln!(f, "\n{}", self.churn())?;
         for (title, classes, mistake) in self.movers().into_iter().filter(|m| !m.1.is_empty()) {
             let rows = classes.iter().take(CLASSES_SHOWN).map(|class| {

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, path::Path};
 
 use rotamax_base::{Error, Result};
-use rotamax_data::{QueryOptions, RowReader};
+use rotamax_data::{QueryOptions, RowReader, UnseenValues};
 use serde::Serialize;
 
 use super::estimate::{Estimate, Paired, Pairs};
@@ -24,6 +24,8 @@ pub struct TestSet {
     pub worse: Vec<&'static str>,
     /// Each model's thresholds for precisions of 90, 95 and 99%.
     pub coverage: OldAndNew<[Coverage; 3]>,
+    /// How much of each column each model has never seen.
+    pub unseen: OldAndNew<Vec<UnseenValues>>,
     /// What every threshold gives, for the page to plot.
     #[serde(skip)]
     pub(super) curves: [CoverageCurve; 2],
@@ -95,7 +97,8 @@ impl TestSet {
             match (old_answers.next_answer()?, new_answers.next_answer()?) {
                 (Some(a), Some(b)) if a.label == b.label => counts.add([(old, &a), (new, &b)]),
                 (None, None) if old_answers.bad_rows() == new_answers.bad_rows() => {
-                    return counts.finish(new_answers.bad_rows());
+                    let [old, new] = [&old_answers, &new_answers].map(Answers::unseen_values);
+                    return counts.finish(new_answers.bad_rows(), OldAndNew { old, new });
                 }
                 _ => {
                     return Err(Error::bad_input(
@@ -152,7 +155,7 @@ impl<'a> Counts<'a> {
         }
     }
 
-    fn finish(self, bad_rows: u64) -> Result<TestSet> {
+    fn finish(self, bad_rows: u64, unseen: OldAndNew<Vec<UnseenValues>>) -> Result<TestSet> {
         let rows = self.top1.count();
         if rows == 0 {
             return Err(Error::bad_input("the data has no rows"));
@@ -184,6 +187,7 @@ impl<'a> Counts<'a> {
             lost: ranked(-1),
             worse: Vec::new(),
             coverage: OldAndNew { old, new },
+            unseen,
             curves: self.curves,
         };
         test.worse = test.worse_metrics().map(|metric| metric.key).collect();

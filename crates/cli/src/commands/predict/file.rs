@@ -16,7 +16,7 @@ use parquet::{
     schema::types::Type,
 };
 use rotamax_base::{Error, Result};
-use rotamax_data::RowId;
+use rotamax_data::{RowId, UnseenValues};
 use rotamax_model::{Batch, Prediction};
 
 use super::Sink;
@@ -88,7 +88,7 @@ impl<'a> Sink<'a> for Csv<'_> {
         Ok(())
     }
 
-    fn finish(mut self: Box<Self>) -> Result<()> {
+    fn finish(mut self: Box<Self>, _: &[UnseenValues]) -> Result<()> {
         Ok(self.writer.flush()?)
     }
 }
@@ -203,7 +203,7 @@ impl<'a> Sink<'a> for Parquet<'a, '_> {
         Ok(())
     }
 
-    fn finish(mut self: Box<Self>) -> Result<()> {
+    fn finish(mut self: Box<Self>, _: &[UnseenValues]) -> Result<()> {
         self.write_group()?;
         let (writer, _) = self.writer.expect("a group has been written");
         writer.close().map(drop).map_err(parquet_failure)

@@ -6,7 +6,7 @@ mod printer;
 use std::path::{Path, PathBuf};
 
 use rotamax_base::{Error, Result};
-use rotamax_data::RowReader;
+use rotamax_data::{RowReader, UnseenValues, ValueCounts};
 use rotamax_model::{Abstention, Batch, Batches, Prediction, Scorer, Taxonomy, predict};
 use serde_json::json;
 
@@ -54,17 +54,18 @@ pub struct Args {
 trait Sink<'a> {
     /// Takes the predictions for each row of a batch. A row that could not be read has none.
     fn write(&mut self, batch: &Batch, answers: &[Vec<Prediction<'a>>]) -> Result<()>;
-    /// Ends the output, after the last batch.
-    fn finish(self: Box<Self>) -> Result<()>;
+    /// Ends the output, after the last batch. `unseen` is about all the rows.
+    fn finish(self: Box<Self>, unseen: &[UnseenValues]) -> Result<()>;
 }
 
-/// How many rows got each kind of answer.
+/// How many rows got each kind of answer, and how much of them the model knew.
 #[derive(Default)]
 struct Counts {
     rows: u64,
     with_class: u64,
     with_ancestor: u64,
     bad_rows: u64,
+    values: ValueCounts,
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
@@ -120,6 +121,7 @@ impl Args {
         let mut answer = |batch: Batch| {
             let mut answers = predict(model, &batch.queries, top, abstention)?;
             batch.bad_rows.iter().for_each(|&row| answers[row].clear());
+            counts.values.add(&batch.counts);
             counts.bad_rows += batch.bad_rows.len() as u64;
             answers.iter().for_each(|row| counts.add(row.first()));
             sink.write(&batch, &answers)
@@ -142,7 +144,10 @@ impl Args {
         if counts.bad_rows > 0 {
             tracing::warn!("bad rows that got an empty answer: {}", counts.bad_rows);
         }
-        sink.finish().map(|()| counts)
+        let unseen = catalogue.unseen_values(&counts.values);
+        sink.finish(&unseen)?;
+        output::warn(unseen.iter().flat_map(|column| &column.warning));
+        Ok(counts)
     }
 }
 
@@ -158,7 +163,8 @@ impl Counts {
 
     /// Says what was written to the file `out`.
     fn report(&self, model: &dyn Scorer, out: &Path, global: &Global) -> Result<()> {
-        let Self { rows, with_class, with_ancestor, bad_rows } = self;
+        let Self { rows, with_class, with_ancestor, bad_rows, values } = self;
+        let unseen = model.catalogue().unseen_values(values);
         let without_label = rows - with_class - with_ancestor;
         let report = json!({
             "fingerprint": model.provenance().fingerprint,
@@ -167,6 +173,7 @@ impl Counts {
             "bad_rows": bad_rows,
             "rows_with_ancestor": with_ancestor,
             "rows_without_label": without_label,
+            "unseen": unseen,
         });
         let ancestors = match with_ancestor {
             0 => String::new(),
@@ -175,8 +182,9 @@ impl Counts {
         global.report(&report, |_| {
             format!(
                 "wrote {rows} rows to {}: {with_class} with a class{ancestors} and {without_label} \
-                 without a label",
-                out.display()
+                 without a label\n\n{}",
+                out.display(),
+                output::unseen_table(&unseen)
             )
         })
     }

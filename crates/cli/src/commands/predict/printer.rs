@@ -4,8 +4,10 @@ use std::{borrow::Cow, io::Write};
 
 use rayon::prelude::*;
 use rotamax_base::Result;
+use rotamax_data::UnseenValues;
 use rotamax_model::{Batch, Contribution, Prediction, Query, Scorer, explain};
 use serde::Serialize;
+use serde_json::json;
 
 use super::Sink;
 use crate::output;
@@ -114,13 +116,16 @@ impl<'a> Sink<'a> for Printer<'_> {
         Ok(())
     }
 
-    fn finish(self: Box<Self>) -> Result<()> {
-        let ending = match self.style {
-            Style::Lines => "",
-            Style::Json if self.rows > 0 => "\n]}\n",
-            _ => "]}\n",
-        };
-        output::print_bytes((self.opening() + ending).as_bytes())
+    fn finish(self: Box<Self>, unseen: &[UnseenValues]) -> Result<()> {
+        if self.style == Style::Lines {
+            // Each line of stdout must be an answer.
+            let shares = Vec::from_iter(unseen.iter().map(|it| format!("{} {it}", it.column)));
+            let _ = writeln!(std::io::stderr(), "values never seen: {}", shares.join(", "));
+            return Ok(());
+        }
+        let line_break = if self.style == Style::Json && self.rows > 0 { "\n" } else { "" };
+        let ending = format!("{}{line_break}], \"unseen\": {}}}\n", self.opening(), json!(unseen));
+        output::print_bytes(ending.as_bytes())
     }
 }
 
