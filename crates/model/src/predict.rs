@@ -3,7 +3,6 @@
 
 use rayon::prelude::*;
 use rotamax_base::{Error, Result};
-use rotamax_kernel::fast_exp;
 
 use crate::{
     Partial, Query, Scorer, row_bytes, score_all_classes,
@@ -97,11 +96,7 @@ fn give_ancestors<'a>(
         for batch in std::mem::take(&mut undecided).chunks(rows_at_once) {
             let queries = Vec::from_iter(batch.iter().map(|&row| queries[row].clone()));
             let found = map_rows(&score_all_classes(model, &queries, top)?, 1, |partial| {
-                // Much quicker than asking for each class's probability in turn.
-                let (first, most) = (partial.best()[0], partial.probability(partial.best()[0]));
-                let share = |score: f32| most * f64::from(fast_exp(score - first.score));
-                let best = partial.best().iter().map(|it| (it.class, share(it.score)));
-                taxonomy.deepest_ancestor(labels, best, least)
+                taxonomy.deepest_ancestor(labels, partial.probabilities(), least)
             });
             for (&row, search) in batch.iter().zip(found) {
                 match search {

@@ -1,6 +1,6 @@
 //! What some of the class blocks say about one query.
 
-use rotamax_kernel::{exp, ln, lowering_of_best_score};
+use rotamax_kernel::{exp, fast_exp, ln, lowering_of_best_score};
 use serde::{Deserialize, Serialize};
 
 use super::exp_sum::ExpSum;
@@ -115,6 +115,19 @@ impl Partial {
         // `exp` stops falling at −700.
         let log_share = self.log_probability(scored.score);
         if log_share > -700.0 { exp(log_share) } else { 0.0 }
+    }
+
+    /// Each of the best classes with its probability, to about five digits. For a long list this is
+    /// much quicker than [`Self::probability`].
+    pub(crate) fn probabilities(&self) -> impl Iterator<Item = (u32, f64)> {
+        // Only the best class's odds are compressed, so the others are in proportion to the second.
+        let second = self.best.get(1).map(|&it| (it.score, self.probability(it)));
+        self.best.iter().enumerate().map(move |(rank, &scored)| match second {
+            Some((score, probability)) if rank > 0 => {
+                (scored.class, probability * f64::from(fast_exp(scored.score - score)))
+            }
+            _ => (scored.class, self.probability(scored)),
+        })
     }
 
     /// `−ln p` of the query's true class, if it has one.
