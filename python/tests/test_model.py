@@ -40,7 +40,7 @@ def test_numpy_alone_reads_a_model_of_dense_unscaled_columns(exact, tmp_path):
     fitted.model_.save(tmp_path)
     recipe = {}
     exec(examples("model-format.md")["Without rotamax"], recipe)
-    _, weights, intercepts = recipe["load"](tmp_path)
+    _, weights, intercepts, _ = recipe["load"](tmp_path)
     np.testing.assert_allclose([weights[j] for j in range(X.shape[1])], fitted.coef_.T, rtol=1e-5)
     np.testing.assert_array_equal(intercepts, fitted.intercept_)
 
