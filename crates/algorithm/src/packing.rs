@@ -97,7 +97,7 @@ mod tests {
         let target = Target::new(0, 1.0, false);
         let fine = |row: u16| Normalizer::new(f32::from(row) * 0.0613 - 15.0, 0.3, target);
         for (unrounded, bytes) in [(0, 2000), (10, 2080), (749, 7992), (750, 8000), (1000, 8000)] {
-            let round = |row| if row < unrounded { fine(row) } else { fine(row).rounded(target) };
+            let round = |row| if row < unrounded { fine(row) } else { fine(row).rounded() };
             let normalizers = Vec::from_iter((0..1000).map(round));
             let packed = pack_normalizers(&normalizers);
             assert_eq!(packed.len(), bytes);
@@ -108,7 +108,7 @@ mod tests {
             }
         }
         let huge = Normalizer::new(300.01, 0.3, target);
-        assert_eq!((huge.rounded(target), huge.code()), (huge, None));
+        assert_eq!((huge.rounded(), huge.code()), (huge, None));
     }
 
     #[test]

@@ -334,16 +334,21 @@ impl Schedule {
         assert!(examples.rows() == old.len() && examples.rows() == total.len());
         // The normalizers that a job starts with are a guess, which is not worth keeping.
         let memory = if epoch == 1 { 0.0 } else { self.recipe.normalizer_memory };
+        let margin = |target| self.class_rules[self.class_of(target)].margin;
+        let margins = Vec::from_iter(examples.rows.targets().map(margin));
+        let (mut next, mut losses) = Normalizer::next_all(old, total, &margins, memory);
         let mut sum = LossSum::default();
-        let rows = examples.rows.targets().zip(old).zip(total);
-        let next = rows.map(|((target, old), &total)| {
-            let margin = self.class_rules[self.class_of(target)].margin;
-            let (next, loss) = old.next(total, target, margin, memory);
-            sum.add(LossSum((f64::from(loss) * f64::from(target.weight) * LOSS_ONE + 0.5) as u64));
-            // Screening only estimates a row's mass, so finer normalizers would keep nothing but noise.
-            if self.layout.screened { next.rounded(target) } else { next }
-        });
-        (next.collect(), sum)
+        for (row, target) in examples.rows.targets().enumerate() {
+            if target.is_held_out() {
+                (next[row], losses[row]) = old[row].next_held_out(total[row]);
+            } else if self.layout.screened {
+                // Screening only estimates a row's mass, so more precision would keep only noise.
+                next[row] = next[row].rounded();
+            }
+            let loss = f64::from(losses[row]) * f64::from(target.weight);
+            sum.add(LossSum((loss * LOSS_ONE + 0.5) as u64));
+        }
+        (next, sum)
     }
 
     /// An epoch's mean log-loss, each example being scored just before it was learnt from.

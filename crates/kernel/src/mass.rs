@@ -66,11 +66,11 @@ impl Normalizer {
         }
     }
 
-    /// The nearest normalizer that has a [`code`](Self::code). A held-out row's is left as it is,
-    /// and so is one whose `ln Z` is out of the codes' range.
+    /// The nearest normalizer that has a [`code`](Self::code), or this one if its `ln Z` is out of
+    /// the codes' range. It is not for held-out rows.
     #[inline]
-    pub fn rounded(self, target: Target) -> Self {
-        self.nearest_code().filter(|_| !target.is_held_out()).map_or(self, Self::from_code)
+    pub fn rounded(self) -> Self {
+        self.nearest_code().map_or(self, Self::from_code)
     }
 
     /// The two bytes that stand for exactly this normalizer, if any do. They are never `u16::MAX`.
@@ -118,25 +118,49 @@ impl Normalizer {
         [self.rest & 0xffff, self.rest >> 16].map(|short| f32::from(short as i16) / SHORT_ONE)
     }
 
-    /// The next normalizer and the example's log-loss, once every class block is in `total`.
+    /// Each row's next normalizer and its log-loss, once every class block is in `totals`. The
+    /// results for held-out rows mean nothing: use [`Self::next_held_out`] for those.
     ///
-    /// `margin` is taken off the true class's score in the normalizer, but not in the loss. A
-    /// held-out row has no margin.
-    ///
+    /// A row's margin is taken off the true class's score in the normalizer, but not in the loss.
     /// Screening makes the measured `R` noisy, so a share `memory` of the next `R` is the old one.
-    /// The loss, and all that concerns a held-out row, come from the new measurement alone.
-    #[inline]
-    pub fn next(self, total: Tally, target: Target, margin: f32, memory: f32) -> (Self, f32) {
-        let (old_log_total, mass) = (self.log_total(), total.mass.max(1) as f32 / MASS_ONE);
-        let log_rest = old_log_total + fast_ln(mass);
-        if !target.is_held_out() {
-            let true_score = f32::from_bits(total.scores);
-            let loss = softplus(log_rest - true_score);
-            let old_mass = fast_exp(self.log_rest(target) - old_log_total);
-            let log_rest = old_log_total + fast_ln(mass + memory * (old_mass - mass));
-            let log_total = log_rest + softplus(true_score - log_rest - margin);
-            return (Self::ordinary(log_total, log_rest), loss);
-        }
+    /// The loss comes from the new measurement alone.
+    ///
+    /// The loop has no branch, so that it is compiled to the processor's vector instructions. Those
+    /// round as the scalar ones do, so they change no bit.
+    pub fn next_all(
+        old: &[Self],
+        totals: &[Tally],
+        margins: &[f32],
+        memory: f32,
+    ) -> (Vec<Self>, Vec<f32>) {
+        let (mut next, mut losses) = (vec![Self::zeroed(); old.len()], vec![0.0; old.len()]);
+        let rows = old.iter().zip(totals).zip(margins).zip(next.iter_mut().zip(&mut losses));
+        pulp::Arch::new().dispatch(
+            #[inline(always)]
+            move || {
+                for (((old, &total), &margin), (next, loss)) in rows {
+                    (*next, *loss) = old.next(total, margin, memory);
+                }
+            },
+        );
+        (next, losses)
+    }
+
+    #[inline(always)]
+    fn next(self, total: Tally, margin: f32, memory: f32) -> (Self, f32) {
+        let (old_log_total, mass) = (self.log_total(), total.mass());
+        let true_score = f32::from_bits(total.scores);
+        let loss = softplus(old_log_total + fast_ln(mass) - true_score);
+        let old_mass = fast_exp(f32::from_bits(self.rest) - old_log_total);
+        let log_rest = old_log_total + fast_ln(mass + memory * (old_mass - mass));
+        let log_total = log_rest + softplus(true_score - log_rest - margin);
+        (Self::ordinary(log_total, log_rest), loss)
+    }
+
+    /// A held-out row's next normalizer and its log-loss. It has no margin and no memory.
+    pub fn next_held_out(self, total: Tally) -> (Self, f32) {
+        let old_log_total = self.log_total();
+        let log_rest = old_log_total + fast_ln(total.mass());
         let short = |bits: u32| f32::from(bits as i16) / SHORT_ONE;
         let true_score = old_log_total + short(total.scores);
         let loss = softplus(log_rest - true_score);
@@ -212,6 +236,12 @@ pub struct Tally {
 }
 
 impl Tally {
+    /// The sum of the masses, which is never taken to be zero.
+    #[inline(always)]
+    fn mass(self) -> f32 {
+        self.mass.max(1) as f32 / MASS_ONE
+    }
+
     /// Adds what one tile found to the sums of that tile's example block.
     pub fn add_mass(total: &mut [Self], found: &[Mass]) {
         /// How many entries ahead the sums are prefetched.
