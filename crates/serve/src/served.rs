@@ -96,6 +96,7 @@ impl Model {
         scorer.catalogue().prepare_for_queries();
         // This reads a folder's weights, so that a damaged one is never made current.
         score_all_classes(&*scorer, &[Query::default()], 1)?;
+        scorer.catalogue().prepare_for_queries();
         let identity = Identity {
             fingerprint: scorer.provenance().fingerprint,
             epoch: scorer.provenance().epoch,
