@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::{Pod, Zeroable, cast_slice};
 use rayon::prelude::*;
 use rotamax_base::{Digest, Hasher};
 use serde::{Deserialize, Serialize};
@@ -13,12 +13,19 @@ use serde::{Deserialize, Serialize};
 use crate::Provenance;
 
 pub(super) const MAGIC: [u8; 8] = *b"ROTAMAXC";
-pub(super) const VERSION: u32 = 1;
+/// The version that this build writes. It also reads version 1.
+pub(super) const VERSION: u32 = 2;
 
-/// An entry of a sparse list: a 16-bit step from the previous position, then an 8-bit weight.
-pub(super) const ENTRY_BYTES: usize = 3;
-/// A longer step is bridged by entries whose weight is zero.
-pub(super) const LONGEST_STEP: u32 = u16::MAX as u32;
+/// An entry of a sparse list is a `u16`. Its low bits are a signed weight, and the others are the
+/// step from the previous position. If the weight is zero, the step counts in [`LONG_STEP`]s.
+pub(super) const ENTRY_BYTES: usize = 2;
+const WEIGHT_BITS: u32 = 6;
+pub(super) const LARGEST_SPARSE_WEIGHT: i8 = (1 << (WEIGHT_BITS - 1)) - 1;
+pub(super) const LONG_STEP: u32 = 1 << (u16::BITS - WEIGHT_BITS);
+
+/// The vocabulary is compressed in pieces of this size, so that several threads can expand it.
+const FRAME_BYTES: usize = 1 << 20;
+const ZSTD_LEVEL: i32 = 12;
 
 /// Where the header has the checksum.
 pub(super) const CHECKSUM_BYTES: Range<usize> = 8..40;
@@ -35,7 +42,7 @@ pub(super) struct Header {
     pub classes: u32,
     pub features: u64,
     pub description_bytes: u64,
-    pub catalogue_bytes: u64,
+    pub vocabulary_bytes: u64,
     pub list_bytes: u64,
 }
 
@@ -59,14 +66,14 @@ pub(super) struct Description {
 #[derive(Clone, Debug)]
 pub(super) struct Sections {
     pub description: Range<usize>,
-    pub catalogue: Range<usize>,
+    /// A [`Vocabulary`]. In version 1 it is only the catalogue.
+    pub vocabulary: Range<usize>,
     /// The class at each position, as a `u32`.
     pub classes: Range<usize>,
     /// An `f32` for each position.
     pub intercepts: Range<usize>,
-    /// An `f32` for each feature: the weight that a stored 1 stands for.
+    /// Only version 1 has these two. See [`Vocabulary`].
     pub units: Range<usize>,
-    /// A `u32` for each feature: the bytes of its list.
     pub lengths: Range<usize>,
     /// Each feature's list in turn. One that has a byte for every class is dense: it is simply the
     /// weight at each position. A shorter one is sparse. The file ends with this section.
@@ -82,15 +89,79 @@ impl Header {
             end = start.checked_add(bytes.try_into().ok()?)?;
             Some(start..end)
         };
-        let (per_class, per_feature) = (4 * u64::from(self.classes), self.features.checked_mul(4)?);
+        let per_class = 4 * u64::from(self.classes);
+        let per_feature = if self.version == 1 { self.features.checked_mul(4)? } else { 0 };
         Some(Sections {
             description: next(self.description_bytes)?,
-            catalogue: next(self.catalogue_bytes)?,
+            vocabulary: next(self.vocabulary_bytes)?,
             classes: next(per_class)?,
             intercepts: next(per_class)?,
             units: next(per_feature)?,
             lengths: next(per_feature)?,
             lists: next(self.list_bytes)?,
+        })
+    }
+}
+
+/// The entry with this step, which is under [`LONG_STEP`], and this weight.
+pub(super) fn entry(step: u32, weight: i8) -> [u8; ENTRY_BYTES] {
+    ((step as u16) << WEIGHT_BITS | (weight as u16) & ((1 << WEIGHT_BITS) - 1)).to_le_bytes()
+}
+
+/// How far an entry moves the position, and its weight.
+#[inline(always)]
+pub(super) fn read_entry(entry: [u8; ENTRY_BYTES]) -> (usize, i8) {
+    let step = usize::from(u16::from_le_bytes(entry) >> WEIGHT_BITS);
+    let weight = ((entry[0] << (8 - WEIGHT_BITS)) as i8) >> (8 - WEIGHT_BITS);
+    (if weight == 0 { step * LONG_STEP as usize } else { step }, weight)
+}
+
+/// All that the file has for each feature but its weights. With millions of rare terms it would be
+/// most of the file, so it is stored compressed.
+pub(super) struct Vocabulary {
+    /// By feature, the weight that a stored 1 stands for.
+    pub units: Vec<f32>,
+    /// By feature, the bytes of its list.
+    pub lengths: Vec<u32>,
+    /// The stored form of the catalogue.
+    pub catalogue: Vec<u8>,
+}
+
+impl Vocabulary {
+    /// Zstandard frames of the units, the lengths and the catalogue. The numbers' first bytes come
+    /// before all their second bytes and so on, which compresses better.
+    pub fn compress(&self) -> Vec<u8> {
+        let mut plain = Vec::new();
+        for numbers in [cast_slice::<_, u8>(&self.units), cast_slice(&self.lengths)] {
+            (0..4).for_each(|byte| plain.extend(numbers.iter().skip(byte).step_by(4)));
+        }
+        plain.extend(&self.catalogue);
+        let compress = |piece| zstd::bulk::compress(piece, ZSTD_LEVEL).expect("the level is valid");
+        plain.par_chunks(FRAME_BYTES).map(compress).collect::<Vec<_>>().concat()
+    }
+
+    /// Undoes [`Self::compress`]. It is `None` if the bytes are damaged.
+    pub fn expand(mut bytes: &[u8], features: usize) -> Option<Self> {
+        let mut frames = Vec::new();
+        while !bytes.is_empty() {
+            let length = zstd::zstd_safe::find_frame_compressed_size(bytes).ok()?;
+            frames.push(bytes.split_off(..length)?);
+        }
+        let mut plain = vec![0; frames.len() * FRAME_BYTES];
+        let expand = |(frame, piece)| zstd::bulk::decompress_to_buffer(frame, piece).ok();
+        let pieces = frames.into_par_iter().zip(plain.par_chunks_mut(FRAME_BYTES));
+        let plain_bytes = pieces.map(expand).sum::<Option<usize>>()?;
+        let (numbers, catalogue) =
+            plain[..plain_bytes].split_at_checked(features.checked_mul(8)?)?;
+        let bytes_of = |table: usize, feature: usize| {
+            std::array::from_fn(|byte| numbers[(4 * table + byte) * features + feature])
+        };
+        Some(Self {
+            units: (0..features).map(|feature| f32::from_le_bytes(bytes_of(0, feature))).collect(),
+            lengths: (0..features)
+                .map(|feature| u32::from_le_bytes(bytes_of(1, feature)))
+                .collect(),
+            catalogue: catalogue.to_vec(),
         })
     }
 }

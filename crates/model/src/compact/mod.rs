@@ -1,8 +1,8 @@
 //! The compact model: one small file for serving. `docs/model-format.md` describes its bytes.
 //!
 //! Training stores weights by class block. A query wants them by feature, so that it reads only the
-//! lists of its own features. The file holds those lists, without the smallest weights, at one byte
-//! for each weight.
+//! lists of its own features. The file holds those lists, without the smallest weights, at one or
+//! two bytes for each weight.
 
 mod format;
 mod reader;

@@ -15,7 +15,7 @@ use rotamax_data::Catalogue;
 
 use super::{
     Compaction,
-    format::{Description, Header, MAGIC, Sections, VERSION, checksum},
+    format::{Description, Header, MAGIC, Sections, VERSION, Vocabulary, checksum},
     scoring::Table,
     writer::replace,
 };
@@ -29,10 +29,13 @@ type Bytes = Box<dyn Deref<Target = [u8]> + Send + Sync>;
 /// A model in a compact file. It scores on the threads of the current rayon pool.
 pub struct CompactModel {
     bytes: Bytes,
+    version: u32,
     sections: Sections,
     checksum: Digest,
     description: Description,
     catalogue: Catalogue,
+    /// By feature, the weight that a stored 1 stands for.
+    units: Vec<f32>,
     /// Where each feature's list starts, and where the last one ends.
     starts: Vec<usize>,
     /// By class.
@@ -80,7 +83,9 @@ impl CompactModel {
     fn parse(bytes: Bytes) -> Result<Self> {
         let header = bytes.get(..size_of::<Header>()).ok_or_else(|| damaged("it is cut short"))?;
         let header: Header = pod_read_unaligned(header);
-        FormatVersion::new("the compact format", VERSION).check(header.version)?;
+        if header.version != 1 {
+            FormatVersion::new("the compact format", VERSION).check(header.version)?;
+        }
         let sections = header.sections().filter(|sections| sections.lists.end == bytes.len());
         let sections = sections.ok_or_else(|| damaged("it is not as long as its header says"))?;
         if checksum(&bytes).0 != header.checksum {
@@ -88,8 +93,17 @@ impl CompactModel {
         }
         let description = serde_json::from_slice(&bytes[sections.description.clone()])
             .map_err(|error| damaged(&format!("its description cannot be read ({error})")))?;
-        let catalogue = Catalogue::from_bytes(&bytes[sections.catalogue.clone()])?;
-        let starts = list_starts(cast_slice(&bytes[sections.lengths.clone()]));
+        let stored = &bytes[sections.vocabulary.clone()];
+        let Vocabulary { units, lengths, catalogue } = match header.version {
+            1 => Vocabulary {
+                units: cast_slice(&bytes[sections.units.clone()]).to_vec(),
+                lengths: cast_slice(&bytes[sections.lengths.clone()]).to_vec(),
+                catalogue: stored.to_vec(),
+            },
+            _ => Vocabulary::expand(stored, header.features as usize)
+                .ok_or_else(|| damaged("its vocabulary cannot be expanded"))?,
+        };
+        let (catalogue, starts) = (Catalogue::from_bytes(&catalogue)?, list_starts(&lengths));
         let shape = catalogue.shape();
         let is_consistent = (shape.classes, shape.features.into())
             == (header.classes, header.features)
@@ -97,8 +111,18 @@ impl CompactModel {
         let positions = invert(cast_slice(&bytes[sections.classes.clone()]))
             .filter(|_| is_consistent)
             .ok_or_else(|| damaged("it contradicts itself"))?;
-        let checksum = Digest(header.checksum);
-        Ok(Self { bytes, sections, checksum, description, catalogue, starts, positions })
+        let (checksum, version) = (Digest(header.checksum), header.version);
+        Ok(Self {
+            bytes,
+            version,
+            sections,
+            checksum,
+            description,
+            catalogue,
+            units,
+            starts,
+            positions,
+        })
     }
 
     fn table(&self) -> Table<'_> {
@@ -107,7 +131,8 @@ impl CompactModel {
             classes: cast_slice(section(&self.sections.classes)),
             positions: &self.positions,
             intercepts: cast_slice(section(&self.sections.intercepts)),
-            units: cast_slice(section(&self.sections.units)),
+            units: &self.units,
+            has_wide_entries: self.version == 1,
             starts: &self.starts,
             odds_compression: self.description.odds_compression,
             lists: section(&self.sections.lists),

@@ -12,7 +12,7 @@ use std::cell::RefCell;
 use pulp::{Simd, WithSimd};
 use rotamax_kernel::fast_exp;
 
-use super::format::ENTRY_BYTES;
+use super::format::read_entry;
 use crate::{Partial, Query, Scored};
 
 const LANES: usize = 16;
@@ -38,6 +38,8 @@ pub(super) struct Table<'a> {
     pub starts: &'a [usize],
     pub lists: &'a [u8],
     pub odds_compression: f32,
+    /// In version 1, an entry of a sparse list is a 16-bit step and then an 8-bit weight.
+    pub has_wide_entries: bool,
 }
 
 /// Memory that a thread uses again for each row.
@@ -88,13 +90,27 @@ impl Table<'_> {
             }
         }
         for (list, multiplier) in sparse {
-            let mut position = 0;
-            for &[low, high, weight] in list.as_chunks::<ENTRY_BYTES>().0 {
-                position += usize::from(u16::from_le_bytes([low, high]));
-                let Some(score) = scores.get_mut(position) else { break };
-                *score = f32::from(weight as i8).mul_add(multiplier, *score);
+            if self.has_wide_entries {
+                let read = |&[low, high, weight]: &[u8; 3]| {
+                    (usize::from(u16::from_le_bytes([low, high])), weight as i8)
+                };
+                add_sparse(list.as_chunks().0.iter().map(read), multiplier, scores);
+            } else {
+                let entries = list.as_chunks().0.iter().map(|&entry| read_entry(entry));
+                add_sparse(entries, multiplier, scores);
             }
         }
+    }
+}
+
+/// Adds a list, given each entry's step and weight.
+#[inline(always)]
+fn add_sparse(entries: impl Iterator<Item = (usize, i8)>, multiplier: f32, scores: &mut [f32]) {
+    let mut position = 0;
+    for (step, weight) in entries {
+        position += step;
+        let Some(score) = scores.get_mut(position) else { break };
+        *score = f32::from(weight).mul_add(multiplier, *score);
     }
 }
 

@@ -1,7 +1,7 @@
 //! Makes a compact file from any model, one class block at a time.
 //!
-//! The source is read once, into a temporary file. Two passes over that file then size the features'
-//! lists and fill them. Memory holds one class block, and a few numbers for each feature and class.
+//! The source is read once, into a temporary file. Three passes over that file then choose the
+//! features' units, size their lists and fill them. Memory holds one class block, and a few numbers for each feature and class.
 
 use std::{
     fs::{File, Permissions},
@@ -18,7 +18,8 @@ use rotamax_data::Catalogue;
 use super::{
     CompactModel,
     format::{
-        CHECKSUM_BYTES, Description, ENTRY_BYTES, Header, LONGEST_STEP, MAGIC, VERSION, checksum,
+        CHECKSUM_BYTES, Description, ENTRY_BYTES, Header, LARGEST_SPARSE_WEIGHT, LONG_STEP, MAGIC,
+        VERSION, Vocabulary, checksum, entry,
     },
 };
 use crate::{Scorer, Weight};
@@ -27,10 +28,12 @@ use crate::{Scorer, Weight};
 pub const DEFAULT_PRUNE: f64 = 0.002;
 
 /// A list is dense once it would have an entry for one class in this many. From there a dense list
-/// is much faster to add up, at up to twice the bytes.
+/// is much faster to add up, at up to three times the bytes.
 const DENSE_FROM_ONE_IN: u64 = 6;
 /// A size's bucket is its bits as an `f32` without this many low ones: 128 buckets for each doubling.
 const BUCKET_SHIFT: u32 = 16;
+/// A sparse list's unit is rounded up until this many of its low bits are zero, so that it compresses.
+const UNIT_ZERO_BITS: u32 = 20;
 const SPOOL_CHUNK_WEIGHTS: usize = 1 << 16;
 
 /// Writes `source` to `out` as a compact file, which appears whole or not at all, and opens it.
@@ -81,23 +84,29 @@ struct List {
     /// The bytes that the list takes, or has filled so far.
     bytes: u64,
     last_position: u32,
-    largest_weight: f32,
 }
 
 impl List {
-    /// Gives `write` the offset and bytes of each entry that adds this weight to a sparse list.
-    fn push(&mut self, position: u32, weight: i8, mut write: impl FnMut(usize, [u8; 3])) {
-        loop {
-            let step = (position - self.last_position).min(LONGEST_STEP);
-            self.last_position += step;
-            let (arrived, [low, high, ..]) = (self.last_position == position, step.to_le_bytes());
-            write(self.bytes as usize, [low, high, if arrived { weight as u8 } else { 0 }]);
+    /// Gives `write` the offset and bytes of each entry that adds this weight to a sparse list. The
+    /// weight must not be zero.
+    fn push(&mut self, position: u32, weight: i8, mut write: impl FnMut(usize, [u8; ENTRY_BYTES])) {
+        let mut append = |step, weight| {
+            write(self.bytes as usize, entry(step, weight));
             self.bytes += ENTRY_BYTES as u64;
-            if arrived {
-                return;
-            }
+        };
+        let mut step = position - std::mem::replace(&mut self.last_position, position);
+        while step >= LONG_STEP {
+            let long_steps = (step / LONG_STEP).min(LONG_STEP - 1);
+            append(long_steps, 0);
+            step -= long_steps * LONG_STEP;
         }
+        append(step, weight);
     }
+}
+
+/// The nearest multiple of the unit. A list with no weights has a unit of zero.
+fn in_units(weight: f32, unit: f32) -> i8 {
+    if unit > 0.0 { (weight / unit).round_ties_even() as i8 } else { 0 }
 }
 
 /// How ingest found a feature to be out of scale, if it did.
@@ -189,21 +198,34 @@ impl Spool {
 
     /// Each feature's unit, and the bytes of its list.
     fn size_lists(&self, threshold: f32) -> Result<(Vec<f32>, Vec<u32>)> {
+        let is_kept = |feature: usize, weight| self.scales[feature].size(weight) >= threshold;
+        let mut largest = vec![0.0_f32; self.scales.len()];
+        self.each_weight(|feature, _, weight| {
+            if is_kept(feature, weight) {
+                largest[feature] = largest[feature].max(weight.abs());
+            }
+        })?;
+        let sparse_unit = |&largest: &f32| {
+            let bits = (largest / f32::from(LARGEST_SPARSE_WEIGHT)).to_bits();
+            f32::from_bits(bits.next_multiple_of(1 << UNIT_ZERO_BITS))
+        };
+        let mut units = Vec::from_iter(largest.iter().map(sparse_unit));
         let mut lists = vec![List::default(); self.scales.len()];
         self.each_weight(|feature, position, weight| {
-            if self.scales[feature].size(weight) >= threshold {
-                let list = &mut lists[feature];
-                list.largest_weight = list.largest_weight.max(weight.abs());
-                list.push(position, 0, |_, _| ());
+            if is_kept(feature, weight) && in_units(weight, units[feature]) != 0 {
+                lists[feature].push(position, 1, |_, _| ());
             }
         })?;
         let classes = self.classes.len() as u64;
-        let length = |list: &List| {
-            let is_dense = list.bytes / ENTRY_BYTES as u64 * DENSE_FROM_ONE_IN >= classes;
-            (if is_dense { classes } else { list.bytes }) as u32
+        let length = |((list, unit), largest): ((&List, &mut f32), f32)| {
+            if list.bytes / ENTRY_BYTES as u64 * DENSE_FROM_ONE_IN < classes {
+                return list.bytes as u32;
+            }
+            *unit = largest / f32::from(i8::MAX);
+            classes as u32
         };
-        let unit = |list: &List| list.largest_weight / f32::from(i8::MAX);
-        Ok(lists.iter().map(|list| (unit(list), length(list))).unzip())
+        let lengths = lists.iter().zip(&mut units).zip(largest).map(length).collect();
+        Ok((units, lengths))
     }
 
     /// Fills the lists, corrects the intercepts, and returns how many weights were kept.
@@ -219,11 +241,11 @@ impl Spool {
         self.each_weight(|feature, position, weight| {
             let (scale, unit) = (self.scales[feature], units[feature]);
             let list = &mut bytes[starts[feature]..starts[feature + 1]];
-            let mut stored = (weight / unit).round_ties_even() as i8;
+            let mut stored = in_units(weight, unit);
             if list.len() == self.classes.len() {
                 // A dense list has room for every weight, so it loses none to pruning.
                 list[position as usize] = stored as u8;
-            } else if scale.size(weight) >= threshold {
+            } else if scale.size(weight) >= threshold && stored != 0 {
                 lists[feature].push(position, stored, |at, entry| {
                     list[at..at + ENTRY_BYTES].copy_from_slice(&entry);
                 });
@@ -243,7 +265,9 @@ impl Spool {
     fn write(&mut self, source: &dyn Scorer, prune: f64, file: &File) -> Result<()> {
         let threshold = self.threshold(prune);
         let (units, lengths) = self.size_lists(threshold)?;
-        let catalogue = source.catalogue().to_bytes();
+        let catalogue = source.catalogue().to_bytes_without_terms(|it| lengths[it as usize] == 0);
+        let vocabulary = Vocabulary { units, lengths, catalogue };
+        let (Vocabulary { units, lengths, .. }, compressed) = (&vocabulary, vocabulary.compress());
         let mut description = Description {
             source: source.provenance().clone(),
             squared_norm: source.squared_norm()?,
@@ -262,7 +286,7 @@ impl Spool {
             classes: self.classes.len() as u32,
             features: lengths.len() as u64,
             description_bytes: json(&description).len() as u64,
-            catalogue_bytes: catalogue.len() as u64,
+            vocabulary_bytes: compressed.len() as u64,
             list_bytes: lengths.iter().map(|&length| u64::from(length)).sum(),
         };
         let sections = header.sections().expect("the sizes are those of real data");
@@ -274,17 +298,15 @@ impl Spool {
         // SAFETY: the file is new and has a random name, so nothing else changes it.
         let mut bytes = unsafe { MmapMut::map_mut(file) }?;
         description.kept_weights =
-            self.fill_lists(threshold, (&units, &lengths), &mut bytes[sections.lists])?;
+            self.fill_lists(threshold, (units, lengths), &mut bytes[sections.lists])?;
         let mut description = json(&description);
         description.resize(sections.description.len(), b' ');
         for (section, contents) in [
             (0..size_of::<Header>(), bytes_of(&header)),
             (sections.description, &description),
-            (sections.catalogue, &catalogue),
+            (sections.vocabulary, &compressed),
             (sections.classes, cast_slice(&self.classes)),
             (sections.intercepts, cast_slice(&self.intercepts)),
-            (sections.units, cast_slice(&units)),
-            (sections.lengths, cast_slice(&lengths)),
         ] {
             bytes[section].copy_from_slice(contents);
         }

@@ -24,8 +24,9 @@ impl Listed {
     /// `weight` takes a feature's number and a class.
     fn of_rows(rows: &str, weight: fn(u32, u32) -> f32) -> Self {
         let scratch = TempDir::new().unwrap();
-        fs::write(scratch.path().join("rows.svm"), rows).unwrap();
-        let data = ingest(&[scratch.path().join("rows.svm")], &IngestOptions::default()).unwrap();
+        let file = scratch.path().join(if rows.contains('\t') { "rows.tsv" } else { "rows.svm" });
+        fs::write(&file, rows).unwrap();
+        let data = ingest(&[file], &IngestOptions::default()).unwrap();
         let (fingerprint, config) = (data.hash(), Default::default());
         let provenance = Provenance { fingerprint, epoch: 1, data_hash: data.hash(), config };
         Self { scratch, data, provenance, weight }
@@ -89,13 +90,14 @@ impl Scorer for Listed {
     }
 }
 
-/// Multiples of 1/16 that reach 127/16 in class 0, so that 8 bits hold them exactly. Feature 0 is
-/// dense, and each later one is ten times as sparse, down to steps that need more than 16 bits.
+/// Weights that a compact file holds exactly. Feature 0 is dense, with multiples of 1/16 up to 127/16.
+/// The others have multiples of 1/4 up to 31/4, and each is ten times as sparse as the one before.
 fn representable(feature: u32, class: u32) -> f32 {
+    let (largest, unit) = if feature == 0 { (127, 1.0 / 16.0) } else { (31, 1.0 / 4.0) };
     match class {
-        0 => 127.0 / 16.0,
+        0 => largest as f32 * unit,
         _ if class.is_multiple_of(10_u32.pow(feature)) => {
-            ((class * 31 + feature) % 251) as f32 / 16.0 - 7.75
+            (((class * 31 + feature) % (2 * largest + 1)) as f32 - largest as f32) * unit
         }
         _ => 0.0,
     }
@@ -149,6 +151,34 @@ fn pruning_drops_the_smallest_weights_whatever_their_scale() {
         let source = Listed::new(101, 100, weight);
         let kept = |prune| source.compact(prune).compaction().unwrap().kept_weights;
         assert_eq!([kept(0.0), kept(0.005), kept(0.02), kept(0.9)], [200, 200, 100, 100]);
+    }
+}
+
+#[test]
+fn a_term_without_weights_loses_its_text_but_still_counts_in_a_rows_length() {
+    let rows = "a\tcommon common\nb\tcommon weightless\n".repeat(3);
+    let source = Listed::of_rows(&rows, |feature, class| f32::from(feature == 0 && class == 0));
+    let model = source.compact(0.0);
+    assert_eq!([0, 1].map(|it| source.catalogue().feature_name(it)), ["common", "weightless"]);
+    assert_eq!([0, 1].map(|it| model.catalogue().feature_name(it)), ["common", ""]);
+    let [before, after] = [source.catalogue(), model.catalogue()]
+        .map(|it| Query::from(it.encode_line("common weightless unheard").unwrap()));
+    assert_eq!((before.nonzeros.len(), &before), (2, &after));
+}
+
+#[test]
+fn a_file_of_version_1_gives_the_answers_that_it_gave() {
+    let fixture = |name: &str| crate::format_1::fixture(&format!("../format-2/{name}"));
+    let model = CompactModel::map(&fixture("numbers.rmx")).unwrap();
+    let [rows, answers] = ["../format-1/numbers.svm", "numbers.predicted"]
+        .map(|name| fs::read_to_string(fixture(name)).unwrap());
+    assert_eq!(rows.lines().count(), answers.lines().count());
+    for (row, answer) in rows.lines().zip(answers.lines()) {
+        let query = Query::from(model.catalogue().encode_line(row).unwrap());
+        let partial = &model.score(&[query], 1).unwrap()[0];
+        let (best, (label, probability)) = (partial.best()[0], answer.split_once('\t').unwrap());
+        assert_eq!(model.catalogue().labels()[best.class as usize], label);
+        assert!((partial.probability(best) - probability.parse::<f64>().unwrap()).abs() < 2e-6);
     }
 }
 
