@@ -41,8 +41,6 @@ pub struct Catalogue {
     keys: Vec<u64>,
     /// By feature, its place among the header's runs.
     run_of: Vec<u32>,
-    /// See [`Self::to_bytes_without_terms`].
-    has_nameless_terms: bool,
     featuriser: Featuriser,
     class_by_label: HashMap<LabelKey, u32>,
     /// Training never needs it, so it is built on demand.
@@ -50,9 +48,6 @@ pub struct Catalogue {
     /// Built when a name is first looked up.
     index_by_name: OnceLock<NameIndex>,
 }
-
-/// Starts a name that is only the low 32 bits of its term's key. No UTF-8 text has this byte.
-const NAMELESS: u8 = 0xff;
 
 /// Finds a matrix's columns by their names.
 #[derive(Clone, Debug)]
@@ -73,18 +68,11 @@ impl Catalogue {
         }
         let (mut keys, mut run_of) = (Vec::with_capacity(features), Vec::with_capacity(features));
         let (mut name_starts, mut rest) = (Vec::with_capacity(features + 1), &pages[..]);
-        let mut has_nameless_terms = false;
         for (place, run) in (0..).zip(runs) {
             run_of.extend(repeat_n(place, run.features as usize));
             for offset in 0..run.features {
                 name_starts.push(pages.len() - rest.len());
-                keys.push(match take_name(&mut rest)? {
-                    &[NAMELESS, a, b, c, d] if header.contents.groups.is_some() => {
-                        has_nameless_terms = true;
-                        u32::from_le_bytes([a, b, c, d]).into()
-                    }
-                    name => header.key_of(run.group, offset, name),
-                });
+                keys.push(header.key_of(run.group, offset, take_name(&mut rest)?));
             }
         }
         if !rest.is_empty() {
@@ -99,7 +87,6 @@ impl Catalogue {
             name_starts,
             keys,
             run_of,
-            has_nameless_terms,
             feature_by_key: OnceLock::new(),
             index_by_name: OnceLock::new(),
         })
@@ -118,23 +105,6 @@ impl Catalogue {
     /// All of it but the names of its features.
     pub fn header(&self) -> &CatalogueHeader {
         &self.header
-    }
-
-    /// Like [`to_bytes`](Self::to_bytes), but without the text of the terms that `is_unused` picks.
-    ///
-    /// A term that has no weights still counts in the length of a row that has it. So it keeps its
-    /// number and 32 bits of its key, and rows get the same values as before. About one unknown term
-    /// in 4,000 is mistaken for one of a million such terms, which adds no weight either.
-    pub fn to_bytes_without_terms(&self, is_unused: impl Fn(u32) -> bool) -> Vec<u8> {
-        let mut bytes = self.header.to_bytes();
-        for (feature, &key) in (0..).zip(&self.keys) {
-            let [a, b, c, d, ..] = key.to_le_bytes();
-            let (term, short) = (self.term(feature), [NAMELESS, a, b, c, d]);
-            let is_text = self.groups().is_some_and(|it| it.is_text(self.run(feature).group));
-            let is_dropped = is_text && term.len() > short.len() && is_unused(feature);
-            write_name(&mut bytes, if is_dropped { &short } else { term });
-        }
-        bytes
     }
 
     /// Reads what [`to_bytes`](Self::to_bytes) wrote, in this release or an earlier one.
@@ -206,9 +176,7 @@ impl Catalogue {
     /// The number of the feature that has this key.
     #[inline]
     pub fn feature_of(&self, key: u64) -> Option<u32> {
-        let nameless =
-            || self.has_nameless_terms.then(|| self.feature_by_key().get(key as u32 as u64))?;
-        self.feature_by_key().get(key).or_else(nameless)
+        self.feature_by_key().get(key)
     }
 
     /// Builds the table of keys now, so that the first query does not wait for it.
@@ -271,14 +239,12 @@ impl Catalogue {
 
     /// The feature's name for people: `red cup` for words, `[ re]` for characters, `brand = Acme`,
     /// or `price near 9.5`. With several text columns, the column comes first, as in `title: red`.
-    /// A numbered feature has the name that it was given, or else its index. A term that was left
-    /// out of a compact file has an empty name.
+    /// A numbered feature has the name that it was given, or else its index.
     pub fn feature_name(&self, feature: u32) -> String {
         let (key, group) = (self.keys[feature as usize], self.run(feature).group);
         let index_names = &self.header.index_names;
         match (self.groups(), self.bin_of(feature)) {
             (Some(groups), Some(bin)) => groups.bin_name(group, bin),
-            (Some(_), None) if self.term(feature).starts_with(&[NAMELESS]) => String::new(),
             (Some(groups), None) => {
                 groups.term_name(group, &String::from_utf8_lossy(self.term(feature)))
             }

@@ -265,7 +265,7 @@ impl Spool {
     fn write(&mut self, source: &dyn Scorer, prune: f64, file: &File) -> Result<()> {
         let threshold = self.threshold(prune);
         let (units, lengths) = self.size_lists(threshold)?;
-        let catalogue = source.catalogue().to_bytes_without_terms(|it| lengths[it as usize] == 0);
+        let catalogue = source.catalogue().to_bytes();
         let vocabulary = Vocabulary { units, lengths, catalogue };
         let (Vocabulary { units, lengths, .. }, compressed) = (&vocabulary, vocabulary.compress());
         let mut description = Description {

@@ -24,9 +24,8 @@ impl Listed {
     /// `weight` takes a feature's number and a class.
     fn of_rows(rows: &str, weight: fn(u32, u32) -> f32) -> Self {
         let scratch = TempDir::new().unwrap();
-        let file = scratch.path().join(if rows.contains('\t') { "rows.tsv" } else { "rows.svm" });
-        fs::write(&file, rows).unwrap();
-        let data = ingest(&[file], &IngestOptions::default()).unwrap();
+        fs::write(scratch.path().join("rows.svm"), rows).unwrap();
+        let data = ingest(&[scratch.path().join("rows.svm")], &IngestOptions::default()).unwrap();
         let (fingerprint, config) = (data.hash(), Default::default());
         let provenance = Provenance { fingerprint, epoch: 1, data_hash: data.hash(), config };
         Self { scratch, data, provenance, weight }
@@ -152,18 +151,6 @@ fn pruning_drops_the_smallest_weights_whatever_their_scale() {
         let kept = |prune| source.compact(prune).compaction().unwrap().kept_weights;
         assert_eq!([kept(0.0), kept(0.005), kept(0.02), kept(0.9)], [200, 200, 100, 100]);
     }
-}
-
-#[test]
-fn a_term_without_weights_loses_its_text_but_still_counts_in_a_rows_length() {
-    let rows = "a\tcommon common\nb\tcommon weightless\n".repeat(3);
-    let source = Listed::of_rows(&rows, |feature, class| f32::from(feature == 0 && class == 0));
-    let model = source.compact(0.0);
-    assert_eq!([0, 1].map(|it| source.catalogue().feature_name(it)), ["common", "weightless"]);
-    assert_eq!([0, 1].map(|it| model.catalogue().feature_name(it)), ["common", ""]);
-    let [before, after] = [source.catalogue(), model.catalogue()]
-        .map(|it| Query::from(it.encode_line("common weightless unheard").unwrap()));
-    assert_eq!((before.nonzeros.len(), &before), (2, &after));
 }
 
 #[test]
