@@ -22,7 +22,7 @@ from ._model import Model, Predictions, train
 from .errors import BadInputError
 
 _FLOATS = (np.float32, np.float64)
-_READING_KEYS = (*_table.FEATURE_KEYS, "ngrams", "char_ngrams", "min_count")
+_READING_KEYS = (*_table.FEATURE_KEYS, "ngrams", "char_ngrams", "min_count", "max_features")
 
 
 class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
@@ -52,11 +52,14 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         The columns of a table to make features from. Without them, `X` is a matrix of numbers or
         a list of strings.
     ngrams : int, default=None
-        The longest run of words that is a feature of a text. By default, single words.
+        The longest run of words that is a feature of a text. If neither this nor `char_ngrams` is
+        given, both are chosen from the data.
     char_ngrams : str or tuple, default=None
         The lengths of the runs of characters that are features of a text too, such as "2-4".
     min_count : int, default=None
         Features in fewer rows are dropped. By default it is 2 for text and categories.
+    max_features : int, default=None
+        Only so many of the commonest terms of text and categories are kept. By default, 16 million.
     random_state : int or RandomState, default=0
         The seed. `None` draws one.
     warm_start : bool, default=False
@@ -99,6 +102,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         ngrams: int | None = None,
         char_ngrams: str | tuple[int, int] | None = None,
         min_count: int | None = None,
+        max_features: int | None = None,
         random_state: int | np.random.RandomState | None = 0,
         warm_start: bool = False,
         cluster: _data.StrPath | Client | None = None,
@@ -117,6 +121,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         self.ngrams = ngrams
         self.char_ngrams = char_ngrams
         self.min_count = min_count
+        self.max_features = max_features
         self.random_state = random_state
         self.warm_start = warm_start
         self.cluster = cluster

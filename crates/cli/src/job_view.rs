@@ -133,6 +133,9 @@ impl fmt::Display for Status<'_> {
         if let Some(error) = &job.error {
             writeln!(f, "error        {error}")?;
         }
+        if let Some(flags) = &job.chosen_features {
+            writeln!(f, "features     {flags} (chosen from the data)")?;
+        }
         for warning in &job.warnings {
             writeln!(f, "warning      {warning}")?;
         }

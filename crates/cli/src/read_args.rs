@@ -1,7 +1,7 @@
 //! The options of every command that reads training data.
 
-use rotamax_base::Result;
-use rotamax_data::{CharNgrams, Format, ReadOptions};
+use rotamax_base::{Error, Result};
+use rotamax_data::{CharNgrams, Format, ReadOptions, TextFeatures};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Reading data (--config can hold these too)")]
@@ -24,12 +24,16 @@ pub struct ReadArgs {
     /// In a table, the sample weight
     #[arg(long, value_name = "NAME")]
     weight_column: Option<String>,
-    /// Runs of up to this many words are features of a text. 0 is no words [default: 1]
+    /// Runs of up to this many words are features of a text. 0 is no words [default: chosen
+    /// from the data, or 1 beside --char-ngrams]
     #[arg(long, value_name = "N")]
     ngrams: Option<u32>,
     /// Runs of characters are features of a text too. Give their lengths, such as 2-4
     #[arg(long, value_name = "MIN-MAX")]
     char_ngrams: Option<CharNgrams>,
+    /// The features of one text column, such as title=words:2,chars:2-4. Repeat it for more
+    #[arg(long, value_name = "NAME=FEATURES", value_parser = column_features)]
+    text_features: Vec<(String, TextFeatures)>,
     /// Drop features that fewer rows have [default: 2 for text and categories, otherwise 1]
     #[arg(long, value_name = "ROWS")]
     min_count: Option<u64>,
@@ -53,6 +57,12 @@ pub struct ReadArgs {
     same_indices: bool,
 }
 
+fn column_features(text: &str) -> Result<(String, TextFeatures)> {
+    let malformed = || Error::bad_input("expected NAME=FEATURES, such as title=words:2,chars:2-4");
+    let (name, features) = text.rsplit_once('=').ok_or_else(malformed)?;
+    Ok((name.to_owned(), features.parse()?))
+}
+
 impl ReadArgs {
     /// The options of a job file, overridden by the flags that were given.
     pub fn over(&self, file: ReadOptions) -> Result<ReadOptions> {
@@ -61,6 +71,11 @@ impl ReadArgs {
             format: self.format.unwrap_or(file.format),
             ngrams: self.ngrams.or(file.ngrams),
             char_ngrams: self.char_ngrams.or(file.char_ngrams),
+            text_features: file
+                .text_features
+                .into_iter()
+                .chain(self.text_features.clone())
+                .collect(),
             min_count: self.min_count.or(file.min_count),
             max_bad_rows: self.max_bad_rows.or(file.max_bad_rows),
             max_features: self.max_features.or(file.max_features),

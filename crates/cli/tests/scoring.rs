@@ -39,7 +39,9 @@ fn write_model(folder: &Path, name: &str, rows: &str) {
         weights[lane] = 2.0;
         (catalogue.feature_of(class.into()).unwrap(), weights)
     });
-    let block = schedule.inherited_block(0, 1.0, &[0.0; 3], rows.collect());
+    let mut rows = Vec::from_iter(rows);
+    rows.sort_by_key(|&(feature, _)| feature);
+    let block = schedule.inherited_block(0, 1.0, &[0.0; 3], rows);
     let out = folder.join(name);
     let writer = ModelWriter::create(&out, &config, &schedule, catalogue, data.hash()).unwrap();
     writer.write_block(&block).unwrap();

@@ -43,6 +43,7 @@ impl SummaryBuilder {
         if row.is_text() {
             self.summary.text_rows += 1;
             self.summary.numbers.offer(row);
+            self.summary.text_sizes.add_row(row);
             self.summary.by_class.offer(row);
         } else {
             self.add_numbers(row);

@@ -20,10 +20,10 @@ use rotamax_algorithm::{ClassOrder, DataStats, ExampleBlock, Sampler};
 use rotamax_base::{Buffer, ByteSize, Digest, Error, Result};
 
 use crate::{
-    Bounds, Catalogue, CatalogueHeader, Counts, CsrRows, ExcessSearch, Format, Numbered, Numbering,
-    Pages, Parser, Piece, ReadOptions, ReadReport, Run, Scatterer, Summary, assemble,
-    assemble_page, bucket_count, count_terms, counting_memory_bytes, cut_pieces, data_hash,
-    list_parts,
+    Bounds, Catalogue, CatalogueHeader, Counts, CsrRows, ExcessSearch, FeatureChoice, Format,
+    Numbered, Numbering, Pages, Parser, Piece, ReadOptions, ReadReport, Run, Scatterer, Summary,
+    assemble, assemble_page, bucket_count, count_terms, counting_memory_bytes, cut_pieces,
+    data_hash, list_parts,
     shelf::{Item, Shelf},
     store,
 };
@@ -166,7 +166,10 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
     let input_bytes = total_bytes + if has_pipe { 256 << 20 } else { 0 };
     let names: Vec<_> = paths.iter().take(3).map(|p| p.as_ref().display().to_string()).collect();
     let name = names.join(", ") + if paths.len() > names.len() { ", ..." } else { "" };
-    job.run(&Input { name: Some(name), bytes: input_bytes, pieces: pieces.len(), open })
+    job.run(
+        &Input { name: Some(name), bytes: input_bytes, pieces: pieces.len(), open },
+        &options.read,
+    )
 }
 
 /// Gives the same data set as the same rows in files would.
@@ -182,7 +185,7 @@ pub fn ingest_rows(rows: CsrRows, options: &IngestOptions) -> Result<Dataset> {
         Ok(Parser::new(rows.source(piece * share..rows.rows().min((piece + 1) * share)), read))
     };
     let (bytes, pieces) = (8 * rows.indices.len() as u64, rows.rows().div_ceil(share));
-    job.run(&Input { name: None, bytes, pieces, open })
+    job.run(&Input { name: None, bytes, pieces, open }, &options.read)
 }
 
 /// Where the rows come from.
@@ -267,7 +270,9 @@ impl<'a> Ingest<'a> {
 
     /// A pipe can be read only once, so it is copied to a scratch file if it may be needed again.
     fn copy_if_pipe(&self, piece: &Piece) -> Result<Option<File>> {
-        if !store::is_pipe(&piece.name) || self.options.bounds.is_empty() {
+        let may_read_twice =
+            !self.options.bounds.is_empty() || self.options.read.may_choose_features();
+        if !(may_read_twice && store::is_pipe(&piece.name)) {
             return Ok(None);
         }
         let folder = self.options.spill.as_ref().map(|spill| spill.folder.clone());
@@ -279,13 +284,19 @@ impl<'a> Ingest<'a> {
         copy().map(Some).map_err(|error| error.at(&piece.name))
     }
 
-    fn run<'p, F>(&self, input: &Input<F>) -> Result<Dataset>
+    fn run<'p, F>(&self, input: &Input<F>, read: &ReadOptions) -> Result<Dataset>
     where
         F: Fn(usize, &ReadOptions) -> Result<Parser<'p>> + Sync,
     {
-        let read = &self.options.read;
         let (parsed, summary) = self.parse(input, read)?;
         summary.check_bad_rows(read)?;
+        let read = &match summary.choose_features(read) {
+            FeatureChoice::AsRead(options) => options,
+            FeatureChoice::ReadAgain(options) => {
+                drop((parsed, summary));
+                return self.run(input, &options);
+            }
+        };
         let shards = self.count(&parsed, read)?;
         let last = parsed.chunks().count() as u32;
         let read_summary = |shard| parsed.store.sections(shard, last..last + 1);

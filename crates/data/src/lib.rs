@@ -70,7 +70,7 @@ pub use ingest::{
     sections,
     shard::{count_terms, counting_memory_bytes, rank_bytes},
 };
-pub use options::{CharNgrams, Format, ReadOptions};
+pub use options::{CharNgrams, Format, ReadOptions, TextFeatures};
 pub use parser::Parser;
 pub use part::{Part, cut_pieces, list_parts};
 pub use piece::{Piece, number_lines};
@@ -79,5 +79,5 @@ pub use read::sniff::decompressor_bytes;
 pub use row::{EncodedRow, RawRow, RowId};
 pub use row_reader::{QueryOptions, RowReader};
 pub use shuffle::{Run, Scatterer, assemble, assemble_page};
-pub use summary::Summary;
+pub use summary::{FeatureChoice, Summary};
 pub use warnings::ReadReport;

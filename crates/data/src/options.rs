@@ -1,6 +1,6 @@
 //! The reading options: how files are read, and which features are made from their rows.
 
-use std::{fmt, str::FromStr};
+use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -67,6 +67,10 @@ pub struct CharNgrams {
 }
 
 impl CharNgrams {
+    pub(crate) const fn new(shortest: u32, longest: u32) -> Self {
+        Self { shortest, longest }
+    }
+
     pub(crate) fn lengths(self) -> std::ops::RangeInclusive<usize> {
         self.shortest as usize..=self.longest as usize
     }
@@ -108,6 +112,71 @@ impl From<CharNgrams> for String {
     }
 }
 
+/// The features of one text column. It is written `words:2`, `chars:2-4` or `words:2,chars:2-4`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct TextFeatures {
+    /// As in [`ReadOptions::ngrams`].
+    pub(crate) ngrams: u32,
+    /// As in [`ReadOptions::char_ngrams`].
+    pub(crate) char_ngrams: Option<CharNgrams>,
+}
+
+impl TextFeatures {
+    /// What a column is read with until its features have been chosen.
+    pub(crate) const PROVISIONAL: Self = Self { ngrams: 2, char_ngrams: None };
+}
+
+impl FromStr for TextFeatures {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let malformed = || {
+            Error::bad_input(format!(
+                "`{text}` does not name text features; write words:2, chars:2-4 or \
+                 words:2,chars:2-4, with from 1 to {LONGEST_WORD_NGRAM} words"
+            ))
+        };
+        let mut features = Self { ngrams: 0, char_ngrams: None };
+        for part in text.split(',') {
+            match part.split_once(':') {
+                Some(("words", count)) if features.ngrams == 0 => {
+                    let count =
+                        count.parse().ok().filter(|it| (1..=LONGEST_WORD_NGRAM).contains(it));
+                    features.ngrams = count.ok_or_else(malformed)?;
+                }
+                Some(("chars", lengths)) if features.char_ngrams.is_none() => {
+                    features.char_ngrams = Some(lengths.parse()?);
+                }
+                _ => return Err(malformed()),
+            }
+        }
+        Ok(features)
+    }
+}
+
+impl fmt::Display for TextFeatures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let words = (self.ngrams > 0).then(|| format!("words:{}", self.ngrams));
+        let characters = self.char_ngrams.map(|lengths| format!("chars:{lengths}"));
+        f.write_str(&Vec::from_iter(words.into_iter().chain(characters)).join(","))
+    }
+}
+
+impl TryFrom<String> for TextFeatures {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+impl From<TextFeatures> for String {
+    fn from(features: TextFeatures) -> Self {
+        features.to_string()
+    }
+}
+
 /// How to read training data. An option that was not given is `None`, empty or false, so that one
 /// which was given and cannot apply can be refused.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,10 +184,13 @@ impl From<CharNgrams> for String {
 pub struct ReadOptions {
     /// The layout of every file.
     pub format: Format,
-    /// The longest run of words that is a feature of a text: 1 by default, and 0 for no words.
+    /// The longest run of words that is a feature of a text, or 0 for no words. If neither this
+    /// nor `char_ngrams` is given, both are chosen from the data. Otherwise it is 1 by default.
     pub ngrams: Option<u32>,
     /// Runs of characters that are features of a text as well.
     pub char_ngrams: Option<CharNgrams>,
+    /// By name, the text columns whose features are not those of `ngrams` and `char_ngrams`.
+    pub text_features: BTreeMap<String, TextFeatures>,
     /// Features in fewer rows than this are dropped. By default it is 2 for text and categories,
     /// and 1 for numbered features.
     pub min_count: Option<u64>,
@@ -154,6 +226,8 @@ pub struct ReadOptions {
     /// The columns were taken from a model and not from the user. A file without columns, such as
     /// LIBSVM, is then read without them instead of being refused.
     pub remembered: bool,
+    /// The features of some text columns were chosen from the data, and the user is to be told.
+    pub features_were_chosen: bool,
     /// The model was trained by rotamax 0.2.0 or earlier, which made features from a cell as it
     /// was spelt and read Parquet's dates as integers. Its queries are read in that way still.
     pub untyped_cells: bool,
@@ -181,10 +255,11 @@ fn one_or_many<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Err
 
 impl ReadOptions {
     /// The keys that a user may write in a job file or give to Python.
-    pub const KEYS: [&str; 15] = [
+    pub const KEYS: [&str; 16] = [
         "format",
         "ngrams",
         "char_ngrams",
+        "text_features",
         "min_count",
         "max_bad_rows",
         "max_features",
@@ -215,6 +290,9 @@ impl ReadOptions {
             return refuse("--hold-out must be at least 2".into());
         }
         self.validate_column_names()?;
+        if let Some(name) = self.text_features.keys().find(|&it| !self.text_names().contains(it)) {
+            return refuse(format!("--text-features names `{name}`, which is not a --text-column"));
+        }
         if !self.has_feature_columns() {
             return Ok(());
         }
@@ -275,6 +353,14 @@ impl ReadOptions {
         options.label_column = options.label_column.or_else(|| parent.label_column.clone());
         options.weight_column = options.weight_column.or_else(|| parent.weight_column.clone());
         if options.reads_text() {
+            if self.ngrams.is_none() && self.char_ngrams.is_none() {
+                let names = options.text_names();
+                let inherited =
+                    parent.text_features.iter().filter(|(name, _)| names.contains(name));
+                for (name, &features) in inherited {
+                    options.text_features.entry(name.clone()).or_insert(features);
+                }
+            }
             options.ngrams = options.ngrams.or(parent.ngrams);
             options.char_ngrams = options.char_ngrams.or(parent.char_ngrams);
         }
@@ -304,7 +390,12 @@ impl ReadOptions {
     /// The options as a model keeps them, to read later files with.
     pub(crate) fn for_model(&self, is_text: bool) -> Self {
         // The format was that of the training files. Later files may have another.
-        let mut options = Self { format: Format::Auto, remembered: true, ..self.clone() };
+        let mut options = Self {
+            format: Format::Auto,
+            remembered: true,
+            features_were_chosen: false,
+            ..self.clone()
+        };
         if is_text && self.column_flag().is_some() && !self.has_feature_columns() {
             options.text_columns.push(DEFAULT_TEXT_COLUMN.to_owned());
         }
@@ -371,6 +462,62 @@ impl ReadOptions {
         !self.has_feature_columns() || !self.text_columns.is_empty()
     }
 
+    /// The names of the text columns.
+    pub(crate) fn text_names(&self) -> Vec<String> {
+        match self.has_feature_columns() {
+            true => self.text_columns.clone(),
+            false => vec![DEFAULT_TEXT_COLUMN.to_owned()],
+        }
+    }
+
+    /// The features of a text column, unless they are to be chosen from the data.
+    pub(crate) fn features_of(&self, column: &str) -> Option<TextFeatures> {
+        let Self { ngrams, char_ngrams, .. } = *self;
+        let of_all = || {
+            (ngrams.is_some() || char_ngrams.is_some())
+                .then(|| TextFeatures { ngrams: ngrams.unwrap_or(1), char_ngrams })
+        };
+        self.text_features.get(column).copied().or_else(of_all)
+    }
+
+    /// Whether text would be read with features that are chosen from the data.
+    pub(crate) fn may_choose_features(&self) -> bool {
+        !matches!(self.format, Format::Libsvm | Format::Rows)
+            && self.text_names().iter().any(|name| self.features_of(name).is_none())
+    }
+
+    /// These options with the given features, which must name every text column.
+    pub(crate) fn with_chosen_features(&self, by_column: BTreeMap<String, TextFeatures>) -> Self {
+        let options = Self { features_were_chosen: true, ..self.clone() };
+        match by_column.values().next() {
+            Some(&first) if by_column.values().all(|&features| features == first) => Self {
+                ngrams: Some(first.ngrams),
+                char_ngrams: first.char_ngrams,
+                text_features: BTreeMap::new(),
+                ..options
+            },
+            _ => Self { text_features: by_column, ..options },
+        }
+    }
+
+    /// The flags that give every text column the features that it has in these options. It is empty
+    /// if they are all still to be chosen.
+    pub fn text_feature_flags(&self) -> String {
+        let quoted = |text: String| match text
+            .chars()
+            .all(|it| it.is_alphanumeric() || "=:,-_.".contains(it))
+        {
+            true => text,
+            false => format!("'{}'", text.replace('\'', r"'\''")),
+        };
+        let by_column = self.text_features.iter();
+        let by_column = by_column
+            .map(|(name, it)| format!("--text-features {}", quoted(format!("{name}={it}"))));
+        let words = self.ngrams.map(|longest| format!("--ngrams {longest}"));
+        let characters = self.char_ngrams.map(|lengths| format!("--char-ngrams {lengths}"));
+        Vec::from_iter(words.into_iter().chain(characters).chain(by_column)).join(" ")
+    }
+
     /// The fewest rows that must have a term, or a numbered feature, for it to be kept.
     pub(crate) fn least_rows(&self, is_text: bool) -> u64 {
         self.min_count.unwrap_or(if is_text { TEXT_MIN_COUNT } else { 1 }).max(1)
@@ -387,7 +534,8 @@ impl ReadOptions {
 
     /// The flag of an option that applies only to text, if one is given.
     pub(crate) fn text_flag(&self) -> Option<&'static str> {
-        self.ngrams.map(|_| "--ngrams").or(self.char_ngrams.map(|_| "--char-ngrams"))
+        let by_column = self.text_features.first_key_value().map(|_| "--text-features");
+        self.ngrams.map(|_| "--ngrams").or(self.char_ngrams.map(|_| "--char-ngrams")).or(by_column)
     }
 
     /// The flag of an option that applies only to Parquet's lists, if one is given.

@@ -4,6 +4,7 @@ use std::{borrow::Cow, ops::Range};
 
 use bytemuck::cast_slice;
 use rotamax_base::{Error, Result};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{ValueCounts, cell::Cell};
@@ -47,8 +48,35 @@ pub(crate) struct Terms {
     pub places: Vec<(u16, Range<u32>)>,
     /// The group and the value of each number column that is not missing.
     pub numbers: Vec<(u16, f32)>,
+    /// The group and the size of each text that was cut into words.
+    pub text_sizes: Vec<(u16, TextSize)>,
     /// How many groups the row would have if no cell were missing.
     pub groups: usize,
+}
+
+/// The size of some texts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TextSize {
+    /// How many have a word.
+    pub texts: u64,
+    pub words: u64,
+    /// In those words.
+    pub characters: u64,
+}
+
+impl TextSize {
+    /// The size of one text, given as its words with a space after each.
+    pub fn of(spaced_words: &str, words: usize) -> Self {
+        let characters = spaced_words.chars().count().saturating_sub(words) as u64;
+        Self { texts: (words > 0).into(), words: words as u64, characters }
+    }
+
+    /// Counts other texts too.
+    pub fn add(&mut self, other: Self) {
+        self.texts = self.texts.saturating_add(other.texts);
+        self.words = self.words.saturating_add(other.words);
+        self.characters = self.characters.saturating_add(other.characters);
+    }
 }
 
 impl Terms {

@@ -7,7 +7,8 @@ use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    features::{ClassSample, NumberSamples},
+    ReadOptions,
+    features::{ClassSample, Featuriser, NumberSamples, TextSizes},
     labels::Labels,
     names::Names,
     sample::Sample,
@@ -48,6 +49,15 @@ impl LabelTotal {
     }
 }
 
+/// The result of [`Summary::choose_features`]. Its options leave nothing open.
+#[derive(Clone, Debug)]
+pub enum FeatureChoice {
+    /// The rows have been read with the right features, and ingest goes on with these options.
+    AsRead(ReadOptions),
+    /// Ingest must start again, with these options.
+    ReadAgain(ReadOptions),
+}
+
 /// The default is the summary of no rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
@@ -60,6 +70,7 @@ pub struct Summary {
     /// Of the numeric rows that are neither empty nor of unit length.
     pub(crate) sample: Sample,
     pub(crate) numbers: NumberSamples,
+    pub(crate) text_sizes: TextSizes,
     /// Of the rows that have several groups of features.
     pub(crate) by_class: ClassSample,
     /// The name of each index, if the rows came from a matrix whose columns have names.
@@ -92,6 +103,7 @@ impl Summary {
         }
         self.sample.merge(other.sample);
         self.numbers.merge(other.numbers);
+        self.text_sizes.merge(other.text_sizes);
         self.by_class.merge(other.by_class);
         if other.index_names > self.index_names {
             self.index_names = other.index_names;
@@ -99,6 +111,20 @@ impl Summary {
         self.irregular.merge(other.irregular);
         self.suspects.extend(other.suspects);
         self.clear_suspects();
+    }
+
+    /// Chooses the features of the text columns for which `options` leaves them open. The summary
+    /// must cover all the rows, and they must have been read with `options`.
+    pub fn choose_features(&self, options: &ReadOptions) -> FeatureChoice {
+        let is_text = self.text_rows > 0 && self.numeric_rows == 0;
+        let chosen = self.text_sizes.choose(options, self.rows(), self.labels.len() as u64);
+        match chosen.filter(|_| is_text) {
+            None => FeatureChoice::AsRead(options.clone()),
+            Some(chosen) if Featuriser::new(&chosen).is_same_as(&Featuriser::new(options)) => {
+                FeatureChoice::AsRead(chosen)
+            }
+            Some(chosen) => FeatureChoice::ReadAgain(chosen),
+        }
     }
 
     /// Forgets the suspect rows whose label has turned out to have other rows.

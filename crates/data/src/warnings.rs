@@ -22,10 +22,12 @@ pub struct ReadReport {
     pub warnings: Vec<String>,
     /// The rows that could not be read.
     pub bad_rows: BadRows,
+    /// If features of text were chosen from the data, the flags that would give the same ones.
+    pub chosen_features: Option<String>,
 }
 
 impl ReadReport {
-    /// All of it, as lines for a user.
+    /// The warnings and the bad rows, as lines for a user.
     pub fn lines(&self) -> impl Iterator<Item = String> {
         self.bad_rows.lines().chain(self.warnings.iter().cloned())
     }
@@ -84,7 +86,11 @@ impl Summary {
     /// What the user should be told. The summary must cover the whole data set.
     pub fn report(&self) -> ReadReport {
         let Irregularities { bad_rows, lines } = &self.irregular;
-        ReadReport { warnings: self.warnings(), bad_rows: bad_rows.report(lines) }
+        ReadReport {
+            warnings: self.warnings(),
+            bad_rows: bad_rows.report(lines),
+            chosen_features: None,
+        }
     }
 
     fn warnings(&self) -> Vec<String> {

@@ -177,6 +177,8 @@ pub struct JobView {
     pub error: Option<Error>,
     /// What looks like a mistake in its data.
     pub warnings: Vec<String>,
+    /// If features of text were chosen from its data, the flags that would give the same ones.
+    pub chosen_features: Option<String>,
     /// How many rows of its data could not be read, and were skipped.
     pub bad_rows: u64,
     /// The first hundred of those. A list of jobs leaves them out.

@@ -90,6 +90,9 @@ pub struct Progress {
     /// The rows of the data that were skipped. They are saved with the warnings.
     #[serde(default)]
     pub bad_rows: rotamax_data::BadRows,
+    /// See [`rotamax_data::ReadReport::chosen_features`].
+    #[serde(default)]
+    pub chosen_features: Option<String>,
     /// Seconds since 1970, by the leader's clock.
     #[serde(default)]
     pub submitted_at: Option<u64>,

@@ -199,6 +199,8 @@ pub struct NumberFeatures {
 pub enum NumberingResult {
     /// The features have their numbers. It comes with what the user should be told about the data.
     Done(Box<NumberedData>, ReadReport),
+    /// Nothing was made, because the text calls for other features. These options give them.
+    ReadAgain(Box<ReadOptions>),
     /// Nothing was made, because the data passes a declared bound.
     PassedBounds,
 }

@@ -9,8 +9,8 @@ use rotamax_algorithm::{
 use rotamax_base::{Digest, Result};
 use rotamax_client::{Input, NewJob};
 use rotamax_data::{
-    Catalogue, Chunk, Counts, Numbered, Parser, Piece, ReadOptions, Run, Scatterer, Summary,
-    assemble, assemble_page, bucket_count, count_terms, rank_bytes, sections::section,
+    Catalogue, Chunk, Counts, FeatureChoice, Numbered, Parser, Piece, ReadOptions, Run, Scatterer,
+    Summary, assemble, assemble_page, bucket_count, count_terms, rank_bytes, sections::section,
 };
 use rotamax_kernel::mix;
 use rotamax_model::{Inheritance, Partial, Query, score};
@@ -38,6 +38,11 @@ pub enum Values {
     /// Every row has the same number, and nearly all have the same class. So some example blocks
     /// have the same bytes.
     Constant,
+    /// Raw text, with words in place of `Counts`. Its features are chosen from the data, so it is
+    /// read twice.
+    Text,
+    /// The same text, read with pairs of words and a limit on the terms that are kept.
+    Pairs,
 }
 
 impl Values {
@@ -47,13 +52,26 @@ impl Values {
         *others.get((data_seed % 6) as usize).unwrap_or(&Self::Counts)
     }
 
+    fn is_text(self) -> bool {
+        matches!(self, Self::Text | Self::Pairs)
+    }
+
+    fn read_options(self) -> ReadOptions {
+        match self {
+            Self::Pairs => {
+                ReadOptions { ngrams: Some(2), max_features: Some(24), ..Default::default() }
+            }
+            _ => ReadOptions::default(),
+        }
+    }
+
     /// The number in one column of a row, if it has one. `bits` are the row's random bits.
     fn cell(self, bits: u64, class: u32, feature: u64) -> Option<f32> {
         let is_typical = feature == u64::from(class) % FEATURES;
         let count = (1 + (bits >> (32 + 2 * feature) & 3)) as f32;
         let sparse = (is_typical || bits >> (2 * feature) & 3 == 0).then_some(count);
         match self {
-            Self::Counts => sparse,
+            Self::Counts | Self::Text | Self::Pairs => sparse,
             Self::Signed => sparse.map(|count| count - 2.5),
             Self::Dense => (feature < 4).then_some(7.5 + count + f32::from(is_typical)),
             Self::OutOfScale => sparse.map(|it| if feature == 0 { 1000.0 * it } else { it }),
@@ -117,7 +135,7 @@ pub(crate) struct Truth {
 pub struct TinyJob {
     pub plan: JobPlan,
     pub(crate) submission: NewJob,
-    /// Names and LIBSVM text.
+    /// Names, and LIBSVM or raw text.
     pub(crate) parts: Vec<(String, Vec<u8>)>,
     pub(crate) queries: Vec<Query>,
     pub(crate) example_blocks: Vec<Digest>,
@@ -152,7 +170,7 @@ impl JobPlan {
         (config.exact, config.part_rows) = (self.exact, self.part_rows.filter(|_| !self.exact));
         config.parent = parent.and_then(|parent| Some(parent.truths.last()?.fingerprint));
         let parts = self.write_parts();
-        let options = ReadOptions::default();
+        let options = self.values.read_options();
         let text = Vec::from_iter(parts.iter().flat_map(|part| &part.1).copied());
         let Ingested { catalogue, example_blocks: stored, order, header_bytes } =
             ingest(&parts[0].0, &text, &options)?;
@@ -187,7 +205,7 @@ impl JobPlan {
             Ok(())
         })?;
 
-        let measured = measure(&parts, &options, &catalogue, header_bytes)?;
+        let measured = measure(&parts, catalogue.options(), &catalogue, header_bytes)?;
         let parent_bytes = Vec::from_iter(parent_blocks.iter().map(|block| block.bytes));
         let admitted =
             Layout::worst_case(&config, layout.shape, measured.scaled_columns, &parent_bytes);
@@ -230,17 +248,26 @@ impl JobPlan {
             };
             let line = &mut parts[(row * self.parts / self.rows) as usize];
             write!(line, "{class}").expect("it is a string");
+            if self.values.is_text() {
+                // Every row has the first word, and no other row has the second.
+                write!(line, "\tthe r{row}").expect("it is a string");
+            }
             for feature in 0..FEATURES {
-                if let Some(value) = self.values.cell(bits, class, feature) {
-                    write!(line, " {}:{value}", feature + 1).expect("it is a string");
+                match self.values.cell(bits, class, feature) {
+                    Some(_) if self.values.is_text() => write!(line, " w{feature}"),
+                    Some(value) => write!(line, " {}:{value}", feature + 1),
+                    None => Ok(()),
                 }
+                .expect("it is a string");
             }
             for feature in row * self.own_features..(row + 1) * self.own_features {
                 write!(line, " {}:1", FEATURES + 1 + u64::from(feature)).expect("it is a string");
             }
             line.push('\n');
         }
-        let named = |(index, text): (usize, String)| (format!("part-{index}.svm"), text.into());
+        let extension = if self.values.is_text() { "tsv" } else { "svm" };
+        let named =
+            |(index, text): (usize, String)| (format!("part-{index}.{extension}"), text.into());
         parts.into_iter().enumerate().map(named).collect()
     }
 }
@@ -263,6 +290,9 @@ struct Ingested {
 /// The steps of ingest at their plainest, on all the rows as one chunk and all the terms as one shard.
 fn ingest(name: &str, text: &[u8], options: &ReadOptions) -> Result<Ingested> {
     let (chunk, summary) = parse(name, text, options)?;
+    if let FeatureChoice::ReadAgain(chosen) = summary.choose_features(options) {
+        return ingest(name, text, &chosen);
+    }
     let buckets = (0..bucket_count(0)).map(|bucket| section(&chunk.term_list, bucket));
     let shard = count_terms(&[buckets.collect::<Result<_>>()?], options)?;
     let Numbered { header, numbering, .. } =

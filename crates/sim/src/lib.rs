@@ -23,7 +23,7 @@ pub use diary::{Counts, Run, count_of};
 pub use job::{JobPlan, TinyJob, Values};
 pub use moments::Moment;
 pub use promises::{JobRecords, records};
-pub use scenario::{run_seed, run_seed_on, run_tight_seed};
+pub use scenario::{run_seed, run_seed_on, run_text_seed, run_tight_seed};
 pub use sweep::{Sweep, sweep};
 pub use world::{
     Weather, disk, etcd,

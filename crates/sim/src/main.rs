@@ -3,7 +3,7 @@
 use std::{process::ExitCode, time::Instant};
 
 use clap::Parser;
-use rotamax_sim::{run_seed, run_seed_on, run_tight_seed, sweep};
+use rotamax_sim::{run_seed, run_seed_on, run_text_seed, run_tight_seed, sweep};
 
 /// Simulate clusters under faults, and check the five promises. To see what happens in one seed,
 /// run it alone with ROTAMAX_SIM_LOG=1.
@@ -21,6 +21,9 @@ struct Args {
     /// Give every seed the least disk that admission accepts
     #[arg(long, conflicts_with = "nodes")]
     tight_disks: bool,
+    /// Give every seed jobs of raw text
+    #[arg(long, conflicts_with_all = ["nodes", "tight_disks"])]
+    text: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -30,12 +33,13 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, nodes, tight_disks, threads, most_violations } = Args::parse();
+    let Args { seed, count, nodes, tight_disks, text, threads, most_violations } = Args::parse();
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let began = Instant::now();
     let run = |seed| match nodes {
         Some(nodes) => run_seed_on(nodes as usize, seed),
         None if tight_disks => run_tight_seed(seed),
+        None if text => run_text_seed(seed),
         None => run_seed(seed),
     };
     let total = sweep(seed..seed + count, threads.unwrap_or(cores), most_violations, run);

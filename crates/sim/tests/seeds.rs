@@ -1,6 +1,6 @@
 //! The fixed share of seeds that every run of the tests tries.
 
-use rotamax_sim::{run_seed, run_seed_on, run_tight_seed, sweep};
+use rotamax_sim::{run_seed, run_seed_on, run_text_seed, run_tight_seed, sweep};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -33,6 +33,14 @@ fn admitted_jobs_finish_on_the_least_disk_that_admits_them() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let total = sweep(0..1000, threads, 5, run_tight_seed);
     assert!(total.violations.is_empty(), "{total}");
+}
+
+#[test]
+fn jobs_of_raw_text_keep_every_promise() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let total = sweep(0..1000, threads, 5, run_text_seed);
+    assert!(total.violations.is_empty(), "{total}");
+    assert!(total.counts.get("answers: queries checked") >= Some(&500), "{total}");
 }
 
 #[test]

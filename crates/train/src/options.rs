@@ -125,6 +125,8 @@ pub struct Report {
     pub ingest_seconds: f64,
     /// What looks like a mistake in the data.
     pub warnings: Vec<String>,
+    /// If features of text were chosen from the data, the flags that would give the same ones.
+    pub chosen_features: Option<String>,
     /// The rows that could not be read.
     #[serde(flatten)]
     pub bad_rows: rotamax_data::BadRows,

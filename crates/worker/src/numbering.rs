@@ -4,7 +4,9 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::Sampler;
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_data::{Counts, ExcessSearch, Numbered, Summary, count_terms, counting_memory_bytes};
+use rotamax_data::{
+    Counts, ExcessSearch, FeatureChoice, Numbered, Summary, count_terms, counting_memory_bytes,
+};
 use rotamax_protocol::{
     CountTerms, Destination, Excess, Failure, FindExcess, Located, MergeSummaries, NumberFeatures,
     NumberedData, NumberingResult, Object, OrderNeeds, StoredSummary,
@@ -67,9 +69,14 @@ pub(crate) async fn number(
         cx.node.fetch(&step.summary),
         cx.gather(&step.shards, step.chunks..step.chunks + 1, decoded_bytes)
     )?;
-    let options = step.options.clone();
-    let decode = move || Counts::new(Summary::from_bytes(&summary)?, shards.sections(0), &options);
-    let counts = cx.compute(decode).await?;
+    let summary = cx.compute(move || Summary::from_bytes(&summary)).await?;
+    let options = match summary.choose_features(&step.options) {
+        FeatureChoice::AsRead(options) => options,
+        FeatureChoice::ReadAgain(options) => {
+            return Ok(NumberingResult::ReadAgain(Box::new(options)));
+        }
+    };
+    let counts = cx.compute(move || Counts::new(summary, shards.sections(0), &options)).await?;
     if counts.pass(&step.bounds) {
         return Ok(NumberingResult::PassedBounds);
     }

@@ -78,6 +78,9 @@ impl fmt::Display for Done {
         if let Some(model) = &self.model {
             writeln!(f, "model        {model}")?;
         }
+        if let Some(flags) = &self.report.chosen_features {
+            writeln!(f, "features     {flags} (chosen from the data)")?;
+        }
         writeln!(f, "fingerprint  {}", self.report.fingerprint)
     }
 }

@@ -6,6 +6,7 @@
 //! feature values.
 
 mod bins;
+mod choice;
 mod class_sample;
 mod groups;
 mod order;
@@ -20,13 +21,16 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) use self::{
     bins::NumberSamples,
+    choice::TextSizes,
     class_sample::ClassSample,
     groups::{FeatureGroups, NumberedRow},
 };
 use self::{order::KeySorter, tokens::Tokeniser};
 use crate::{
-    CharNgrams, RawRow, ReadOptions, cell::Cell, message::name_list, options::DEFAULT_TEXT_COLUMN,
-    row::Terms,
+    CharNgrams, RawRow, ReadOptions, TextFeatures,
+    cell::Cell,
+    message::name_list,
+    row::{Terms, TextSize},
 };
 
 /// The way in which features are made from a column.
@@ -40,6 +44,13 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
+    /// The kinds of features that are made from a text column.
+    fn of_text(options: &ReadOptions, column: &str) -> Vec<Self> {
+        let features = options.features_of(column).unwrap_or(TextFeatures::PROVISIONAL);
+        let words = (features.ngrams > 0).then_some(Self::Words(features.ngrams));
+        words.into_iter().chain(features.char_ngrams.map(Self::Characters)).collect()
+    }
+
     /// Tells the kinds apart whatever their lengths of n-gram are.
     fn tag(self) -> u64 {
         match self {
@@ -141,25 +152,21 @@ pub(crate) struct Featuriser {
 impl Featuriser {
     /// The order in which the options list the columns makes no difference.
     pub fn new(options: &ReadOptions) -> Self {
-        let default = [DEFAULT_TEXT_COLUMN.to_owned()];
-        let texts =
-            if options.has_feature_columns() { &options.text_columns[..] } else { &default };
-        let words = Some(options.ngrams.unwrap_or(1)).filter(|&longest| longest > 0);
-        let text_kinds = [words.map(Kind::Words), options.char_ngrams.map(Kind::Characters)];
+        let texts = options.text_names();
         let (mut inputs, mut groups) = (Vec::new(), Vec::new());
-        for (names, kinds) in [
-            (texts, text_kinds),
-            (&options.category_columns[..], [Some(Kind::Category), None]),
-            (&options.number_columns[..], [Some(Kind::Number), None]),
+        for (names, kind) in [
+            (&texts, None),
+            (&options.category_columns, Some(Kind::Category)),
+            (&options.number_columns, Some(Kind::Number)),
         ] {
-            let mut names = names.to_vec();
+            let mut names = names.clone();
             names.sort_unstable();
             for name in names {
+                let kinds = kind.map_or_else(|| Kind::of_text(options, &name), |kind| vec![kind]);
+                let is_only_text = kind.is_none() && texts.len() == 1;
+                let column = if is_only_text { String::new() } else { name.clone() };
                 let first = groups.len();
-                groups.extend(kinds.into_iter().flatten().map(|kind| {
-                    let is_only_text = kind.is_text() && texts.len() == 1;
-                    Group { column: if is_only_text { String::new() } else { name.clone() }, kind }
-                }));
+                groups.extend(kinds.into_iter().map(|kind| Group { column: column.clone(), kind }));
                 let kind = groups.get(first).map_or(Kind::Words(0), |group| group.kind);
                 inputs.push(Input { name, kind, groups: first..groups.len() });
             }
@@ -173,6 +180,11 @@ impl Featuriser {
     /// The columns that it reads. A column that is used in two ways is listed twice.
     pub fn inputs(&self) -> &[Input] {
         &self.inputs
+    }
+
+    /// Whether it makes the same features from a row as `other` does.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        self.groups == other.groups
     }
 
     /// The groups that are number columns.
@@ -208,6 +220,7 @@ impl Featuriser {
         terms.places.clear();
         terms.numbers.clear();
         terms.cells_hash = 0;
+        terms.text_sizes.clear();
         terms.groups = self.groups.len();
         self.found.clear();
     }
@@ -258,7 +271,10 @@ impl Featuriser {
         let (out, tokeniser) = (&mut terms.text, &mut self.tokeniser);
         match kind {
             Kind::Words(longest) => {
-                tokeniser.words(text, longest as usize, out, |all, span| emit(all, span, 1.0));
+                let start = out.len();
+                let words =
+                    tokeniser.words(text, longest as usize, out, |all, span| emit(all, span, 1.0));
+                terms.text_sizes.push((group, TextSize::of(&out[start..], words)));
             }
             Kind::Characters(lengths) => {
                 tokeniser.characters(text, lengths, out, |all, span| emit(all, span, 1.0));

@@ -61,7 +61,8 @@ impl Scaling {
             groups.iter().all(|group| group.kind.is_text() && group.column.is_empty());
         let scaling_of = |(index, group): (usize, &Group)| {
             let rows = GroupRows::new(sample, index, &centres[index]);
-            let next_kind = groups.get(index + 1).map(|next| next.kind);
+            let next_kind =
+                groups.get(index + 1).filter(|it| it.column == group.column).map(|it| it.kind);
             match (group.kind, next_kind) {
                 (Kind::Category, _) => GroupScaling::of_values(&rows, FULL_CATEGORY),
                 (Kind::Number, _) => GroupScaling::of_values(&rows, FULL_BIN),

@@ -29,7 +29,7 @@ pub(super) struct Tokeniser {
 
 impl Tokeniser {
     /// Reports every run of one to `longest` words. A word is a run of letters and digits, in lower
-    /// case.
+    /// case. It returns how many words there are, and `out` gets each with a space after it.
     #[inline]
     pub fn words(
         &mut self,
@@ -37,7 +37,7 @@ impl Tokeniser {
         longest: usize,
         out: &mut String,
         mut report: impl FnMut(&str, Range<usize>),
-    ) {
+    ) -> usize {
         self.starts.clear();
         self.starts.push(out.len());
         match text.is_ascii() {
@@ -49,6 +49,7 @@ impl Tokeniser {
                 report(out, run[0]..run[length] - 1);
             }
         }
+        self.starts.len() - 1
     }
 
     /// Reports the runs of characters that scikit-learn's `char_wb` analyser finds. The text is cut

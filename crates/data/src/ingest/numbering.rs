@@ -220,6 +220,7 @@ impl Counts {
         };
 
         let mut report = summary.report();
+        report.chosen_features = options.features_were_chosen.then(|| options.text_feature_flags());
         report.warnings.extend(self.limit_warning(&chosen));
         let contents = Contents {
             stats: stats.clone(),

@@ -42,7 +42,8 @@ fn check(name: &str, lines: &[&[u8]], options: &ReadOptions) {
     assert_eq!(whole.report().bad_rows.count, bad.len() as u64);
     for piece_bytes in 5..all.len() as u64 {
         assert_eq!(upload(&path, piece_bytes, 99, &enough), Ok(whole.hash()), "{piece_bytes}");
-        assert_eq!(shared_report(&path, piece_bytes, &enough).as_ref(), Ok(whole.report()));
+        let report = ReadReport { chosen_features: None, ..whole.report().clone() };
+        assert_eq!(shared_report(&path, piece_bytes, &enough), Ok(report));
         let limit = bad.len() - 1;
         let one_short = shared_report(&path, piece_bytes, &skipping(limit as u64, options));
         let message = folder.refusal(one_short);

@@ -34,9 +34,13 @@ fn the_first_line_that_passes_a_bound_is_named() {
 fn only_the_words_that_are_kept_count_towards_the_bound() {
     let folder = Folder::new();
     let path = folder.write("a.tsv", "x\tred once\ny\tred shoe\nx\talone\ny\tshoe\nx\tred\n");
-    let features = |bound| Bounds { features: Some(bound), ..Bounds::default() };
-    assert_eq!(load_within(&path, features(2)).unwrap().catalogue().shape().features, 2);
-    let refusal = folder.refusal(load_within(&path, features(1)));
+    let load = |bound| {
+        let read = ReadOptions { ngrams: Some(1), ..ReadOptions::default() };
+        let bounds = Bounds { features: Some(bound), ..Bounds::default() };
+        ingest(&[&path], &IngestOptions { read, bounds, ..IngestOptions::default() })
+    };
+    assert_eq!(load(2).unwrap().catalogue().shape().features, 2);
+    let refusal = folder.refusal(load(1));
     assert!(refusal.starts_with("a.tsv:4: this row makes 2 features"), "{refusal}");
 }
 

@@ -9,6 +9,7 @@ mod parquet;
 mod same_data;
 mod tables;
 mod text;
+mod vocabulary;
 mod wrong_answers;
 
 use std::{
@@ -20,8 +21,8 @@ use std::{
 
 use rotamax_base::{Digest, ErrorKind, Result};
 use rotamax_data::{
-    Catalogue, Chunk, Counts, Dataset, IngestOptions, Numbered, Numbering, Parser, Piece,
-    ReadOptions, Run, Scatterer, Summary, assemble, assemble_page, count_terms, cut_pieces,
+    Catalogue, Chunk, Counts, Dataset, FeatureChoice, IngestOptions, Numbered, Numbering, Parser,
+    Piece, ReadOptions, Run, Scatterer, Summary, assemble, assemble_page, count_terms, cut_pieces,
     data_hash, ingest, list_parts, number_lines, sections::section,
 };
 
@@ -56,6 +57,11 @@ impl Folder {
 
 fn load(path: impl AsRef<Path>) -> Result<Dataset> {
     load_with(path, &ReadOptions::default())
+}
+
+/// Text is cut into single words, and not into features that are chosen from the data.
+fn load_words(path: impl AsRef<Path>) -> Dataset {
+    load_with(path, &ReadOptions { ngrams: Some(1), ..ReadOptions::default() }).unwrap()
 }
 
 fn load_with(path: impl AsRef<Path>, read: &ReadOptions) -> Result<Dataset> {
@@ -178,7 +184,11 @@ fn upload(path: &Path, piece_bytes: u64, chunk_bytes: usize, read: &ReadOptions)
     for bytes in summaries.iter().rev() {
         summary.merge(Summary::from_bytes(bytes)?);
     }
-    let steps = Steps::after_parsing(&chunks, summary, read)?;
+    let read = match summary.choose_features(read) {
+        FeatureChoice::AsRead(read) => read,
+        FeatureChoice::ReadAgain(read) => return upload(path, piece_bytes, chunk_bytes, &read),
+    };
+    let steps = Steps::after_parsing(&chunks, summary, &read)?;
     let digests = Vec::from_iter(steps.example_blocks().map(|block| Digest::of(block.as_bytes())));
     Ok(data_hash(steps.catalogue.digest(), &digests))
 }

@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use rotamax_data::{Catalogue, EncodedRow, ReadOptions, RowReader};
 use serde_json::json;
 
-use crate::{Folder, gzip, load, load_with, rows_of, upload};
+use crate::{Folder, gzip, load, load_with, load_words, rows_of, upload};
 
 const LISTINGS: &str = "sku,category,title,brand,price\n\
                         1,cups,\"Red cup, red lid\",Acme,2\n\
@@ -19,7 +19,7 @@ pub fn options(keys: serde_json::Value) -> ReadOptions {
 pub fn listing_options() -> ReadOptions {
     options(json!({
         "label_column": "category", "text_column": "title", "category_column": "brand",
-        "number_column": "price",
+        "number_column": "price", "ngrams": 1,
     }))
 }
 
@@ -98,7 +98,7 @@ fn a_query_gets_the_values_that_training_did_whatever_the_order_of_its_columns()
 
 #[test]
 fn a_model_of_one_text_column_takes_tables_lines_and_objects() {
-    let one = options(json!({"label_column": "category", "text_column": "title"}));
+    let one = options(json!({"label_column": "category", "text_column": "title", "ngrams": 1}));
     let catalogue = catalogue_of(LISTINGS, &one);
     let expected = vec![vec!["cup:1.00".to_owned()]];
     for text in ["a cup, please\n", "toys\ta cup\n", "title\na cup\n", "sku,title\n7,a cup\n"] {
@@ -111,20 +111,20 @@ fn a_model_of_one_text_column_takes_tables_lines_and_objects() {
     let lines = "cups\tRed cup, red lid\ncups\tblue cup\ntoys\tred ball\ntoys\t\n";
     assert_eq!(
         catalogue.digest(),
-        load(Folder::new().write("a", lines)).unwrap().catalogue().digest()
+        load_words(Folder::new().write("a", lines)).catalogue().digest()
     );
 }
 
 #[test]
 fn a_piped_table_with_the_wrong_header_is_refused_and_not_answered_as_lines() {
-    let one = options(json!({"label_column": "category", "text_column": "title"}));
+    let one = options(json!({"label_column": "category", "text_column": "title", "ngrams": 1}));
     let of_table = catalogue_of(LISTINGS, &one);
     for header in ["sku,name", "Item No;Product Name", ",headline", "name", "Title", "id, name"] {
         let refusal = queries(&of_table, "stdin", &format!("{header}\n1,cup\n")).unwrap_err();
         assert!(refusal.contains("reads a column `title`"), "{header}: {refusal}");
         assert!(refusal.ends_with("if these are plain lines, use --format tsv"), "{refusal}");
     }
-    let lines = load(Folder::new().write("a", "cups\tred cup\ntoys\tred cup\n")).unwrap();
+    let lines = load_words(Folder::new().write("a", "cups\tred cup\ntoys\tred cup\n"));
     assert!(queries(lines.catalogue(), "stdin", "sku,headline\n1,cup\n").is_err());
     assert_eq!(queries(lines.catalogue(), "stdin", "sku,text\n1,cup\n").unwrap(), [["cup:1.00"]]);
     for line in ["cup", "cup, red", "cup 1,5 l"] {
@@ -163,7 +163,7 @@ fn character_ngrams_are_those_of_scikit_learn() {
 
 #[test]
 fn text_columns_are_kept_apart_and_each_has_unit_length() {
-    let keys = |columns| json!({"text_column": columns, "min_count": 1});
+    let keys = |columns| json!({"text_column": columns, "min_count": 1, "ngrams": 1});
     let table = "label,a,b\nx,red,red cup\ny,cup,\n";
     let catalogue = catalogue_of(table, &options(keys(json!(["b", "a"]))));
     let row = catalogue.encode_json(&json!({"a": "red", "b": "cup red"})).unwrap();

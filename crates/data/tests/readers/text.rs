@@ -1,6 +1,6 @@
 use rotamax_data::{RawRow, ReadOptions, RowReader};
 
-use crate::{Folder, SKIP_ADVICE, load, load_bytes, load_with, upload};
+use crate::{Folder, SKIP_ADVICE, load, load_bytes, load_with, load_words, upload};
 
 const TITLES: &str =
     "Home > Cups\tRed cup, red lid\nHome > Cups\tblue CUP\ntoys\tred ball 12:30\ntoys\t\n";
@@ -26,7 +26,7 @@ fn text_is_cut_into_lower_case_words_and_ngrams() {
 
 #[test]
 fn values_are_tf_idf_at_unit_length_without_the_rarest_words() {
-    let data = load_bytes("a", format!("{TITLES}toys\tred\n"));
+    let data = load_words(Folder::new().write("a", format!("{TITLES}toys\tred\n")));
     let catalogue = data.catalogue();
     assert_eq!(catalogue.labels(), ["Home > Cups", "toys"]);
     assert_eq!([0, 1].map(|f| catalogue.feature_name(f)), ["red", "cup"]);
@@ -59,7 +59,7 @@ fn both_text_formats_give_the_same_data_however_they_are_cut() {
 
 #[test]
 fn a_query_gets_the_values_that_training_did_and_every_line_is_a_query() {
-    let (data, folder) = (load_bytes("a", TITLES), Folder::new());
+    let (data, folder) = (load_words(Folder::new().write("a", TITLES)), Folder::new());
     let path = folder.write("titles", "Red cup, red lid\n\nunheard of\n");
     let mut reader = RowReader::open(&[path], data.catalogue()).unwrap();
     let rows: Vec<_> = std::iter::from_fn(|| reader.next_row().unwrap()).collect();

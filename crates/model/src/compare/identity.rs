@@ -92,10 +92,10 @@ fn inputs(model: &dyn Scorer) -> Vec<(Input, String, Value)> {
         (Input::Data, "nonzeros", shape.nonzeros.into()),
         (Input::Data, "features", shape.features.into()),
         (Input::Data, "classes", shape.classes.into()),
-        (Input::Configuration, "ngrams", options.ngrams.unwrap_or(1).into()),
-        (Input::Configuration, "char_ngrams", options.char_ngrams.map(String::from).into()),
+        (Input::Configuration, "text features", options.text_feature_flags().into()),
         (Input::Configuration, "columns", Value::from_iter(model.catalogue().input_columns())),
         (Input::Configuration, "min_count", options.min_count.into()),
+        (Input::Configuration, "max_features", options.max_features.into()),
         (Input::Epoch, "epoch", (*epoch).into()),
         (Input::Compaction, "compact, with prune", model.compaction().map(|it| it.prune).into()),
     ];

@@ -338,6 +338,7 @@ impl Job {
         let data = ingest.advance(cluster, &self.submission, &self.progress)?;
         if let Some(report) = ingest.report().filter(|_| self.progress.shape.is_none()) {
             self.progress.warnings = report.warnings.iter().map(|it| printable(it)).collect();
+            self.progress.chosen_features = report.chosen_features.as_deref().map(printable);
             self.progress.bad_rows = printable_rows(&report.bad_rows);
         }
         if self.progress.started || ingest.shape().is_none() {

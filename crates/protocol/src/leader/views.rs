@@ -36,6 +36,7 @@ impl Job {
             },
             error: self.progress.failure.clone(),
             warnings: self.progress.warnings.clone(),
+            chosen_features: self.progress.chosen_features.clone(),
             bad_rows: self.progress.bad_rows.count,
             first_bad_rows: self.progress.bad_rows.first.clone(),
             shape: self.shape(),

@@ -37,20 +37,35 @@ pub fn run_seed(seed: u64) -> Run {
             1..=20 => within(7..=16),
             _ => within(2..=6),
         };
-        play(nodes as usize, false).await
+        play(nodes as usize, Jobs::Usual).await
     })
 }
 
 pub fn run_seed_on(nodes: usize, seed: u64) -> Run {
-    simulate(seed, play(nodes, false))
+    simulate(seed, play(nodes, Jobs::Usual))
 }
 
 /// Disks that only just fit, of more kinds than the few ordinary seeds with such disks have.
 pub fn run_tight_seed(seed: u64) -> Run {
-    simulate(seed, async { play(pick(&[2, 2, 3, 3, 4, 5, 6, 10]), true).await })
+    simulate(seed, async { play(pick(&[2, 2, 3, 3, 4, 5, 6, 10]), Jobs::Bulky).await })
 }
 
-async fn play(nodes: usize, always_tight: bool) {
+/// Jobs of raw text, which take steps of ingest that numbered features do not.
+pub fn run_text_seed(seed: u64) -> Run {
+    simulate(seed, async { play(pick(&[2, 3, 3, 4, 5, 6, 12]), Jobs::Text).await })
+}
+
+/// The kind of jobs that a seed draws.
+#[derive(Clone, Copy, PartialEq)]
+enum Jobs {
+    Usual,
+    /// They always get the least disk that admits them.
+    Bulky,
+    Text,
+}
+
+async fn play(nodes: usize, kind: Jobs) {
+    let always_tight = kind == Jobs::Bulky;
     let hosts = if chance(0.25) { within(2..=nodes as u32) as usize } else { nodes };
     let plot = match below(100) {
         0..=2 => Plot::Calm,
@@ -61,9 +76,10 @@ async fn play(nodes: usize, always_tight: bool) {
     };
     let has_tight_disks =
         always_tight || (matches!(plot, Plot::Calm | Plot::Storm) && chance(0.05));
-    let mut jobs = match always_tight {
-        true => shapes::draw_bulky_jobs(nodes, hosts),
-        false => shapes::draw_jobs(nodes, hosts, has_tight_disks),
+    let mut jobs = match kind {
+        Jobs::Usual => shapes::draw_jobs(nodes, hosts, has_tight_disks),
+        Jobs::Bulky => shapes::draw_bulky_jobs(nodes, hosts),
+        Jobs::Text => shapes::draw_text_jobs(nodes, hosts),
     };
     let mut plans = shapes::draw_nodes(nodes, hosts);
     if plot == Plot::TooSmall {

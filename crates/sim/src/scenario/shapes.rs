@@ -29,6 +29,12 @@ pub fn draw_bulky_jobs(nodes: usize, hosts: usize) -> Vec<Rc<TinyJob>> {
     })
 }
 
+/// Jobs of raw text. All read it in the same way, so that one can be another's parent.
+pub fn draw_text_jobs(nodes: usize, hosts: usize) -> Vec<Rc<TinyJob>> {
+    let values = pick(&[Values::Text, Values::Pairs]);
+    draw_and_adjust(nodes as u32, hosts, |plan| JobPlan { values, ..plan })
+}
+
 fn draw_and_adjust(
     nodes: u32,
     hosts: usize,

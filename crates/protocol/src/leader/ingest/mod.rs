@@ -160,6 +160,10 @@ impl Ingest {
             State::Listing(_) => None,
             State::Reading(pipeline) => pipeline.advance(&mut cx, progress)?,
         };
+        if !cx.ended.contains(&IngestPhase::Parse) {
+            // The rows may be being read a second time, with other features.
+            self.ended_at.retain(|&phase, _| phase == IngestPhase::List);
+        }
         for phase in cx.ended {
             self.ended_at.entry(phase).or_insert(cx.cluster.now);
         }
@@ -205,6 +209,11 @@ impl Pipeline {
             None => {
                 self.shuffle.cancel();
                 return self.counting.require_result(cx, &mut self.parsing).map(|()| None);
+            }
+            Some(NumberingResult::ReadAgain(options)) => {
+                *self = Self::new(self.parsing.restarted_with(cx.cluster, *options.clone()));
+                cx.ended.clear();
+                return self.advance(cx, progress);
             }
             Some(NumberingResult::PassedBounds) => {
                 return self.excess.advance(cx, &mut self.parsing).map(|()| None);

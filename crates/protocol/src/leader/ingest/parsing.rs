@@ -75,6 +75,12 @@ impl Parsing {
         }
     }
 
+    /// A new start on the same pieces, with other options.
+    pub fn restarted_with(&self, cluster: &Cluster, options: ReadOptions) -> Self {
+        let pieces = self.pieces.iter().map(|state| (state.piece.clone(), state.origin.clone()));
+        Self::new(cluster, pieces.collect(), options)
+    }
+
     /// What the rows are read with.
     pub fn options(&self) -> &ReadOptions {
         &self.options

@@ -1,0 +1,114 @@
+//! Chooses the features of a text column from the data, for a user who has not chosen them.
+//!
+//! The rows are first read with words and pairs of words, which is what large data gets. That also
+//! measures the texts. If the measurements call for other features, the rows are read once more.
+//! The measurements are sums over all the rows, so the choice is the same on any cluster.
+//! `journal/text-features.md` has the results behind each rule.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Featuriser, Kind};
+use crate::{CharNgrams, RawRow, ReadOptions, TextFeatures, row::TextSize};
+
+/// In data with more rows or words than these, nearly every word has been seen before, so runs of
+/// characters add little for the time that they take.
+const LARGE_ROWS: u64 = 1_000_000;
+const LARGE_WORDS: u64 = 20_000_000;
+/// With more characters than this, a "word" is a phrase written without spaces, and never recurs.
+const LONGEST_WORD: u64 = 12;
+/// With fewer words than this, a text is a name, which needs its characters however many rows there are.
+const FEWEST_WORDS_OF_A_SENTENCE: u64 = 5;
+/// A text of ideographs has words of one character. If it has more than this many, its pairs of words
+/// already are runs of characters, and enough of them.
+const MOST_WORDS_OF_A_PHRASE: u64 = 30;
+/// If texts have fewer words than this, and classes fewer rows than the next, a class shows so few
+/// words that whole words would only memorise its rows.
+const FEWEST_WORDS_TO_LEARN: u64 = 10;
+const FEWEST_ROWS_TO_LEARN_WORDS: u64 = 16;
+
+impl TextSize {
+    /// The features for a column of this size, in data with so many rows and classes.
+    fn best_features(self, rows: u64, classes: u64) -> TextFeatures {
+        let Self { texts, words, characters } = self;
+        let has_fewer_words_than = |count: u64| words < texts.saturating_mul(count);
+        let is_large = rows > LARGE_ROWS || words > LARGE_WORDS;
+        let runs = Some(if is_large { CharNgrams::new(3, 3) } else { CharNgrams::new(2, 4) });
+        let is_ideographic = characters < words.saturating_mul(2);
+        let has_small_classes = rows < classes.saturating_mul(FEWEST_ROWS_TO_LEARN_WORDS);
+        let (ngrams, char_ngrams) = if characters > words.saturating_mul(LONGEST_WORD) {
+            (0, runs)
+        } else if (is_ideographic && !has_fewer_words_than(MOST_WORDS_OF_A_PHRASE))
+            || (is_large && !has_fewer_words_than(FEWEST_WORDS_OF_A_SENTENCE))
+        {
+            (2, None)
+        } else if !is_large && has_small_classes && has_fewer_words_than(FEWEST_WORDS_TO_LEARN) {
+            (0, runs)
+        } else {
+            (2, runs)
+        };
+        TextFeatures { ngrams, char_ngrams }
+    }
+}
+
+/// The size of each text column that is cut into words, by its group of words.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TextSizes(BTreeMap<u16, TextSize>);
+
+impl TextSizes {
+    /// Counts the texts of one row.
+    pub fn add_row(&mut self, row: &RawRow) {
+        for &(group, size) in row.text.iter().flat_map(|terms| &terms.text_sizes) {
+            self.0.entry(group).or_default().add(size);
+        }
+    }
+
+    /// Associative and commutative.
+    pub fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(group, size)| self.0.entry(group).or_default().add(size));
+    }
+
+    /// `options` with features for every text column, or `None` if it leaves no choice open. These
+    /// sizes must be those of all the rows, when they are read with `options`.
+    pub fn choose(&self, options: &ReadOptions, rows: u64, classes: u64) -> Option<ReadOptions> {
+        let featuriser = Featuriser::new(options);
+        let texts = Vec::from_iter(featuriser.inputs().iter().filter(|it| it.kind.is_text()));
+        if texts.iter().all(|input| options.features_of(&input.name).is_some()) {
+            return None;
+        }
+        let features = texts.into_iter().map(|input| {
+            let chosen = || {
+                debug_assert!(matches!(input.kind, Kind::Words(_)));
+                let size = self.0.get(&(input.groups.start as u16)).copied();
+                size.unwrap_or_default().best_features(rows, classes)
+            };
+            (input.name.clone(), options.features_of(&input.name).unwrap_or_else(chosen))
+        });
+        Some(options.with_chosen_features(features.collect()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_kind_of_text_gets_its_features() {
+        // Rows, classes, words in a text, and characters in a word.
+        for (what, [rows, classes, words, letters], expected) in [
+            ("definitions", [85_000, 2400, 12, 5], "words:2,chars:2-4"),
+            ("names of cities", [170_000, 15_800, 2, 6], "chars:2-4"),
+            ("millions of titles", [2_500_000, 2400, 8, 5], "words:2"),
+            ("millions of names", [2_500_000, 2400, 2, 6], "words:2,chars:3-3"),
+            ("many long texts", [500_000, 2400, 120, 5], "words:2"),
+            ("phrases without spaces", [50_000, 100, 2, 30], "chars:2-4"),
+            ("long texts of ideographs", [50_000, 100, 80, 1], "words:2"),
+            ("short texts of ideographs", [50_000, 100, 12, 1], "words:2,chars:2-4"),
+        ] {
+            let size =
+                TextSize { texts: rows, words: rows * words, characters: rows * words * letters };
+            assert_eq!(size.best_features(rows, classes).to_string(), expected, "{what}");
+        }
+    }
+}
