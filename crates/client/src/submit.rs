@@ -419,8 +419,12 @@ impl Upload<'_> {
         let Client { runtime, dialer, .. } = self.client;
         let source = input.clone();
         let mut reader = runtime.blocking(move || source.open()).await?;
-        let request =
-            Request::Write { object, durability: place.durability, pin: Pin::Upload(self.key) };
+        let request = Request::Write {
+            object,
+            durability: place.durability,
+            pin: Pin::Upload(self.key),
+            sender: None,
+        };
         let (mut conversation, ()) = dialer.open(&peer.address, &request).await?;
         let mut left_bytes = object.bytes;
         while left_bytes > 0 {

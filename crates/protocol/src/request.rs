@@ -6,7 +6,7 @@ use rotamax_base::{Caller, Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Durability, Hello, Object, Pin, Position, Question, RecoverOptions, ScoreRequest, Ticket,
+    Durability, Hello, Object, Peer, Pin, Position, Question, RecoverOptions, ScoreRequest, Ticket,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,8 +18,9 @@ pub enum Request {
     Ask { question: Question, passed_on_for: Option<Caller> },
     /// Reply `()`, then the bytes of the ranges end to end, each piece after a reply `()` of its own.
     Read(Vec<(Digest, Range<u64>)>),
-    /// Reply `()`, then the sender's bytes, then reply `()` once they are stored.
-    Write { object: Object, durability: Durability, pin: Pin },
+    /// Reply `()`, then the sender's bytes, then reply `()` once they are stored. A node names itself
+    /// in `sender`, so that it is not waited for if it falls silent.
+    Write { object: Object, durability: Durability, pin: Pin, sender: Option<Peer> },
     /// Read from a holder's memory. Reply with the length of each byte string, and then send their
     /// bytes. The caller sends `()` once it has them all.
     Pull(Pull),

@@ -47,8 +47,10 @@ pub enum Order {
     Start(Ticket, Option<JobId>, Box<Task>),
     /// Stop the task if it is running, and free what it holds.
     Release(Ticket),
-    /// This peer's heartbeats have stopped. Give up the transfers with it that are under way.
+    /// This peer's heartbeats have stopped. Give up every transfer with it, until it is back.
     PeerIsLate(NodeName),
+    /// A peer that was late has been heard from again.
+    PeerIsBack(NodeName),
     /// These objects, which the task reads, are no longer where it was told.
     SourcesMoved(Ticket, Arc<[SourcesAt]>),
     /// Delete the copies with these numbers.

@@ -186,6 +186,7 @@ impl Node {
     ) -> Result<Infallible> {
         // The leader has retired the last session's tickets, if it is even the same leader.
         self.tasks.release_all();
+        self.late_peers.forget_all();
         // If the last session ended in a partition, TCP may take seconds to revive these.
         self.dialer.close_idle();
         let (sender, unsent) = mpsc::unbounded_channel();

@@ -11,8 +11,9 @@ use tokio::sync::Notify;
 
 use crate::Node;
 
-/// The leader names no late peer in new tasks, so its warning need only outlast the old ones.
-const WARNING_BEATS: u32 = 2;
+/// A task may have hundreds of objects to move, and would wait for the peer afresh for each. So a
+/// warning lasts until the leader takes it back, or else for this many failure timeouts.
+const WARNING_TIMEOUTS: u32 = 20;
 
 /// The peers that the leader has lately warned of.
 #[derive(Default)]
@@ -21,12 +22,24 @@ pub(crate) struct LatePeers {
     changed: Notify,
 }
 
+impl LatePeers {
+    /// The leader has heard from this peer again.
+    pub fn forget(&self, peer: &NodeName) {
+        self.until.lock().unwrap().remove(peer);
+    }
+
+    /// A new session would not be told when the peers of an earlier one are back.
+    pub fn forget_all(&self) {
+        self.until.lock().unwrap().clear();
+    }
+}
+
 impl Node {
     /// Takes in the leader's warning.
     pub(crate) fn note_late_peer(&self, peer: NodeName) {
         let (now, mut until) = (self.runtime.now(), self.late_peers.until.lock().unwrap());
         until.retain(|_, &mut until| now < until);
-        until.insert(peer, now + WARNING_BEATS * self.timeouts.beat());
+        until.insert(peer, now + WARNING_TIMEOUTS * self.timeouts.silence);
         self.late_peers.changed.notify_waiters();
         // When the peer is back, TCP may take seconds to revive an old connection to it.
         self.dialer.close_idle();

@@ -159,7 +159,9 @@ impl Node {
             | Request::ReadRecords
             | Request::Recover(_) => true,
             Request::Ask { passed_on_for, .. } => passed_on_for.is_some(),
-            Request::Write { pin, .. } => !matches!(pin, Pin::Upload(_)),
+            Request::Write { pin, sender, .. } => {
+                sender.is_some() || !matches!(pin, Pin::Upload(_))
+            }
             _ => false,
         };
         if for_nodes_only && caller != Caller::Node {
@@ -184,15 +186,20 @@ impl Node {
                 let permits = if caller == Caller::Node { &self.reads } else { &self.downloads };
                 Box::pin(self.watchdog.guard(self.serve_read(connection, ranges, permits))).await
             }
-            Request::Write { object, durability, pin } => {
+            Request::Write { object, durability, pin, sender } => {
                 if let Pin::Upload(upload) = pin {
                     let charge = self.charge_upload(caller, upload, object.file_bytes());
                     if let Err(refusal) = Box::pin(connection.keep_waiting(charge)).await? {
                         return connection.reply::<()>(Err(refusal)).await;
                     }
                 }
-                Box::pin(self.watchdog.guard(self.serve_write(connection, object, durability, pin)))
-                    .await
+                let write = self.serve_write(connection, object, durability, pin);
+                let write = Box::pin(self.watchdog.guard(write));
+                // A silent sender would keep its turn to write, and hold up every other sender.
+                match sender {
+                    Some(sender) => self.unless_late(&sender, write).await,
+                    None => write.await,
+                }
             }
             Request::Pull(what) => Box::pin(self.serve_pull(connection, what)).await,
             Request::SaveRecords { incarnation, after, position } => {

@@ -90,6 +90,7 @@ impl Node {
                 self.tasks.running.lock().unwrap().insert(ticket, self.runtime.spawn(run));
             }
             Order::PeerIsLate(peer) => self.note_late_peer(peer),
+            Order::PeerIsBack(peer) => self.late_peers.forget(&peer),
             Order::SourcesMoved(ticket, moved) => self.tasks.moved_sources.note(ticket, &moved),
             Order::Release(ticket) => {
                 drop(self.tasks.running.lock().unwrap().remove(&ticket));

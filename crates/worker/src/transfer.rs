@@ -225,9 +225,10 @@ impl Node {
                 .await?);
         }
         let send = async {
+            let sender = Some(self.spec.peer.clone());
             let (mut conversation, ()) = self
                 .dialer
-                .open(&peer.address, &Request::Write { object, durability, pin })
+                .open(&peer.address, &Request::Write { object, durability, pin, sender })
                 .await?;
             conversation.sender.send_bytes(&bytes).await?;
             conversation.await_reply::<()>().await??;

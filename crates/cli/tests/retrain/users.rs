@@ -185,7 +185,7 @@ fn unfinished_uploads_count_against_the_quota_and_are_recorded() {
     let piece = vec![7; 400 << 10];
     let upload = |key: u64| {
         let (object, pin) = (Object::of(&piece), Pin::Upload(key));
-        let request = Request::Write { object, durability: Durability::Fsynced, pin };
+        let request = Request::Write { object, durability: Durability::Fsynced, pin, sender: None };
         client.run(async {
             let (mut call, ()) = dialer.open(&file.nodes[key as usize % 2], &request).await?;
             call.sender.send_bytes(&piece).await?;

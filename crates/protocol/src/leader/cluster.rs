@@ -1,6 +1,9 @@
 //! The leader's picture of the nodes, their copies and their tasks: what jobs are run on.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rotamax_base::{Digest, ErrorKind, JobScope};
 
@@ -38,6 +41,8 @@ pub(super) struct Cluster {
     /// Rises whenever an object may have lost its last copy.
     pub copies_lost: u64,
     pub uploads: Uploads,
+    /// The nodes that the others have been told are late, and not yet that they are back.
+    warned_of: BTreeSet<NodeName>,
     pub tickets: Tickets,
     pub log: Log,
     pub actions: Vec<Action>,
@@ -61,6 +66,7 @@ impl Cluster {
             short_since: BTreeMap::new(),
             copies_lost: 0,
             uploads: Uploads::default(),
+            warned_of: BTreeSet::new(),
             tickets: Tickets::new(term),
             log: Log::default(),
             actions: Vec::new(),
@@ -152,12 +158,22 @@ impl Cluster {
         for node in &late {
             tracing::warn!("{node} has missed its heartbeats");
             self.member_mut(node).late_since = Some(now);
+            self.warned_of.insert(node.clone());
             let sessions =
                 self.members.values().filter(|it| !it.is_late()).filter_map(|it| it.session);
             self.actions
                 .extend(sessions.map(|it| Action::Order(it, Order::PeerIsLate(node.clone()))));
         }
         !late.is_empty()
+    }
+
+    /// Takes back any warning about a node that has been heard from.
+    pub fn announce_return(&mut self, node: &NodeName) {
+        if self.warned_of.remove(node) {
+            let sessions = self.members.values().filter_map(|member| member.session);
+            let order = |session| Action::Order(session, Order::PeerIsBack(node.clone()));
+            self.actions.extend(sessions.map(order));
+        }
     }
 
     /// Marks the nodes whose links have lately been much slower than the others'.
@@ -197,6 +213,7 @@ impl Cluster {
 
     pub fn mark_up(&mut self, node: &NodeName) {
         self.member_mut(node).up = true;
+        self.announce_return(node);
         if let Err(place) = self.place_in_circle(node) {
             self.circle.insert(place, node.clone());
         }

@@ -360,6 +360,7 @@ impl Leader {
                 let now = cluster.now;
                 self.stirred |= cluster.members[&node].is_late();
                 cluster.member_mut(&node).beat(meters, now);
+                cluster.announce_return(&node);
                 let fenced = cluster.release_held_back(&node);
                 return fenced.into_iter().for_each(|ticket| self.reject(&node, ticket));
             }

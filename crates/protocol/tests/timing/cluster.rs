@@ -11,7 +11,7 @@ use rotamax_protocol::{
 
 use super::{
     job::Job,
-    node::{Kind, Machine, Node},
+    node::{Kind, Machine, Node, number_of},
 };
 use crate::{joining, object};
 
@@ -53,8 +53,8 @@ struct Link {
     session: Option<u64>,
     /// The fault that it is under, and when that began.
     fault: Option<(Fault, f64)>,
-    /// Until then the others give up their transfers with it at once.
-    warned_of_until: f64,
+    /// The others give up their transfers with it at once.
+    is_warned_of: bool,
 }
 
 struct Cluster<'a> {
@@ -140,10 +140,8 @@ impl Cluster<'_> {
                 Order::Start(ticket, _, task) => node.start(me, self.job, ticket, *task),
                 Order::Release(ticket) => node.release(ticket),
                 Order::Remove(numbers) => numbers.iter().for_each(|it| _ = node.copies.remove(it)),
-                Order::PeerIsLate(peer) => {
-                    let peer: usize = peer.trim_start_matches("node-").parse().unwrap();
-                    self.links[peer].warned_of_until = self.now + 0.75;
-                }
+                Order::PeerIsLate(peer) => self.links[number_of(&peer)].is_warned_of = true,
+                Order::PeerIsBack(peer) => self.links[number_of(&peer)].is_warned_of = false,
                 _ => {}
             }
         }
@@ -322,7 +320,7 @@ impl Cluster<'_> {
 
     fn gives_up_on(&self, peer: usize, waiting_since: f64) -> bool {
         matches!(self.links[peer].fault, Some((Fault::Killed(_), _)))
-            || self.now < self.links[peer].warned_of_until
+            || self.links[peer].is_warned_of
             || self.now > waiting_since + Timeouts::default().silence.as_secs_f64()
     }
 

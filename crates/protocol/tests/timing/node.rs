@@ -71,8 +71,8 @@ pub struct Node {
     copies_made: u64,
 }
 
-pub fn number_of(peer: &Peer) -> usize {
-    peer.name.trim_start_matches("node-").parse().unwrap()
+pub fn number_of(name: &str) -> usize {
+    name.trim_start_matches("node-").parse().unwrap()
 }
 
 impl Node {
@@ -239,7 +239,7 @@ impl Steps {
     }
 
     fn receive<'a>(&mut self, from: impl IntoIterator<Item = &'a Peer>, bytes: u64) {
-        let from = Vec::from_iter(from.into_iter().map(number_of));
+        let from = Vec::from_iter(from.into_iter().map(|peer| number_of(&peer.name)));
         if !from.contains(&self.me) {
             self.push(Kind::Receive(from), bytes as f64);
         }
@@ -251,7 +251,7 @@ impl Steps {
 
     /// Each copy has a spare candidate of its own, while there are any.
     fn save(&mut self, object: Object, to: &Destination) {
-        let peers = Vec::from_iter(to.candidates.iter().map(number_of));
+        let peers = Vec::from_iter(to.candidates.iter().map(|peer| number_of(&peer.name)));
         let (first, spare) = peers.split_at(peers.len().min(to.copies.into()));
         let mut spare = BTreeSet::from_iter(spare);
         for &peer in first {

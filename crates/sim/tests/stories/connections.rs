@@ -24,7 +24,12 @@ fn a_caller_with_another_version_is_told_both() {
 /// Starts an upload, and sends it just fast enough not to be timed out.
 async fn upload_slowly(cluster: &Cluster, node: usize) -> rotamax_base::Result<()> {
     let object = Object { digest: Digest::default(), bytes: 400 * PIECE_BYTES as u64 };
-    let request = Request::Write { object, durability: Durability::Fsynced, pin: Pin::Upload(1) };
+    let request = Request::Write {
+        object,
+        durability: Durability::Fsynced,
+        pin: Pin::Upload(1),
+        sender: None,
+    };
     let mut connection = cluster.dial(node, PROTOCOL).await?;
     connection.sender.send(&request).await?;
     connection.await_reply::<()>().await??;
