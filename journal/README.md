@@ -37,6 +37,7 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 | [explanations.md](explanations.md) | What `--explain` measures a feature against |
 | [cells.md](cells.md) | A value has one standard spelling, whatever format it comes in |
 | [bad-rows.md](bad-rows.md) | Every cluster skips the same bad rows, and names their true lines |
+| [reading.md](reading.md) | How fast text and decimals are read, and how little of ingest that is |
 | [python.md](python.md), [users.md](users.md) | The Python package ships the program, and each user has a certificate |
 
 | Testing | Decision |

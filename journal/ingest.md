@@ -20,7 +20,7 @@ units of 2⁻⁴⁸. The median `‖x‖²` comes from a histogram of its leadin
 that unit-length rows give exactly 1 whichever side their rounding falls.
 
 Pieces are byte ranges that own the lines starting in them, so cutting reads nothing. A piece does
-not know its first line's number. It is counted only when there is an error to report.
+not know its first line's number. See [bad-rows.md](bad-rows.md) for how it is found.
 
 ## Speed
 

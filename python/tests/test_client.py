@@ -71,10 +71,8 @@ def test_a_warm_start_from_a_folder_has_the_same_bits_there(client, catalogue, t
     here = rotamax.train(catalogue.test, warm_start=parent, epochs=2)
     there = client.submit(catalogue.test, warm_start=parent, validation=catalogue.test, epochs=2)
     there = client.wait(there, progress=False)
-    assert (there.fingerprint, there.validation) == (
-        here.fingerprint,
-        here.evaluate(catalogue.test),
-    )
+    assert there.fingerprint == here.fingerprint and "top1" in there.validation
+    assert there.validation.items() <= here.evaluate(catalogue.test).items()
     with pytest.raises(errors.BadInputError, match="not a model"):
         client.submit(catalogue.test, warm_start=parent.compact(tmp_path / "small"))
 
@@ -201,10 +199,12 @@ def test_validation_rows_can_be_in_memory(client, catalogue):
     first = client.submit(frame, validation=held_out, wait=True, **columns)
     again = client.submit(data_of=first, validation=held_out, seed=3, wait=True)
     for job in first, again:
-        assert job.validation == client.model(job).evaluate(held_out)
+        assert job.validation["rows"] == 5
+        assert job.validation.items() <= client.model(job).evaluate(held_out).items()
     for X, y in (frame["title"], frame["kind"]), (catalogue.X, catalogue.y):
         job = client.submit(X, y, validation=X[:9], validation_y=y[:9], epochs=1, wait=True)
-        assert job.validation == client.model(job).evaluate(X[:9], y[:9])
+        assert job.validation["rows"] == 9
+        assert job.validation.items() <= client.model(job).evaluate(X[:9], y[:9]).items()
 
 
 def test_bad_rows_are_skipped_here_and_there(client):

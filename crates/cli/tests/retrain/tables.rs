@@ -108,6 +108,7 @@ fn the_same_bad_rows_are_skipped_and_named_everywhere() {
         assert!(listed.iter().map(|row| &row["line"]).eq(&lines), "{listed:?}");
         assert_eq!(listed[2]["reason"], "column `price`: `free` is not a number");
     }
+    assert_eq!(cluster.json("submit --data-of 3 --epochs 1")["bad_rows"], 3);
     cluster.exits(0, "audit model dirty.csv --blocks 1");
     cluster.exits(0, "tune dirty.csv --config job.toml --max-bad-rows 3 --try C=9 --out tuned");
 

@@ -224,6 +224,9 @@ function detail(job, nodes) {
     job.error ? message("failed", job.error.message) : null,
     job.waiting_for ? message("quiet", job.waiting_for) : null,
     ...job.warnings.map((warning) => message("warning", warning)),
+    ...(job.bad_rows > 0
+      ? [message("warning", `Bad rows skipped: ${job.bad_rows}. "rotamax status ${job.job}" lists them.`)]
+      : []),
     html(
       "div",
       { class: "columns" },

@@ -190,7 +190,12 @@ impl Leader {
             return Err(Error::bad_input("the parent's sizes are not those of its uploads"));
         }
         let parent = self.take_parent(&mut submission)?;
+        let bad_rows = match submission.source {
+            Source::SameAs(id) => self.jobs[&id].progress.bad_rows.clone(),
+            _ => Default::default(),
+        };
         let progress = Progress {
+            bad_rows,
             turn: self.next_turn(&submission.user),
             submitted_at: Some(self.cluster.unix_seconds()),
             ..Progress::default()
