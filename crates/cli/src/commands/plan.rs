@@ -100,6 +100,8 @@ struct Report {
     bytes_per_link: u64,
     load_seconds: f64,
     epoch_seconds: f64,
+    /// For easy data and for hard, unless an earlier job has shown which this is.
+    epoch_seconds_range: Option<[f64; 2]>,
     planned_epochs: u32,
     job_seconds: f64,
 }
@@ -142,10 +144,19 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         let workload = Workload { model_bytes: size.0 as f64, ..problem.workload() };
         problem = problem.with_workload(workload);
     }
-    let placement = problem.place(&vec![args.cluster.candidate()?; nodes.len()]);
-    let placement =
-        placement.ok_or_else(|| Error::no_room("the job fits, but on no set of nodes"))?;
-    global.report(&Report::new(&needs, &nodes, &problem, &placement), Report::to_string)
+    let candidates = vec![args.cluster.candidate()?; nodes.len()];
+    let place = |problem: &Problem| {
+        let placement = problem.place(&candidates);
+        placement.ok_or_else(|| Error::no_room("the job fits, but on no set of nodes"))
+    };
+    let mut report = Report::new(&needs, &nodes, &problem, &place(&problem)?);
+    if earlier.is_none() && footprint.layout().screened {
+        let [easy, hard] = problem.workload().plausible_range().map(|workload| {
+            place(&Problem::new(footprint, replicas, needs.epochs, rings).with_workload(workload))
+        });
+        report.epoch_seconds_range = Some([easy?.epoch_seconds, hard?.epoch_seconds]);
+    }
+    global.report(&report, Report::to_string)
 }
 
 impl Args {
@@ -253,6 +264,7 @@ impl Report {
             bytes_per_link: if slices.len() > 1 { model_bytes / rings as u64 } else { 0 },
             load_seconds: placement.load_seconds,
             epoch_seconds: placement.epoch_seconds,
+            epoch_seconds_range: None,
             planned_epochs: needs.epochs,
             job_seconds: problem.job_seconds(placement),
         }
@@ -288,7 +300,12 @@ impl fmt::Display for Report {
             "memory    {memory} a node, with a slice of {slice} and {buffer} for class blocks"
         )?;
         writeln!(f, "network   {link} on each link in each epoch")?;
-        writeln!(f, "epoch     {epoch_seconds:.1} s, predicted")?;
+        let range = self.epoch_seconds_range.map(|[easy, hard]| {
+            format!(
+                ": from {easy:.1} s for easy data to {hard:.1} s for hard. --like JOB finds which"
+            )
+        });
+        writeln!(f, "epoch     {epoch_seconds:.1} s, predicted{}", range.unwrap_or_default())?;
         writeln!(
             f,
             "job       {job_seconds:.0} s after ingest: {load_seconds:.0} s to load the slices, \

@@ -17,9 +17,14 @@ const CORE_SECONDS_PER_TRANSFERRED_BYTE: f64 = 2.5e-9;
 /// What it costs to open a class block and close it again, for each of its bytes.
 const CORE_SECONDS_PER_OPENED_BYTE: f64 = 10e-9;
 /// Deciding whether to score one row against one class block.
-const CORE_SECONDS_PER_SCREENING: f64 = 2.7e-9;
-/// Scoring one non-zero against one class block, and learning from it if need be.
-const CORE_SECONDS_PER_SCORED_NONZERO: f64 = 8e-9;
+const CORE_SECONDS_PER_SCREENING: f64 = 0.5e-9;
+/// Fetching a row that is to be scored against a class block.
+const CORE_SECONDS_PER_SCORED_ROW: f64 = 200e-9;
+/// Scoring one of its non-zeros, and learning from it if need be.
+const CORE_SECONDS_PER_SCORED_NONZERO: f64 = 12e-9;
+/// The harder the classes are to tell apart, the more blocks a row is scored against. Real data has
+/// taken from the first to the second of these multiples of the estimate. See journal/admission.md.
+const SCREENED_WORK_RANGE: [f64; 2] = [0.5, 3.0];
 /// The same where every row is scored, so that few are learnt from.
 const CORE_SECONDS_PER_EXACT_NONZERO: f64 = 5e-9;
 /// The messages and wake-ups of one stage, on its holder and on the leader.
@@ -80,10 +85,17 @@ impl Workload {
             let block_bytes = EXACT_BLOCK_BYTES_FACTOR * (nonzeros / blocks * features).sqrt();
             return Self { core_seconds, model_bytes: (blocks * block_bytes).min(bound / 2.0) };
         }
-        let core_seconds = rows * blocks * CORE_SECONDS_PER_SCREENING
-            + scored_blocks(blocks) * (nonzeros + rows) * CORE_SECONDS_PER_SCORED_NONZERO;
+        let scoring =
+            rows * CORE_SECONDS_PER_SCORED_ROW + nonzeros * CORE_SECONDS_PER_SCORED_NONZERO;
+        let core_seconds =
+            rows * blocks * CORE_SECONDS_PER_SCREENING + scored_blocks(blocks) * scoring;
         let block_bytes = BLOCK_BYTES_FACTOR * (nonzeros / blocks).powf(BLOCK_BYTES_POWER);
         Self { core_seconds, model_bytes: bound.min(blocks * block_bytes) }
+    }
+
+    /// The least and the most work that a screened job may really have, if this is its estimate.
+    pub fn plausible_range(self) -> [Self; 2] {
+        SCREENED_WORK_RANGE.map(|factor| Self { core_seconds: factor * self.core_seconds, ..self })
     }
 
     /// The work of a job with the layout `to`, if a job on similar data with the layout `from` had this.
