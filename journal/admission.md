@@ -102,3 +102,45 @@ times too big is now refused when its parsing ends.
 Both catalogues were read whole, by the step that makes the schedule and again by two steps on every node. Their bound was about 190 bytes a
 feature, which would have refused a retrain of 2.5 million listings on the nodes that had trained its parent. `FeatureMatcher` takes one page at a time, and
 keeps only the child's keys and the result: 24 bytes a feature. The schedule needs only the two headers.
+That retrain now runs on 24 nodes of 256 MiB, with `--validation`, and the fullest node peaks at 200 MiB (be61ddf).
+
+## What `plan` can know
+
+A screened epoch's work depends on how many blocks an uncertain row is scored against, which no shape shows. Three things changed:
+
+- Each epoch's record has the work that it measured (d5019ba). A new leader places the job by it, and `plan --like JOB` scales it.
+- The constants were fitted again on the sets below. Screening had become far cheaper, and fetching a row had been left out.
+- Without `--like`, `plan` gives the range that those sets span: half to three times the estimated work.
+
+These are mean seconds of ten epochs on 8 one-thread nodes. They shared a machine of 32 cores whose load was from 40 to 80, so the same job took 1.03 s and 1.47 s.
+
+| Data | Measured | By shape, before | By shape, with its range | `--like` the same job |
+|---|---|---|---|---|
+| `synth`, 2M rows in 40,000 classes | 1.74 | 2.02 | 1.81 (1.21 to 4.21) | 1.76 |
+| 2.5M listings with pairs | 1.03 | 2.95 | 1.82 (1.08 to 4.79) | 1.02 |
+| `catalogue` | 0.36 | 0.23 | 0.28 (0.21 to 0.57) | 0.41 |
+| `many-classes` | 0.71 | 0.54 | 0.40 (0.28 to 0.90) | 0.74 |
+| `next-word` | 0.24 | 0.16 | 0.16 (0.13 to 0.29) | 0.27 |
+| places | 0.13 | 0.12 | 0.11 (0.10 to 0.16) | 0.13 |
+| WordNet | 0.06 | 0.09 | 0.09 (0.09 to 0.12) | 0.12 |
+| Half of `kernel`'s rows | 7.51 | 10.61 | 5.95 (3.49 to 15.81) | 7.50 |
+
+By shape alone, it is still up to 1.8 times out, and the old constants were closer on some sets. The last column only checks the model of placement.
+The real test is to predict a job that has not run:
+
+| From | To | Predicted | Measured |
+|---|---|---|---|
+| An eighth of `kernel` on 4 nodes | Half of it on 8 | 7.83 | 7.51 |
+| An eighth of `kernel` on 4 nodes | The same rows on 8 | 1.96 | 2.53 |
+| A quarter of the listings on 4 nodes | All of them on 8 | 1.49 | 1.47 |
+
+These three were made with the old constants, which affect only the ratio of the two jobs' work.
+
+## What is left
+
+- Disk is still reserved for about three to four times what a default job keeps: 3.9 GiB for 1.2 on the listings, and 24 GiB for 5.5 on `kernel` with pairs,
+  both for two epochs. Most of that is the bound on the weights. A normalizer is reserved at 8 bytes and usually takes 2, because one that is out of range is stored in full.
+- With few classes and very many features, a block may use most of the features, and combining a split lap takes 472 bytes for each. The warm start
+  in the first table needs 609 MiB, and peaks at 135.
+- Validation reads the whole catalogue on one node, at up to 90 bytes a feature. Parquet's pages in held-out rows are measured only when they are read.
+- `plan` does not count a parent, held-out rows or the parsed chunks, so admission may ask for more than it says.
