@@ -267,7 +267,7 @@ fn rows_in_a_part(config: &Config, shape: Shape) -> u64 {
 }
 
 /// Whether a typical row has a large share of all features. Hints then cost as much as scores.
-fn is_dense(shape: Shape) -> bool {
+pub(crate) fn is_dense(shape: Shape) -> bool {
     shape.nonzeros / shape.rows.max(1) >= u64::from(shape.features) / 4
 }
 

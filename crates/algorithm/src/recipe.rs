@@ -6,7 +6,7 @@
 use rotamax_kernel::{Calibration, ScreenRule, UpdateRule, exp, ln};
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, DataStats, Layout, ParentBlock, Shape};
+use crate::{Config, DataStats, Layout, ParentBlock, Shape, layout::is_dense};
 
 /// The default `C` and first step of the exact recipe.
 const EXACT_C: f64 = 30.0;
@@ -16,6 +16,9 @@ const DEFAULT_C: f64 = 60.0;
 
 /// The number of epochs that the default recipe was tuned for.
 const USUAL_EPOCHS: f64 = 10.0;
+
+/// A row with up to this many non-zeros counts as a whole row. See [`worth_of_a_row`].
+const SHORT_ROW: f64 = 24.0;
 
 /// No row moves its own scores more than this many times as far as a typical row does at first, so
 /// that a few huge or heavy rows cannot wreck a model.
@@ -100,7 +103,7 @@ impl Recipe {
             if stats.typical_norm > 0.0 { stats.typical_norm.clamp(1e-20, 1e20) } else { 1.0 };
         let default_c = if config.exact { EXACT_C } else { DEFAULT_C };
         let c = config.c.unwrap_or(default_c / norm / weights.mean).clamp(1e-100, 1e100);
-        let step = config.step.unwrap_or_else(|| default_step(config, layout));
+        let step = config.step.unwrap_or_else(|| default_step(config, stats, layout));
         let first_step = (step / norm).min(MAX_LAP_DECAY * c * weights.mean);
         let nonzeros = (shape.nonzeros as f64 / shape.rows as f64).max(1.0);
         // The most that one row can change the weight of one of its typical features.
@@ -136,7 +139,7 @@ impl Recipe {
             held_out_share: 0.0,
         };
         if !config.exact {
-            recipe.add_changes_for_accuracy(config, shape, norm, parent);
+            recipe.add_changes_for_accuracy(config, stats, norm, parent);
         }
         if layout.screened {
             recipe.add_changes_for_speed(config, layout, norm, largest_change);
@@ -151,16 +154,17 @@ impl Recipe {
     fn add_changes_for_accuracy(
         &mut self,
         config: &Config,
-        shape: Shape,
+        stats: &DataStats,
         norm: f64,
         parent: Option<&ParentBlock>,
     ) {
+        let shape = stats.shape;
         self.update.intercept_share = (0.1 * norm) as f32;
         self.update.neighbour_share = 0.1;
         self.update.sample_own_rows_below = SAMPLE_BELOW;
         // A user who gives `C` has chosen the penalty.
         if config.c.is_none() {
-            self.common_feature_penalty = COMMON_FEATURE_PENALTY * abundance(shape) * norm;
+            self.common_feature_penalty = COMMON_FEATURE_PENALTY * abundance(stats) * norm;
         }
         // The parent may have learnt from any of the rows, so a warm start cannot hold some out.
         let usual = Calibration {
@@ -257,14 +261,15 @@ pub(crate) struct ClassRule {
 
 impl ClassRule {
     /// For a class with so many rows.
-    pub fn new(config: &Config, shape: Shape, rows: u64) -> Self {
+    pub fn new(config: &Config, stats: &DataStats, rows: u64) -> Self {
         if config.exact {
             return Self { margin: 0.0, admission: 1.0, may_hold_out: false };
         }
-        // About 10 for a class of 3 rows, 7 for 32 rows, 3 for 1,000 rows and 1 for 100,000.
-        let by_size = (7.0 + abundance(shape)) * exp(-0.25 * ln((rows as f64 + 8.0) / 40.0));
+        let worth = rows as f64 * worth_of_a_row(stats);
+        // About 10 for a class worth 3 rows, 7 for 32 rows, 3 for 1,000 rows and 1 for 100,000.
+        let by_size = (7.0 + abundance(stats)) * exp(-0.25 * ln((worth + 8.0) / 40.0));
         // With few classes to beat, a large margin only makes the model too sure of itself.
-        let margin = by_size * competition(shape);
+        let margin = by_size * competition(stats.shape);
         let admission = (1 << ALWAYS_ADMITTED_LOG_ROWS) as f32 / rows.max(1) as f32;
         Self { margin: margin as f32, admission, may_hold_out: rows >= 3 }
     }
@@ -279,18 +284,24 @@ fn rows_per_class(shape: Shape) -> f64 {
     shape.rows as f64 / f64::from(shape.classes)
 }
 
+/// What a row counts as, in the rules that depend on how many rows a class has.
+///
+/// Those rules were tuned on short rows. A long sparse row spreads its evidence over many features,
+/// and most of those have not been met in its class before. So its class needs more rows before
+/// they can be told from chance. Dense rows all have the same features.
+fn worth_of_a_row(stats: &DataStats) -> f64 {
+    if is_dense(stats.shape) { 1.0 } else { SHORT_ROW / stats.row_length.max(SHORT_ROW) }
+}
+
 /// Rises from 0 at 32 rows a class to 1 at 256. It is 0 for tiny data.
-fn abundance(shape: Shape) -> f64 {
-    if shape.rows < 4096 {
-        0.0
-    } else {
-        (ln(rows_per_class(shape) / 32.0) / ln(8.0)).clamp(0.0, 1.0)
-    }
+fn abundance(stats: &DataStats) -> f64 {
+    let worth = rows_per_class(stats.shape) * worth_of_a_row(stats);
+    if stats.shape.rows < 4096 { 0.0 } else { (ln(worth / 32.0) / ln(8.0)).clamp(0.0, 1.0) }
 }
 
 /// A job that sees each class only a few times takes larger steps. So does a short job, unless it
 /// has a parent to start from.
-fn default_step(config: &Config, layout: &Layout) -> f64 {
+fn default_step(config: &Config, stats: &DataStats, layout: &Layout) -> f64 {
     let (rows_per_class, epochs) = (rows_per_class(layout.shape), f64::from(config.epochs));
     let most_hurry = if config.parent.is_some() { 1.0 } else { 4.0 };
     if config.exact {
@@ -298,8 +309,36 @@ fn default_step(config: &Config, layout: &Layout) -> f64 {
             * (5.0 / epochs).min((500.0 / rows_per_class).sqrt()).clamp(1.0, most_hurry);
     }
     let least = if layout.screened { 2.0 } else { 3.0 };
-    let usual = (2.7 * (32.0 / rows_per_class).sqrt()).clamp(least, 8.0);
+    let usual = (2.7 * (32.0 / (rows_per_class * worth_of_a_row(stats))).sqrt()).clamp(least, 8.0);
     // Large classes have had enough updates after a few epochs, so they need not hurry.
     let most_hurry = (2000.0 / rows_per_class).sqrt().clamp(1.0, most_hurry);
     (usual * (USUAL_EPOCHS / epochs).min(most_hurry)).min(16.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first step and the margin for 1,000 classes of this many rows each.
+    fn step_and_margin(class_rows: u64, row_length: u64, features: u32) -> (f64, f32) {
+        let rows = 1000 * class_rows;
+        let stats = DataStats {
+            shape: Shape::new(rows, rows * row_length, features, 1000),
+            typical_norm: 1.0,
+            row_length: row_length as f64,
+            classes: Vec::new(),
+            columns: Vec::new(),
+            frequency_steps: Vec::new(),
+        };
+        let config = Config::default();
+        let step = default_step(&config, &stats, &Layout::estimate(&config, stats.shape));
+        (step, ClassRule::new(&config, &stats, class_rows).margin)
+    }
+
+    #[test]
+    fn long_sparse_rows_count_as_fewer_short_ones() {
+        assert_eq!(step_and_margin(80, 96, 100_000), step_and_margin(20, 12, 100_000));
+        assert_ne!(step_and_margin(80, 96, 100_000), step_and_margin(80, 12, 100_000));
+        assert_eq!(step_and_margin(80, 96, 96), step_and_margin(80, 12, 12));
+    }
 }

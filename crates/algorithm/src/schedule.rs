@@ -158,7 +158,7 @@ impl Schedule {
             class_rules: stats
                 .classes
                 .iter()
-                .map(|class| ClassRule::new(config, shape, class.rows))
+                .map(|class| ClassRule::new(config, stats, class.rows))
                 .collect(),
             columns: stats.columns.clone(),
         })

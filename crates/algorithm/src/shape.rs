@@ -90,6 +90,9 @@ pub struct DataStats {
     pub shape: Shape,
     /// `q`: the median `‖x‖²` of the rows that are not empty, with `columns` rescaled.
     pub typical_norm: f64,
+    /// The mean number of non-zeros in a row, without runs of characters, which only repeat what a
+    /// text's words say.
+    pub row_length: f64,
     /// In class order.
     pub classes: Vec<ClassStats>,
     /// Those that the example blocks hold in other units, in feature order. Usually there are none.

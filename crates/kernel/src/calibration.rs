@@ -22,7 +22,7 @@ use crate::{Normalizer, exp, ln};
 const ONE: f64 = 256.0;
 
 /// The temperature is fitted on the rows with more entropy than this.
-const UNSURE_ENTROPY: f32 = 0.2;
+const UNSURE_ENTROPY: f32 = 0.1;
 
 /// The odds compression is fitted on the rows with less entropy than this.
 const SURE_ENTROPY: f32 = 0.04;
@@ -112,10 +112,11 @@ impl HeldOutSums {
     }
 
     /// The slope of the log-loss `L` in the scale of the scores is `L − H`, where `H` is the entropy.
-    /// The best temperature is close to `√(L / H)`.
+    /// The best temperature is close to `(L / H)^0.4`. Sure rows are left out, because their few huge
+    /// losses would decide the ratio, and are the odds compression's to deal with.
     fn temperature(&self, prior: f64) -> f64 {
         // Adding 1 to both sums keeps data that is predicted almost perfectly from a wild ratio.
-        let fitted = 0.5 * ln((f64::from(self.loss) + ONE) / (f64::from(self.entropy) + ONE));
+        let fitted = 0.4 * ln((f64::from(self.loss) + ONE) / (f64::from(self.entropy) + ONE));
         let share = f64::from(self.unsure_rows) / (f64::from(self.unsure_rows) + PRIOR_ROWS);
         exp(share * fitted + (1.0 - share) * ln(prior)).clamp(0.5, 2.5)
     }

@@ -496,6 +496,7 @@ pub struct Normalizers {
     /// Each row's [`screening_key`], padded to whole vectors.
     keys: Vec<[u16; LANES]>,
     held_out: HeldOutSums,
+    held_out_rows: Vec<u16>,
 }
 
 impl Normalizers {
@@ -506,21 +507,27 @@ impl Normalizers {
     pub fn new(rows: &impl AsRef<IndexedRows>, values: Vec<Normalizer>) -> Self {
         let rows = rows.as_ref().view();
         assert_eq!(rows.len(), values.len(), "normalizers of another example block");
-        let mut held_out = HeldOutSums::default();
+        let (mut held_out, mut held_out_rows) = (HeldOutSums::default(), Vec::new());
         let mut keys = vec![[0; LANES]; values.len().div_ceil(LANES)];
         for (row, key) in keys.as_flattened_mut()[..values.len()].iter_mut().enumerate() {
             let target = rows.heads[row].target;
             *key = screening_key(rows.relative_sizes[row], values[row], target.weight);
             if target.is_held_out() {
+                held_out_rows.push(row as u16);
                 held_out.add_row(values[row], target.weight);
             }
         }
-        Self { values, keys, held_out }
+        Self { values, keys, held_out, held_out_rows }
     }
 
     /// What the last epoch measured on this example block's held-out rows.
     pub fn held_out(&self) -> &HeldOutSums {
         &self.held_out
+    }
+
+    #[inline(always)]
+    pub(crate) fn held_out_rows(&self) -> &[u16] {
+        &self.held_out_rows
     }
 
     /// One for each row.

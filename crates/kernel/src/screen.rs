@@ -53,6 +53,9 @@ const CERTAIN: f32 = i16::MAX as f32;
 /// A feature's list is looked up if it would pass the threshold with this times a typical value.
 const LARGE_RELATIVE_VALUE: f32 = 1.25;
 
+/// A held-out row is always scored where one other row in this many would be.
+const LARGEST_CERTAIN_BOOST: f32 = 32.0;
+
 /// How many lists ahead the index is prefetched.
 const LIST_LOOKAHEAD: usize = 12;
 
@@ -304,18 +307,30 @@ impl Screen {
             let limit = limits[S::lanes_above(&probabilities, uniform).count_ones() as usize];
             *marks |= S::lanes_above(&levels, limit);
         }
+        let (hints, keys) = (&mut *self.hints, keys.as_flattened());
+        let bucket_of = |row: u16| {
+            let level = level(hints[usize::from(row)], keys[usize::from(row)]);
+            ((level - level_of_bucket_zero) / LEVEL_STEPS as i16).clamp(0, BUCKETS as i16 - 1) as u8
+        };
+        let boosts = probabilities.map(|probability| CERTAIN / f32::from(probability));
+        for &row in normalizers.held_out_rows() {
+            let is_certain = held_out_boost(boosts[usize::from(bucket_of(row))]) == 1.0;
+            self.marks[usize::from(row) / 64] |= u64::from(is_certain) << (row % 64);
+        }
         let count = take_set_bits(&mut self.marks[..all_rows.div_ceil(64)], &mut self.rows);
         // The last run may reach past the last row.
         let count = self.rows[..count].partition_point(|&row| usize::from(row) < all_rows);
-        let (hints, keys) = (&mut *self.hints, keys.as_flattened());
-        chosen.extend(self.rows[..count].iter().map(|&row| {
-            let level = level(hints[usize::from(row)], keys[usize::from(row)]);
-            let bucket = (level - level_of_bucket_zero) / LEVEL_STEPS as i16;
-            Choice { row, bucket: bucket.clamp(0, BUCKETS as i16 - 1) as u8 }
-        }));
+        chosen.extend(self.rows[..count].iter().map(|&row| Choice { row, bucket: bucket_of(row) }));
         hints[..all_rows].fill(0);
-        probabilities.map(|probability| CERTAIN / f32::from(probability))
+        boosts
     }
+}
+
+/// A held-out row's `1/π`, in a bucket where other rows have this one. It is scored for certain if
+/// they have a fair chance: if the draw missed the class that beats its own, it would pass for right.
+#[inline(always)]
+pub(crate) fn held_out_boost(boost: f32) -> f32 {
+    if boost <= LARGEST_CERTAIN_BOOST { 1.0 } else { boost }
 }
 
 /// A row's level, from its hint and its [`screening_key`].

@@ -26,7 +26,7 @@ use crate::{
     hash::uniform_pair,
     mix, prefetch,
     rows::{Nonzeros, Rows},
-    screen::{Choice, Screen},
+    screen::{Choice, Screen, held_out_boost},
     set_bits,
     simd::{Simd, Vector},
     terms::Terms,
@@ -330,6 +330,7 @@ impl Tile<'_> {
         let scores = scores.add(S::splat(-log_total));
         let masses = scores.exp();
         if target.is_held_out() {
+            boost = held_out_boost(boost);
             let mass = masses.sum();
             let weighted = masses.mul(scores).sum() * (boosted(mass, boost) / mass.max(1e-30));
             self.mass.push(Mass::of_wrong_classes(row, boosted(mass, boost), dither, 0));

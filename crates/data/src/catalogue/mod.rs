@@ -363,6 +363,7 @@ mod tests {
         let stats = DataStats {
             shape,
             typical_norm: 1.0,
+            row_length: 0.0,
             classes: vec![ClassStats::new("a", 10_000, 10_000.0)],
             columns: Vec::new(),
             frequency_steps: Vec::new(),

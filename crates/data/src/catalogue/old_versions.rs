@@ -163,7 +163,8 @@ fn convert(
         write_name(&mut pages, name);
     }
     let frequency_steps = frequency_steps(&runs);
-    let stats = DataStats { shape, typical_norm, classes, columns, frequency_steps };
+    let row_length = shape.nonzeros as f64 / shape.rows.max(1) as f64;
+    let stats = DataStats { shape, typical_norm, row_length, classes, columns, frequency_steps };
     let groups = vocabulary
         .map(|old| FeatureGroups::of_old_model(old.groups, old.centres, typical_norm as f32));
     let options = ReadOptions { untyped_cells: true, ..options.for_model(groups.is_some()) };

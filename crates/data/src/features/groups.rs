@@ -61,6 +61,11 @@ impl FeatureGroups {
         self.groups[usize::from(group)].kind.is_text()
     }
 
+    /// Whether the group's terms are runs of characters.
+    pub fn is_characters(&self, group: u16) -> bool {
+        matches!(self.groups[usize::from(group)].kind, Kind::Characters(_))
+    }
+
     /// How many bins the group has. It is 0 unless the group is a number column.
     pub fn bins(&self, group: u16) -> u32 {
         self.centres[usize::from(group)].len() as u32

@@ -211,9 +211,13 @@ impl Counts {
                 filled_nonzeros: 0,
             });
         let nonzeros = chosen.nonzeros.saturating_add(filled_nonzeros);
+        let is_characters = |group| groups.as_ref().is_some_and(|it| it.is_characters(group));
+        let counted = chosen.runs.iter().filter(|run| !is_characters(run.group));
         let stats = DataStats {
             shape: Shape::new(summary.rows(), nonzeros, chosen.features, classes.len() as u32),
             typical_norm: typical_norm.into(),
+            row_length: counted.map(|run| run.rows as f64 * f64::from(run.features)).sum::<f64>()
+                / summary.rows() as f64,
             classes,
             columns,
             frequency_steps: frequency_steps(&chosen.runs),

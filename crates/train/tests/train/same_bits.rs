@@ -134,7 +134,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["010421096bb0", "acfc2c39cec2", "5be88c0c02d4", "0776bd3ff166", "397c6cbc4a81"]
+        ["8c3647e8eaa3", "4d9f3c240968", "8e12ef641790", "808ea91c590a", "b8de9c0e4189"]
     );
 }
 
