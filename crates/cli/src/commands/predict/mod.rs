@@ -127,9 +127,10 @@ impl Args {
             sink.write(&batch, &answers)
         };
         let id_column = self.id_column.clone();
+        // One batch is read while another is answered, so each gets half of the memory.
+        let bytes = model.batch_bytes() / 2;
         if self.reads_pipe() && self.out.is_none() {
-            // One batch is read while another is scored, so each gets half of the memory.
-            let (paths, bytes) = (self.data.clone(), model.batch_bytes() / 2);
+            let paths = self.data.clone();
             let rows = Arrivals::start(paths, reading, id_column, catalogue.clone(), bytes, top);
             while let Some(batch) = rows.next_batch()? {
                 answer(batch)?;
@@ -137,8 +138,12 @@ impl Args {
         } else {
             let rows = RowReader::open(&self.data, catalogue)?.with_options(reading);
             let mut rows = Batches::new(rows.with_id_column(id_column));
-            while let Some(batch) = rows.next_batch(model.batch_bytes(), top)? {
-                answer(batch)?;
+            let mut next = rows.next_batch(bytes, top);
+            while let Some(batch) = std::mem::replace(&mut next, Ok(None))? {
+                rayon::in_place_scope(|scope| {
+                    scope.spawn(|_| next = rows.next_batch(bytes, top));
+                    answer(batch)
+                })?;
             }
         }
         if counts.bad_rows > 0 {
