@@ -8,6 +8,7 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 | [screening.md](screening.md) | A tile scores only the rows that it draws, and a class block is sparse |
 | [recipe.md](recipe.md) | The default margin, step, penalties and temperature |
 | [columns.md](columns.md) | Columns that are out of scale are rescaled while they are learnt from |
+| [tile-speed.md](tile-speed.md) | Rows are scored in batches, and a job scores fewer of them early |
 | [row-weights.md](row-weights.md) | Uneven class weights get a smaller step, and the default `C` ignores the weights' units |
 | [update-rule.md](update-rule.md) | Earlier: the update that the exact recipe still uses |
 | [kernel.md](kernel.md), [grid.md](grid.md), [mass.md](mass.md) | Earlier: the dense kernel, weights as multiples of a unit, and mass in fixed point |

@@ -188,18 +188,25 @@ impl Recipe {
         largest_change: f64,
     ) {
         let tiles = layout.shape.example_blocks as f32;
+        // The draws add noise, which matters only with many blocks. Large classes average it out, so
+        // such a job scores fewer rows, and makes up for that by sharing more between neighbours.
+        let many_blocks = (ln(f64::from(layout.class_blocks()) / 128.0) / ln(4.0)).clamp(0.0, 1.0);
+        let large_classes = (ln(rows_per_class(layout.shape) / 32.0) / ln(8.0)).clamp(0.0, 1.0);
+        let thrift = (many_blocks * large_classes) as f32;
+        let certain_mass = 0.1 * (1.0 + thrift);
+        self.update.neighbour_share *= 1.0 + 0.5 * thrift;
         self.screen = Some(ScreenRule {
-            certain_mass: 0.1,
-            certain_mass_per_step: 0.4 / self.first_step.max(1e-30) as f32,
+            certain_mass,
+            certain_mass_per_step: 4.0 * certain_mass / self.first_step.max(1e-30) as f32,
             least_probability: (0.5 / layout.class_blocks() as f32).min(0.01),
             memory: 1.0 - 1.0 / tiles,
             least_threshold: 0.4,
             hint_cost_share: 0.5,
             threshold_step: 1.0 + (1.0 / tiles).max(0.02),
         });
-        self.normalizer_memory = 0.4;
+        self.normalizer_memory = 0.3 * many_blocks as f32;
         // Looking a feature up in every tile does not pay if nearly no example block has it.
-        let least_rows = (layout.shape.example_blocks / 16).max(1);
+        let least_rows = (layout.shape.example_blocks / 32).max(1);
         let common = self.frequency_steps.get(least_rows.ilog2() as usize).copied();
         self.hinted_features = common.unwrap_or(u32::MAX).min(layout.most_hinted_features());
         // A longer job takes smaller steps, so it has finer weights and keeps smaller ones.

@@ -134,7 +134,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["8c3647e8eaa3", "4d9f3c240968", "8e12ef641790", "808ea91c590a", "b8de9c0e4189"]
+        ["aa7cb6a0fe17", "4d9f3c240968", "8e12ef641790", "808ea91c590a", "b8de9c0e4189"]
     );
 }
 
