@@ -47,6 +47,7 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 
 | Testing | Decision |
 |---|---|
+| [listings.md](listings.md) | Made-up listings whose vocabulary grows as that of real titles does |
 | [simulator.md](simulator.md), [bugs.md](bugs.md) | The deterministic simulator, and the bugs that it found |
 | [fault-checks.md](fault-checks.md) | Checking the promises on real processes, and every change to those checks |
 | [test-time.md](test-time.md) | How long `make test` takes |

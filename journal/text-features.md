@@ -70,7 +70,7 @@ Runs of 2 to 4 added at most 0.1 more on the first two, at a04efa2, and took 1.4
 
 ## The rule
 
-The first line that matches decides.
+The first line that matches decides. [docs/data.md](../docs/data.md#raw-text) has the rule as it was built, which also counts a column of over 20 million words as large.
 
 | If | Features | Reason |
 |---|---|---|
