@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use rotamax_algorithm::{LossSum, pack_normalizers};
 use rotamax_base::{Buffer, Error};
 use rotamax_protocol::{Failure, Merge, Outcome, Peer, Pull, Ticket};
@@ -31,13 +31,28 @@ impl Node {
         let pulls = stream::iter(staggered(pulls, ticket)).buffer_unordered(self.calls_at_once());
         pulls.try_collect::<()>().await?;
 
-        let totals = totals.into_inner().unwrap();
-        Ok(match self.runtime.blocking(move || make_span(&own, blocks, totals)).await {
-            Ok((span, loss)) => {
-                Outcome::Merged { normalizers: self.save(Arc::new(span), &to, ticket).await?, loss }
+        // The next epoch is waiting, so every thread takes some of the example blocks.
+        let share = blocks.len().div_ceil(self.spec.threads as usize);
+        let mut totals = blocks.zip(totals.into_inner().unwrap());
+        let runs = std::iter::repeat_with(|| Vec::from_iter(totals.by_ref().take(share)));
+        let finish_run = |run: Vec<(u32, Sum)>| {
+            let own = own.clone();
+            self.runtime
+                .blocking(move || Vec::from_iter(run.into_iter().map(|it| finish(&own, it))))
+        };
+        let runs = Vec::from_iter(runs.take_while(|run| !run.is_empty()).map(finish_run));
+        let (mut packed, mut loss) = (Vec::new(), LossSum::default());
+        for finished in join_all(runs).await.into_iter().flatten() {
+            match finished {
+                Ok((section, part)) => {
+                    packed.push(section);
+                    loss.add(part);
+                }
+                Err(problem) => return Ok(Outcome::Miscounted(problem)),
             }
-            Err(problem) => Outcome::Miscounted(problem),
-        })
+        }
+        let span = self.runtime.blocking(move || sections::joined(packed)).await;
+        Ok(Outcome::Merged { normalizers: self.save(Arc::new(span), &to, ticket).await?, loss })
     }
 
     /// Adds one other holder's sums to `totals`, which has an entry for each of `blocks`.
@@ -57,30 +72,13 @@ impl Node {
     }
 }
 
-/// Turns the totals of some example blocks into a span of their next normalizers, and their loss.
-/// The error says what was miscounted.
-fn make_span(
-    own: &Accumulator,
-    blocks: Range<u32>,
-    totals: Vec<Sum>,
-) -> Result<(Buffer, LossSum), String> {
-    let (slice, mut loss) = (own.slice(), LossSum::default());
-    let (mut packed, mut starts) = (Vec::new(), vec![0]);
-    for (block, total) in blocks.zip(totals) {
-        let tallies = total.complete_tallies().map_err(|problem| {
-            format!("{problem} for example block {block} in epoch {}", own.epoch())
-        })?;
-        let old = own.normalizers(block).values();
-        let (new, part) =
-            slice.schedule().next_normalizers(own.epoch(), slice.examples(block), old, tallies);
-        let section = pack_normalizers(&new);
-        starts.push(starts[packed.len()] + section.len());
-        packed.push(section);
-        loss.add(part);
-    }
-    let mut span = sections::zeroed(&starts);
-    for (section, start) in packed.into_iter().zip(starts) {
-        sections::body_mut(&mut span)[start..][..section.len()].copy_from_slice(&section);
-    }
-    Ok((span, loss))
+/// Turns an example block's total into its next normalizers, packed, and its loss. The error says
+/// what was miscounted.
+fn finish(own: &Accumulator, (block, total): (u32, Sum)) -> Result<(Vec<u8>, LossSum), String> {
+    let (slice, epoch) = (own.slice(), own.epoch());
+    let miscounted = |problem| format!("{problem} for example block {block} in epoch {epoch}");
+    let (old, tallies) =
+        (own.normalizers(block).values(), total.complete_tallies().map_err(miscounted)?);
+    let (new, loss) = slice.schedule().next_normalizers(epoch, slice.examples(block), old, tallies);
+    Ok((pack_normalizers(&new), loss))
 }

@@ -19,7 +19,7 @@ pub(crate) fn index_range(sections: Range<u32>) -> Range<u64> {
 }
 
 /// An object whose sections, all zeros, start at these offsets from the first. The last is their end.
-pub(crate) fn zeroed(starts: &[usize]) -> Buffer {
+fn zeroed(starts: &[usize]) -> Buffer {
     let index_bytes = starts.len() * OFFSET_BYTES;
     let mut object = Buffer::zeroed(index_bytes + starts[starts.len() - 1] - starts[0]);
     let index: &mut [u64] = bytemuck::cast_slice_mut(&mut object[..index_bytes]);
@@ -31,9 +31,20 @@ pub(crate) fn zeroed(starts: &[usize]) -> Buffer {
 }
 
 /// All the sections, end to end.
-pub(crate) fn body_mut(object: &mut Buffer) -> &mut [u8] {
+fn body_mut(object: &mut Buffer) -> &mut [u8] {
     let first: u64 = bytemuck::pod_read_unaligned(&object[..OFFSET_BYTES]);
     &mut object[first as usize..]
+}
+
+/// An object that has these sections.
+pub(crate) fn joined(sections: Vec<Vec<u8>>) -> Buffer {
+    let mut starts = vec![0];
+    sections.iter().for_each(|section| starts.push(starts[starts.len() - 1] + section.len()));
+    let mut object = zeroed(&starts);
+    for (section, start) in sections.into_iter().zip(starts) {
+        body_mut(&mut object)[start..][..section.len()].copy_from_slice(&section);
+    }
+    object
 }
 
 /// Some consecutive sections that have been read from an object.

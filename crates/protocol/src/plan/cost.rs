@@ -4,7 +4,7 @@
 //! worth of transfers, and the slice's share of the arithmetic. An epoch lasts as long as the slowest
 //! slice needs for that, or as long as the longest lap does alone, and then the mass is merged.
 
-use rotamax_algorithm::{Layout, Normalizer, Tally};
+use rotamax_algorithm::Layout;
 use serde::{Deserialize, Serialize};
 
 use super::{Candidate, Problem, SlicePlan};
@@ -41,7 +41,10 @@ const LOAD_SETUP_SECONDS: f64 = 0.1;
 /// Reading, checking and indexing one byte of a slice.
 const CORE_SECONDS_PER_LOADED_BYTE: f64 = 12e-9;
 /// Merging a row's mass, saving its normalizer, and preparing that for the next epoch.
-const CORE_SECONDS_PER_MERGED_ROW: f64 = 100e-9;
+const CORE_SECONDS_PER_MERGED_ROW: f64 = 50e-9;
+/// What a holder sends for one row's mass, and for its true class's score if it has that.
+const PACKED_MASS_BYTES: f64 = 2.5;
+const TRUE_SCORE_BYTES: f64 = 4.0;
 /// A class block with `n` non-zeros in its own rows usually has about `FACTOR · n^POWER` bytes.
 const BLOCK_BYTES_FACTOR: f64 = 2900.0;
 const BLOCK_BYTES_POWER: f64 = 0.3;
@@ -170,8 +173,10 @@ impl Problem<'_> {
             longest_lap += alone * self.longest_lap_share + HOP_SECONDS;
 
             let others = slice.holders.len() as f64 - 1.0;
-            let row_bytes = (size_of::<Tally>() as f64 * others
-                + size_of::<Normalizer>() as f64 * (others + f64::from(self.replicas - 1)))
+            let tally_bytes = PACKED_MASS_BYTES + TRUE_SCORE_BYTES / (others + 1.0);
+            let normalizer_bytes = if footprint.layout().screened { 2.0 } else { 8.0 };
+            let row_bytes = (tally_bytes * others
+                + normalizer_bytes * (others + f64::from(self.replicas - 1)))
                 / (others + 1.0);
             let exchange = shape.rows as f64 * share * row_bytes / least_link;
             let speed: f64 = slice.holders.iter().map(|&index| nodes[index].speed()).sum();
