@@ -12,6 +12,7 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 | [row-weights.md](row-weights.md) | Uneven class weights get a smaller step, and the default `C` ignores the weights' units |
 | [update-rule.md](update-rule.md) | Earlier: the update that the exact recipe still uses |
 | [kernel.md](kernel.md), [grid.md](grid.md), [mass.md](mass.md) | Earlier: the dense kernel, weights as multiples of a unit, and mass in fixed point |
+| [normalizers.md](normalizers.md) | A normalizer takes two bytes, and how normalizers are merged, written and fetched |
 | [peers.md](peers.md) | How other learners were measured |
 
 | The cluster | Decision |
@@ -36,6 +37,7 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 | [thresholds.md](thresholds.md), [taxonomies.md](taxonomies.md) | How the threshold for a precision is chosen, and how an unsure row's ancestor is found |
 | [changed-data.md](changed-data.md) | A warning compares the unseen share with a leave-one-out estimate |
 | [serving.md](serving.md) | The compact file is stored by feature |
+| [compact-size.md](compact-size.md) | What halved the compact file, and what did not |
 | [tables.md](tables.md), [tune.md](tune.md) | How tables become features, and how settings are tried |
 | [table-scaling.md](table-scaling.md) | How long each column is in a row, and why useless columns cost nothing |
 | [text-features.md](text-features.md) | Which features a text gets by default, and why terms are counted rather than hashed |
