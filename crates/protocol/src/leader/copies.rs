@@ -129,10 +129,10 @@ impl Cluster {
     }
 
     /// Whether objects can have one copy more than `replicas`, in disk that no job is near to needing.
-    /// A small cluster goes without, because several of its machines seldom fail together.
+    /// A small cluster goes without, because each of its nodes has a large share of the saving.
     pub fn can_spare_a_copy(&self, replicas: u8) -> bool {
         let hosts = BTreeSet::from_iter(self.up().map(|member| &member.spec.host));
-        hosts.len() >= 4 * usize::from(replicas)
+        hosts.len() >= 8 * usize::from(replicas)
             && self.up().all(|member| member.stored_bytes < member.spec.disk_bytes / 2)
     }
 

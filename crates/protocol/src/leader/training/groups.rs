@@ -40,6 +40,8 @@ pub(super) struct Group {
     cost: u64,
     /// The slice of each stage. A lap that starts inside a slice comes back to it at the end.
     route: Vec<usize>,
+    /// The share of its first lap's tiles that comes before each stage, and then 1.
+    shares_before: Vec<f64>,
 }
 
 impl Group {
@@ -49,7 +51,7 @@ impl Group {
         // The group that is being filled for each route, by its first slice and its length.
         let mut open: BTreeMap<(usize, usize), usize> = BTreeMap::new();
         for lap in laps {
-            let route = route_of(lap.tiles, slices);
+            let (route, shares_before) = route_of(lap.tiles, slices);
             let key = (route[0], route.len());
             let has_room = |&index: &usize| !lap.is_part && groups[index].can_take(&lap, limits);
             match open.get(&key).copied().filter(has_room) {
@@ -61,7 +63,7 @@ impl Group {
                     if !lap.is_part && lap.cost < limits.cost {
                         open.insert(key, groups.len());
                     }
-                    groups.push(Self { laps: vec![lap], cost: lap.cost, route });
+                    groups.push(Self { laps: vec![lap], cost: lap.cost, route, shares_before });
                 }
             }
         }
@@ -96,9 +98,14 @@ impl Group {
         cost as f64 * 1e-9
     }
 
-    /// The mean seconds of its stages on a usual thread.
-    pub fn stage_seconds(&self) -> f64 {
-        Self::seconds_of(self.cost) / self.route.len() as f64
+    /// The cost of this stage and those after it.
+    pub fn cost_from(&self, stage: usize) -> u64 {
+        (self.cost as f64 * (1.0 - self.shares_before[stage])) as u64
+    }
+
+    /// The seconds of these stages on a usual thread.
+    pub fn seconds(&self, stages: Range<usize>) -> f64 {
+        Self::seconds_of(self.cost_from(stages.start) - self.cost_from(stages.end))
     }
 
     pub fn usual_bytes(&self) -> u64 {
@@ -122,16 +129,20 @@ impl Group {
     }
 }
 
-/// With one slice, a lap is one stage even if it wraps round from the last example block.
-fn route_of(tiles: LapTiles, slices: &[Range<u32>]) -> Vec<usize> {
+/// The slice of each stage, and the share of the tiles before each. With one slice, a lap is one
+/// stage even if it wraps round from the last example block.
+fn route_of(tiles: LapTiles, slices: &[Range<u32>]) -> (Vec<usize>, Vec<f64>) {
     let mut slice = slices.partition_point(|slice| slice.end <= tiles.first);
     let (mut route, mut covered) = (vec![slice], slices[slice].end - tiles.first);
+    let mut shares_before = vec![0.0];
     while covered < tiles.count && slices.len() > 1 {
+        shares_before.push(f64::from(covered) / f64::from(tiles.count));
         slice = (slice + 1) % slices.len();
         covered += slices[slice].len() as u32;
         route.push(slice);
     }
-    route
+    shares_before.push(1.0);
+    (route, shares_before)
 }
 
 #[cfg(test)]

@@ -97,7 +97,8 @@ impl<T> StageQueue<T> {
         let stage = progress.state.stage();
         let slice = &self.slices[group.route()[stage]];
         let holders = || slice.holders.iter().map(|id| (*id, &self.holders[id]));
-        let finish = |holder: &Holder| holder.seconds_to_finish(group.stage_seconds(), self.now);
+        let cost = group.seconds(stage..stage + 1);
+        let finish = |holder: &Holder| holder.seconds_to_finish(cost, self.now);
         let is_avoided = |id: HolderId| progress.avoid == Some(id);
 
         let roomy = holders().filter(|(_, it)| it.has_room(progress.room_bytes, stage == 0));
@@ -105,7 +106,7 @@ impl<T> StageQueue<T> {
             roomy.map(|(id, holder)| ((is_avoided(id), finish(holder), holder.tasks()), id));
         let ((_, seconds, _), best) =
             ranked.min_by(|a, b| a.0.partial_cmp(&b.0).expect("speeds are positive"))?;
-        let later_seconds = (group.route().len() - 1 - stage) as f64 * group.stage_seconds();
+        let later_seconds = group.seconds(stage + 1..group.route().len());
         if seconds + later_seconds <= horizon {
             return Some(best);
         }
@@ -154,8 +155,9 @@ impl<T> StageQueue<T> {
         let (group, progress) = (&self.groups[index], &mut self.progress[index]);
         let (slice, room_bytes) = (&mut self.slices[group.route()[stage]], progress.room_bytes);
         let counts = slice.needs_mass && progress.counted_by[stage].is_none();
+        let cost = group.seconds(stage..stage + 1);
         let given = self.holders.get_mut(&holder).expect("it was just picked");
-        given.begin_stage(index, group.stage_seconds(), room_bytes, self.now);
+        given.begin_stage(index, cost, room_bytes, self.now);
         self.stages_given += 1;
         // The failpoint forgets the first order, so that it is given again.
         let forgets = Sabotage::PartTwice.is_on() && self.stages_given == 1;
@@ -166,8 +168,8 @@ impl<T> StageQueue<T> {
         if counts && !forgets {
             progress.counted_by[stage] = Some(holder);
             let stake = self.stakes.entry(holder).or_default();
-            let lap_seconds = group.stage_seconds() * (stage + 1) as f64;
-            stake.stage_seconds += group.stage_seconds();
+            let lap_seconds = group.seconds(0..stage + 1);
+            stake.stage_seconds += cost;
             stake.longest_lap_seconds = stake.longest_lap_seconds.max(lap_seconds);
         }
         let assignment =

@@ -462,10 +462,9 @@ impl<T> StageQueue<T> {
 
     fn cost_left_of(&self, index: usize) -> u64 {
         let (group, state) = (&self.groups[index], &self.progress[index].state);
-        let stages = group.route().len() as u64;
         match state {
             State::Done | State::Saving(_) => 0,
-            _ => group.cost() * (stages - state.stage() as u64) / stages,
+            _ => group.cost_from(state.stage()),
         }
     }
 
