@@ -137,6 +137,9 @@ pub struct Stage {
     /// The memory for its class blocks. If they come out larger, they are dropped.
     pub room_bytes: u64,
     pub input: StageInput,
+    /// Of the stages that wait for a thread, the one with the highest goes first. It is 0 unless the
+    /// epoch is likely to wait for this lap.
+    pub priority: u64,
 }
 
 /// Where a stage gets its class blocks, one for each lap.

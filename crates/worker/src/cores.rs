@@ -20,13 +20,14 @@ pub(crate) struct Cores {
 
 struct Queue {
     idle_threads: u32,
-    waiting: VecDeque<Work>,
+    /// With the highest priority first.
+    waiting: VecDeque<(u64, Work)>,
 }
 
 impl Queue {
     fn next_or_idle(&mut self) -> Option<Work> {
         self.idle_threads += u32::from(self.waiting.is_empty());
-        self.waiting.pop_front()
+        self.waiting.pop_front().map(|(_, work)| work)
     }
 }
 
@@ -38,13 +39,25 @@ impl Cores {
 
     /// First come, first served. Work whose future is dropped before its turn is never begun.
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run_with_priority(0, work).await
+    }
+
+    /// The same, ahead of all waiting work that has a lower priority.
+    pub async fn run_with_priority<T: Send + 'static>(
+        &self,
+        priority: u64,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         let (done, result) = oneshot::channel();
         let work = self.runtime.in_current_scope(work);
-        self.submit(Box::new(move || {
-            if !done.is_closed() {
-                let _ = done.send(work());
-            }
-        }));
+        self.submit(
+            priority,
+            Box::new(move || {
+                if !done.is_closed() {
+                    let _ = done.send(work());
+                }
+            }),
+        );
         match result.await {
             Ok(result) => result.unwrap_or_else(|panic| panic.resume()),
             // The work was dropped unrun, so the process is on its way out.
@@ -52,10 +65,11 @@ impl Cores {
         }
     }
 
-    fn submit(&self, work: Work) {
+    fn submit(&self, priority: u64, work: Work) {
         let mut queue = self.queue.lock().unwrap();
         if queue.idle_threads == 0 {
-            return queue.waiting.push_back(work);
+            let place = queue.waiting.partition_point(|(other, _)| *other >= priority);
+            return queue.waiting.insert(place, (priority, work));
         }
         queue.idle_threads -= 1;
         drop(queue);

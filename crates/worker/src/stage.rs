@@ -40,14 +40,15 @@ impl Node {
             Ok(inputs) => inputs,
             Err(failure) => return Ok((Outcome::NotStarted(failure), Output::new())),
         };
-        let node = self.clone();
+        let (node, priority) = (self.clone(), stage.priority);
         let work = move || -> Result<(Made, Duration)> {
             let began = node.runtime.now();
             let run = |runner: &mut LapRunner| run_laps(runner, &accumulator, &stage, inputs);
             let made = accumulator.slice().with_runner(run)?;
             Ok((made, node.runtime.now().saturating_sub(began)))
         };
-        let (Made { output, bytes, rows_scored }, time) = self.cores.run(work).await?;
+        let (Made { output, bytes, rows_scored }, time) =
+            self.cores.run_with_priority(priority, work).await?;
         self.counters.update(|totals| meters::add(&mut totals.arithmetic, rows_scored, time));
         Ok((Outcome::Ran { bytes, seconds: time.as_secs_f32() }, output))
     }

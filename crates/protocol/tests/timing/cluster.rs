@@ -1,6 +1,6 @@
 //! The real leader, with nodes that share their threads and links out millisecond by millisecond.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 use rotamax_base::Error;
 use rotamax_protocol::{
@@ -230,12 +230,14 @@ impl Cluster<'_> {
             if self.links[me].fault.is_some() {
                 continue;
             }
-            let mut queue = BTreeMap::new();
+            let mut queue = BTreeSet::new();
             for (&ticket, task) in &mut node.running {
                 let ends = match task.steps.front().map(|step| &step.kind) {
                     Some(Kind::Tiles) => {
                         let since = *task.waiting_since.get_or_insert(self.now);
-                        queue.insert((since.to_bits(), ticket), ());
+                        let rank =
+                            (task.tile_seconds == 0.0, Reverse(task.priority), since.to_bits());
+                        queue.insert((rank, ticket));
                         None
                     }
                     Some(Kind::Receive(from)) => from.first().map(|&from| (from, me)),
@@ -249,7 +251,7 @@ impl Cluster<'_> {
                 tasks.push((me, ticket, false));
             }
             let first = tasks.len() - node.running.len();
-            for (_, ticket) in queue.into_keys().take(node.machine.threads as usize) {
+            for (_, ticket) in queue.into_iter().take(node.machine.threads as usize) {
                 tasks[first..].iter_mut().for_each(|task| task.2 |= task.1 == ticket);
             }
         }

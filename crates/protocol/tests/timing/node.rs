@@ -52,6 +52,7 @@ pub struct Running {
     pub outcome: Outcome,
     /// When it began to wait for a thread, or to wait for a peer that does not answer.
     pub waiting_since: Option<f64>,
+    pub priority: u64,
     pub tile_seconds: f64,
     pub work_seconds: f64,
 }
@@ -130,6 +131,7 @@ impl Node {
         let block_rows = shape.rows / u64::from(shape.example_blocks);
         let threads = f64::from(self.machine.threads);
         let (mut steps, mut work_seconds) = (Steps { me, list: VecDeque::new() }, 0.0);
+        let priority = if let Task::Stage(stage) = &task { stage.priority } else { 0 };
         let outcome = match task {
             Task::Ingest { .. } => {
                 let layout = job.layout.clone();
@@ -218,7 +220,14 @@ impl Node {
             }
         };
         let steps = steps.list;
-        let task = Running { steps, outcome, waiting_since: None, tile_seconds: 0.0, work_seconds };
+        let task = Running {
+            steps,
+            outcome,
+            waiting_since: None,
+            priority,
+            tile_seconds: 0.0,
+            work_seconds,
+        };
         self.running.insert(ticket, Box::new(task));
     }
 }

@@ -430,7 +430,8 @@ impl EpochDriver {
             group.laps().iter().filter_map(start_block).all(|object| cluster.can_read(&object))
         };
         let start = |cluster: &mut Cluster, assignment: Assignment<Claim>| {
-            let Assignment { group, stage, holder, counts, room_bytes, input } = assignment;
+            let Assignment { group, stage, holder, counts, room_bytes, priority, input } =
+                assignment;
             let input = match input {
                 Some(output) => StageInput::Output {
                     from: accumulators[&output.holder].peer.clone(),
@@ -443,7 +444,14 @@ impl EpochDriver {
                 }
             };
             let laps = group.tiles_of(stage, cut);
-            let task = Task::Stage(Stage { accumulator: holder, laps, counts, room_bytes, input });
+            let task = Task::Stage(Stage {
+                accumulator: holder,
+                laps,
+                counts,
+                room_bytes,
+                priority,
+                input,
+            });
             cluster.start(&accumulators[&holder].peer.name, task, 0)
         };
         self.stages.dispatch(cluster, can_begin, start);

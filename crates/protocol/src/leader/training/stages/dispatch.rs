@@ -13,6 +13,8 @@ use super::{Assignment, Group, Holder, HolderId, Ready, StageQueue, State};
 
 /// A critical stage waits for a busy holder only if it would take this many times as long without.
 const WORTH_WAITING: f64 = 1.25;
+/// A lap that needs this share of the time that is left goes ahead of the others on its holders.
+const URGENT_SHARE: f64 = 0.5;
 
 impl<T> StageQueue<T> {
     /// Starts every stage that should start now. `can_begin` says whether a group's weights can be
@@ -36,7 +38,7 @@ impl<T> StageQueue<T> {
                 let may_begin = self.in_flight.len() < most;
                 let next = self.next_stage(slice, may_begin, is_readable, horizon);
                 let Some((group, holder)) = next else { return false };
-                self.start_stage(group, holder, &mut |stage| start(context, stage));
+                self.start_stage(group, holder, horizon, &mut |stage| start(context, stage));
                 true
             });
         }
@@ -137,7 +139,7 @@ impl<T> StageQueue<T> {
             }
         }
         if let Some(holder) = self.pick(oldest, f64::INFINITY) {
-            self.start_stage(oldest, holder, start);
+            self.start_stage(oldest, holder, f64::INFINITY, start);
         }
     }
 
@@ -145,6 +147,7 @@ impl<T> StageQueue<T> {
         &mut self,
         index: usize,
         holder: HolderId,
+        horizon: f64,
         start: &mut impl FnMut(Assignment<T>) -> T,
     ) {
         let stage = self.progress[index].state.stage();
@@ -157,7 +160,10 @@ impl<T> StageQueue<T> {
         let counts = slice.needs_mass && progress.counted_by[stage].is_none();
         let cost = group.seconds(stage..stage + 1);
         let given = self.holders.get_mut(&holder).expect("it was just picked");
-        given.begin_stage(index, cost, room_bytes, self.now);
+        let lap_seconds = group.seconds(stage..group.route().len());
+        let priority =
+            if lap_seconds > URGENT_SHARE * horizon { group.cost_from(stage) } else { 0 };
+        given.begin_stage(index, cost, priority, room_bytes, self.now);
         self.stages_given += 1;
         // The failpoint forgets the first order, so that it is given again.
         let forgets = Sabotage::PartTwice.is_on() && self.stages_given == 1;
@@ -172,8 +178,15 @@ impl<T> StageQueue<T> {
             stake.stage_seconds += cost;
             stake.longest_lap_seconds = stake.longest_lap_seconds.max(lap_seconds);
         }
-        let assignment =
-            Assignment { group, stage, holder, counts, room_bytes, input: input.as_ref() };
+        let assignment = Assignment {
+            group,
+            stage,
+            holder,
+            counts,
+            room_bytes,
+            priority,
+            input: input.as_ref(),
+        };
         let task = start(assignment);
         self.set_state(index, State::Running { stage, holder, task, counts, input });
     }

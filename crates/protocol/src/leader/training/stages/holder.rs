@@ -28,6 +28,7 @@ struct GivenStage {
     group: usize,
     /// Its seconds on a usual thread.
     cost: f64,
+    priority: u64,
     /// When it was given, or, if it had to wait for a thread, when it got one.
     began: f64,
 }
@@ -36,7 +37,7 @@ struct GivenStage {
 pub(super) struct Holder {
     capacity: Capacity,
     health: Health,
-    /// In the order in which they were given, which is that in which they get threads.
+    /// In the order in which they get threads.
     stages: Vec<GivenStage>,
     other_tasks: u32,
     /// The real size of its outputs, and the room of those that are still being made.
@@ -112,8 +113,10 @@ impl Holder {
         give(cost)
     }
 
-    pub fn begin_stage(&mut self, group: usize, cost: f64, bytes: u64, now: f64) {
-        self.stages.push(GivenStage { group, cost, began: now });
+    pub fn begin_stage(&mut self, group: usize, cost: f64, priority: u64, bytes: u64, now: f64) {
+        let running = self.stages.len().min(self.capacity.threads as usize);
+        let place = running + self.stages[running..].partition_point(|it| it.priority >= priority);
+        self.stages.insert(place, GivenStage { group, cost, priority, began: now });
         self.used_bytes += bytes;
     }
 
@@ -155,10 +158,10 @@ mod tests {
     fn a_stage_waits_for_the_first_thread_to_come_free() {
         let mut holder = Holder::new(Capacity { slice: 0, threads: 2, window: 5, buffer_bytes: 9 });
         holder.set_health(Health::Working(0.5));
-        holder.begin_stage(0, 10.0, 1, 0.0);
+        holder.begin_stage(0, 10.0, 0, 1, 0.0);
         assert_eq!(holder.seconds_to_finish(1.0, 0.0), 2.0);
-        holder.begin_stage(1, 2.0, 1, 0.0);
-        holder.begin_stage(2, 3.0, 1, 0.0);
+        holder.begin_stage(1, 2.0, 0, 1, 0.0);
+        holder.begin_stage(2, 3.0, 0, 1, 0.0);
         assert_eq!(holder.seconds_to_finish(1.0, 1.0), 3.0 + 6.0 + 2.0);
         holder.end_stage(1, 1, 5.0);
         assert_eq!(holder.seconds_to_finish(1.0, 5.0), 6.0 + 2.0);

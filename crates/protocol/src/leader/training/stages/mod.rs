@@ -59,6 +59,8 @@ pub(super) struct Assignment<'a, T> {
     /// Whether the holder is to add the stage's mass to its accumulator.
     pub counts: bool,
     pub room_bytes: u64,
+    /// See [`crate::Stage::priority`].
+    pub priority: u64,
     /// Absent in the first stage, which starts from last epoch's class blocks.
     pub input: Option<&'a Output<T>>,
 }
