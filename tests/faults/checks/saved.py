@@ -74,7 +74,7 @@ def _needs(run: Run):
             schedule, since = job.schedule
             yield Need(job, "schedule", schedule["digest"], since, deleted, False)
         if job.data:
-            tables = [job.data[name] for name in ("catalogue", "stats", "order")]
+            tables = [*job.data["catalogue"], job.data["stats"], job.data["order"]]
             for each in [*tables, *job.data["example_blocks"]]:
                 yield Need(job, "data", each["digest"], job.data_revision, deleted, False)
 

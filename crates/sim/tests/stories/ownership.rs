@@ -110,7 +110,7 @@ fn a_suspect_whose_merge_fails_loses_its_slice() {
         Moment::BeforeAccept.comes().await;
         assert_eq!(records(job).unwrap().slices, [[1, 2]]);
         let _cut = network::cut(&[1], &[2]);
-        cluster.eventually("a holder is fenced", async || holders(job).len() < 2).await;
+        as_soon_as("a holder is fenced", async || holders(job).len() < 2).await;
         assert!(records(job).unwrap().is_active(), "both kept their slices to the end");
         assert_finishes(&cluster, job).await;
     });
