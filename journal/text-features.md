@@ -90,6 +90,9 @@ sets, so expect a little less on others. The misses:
 - We have no real set of over a million short names, so the fourth line rests on smaller ones. There it took 1.6 to 1.8 times as long as pairs,
   but 3.6 times on `places`, where pairs alone are useless.
 
+Once the rule was built (30283b1), we ran all 43 again with no options. `wordnet` gave 58.4 and `places` 46.4. Against the best cells of the grid above, the same two
+misses were 1.5 and 1.0 points, and no other was over 0.8.
+
 ## What else we tried
 
 - **One choice for everything.** With both groups at length 1, pairs and 2-4 lost 4.5 points on `places` and 8.2 on `no-spaces`. Giving the words a quarter of
