@@ -6,7 +6,8 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 | The learner | Decision |
 |---|---|
 | [screening.md](screening.md) | A tile scores only the rows that it draws, and a class block is sparse |
-| [recipe.md](recipe.md) | The default margin, step, penalties and temperature |
+| [recipe.md](recipe.md) | The default margin, step and penalties, long rows, and what each rule is worth |
+| [calibration.md](calibration.md) | Why a temperature is not enough, and how sure answers get the right probability |
 | [columns.md](columns.md) | Columns that are out of scale are rescaled while they are learnt from |
 | [tile-speed.md](tile-speed.md) | Rows are scored in batches, and a job scores fewer of them early |
 | [row-weights.md](row-weights.md) | Uneven class weights get a smaller step, and the default `C` ignores the weights' units |

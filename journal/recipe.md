@@ -85,6 +85,8 @@ Sampling own rows' updates under 0.1 costs nothing. Dropping four times in each 
 
 ## The temperature
 
+[calibration.md](calibration.md) has what replaced this fit.
+
 The best multiplier of the scores runs from 0.6 (`three-rows`) to 1.4 (`long-rows`). The slope of the held-out log-loss `L` in that multiplier is `L − H`, where `H` is the
 mean entropy of the predictions. Both are sums over class blocks, so a block can keep them in its header. The table shows how far each method's log-loss is above
 that of the best multiplier, over 16 data sets.
@@ -124,3 +126,65 @@ On a million real lines of code, parts of 100,000, 50,000, 25,000 and 10,000 own
 | Five epochs at twice the step | Half the epochs | `places` 0.4, and 1.6 to 2 times the weights |
 | Screening dense data | | `dense` 0.6, with 70 of 76 blocks still scored |
 | Hints from the smallest weight for negative values | | `gaussian` still scored 31 of 32 blocks |
+
+## Long rows
+
+On a real set with about 110 non-zeros a row and a median of 6 rows a class, ef6f374 was 1.7 points behind the first prototype, which had a step of 4 and a margin of 4 throughout.
+We made five sets of that shape, with 86 to 96 non-zeros a row and a median of 6 or 7 rows a class. Four come from Linux's source, and the prototype was behind on all three that we tried it on.
+The fifth showed the same 1.7 points: 281,598 poems of the Tang and Song dynasties by 4,039 authors, from the npm package `chinese-poetry`, as characters and pairs of them. From here on the figures are the product's.
+
+| Poems, at a04efa2 | Top-1 |
+|---|---|
+| The recipe | 35.2 |
+| The prototype | 36.9 |
+| Twice the step | 36.3 |
+| No gate | 36.2 |
+| No penalty on common features, no dropping, or every feature admitted | 35.7 each |
+| All four of those together | 36.9 |
+| 1.4 times the margin | 35.6 |
+| `C` = 20, or the prototype's margin | 34.8, 34.7 |
+
+So no one part was at fault. The mean class has 70 rows, for which the recipe takes its smallest step, shrinks the margin and begins to penalise common features. That suits
+70 short rows, but 70 poems have shown few of the pairs that their author will use. And with small values and a small step, most changes fell under the gate.
+
+The one new rule is that **a sparse row with more than 24 non-zeros counts as 24 / non-zeros of a row**, wherever the step, the margin or that penalty depends on a class's rows (1b2846f).
+
+| Top-1 | Before | With the rule | The prototype |
+|---|---|---|---|
+| Poems | 35.6 | 37.4 | 36.9 |
+| Comments without spaces → their folder | 61.2 | 61.6 | 60.3 |
+| `long-rows` | 81.7 | 81.9 | |
+| Comments → their author (not used in tuning) | 78.8 | 79.5 | 76.5 |
+| The same with smaller classes (not used in tuning) | 78.1 | 79.0 | |
+| The commonest words of code → its author (not used in tuning) | 81.7 | 82.6 | 81.2 |
+
+Runs of characters do not count: counting them cost WordNet 0.6, and moved six other sets by about 0.3 at most. Dense rows are left alone, because `gaussian` lost 1.0.
+Weakening the gate would gain a little more on the poems, but it is what keeps class blocks small on the network.
+
+## What each rule is worth at 1b2846f
+
+Each row takes one rule away. Cells have top-1 and log-loss, from one run. The topics are 20,000 rows of WordNet in 41 classes, and the paragraphs are 10,000 from Linux's documents in 77.
+
+| | `wordnet` | `places` | `catalogue` | No spaces | Poems | Topics | Paragraphs | `digits` |
+|---|---|---|---|---|---|---|---|---|
+| **The whole recipe** | 54.70, 2.240 | 46.22, 4.124 | 76.91, 0.983 | 61.63, 2.184 | 37.43, 3.790 | 72.02, 1.053 | 63.51, 1.402 | 95.32, 0.160 |
+| Another seed | 54.80, 2.245 | 46.31, 4.116 | 76.94, 0.982 | 61.64, 2.177 | 37.44, 3.795 | 71.96, 1.055 | 63.44, 1.399 | 95.55, 0.159 |
+| No margin | 53.47, 2.297 | 43.93, 4.279 | 75.00, 1.069 | 59.19, 2.258 | 33.85, 3.979 | 71.27, 1.080 | 59.90, 1.546 | 95.43, 0.218 |
+| One margin for all classes, of about 4 | 54.44, 2.260 | 45.30, 4.188 | 76.16, 1.032 | 60.26, 2.231 | 36.17, 3.846 | 71.53, 1.059 | 62.02, 1.449 | 95.21, 0.170 |
+| No larger margin for abundant data | 54.70, 2.242 | 46.22, 4.124 | 76.81, 0.985 | 61.63, 2.184 | 37.43, 3.790 | 71.65, 1.055 | 63.41, 1.405 | 95.32, 0.160 |
+| No smaller margin for few classes | 54.70, 2.240 | 46.22, 4.124 | 76.91, 0.983 | 61.63, 2.184 | 37.43, 3.790 | 71.90, 1.057 | 63.81, 1.395 | 94.99, 0.155 |
+| No shared updates | 54.15, 2.292 | 44.82, 4.463 | 76.50, 1.011 | 61.71, 2.183 | 37.00, 3.854 | 72.04, 1.056 | 63.27, 1.431 | 95.43, 0.167 |
+| No penalty on common features | 54.62, 2.241 | 46.22, 4.124 | 76.48, 1.033 | 61.63, 2.184 | 37.43, 3.790 | 71.69, 1.069 | 63.34, 1.409 | 95.32, 0.160 |
+| A first step of 3 | 54.55, 2.256 | 45.55, 4.142 | 76.97, 0.995 | 61.66, 2.175 | 37.27, 3.797 | 71.46, 1.070 | 63.35, 1.395 | 95.32, 0.160 |
+| A long row counts as a whole row | 54.70, 2.240 | 46.22, 4.124 | 76.91, 0.983 | 61.21, 2.193 | 35.61, 3.916 | 72.02, 1.053 | 63.28, 1.411 | 95.32, 0.160 |
+| No dropping | 54.73, 2.240 | 46.27, 4.084 | 76.84, 0.988 | 61.46, 2.181 | 37.29, 3.783 | 71.71, 1.052 | 63.33, 1.392 | 95.32, 0.160 |
+| No gate | 54.67, 2.241 | 46.22, 4.126 | 76.90, 0.985 | 61.62, 2.182 | 37.50, 3.773 | 71.86, 1.054 | 63.54, 1.403 | 95.32, 0.160 |
+| Every feature admitted | 54.66, 2.242 | 46.17, 4.123 | 76.90, 0.985 | 61.41, 2.186 | 37.62, 3.774 | 71.89, 1.054 | 63.49, 1.403 | 95.32, 0.160 |
+| Own rows' small updates are not sampled | 54.60, 2.240 | 46.19, 4.127 | 76.92, 0.984 | 61.58, 2.183 | 37.33, 3.790 | 72.04, 1.054 | 63.49, 1.401 | 95.21, 0.160 |
+| The exact recipe's step for intercepts | 54.54, 2.244 | 46.23, 4.132 | 76.87, 0.985 | 61.62, 2.181 | 37.39, 3.791 | 71.78, 1.054 | 63.32, 1.402 | 95.21, 0.161 |
+| No larger step for dense data | 54.70, 2.240 | 46.22, 4.124 | 76.91, 0.983 | 61.63, 2.184 | 37.43, 3.790 | 72.02, 1.053 | 63.51, 1.402 | 94.99, 0.175 |
+| Tiny data can count as abundant | 54.70, 2.240 | 46.22, 4.124 | 76.91, 0.983 | 61.63, 2.184 | 37.43, 3.790 | 72.02, 1.053 | 63.51, 1.402 | 94.88, 0.189 |
+| No held-out rows, and a fixed calibration | 54.68, 2.309 | 46.31, 4.131 | 76.90, 1.197 | 61.65, 2.231 | 37.47, 4.016 | 71.80, 1.073 | 63.40, 1.452 | 95.32, 0.160 |
+
+Dropping, the gate, admission and the sampling of own rows are there for size and speed, and each costs 0.2 points at most. The weakest rules for accuracy are the
+intercepts' own step and the two corrections to the margin. Each is within the noise on most sets and gains about 0.3 on some, so none was removed.

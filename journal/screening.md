@@ -120,8 +120,8 @@ normalizers. We could have sent the sums through the leader, which would have to
 reader of a model. Instead a held-out row's normalizer carries its loss and entropy in place of `ln R`. Every lap meets every
 normalizer, so all blocks reach the same temperature by themselves. The price is that it is fitted one epoch late.
 
-It is not always right. On an eighth of `full` the test log-loss was 0.51, against 0.35 on `full` itself at the same top-1. We have not
-looked into how much of that is the temperature.
+It is not always right. On an eighth of `full` the test log-loss was 0.51, against 0.35 on `full` itself at the same top-1.
+[calibration.md](calibration.md) has the cause.
 
 ## Few classes
 

@@ -43,6 +43,8 @@ weight, unless it is nearly constant.
 
 ## The result
 
+These are from a04efa2, with single words as the features of a text.
+
 | Case | ef6f374 | Now | The best of the steps 2, 3, 4 and 6 |
 |---|---|---|---|
 | `wordnet` | 51.98 | 51.98 | 52.34 |
@@ -67,7 +69,12 @@ weight, unless it is nearly constant.
 | `code-10` | 68.04 | 72.85 | 72.97 |
 | `code-no-text` | 57.9 | 59.62 | 60.11 |
 
-`countries-4` differs from `countries-4+dice` partly because the bins come from a sample of rows, which other columns change.
+The default step misses the best by 1.2 on both `countries` cases, and by about 0.5 or less elsewhere. Borders are steep functions of latitude and
+longitude, which want a larger step than words do.
+
+On the two tables of cities, useless columns move top-1 by more than the 0.3 that we aimed for. At 1b2846f, adding one column gave 43.3 to 45.3 on `regions-3`, against 45.2,
+and 87.1 to 88.3 on `countries-4`, against 88.3. Constant columns that differ only in their names span most of that. The likely cause is that the few bins of latitude and longitude
+come from a sample of rows chosen by the hash of the whole row, which any new column changes. A sample that ignores the other columns would have to count repeated values.
 
 ## Words beside runs of characters
 

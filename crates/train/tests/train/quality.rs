@@ -79,6 +79,17 @@ fn answers_given_over_nine_tenths_are_right_as_often_as_they_say() {
     }
     let gap = (right - expected).abs() / rows;
     assert!(rows > 2000.0 && gap < 0.01, "{right} of {rows} were right, not {expected}");
+
+    // Python's `predict_proba` takes the softmax of the logits.
+    let mut batches = Batches::open(&test.data, Format::Auto, model.catalogue()).unwrap();
+    let queries = batches.next_batch(1 << 20, 1).unwrap().unwrap().queries;
+    let mut logits = vec![0.0; 100 * queries.len()];
+    model.fill_logits(&queries, &mut logits).unwrap();
+    for (partial, logits) in model.score(&queries, 1).unwrap().iter().zip(logits.chunks(100)) {
+        let (best, odds) = (partial.best()[0], |logit: &f32| f64::from(*logit).exp());
+        let softmax = odds(&logits[best.class as usize]) / logits.iter().map(odds).sum::<f64>();
+        assert!((softmax - partial.probability(best)).abs() < 1e-4);
+    }
 }
 
 #[test]

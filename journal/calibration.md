@@ -1,0 +1,89 @@
+# Probabilities that can be trusted
+
+## The problem
+
+At ef6f374 the default recipe's log-loss was up to 4% worse than `--exact`'s on three of our 14 small sets. On real text, the
+answers given over 0.9 were right up to 21 points less often than they said. And an eighth of `full` had a log-loss of 0.51, against 0.35.
+
+Below, the **gap** is the share that are right among the test rows given over 0.9, less their mean probability, in points. Each figure is one run.
+The small sets are samples of 2,000 to 20,000 rows from WordNet, GeoNames and Linux's source and documents.
+
+## A temperature cannot do it
+
+We first guessed that the temperature was fitted on too few rows. So we saved the test rows' scores, and fitted on those.
+Even the best temperature left gaps of −14 on `places` and −5.9 on 8,000 rows of WordNet. Real rows have wrong labels and near
+duplicates in other classes, so up to 16% of even the surest answers are wrong. A softmax charges each of those a loss of 10 to 30.
+
+That also explains the eighth of `full`. We made the same shape smaller: 1,000,000 rows of `synth` in 1,600 classes, with 3M features and 60 non-zeros a
+row. There ef6f374 has a log-loss of 0.539 at a top-1 of 96.5%. About 3% of the rows are wrong however sure the model is. Their losses
+decide `√(L / H)`, which comes to 1.76 where the best temperature is 1.26, and the best one gives 0.30. We did not run `full` again, but
+its classes have eight times the rows and so a smaller margin, which should make those losses smaller.
+
+## What we tried
+
+Each cell has the log-loss and the gap, with all numbers fitted on the test rows. `z` is the best class's log-odds, and only `z > 0` is changed.
+
+| | 8,000 of WordNet | `places` | `overfit` | `long-rows` | `catalogue` |
+|---|---|---|---|---|---|
+| A temperature | 1.587, −5.9 | 4.197, −14.2 | 0.381, −2.3 | 1.001, −4.5 | 1.048, −2.6 |
+| And `a·z` | 1.497, −0.7 | 4.095, −1.9 | 0.323, −0.8 | 0.903, −0.4 | 0.974, −1.5 |
+| **And `ln(1 + c·z) / c`** | 1.505, +1.7 | 4.094, +3.5 | 0.301, 0.0 | 0.906, +0.7 | 0.964, 0.0 |
+| And `z / (1 + c·z)` | 1.508, +1.6 | 4.095, +7.4 | 0.298, +0.1 | 0.908, +0.5 | 0.962, +0.1 |
+
+We chose the logarithm (47a4d5f). It is the closer one where most rows are sure, as in a catalogue, and `c = 0` is the plain softmax, so saved
+models need no conversion. The price is that a model's probabilities are no longer the softmax of its linear scores.
+
+The temperature is now fitted on the unsure rows alone, and `c` so that the sure rows' mistakes come out right. The sums fit in the 24
+bytes of the header that the old ones had. The thresholds and the exponent were chosen on 31 runs' saved scores, where they come within 0.7% of the best log-loss on average.
+
+Screening undercounted sure mistakes: 51 where scoring every block found 86, on 8,000 held-out rows of WordNet. If the draw misses the class
+that wins, the row passes for right. Raising held-out rows' hints by 3 or 6 did not help. They are now scored for certain wherever
+another row has one chance in 32 (1b2846f), which took `long-rows` from a gap of −2.6 to −0.6.
+
+Holding out one row in 16 cost 0.2 to 0.9 points of top-1 on the small sets, and did not lower the log-loss. Giving those rows a large step in
+the last epoch won none of it back. So it stays at one in 128.
+
+## The result
+
+| Data | Rows | Log-loss before | Now | `--exact` | Gap before | Now |
+|---|---|---|---|---|---|---|
+| WordNet, 120 classes | 2,000 | 1.506 | 1.422 | 1.568 | −8.3 | −1.6 |
+| WordNet, 400 classes, pairs | 8,000 | 1.590 | 1.516 | 2.030 | −6.8 | −0.8 |
+| WordNet's topics | 3,000 | 1.728 | 1.671 | 1.688 | −8.2 | −0.6 |
+| The same | 20,000 | 1.063 | 1.053 | 1.077 | −2.9 | +0.1 |
+| Noun or verb | 4,000 | 0.196 | 0.185 | 0.205 | −2.0 | −0.8 |
+| Places, 485 classes | 3,000 | 3.295 | 3.148 | 3.252 | −11.2 | +1.1 |
+| Places, 1,982 classes | 15,000 | 3.530 | 3.500 | 3.876 | −7.2 | −0.2 |
+| A city's country | 12,000 | 2.346 | 2.319 | 2.346 | −9.1 | −2.6 |
+| A line's top folder | 5,000 | 1.263 | 1.248 | 1.394 | −6.7 | −2.1 |
+| A line's folder | 15,000 | 3.417 | 3.391 | 3.482 | −9.4 | +0.6 |
+| A paragraph's folder | 2,000 | 2.330 | **2.265** | 2.245 | −14.1 | −5.5 |
+| The same, pairs | 10,000 | 1.432 | 1.402 | 1.542 | −3.2 | +1.7 |
+| A passage's file system | 6,000 | 0.404 | 0.429 | 0.515 | −0.1 | +2.3 |
+| `digits` | 899 | 0.141 | 0.160 | 0.167 | +0.6 | +2.4 |
+| `wordnet` | 84,768 | 2.341 | 2.240 | | | +3.3 |
+| `places` | 170,155 | 4.213 | 4.124 | | −14.8 | about +8, on under 200 rows |
+| `dense` | 84,768 | 4.408 | **4.406** | 4.404 | −14.2 | +0.2 |
+| `long-rows` | 86,082 | 1.009 | 0.916 | | −5.3 | −0.3 |
+| `overfit` | 200,000 | 0.403 | 0.294 | | −1.4 | +0.7 |
+| `catalogue` | 1,000,000 | 1.049 | 0.983 | | −2.5 | +0.7 |
+
+At 47a4d5f with certain scoring, the small copy of the eighth of `full` went from 0.539 to 0.258 with a gap of +0.9, and 2.5M rows of `synth --listings` gave 0.716 and −0.4.
+
+These sets played no part in choosing the calibration. They are raw text, with default options.
+
+| Data | Rows | Log-loss | `--exact` | Gap |
+|---|---|---|---|---|
+| `chinese-documents` | 3,771 | 0.914 | 1.396 | +4.6, on 123 rows |
+| `thai` | 6,703 | 0.976 | 1.009 | −0.7 |
+| `unicode-names` | 28,230 | **1.136** | 1.103 | +0.8 |
+| `japanese` | 31,693 | 1.035 | 1.051 | +0.6 |
+| `german` | 49,035 | 0.990 | 1.034 | −0.6 |
+| `package-names` | 57,278 | 0.597 | 0.610 | +1.4 |
+
+## What is not met
+
+- The log-loss is above `--exact`'s on three of 21 sets, by 3%, 0.9% and 0.05%. On `unicode-names` the margin is the cause: 0.6 of it gives 1.105, and loses 0.3 points of top-1.
+- The gap is within one point on about half of the sets, and within about one on the large ones where most rows are sure. Elsewhere only a few dozen held-out rows are sure, and
+  their mistakes are too few to fit on. The worst is the poems of [recipe.md](recipe.md#long-rows), where under 4% of the rows are given over 0.9: −10.8 with one seed and +5.3 with another.
+  A second training run with a fifth of the rows held out might mend small sets, at twice the time. We did not build it.
