@@ -44,6 +44,7 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 | [table-scaling.md](table-scaling.md) | How long each column is in a row, and why useless columns cost nothing |
 | [text-features.md](text-features.md) | Which features a text gets by default, and why terms are counted rather than hashed |
 | [explanations.md](explanations.md) | What `--explain` measures a feature against |
+| [fingerprint.md](fingerprint.md) | What the fingerprint covers, and what it leaves out |
 | [cells.md](cells.md) | A value has one standard spelling, whatever format it comes in |
 | [bad-rows.md](bad-rows.md) | Every cluster skips the same bad rows, and names their true lines |
 | [reading.md](reading.md) | How fast text and decimals are read, and how little of ingest that is |
