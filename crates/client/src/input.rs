@@ -14,7 +14,7 @@ use rotamax_model::{Folder, StoredBlock};
 use rotamax_protocol::Object;
 use tempfile::NamedTempFile;
 
-/// A submission lists its pieces, and must fit in one request to etcd.
+/// A submission lists its pieces, and may take at most 1 MiB.
 const LIST_BYTES: usize = 900_000;
 const LIST_BYTES_PER_PIECE: usize = 230;
 
