@@ -30,6 +30,7 @@ Counting every failure would have turned a long outage into a failed job.
 **The test of the promise** is `least_room.rs`. It draws a wide, an exact, a warm and a table job, follows the refusals' advice
 on real clusters until the job is admitted, and then bisects, first on memory and then on disk. Every trial that is admitted must
 give `train`'s fingerprint with no node dying. Twenty jobs, searched to 0.5%, all finished, at sizes from 33.7 to 206.4 MiB of memory.
+So did 24 at ba68135, after the changes to ingest and to the kernel.
 
 ## How large a model is
 
@@ -103,6 +104,9 @@ Both catalogues were read whole, by the step that makes the schedule and again b
 feature, which would have refused a retrain of 2.5 million listings on the nodes that had trained its parent. `FeatureMatcher` takes one page at a time, and
 keeps only the child's keys and the result: 24 bytes a feature. The schedule needs only the two headers.
 That retrain now runs on 24 nodes of 256 MiB, with `--validation`, and the fullest node peaks at 200 MiB (be61ddf).
+A million rows with 30.3 million distinct words train on 8 nodes of 1 GiB, with a peak of 408 MiB, and retrain there with 780 MiB.
+That retrain took 32 s to load, against 4 s from cold, because every step that makes first weights does the matching again.
+There were then up to two such steps for each node, and there is now one. Saving the matches as an object would remove the repetition.
 
 ## What `plan` can know
 
@@ -142,5 +146,6 @@ These three were made with the old constants, which affect only the ratio of the
   both for two epochs. Most of that is the bound on the weights. A normalizer is reserved at 8 bytes and usually takes 2, because one that is out of range is stored in full.
 - With few classes and very many features, a block may use most of the features, and combining a split lap takes 472 bytes for each. The warm start
   in the first table needs 609 MiB, and peaks at 135.
+- With numbered features, unlike text, ingest still has every index on one node, at 40 bytes each. 30 million are refused on nodes of 1 GiB, though `plan` accepts them.
 - Validation reads the whole catalogue on one node, at up to 90 bytes a feature. Parquet's pages in held-out rows are measured only when they are read.
 - `plan` does not count a parent, held-out rows or the parsed chunks, so admission may ask for more than it says.

@@ -42,7 +42,7 @@ impl Inheriting {
         // Each step reads both catalogues, so it is given at least as many bytes of weights.
         let worthwhile =
             Object::total_bytes(&parent.blocks) / Object::total_bytes(&parent.catalogue).max(1);
-        let steps = worthwhile.min(2 * cluster.circle.len() as u64).max(1);
+        let steps = worthwhile.min(cluster.circle.len() as u64).max(1);
         let each = class_blocks.div_ceil(steps as u32);
         let share = |start: u32| Share {
             class_blocks: start..class_blocks.min(start + each),
