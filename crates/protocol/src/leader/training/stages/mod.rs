@@ -146,6 +146,8 @@ pub(super) struct StageQueue<T> {
     stakes: BTreeMap<HolderId, Stake>,
     /// Of the stages that have not ended.
     cost_left: u64,
+    /// The most that a group of several laps costs.
+    light_group_cost: u64,
     /// In seconds.
     now: f64,
     /// The groups that are running, waiting or being saved.
@@ -175,7 +177,9 @@ impl<T> StageQueue<T> {
             input_failures: 0,
             avoid: None,
         };
+        let light_groups = groups.iter().filter(|group| group.laps().len() > 1);
         let mut queue = Self {
+            light_group_cost: light_groups.map(Group::cost).max().unwrap_or(0),
             progress: groups.iter().map(progress).collect(),
             groups,
             slices: (0..slice_count).map(|_| Slice { needs_mass, ..Slice::default() }).collect(),
@@ -470,7 +474,8 @@ impl<T> StageQueue<T> {
         }
     }
 
-    /// A part of a split lap counts double, because it must still be combined after its last stage.
+    /// A part of a split lap must still be combined after its last stage. So it counts double, and
+    /// goes ahead of every group of light laps.
     fn place_in_queue(&mut self, index: usize) -> Option<(&mut Ready, (Reverse<u64>, usize))> {
         let (group, left) = (&self.groups[index], self.cost_left_of(index));
         let ready = match self.progress[index].state {
@@ -478,6 +483,7 @@ impl<T> StageQueue<T> {
             State::Waiting { stage, .. } => &mut self.slices[group.route()[stage]].waiting,
             _ => return None,
         };
-        Some((ready, (Reverse(left << u32::from(group.is_part())), index)))
+        let rank = if group.is_part() { 2 * left + self.light_group_cost } else { left };
+        Some((ready, (Reverse(rank), index)))
     }
 }
