@@ -231,7 +231,15 @@ impl<'a> Problem<'a> {
         }
         options.dedup();
         options.retain(|slices| self.can_combine(slices, nodes));
-        options.into_iter().map(|slices| self.assess(slices, nodes)).collect()
+        let assess = |slices: Vec<SlicePlan>| {
+            // A further holder loads while the others work, so it holds nothing up.
+            let keeps =
+                |(new, old): (&SlicePlan, &SlicePlan)| new.holders.starts_with(&old.holders);
+            let only_adds = slices.iter().zip(&held.slices).all(keeps);
+            let placement = self.assess(slices, nodes);
+            if only_adds { Placement { load_seconds: 0.0, ..placement } } else { placement }
+        };
+        options.into_iter().map(assess).collect()
     }
 
     /// A slice's work for each unit of its holders' speed, if they had `more_speed`.

@@ -112,6 +112,16 @@ fn nodes_that_were_cut_off_are_used_again_and_nothing_is_rebuilt() {
     }
 }
 
+#[test]
+fn nodes_that_restart_get_their_places_back() {
+    let trial = Trial::new(Job::small(16), machines(24, 1, 1024), 0);
+    let calm: usize = trial.run().placements.last().unwrap().iter().sum();
+    let trial =
+        (1..8).fold(trial, |it, epoch| it.strike(f64::from(epoch) + 0.7, 1, Fault::Killed(1.0)));
+    let at_last: usize = trial.run().placements.last().unwrap().iter().sum();
+    assert!(at_last >= calm, "{at_last} nodes, against {calm}");
+}
+
 type Trouble = fn(Trial) -> Trial;
 
 const TROUBLES: [(&str, Trouble); 8] = [

@@ -194,7 +194,16 @@ impl SlicePlacement {
             self.cut = cut;
         }
         let moved = self.holders.iter().filter(|(node, it)| places.get(node) != Some(&it.slice));
-        for node in Vec::from_iter(moved.map(|(node, _)| node.clone())) {
+        let moved = Vec::from_iter(moved.map(|(node, _)| node.clone()));
+        // Unless the plan has fewer holders on purpose, a lost holder's place stays open.
+        if !moved.is_empty() {
+            self.planned.clear();
+        }
+        self.planned.resize(plan.len(), 0);
+        for (planned, slice) in self.planned.iter_mut().zip(plan) {
+            *planned = slice.holders.len().max(*planned);
+        }
+        for node in moved {
             self.remove(&node, "the job is as fast without it there");
         }
         for (node, slice) in places {
@@ -202,7 +211,6 @@ impl SlicePlacement {
                 self.add(&cluster.members[node], footprint, slice);
             }
         }
-        self.planned = plan.iter().map(|slice| slice.holders.len()).collect();
     }
 
     /// Gives the poorest slices up to `most` of the `free` nodes, preferring those that have them
