@@ -11,6 +11,11 @@ pub trait Disk: Send + Sync + 'static {
     /// A file that has no name yet. It vanishes if it is dropped or the process dies.
     fn create(&self) -> Result<Box<dyn NewFile>>;
 
+    /// Writes several small files, each given as its name and its bytes. The result is that of
+    /// [`NewFile::finish`] for each, but the disk is waited for about once. After an error none of
+    /// them exists.
+    fn write_files(&self, files: &[(String, Vec<u8>)], durable: bool) -> Result<()>;
+
     fn open(&self, name: &str) -> Result<Arc<dyn OpenFile>>;
 
     fn remove(&self, name: &str) -> Result<()>;

@@ -6,7 +6,7 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
-    os::unix::fs::FileExt,
+    os::{fd::AsRawFd, unix::fs::FileExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -74,6 +74,28 @@ impl Disk for Folder {
         Ok(Box::new(Unfinished(file)))
     }
 
+    fn write_files(&self, files: &[(String, Vec<u8>)], durable: bool) -> Result<()> {
+        let write = || -> io::Result<()> {
+            let mut unfinished = Vec::with_capacity(files.len());
+            for (_, bytes) in files {
+                let mut file = NamedTempFile::with_prefix_in(UNFINISHED, &self.path)?;
+                file.write_all(bytes)?;
+                unfinished.push(file);
+            }
+            if durable {
+                // With all the writes under way, the first fsync does most of the work of the others.
+                unfinished.iter().for_each(|file| start_writing_back(file.as_file()));
+                unfinished.iter().try_for_each(|file| file.as_file().sync_data())?;
+            }
+            for (file, (name, _)) in unfinished.into_iter().zip(files) {
+                file.persist(self.path.join(name))?;
+            }
+            if durable { File::open(&self.path)?.sync_all() } else { Ok(()) }
+        };
+        let remove_all = |_: &_| files.iter().for_each(|(name, _)| drop(self.remove(name)));
+        write().inspect_err(remove_all).map_err(at(&self.path))
+    }
+
     fn open(&self, name: &str) -> Result<Arc<dyn OpenFile>> {
         let path = self.path.join(name);
         let file = File::open(&path).map_err(at(&path))?;
@@ -85,6 +107,12 @@ impl Disk for Folder {
         let path = self.path.join(name);
         fs::remove_file(&path).map_err(at(&path))
     }
+}
+
+/// Asks the system to begin writing the file to the disk, and does not wait. It promises nothing.
+fn start_writing_back(file: &File) {
+    // SAFETY: the descriptor is open for as long as `file` is borrowed, and no memory is passed.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 struct Unfinished(NamedTempFile);
@@ -126,6 +154,17 @@ impl OpenFile for Finished {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn several_files_are_written_together_or_not_at_all() {
+        let scratch = tempfile::tempdir().unwrap();
+        let disk = Folder::open(scratch.path()).unwrap();
+        let file = |name: &str| (name.to_owned(), name.as_bytes().to_vec());
+        disk.write_files(&[file("one"), file("three")], true).unwrap();
+        assert!(disk.write_files(&[file("fourth"), file("no/folder")], true).is_err());
+        assert_eq!(disk.list().unwrap(), [("one".to_owned(), 3), ("three".to_owned(), 5)]);
+        assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 2);
+    }
 
     #[test]
     fn only_finished_files_are_seen_or_kept() {

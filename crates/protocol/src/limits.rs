@@ -11,6 +11,10 @@ use crate::{AdminChange, Question, Request, ScoreWork, Source, Submission};
 
 /// The most bytes in one message, other than the objects that follow it.
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// The receiver of a [`Request::WriteBatch`] has a file open for each of its objects.
+pub const MAX_BATCH_OBJECTS: usize = 32;
+/// It also holds all their bytes in memory.
+pub const MAX_BATCH_BYTES: u64 = 1 << 20;
 /// The most characters in the name of a job.
 pub const MAX_JOB_NAME_CHARS: usize = 100;
 /// The most characters in the name of a user.
@@ -41,6 +45,11 @@ impl Request {
                 ranges.iter().try_for_each(|(_, range)| check_byte_range(range.start, range.end))
             }
             Self::Write { object, .. } => check_size(object.bytes),
+            Self::WriteBatch { objects, .. } => {
+                within("the number of objects", objects.len(), 1..=MAX_BATCH_OBJECTS)?;
+                let bytes = objects.iter().fold(0_u64, |sum, it| sum.saturating_add(it.bytes));
+                within("the size of a batch", bytes, 0..=MAX_BATCH_BYTES)
+            }
             Self::Score(request) => {
                 within("the number of blocks", request.blocks.len(), 0..=MAX_OBJECTS_PER_REQUEST)?;
                 match request.work {

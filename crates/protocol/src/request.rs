@@ -21,6 +21,8 @@ pub enum Request {
     /// Reply `()`, then the sender's bytes, then reply `()` once they are stored. A node names itself
     /// in `sender`, so that it is not waited for if it falls silent.
     Write { object: Object, durability: Durability, pin: Pin, sender: Option<Peer> },
+    /// Like `Write`, for several small objects that a task has made. Their bytes are sent end to end.
+    WriteBatch { objects: Vec<Object>, durability: Durability, ticket: Ticket },
     /// Read from a holder's memory. Reply with the length of each byte string, and then send their
     /// bytes. The caller sends `()` once it has them all.
     Pull(Pull),

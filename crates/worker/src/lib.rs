@@ -3,6 +3,7 @@
 //! so the simulator runs exactly this code.
 
 mod accumulator;
+mod batches;
 mod cores;
 mod election;
 mod exchange;

@@ -153,7 +153,7 @@ impl Node {
         caller: Caller,
     ) -> Result<()> {
         let for_nodes_only = match &request {
-            Request::Join(_) | Request::Pull(_) => true,
+            Request::Join(_) | Request::Pull(_) | Request::WriteBatch { .. } => true,
             Request::SaveRecords { .. }
             | Request::SurveyRecords
             | Request::ReadRecords
@@ -200,6 +200,10 @@ impl Node {
                     Some(sender) => self.unless_late(&sender, write).await,
                     None => write.await,
                 }
+            }
+            Request::WriteBatch { objects, durability, ticket } => {
+                let write = self.serve_write_batch(connection, objects, durability, ticket);
+                Box::pin(self.watchdog.guard(write)).await
             }
             Request::Pull(what) => Box::pin(self.serve_pull(connection, what)).await,
             Request::SaveRecords { incarnation, after, position } => {

@@ -1,9 +1,8 @@
 //! The steps of ingest between parsing and the shuffle: merging summaries, counting terms, and
 //! numbering the features.
 
-use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::Sampler;
-use rotamax_base::{Buffer, Error, Result};
+use rotamax_base::{Error, Result};
 use rotamax_data::{
     Counts, ExcessSearch, FeatureChoice, Numbered, Summary, count_terms, counting_memory_bytes,
 };
@@ -13,18 +12,6 @@ use rotamax_protocol::{
 };
 
 use crate::{exchange::Indexes, ingest::StepContext};
-
-/// How many objects one step fetches at once.
-const FETCHES_AT_ONCE: usize = 8;
-
-/// Reads whole objects, in order.
-pub(crate) async fn fetch_all(
-    cx: &StepContext,
-    objects: &[Located],
-) -> Result<Vec<Buffer>, Failure> {
-    let fetches = Vec::from_iter(objects.iter().map(|object| cx.node.fetch(object)));
-    stream::iter(fetches).buffered(FETCHES_AT_ONCE).try_collect().await
-}
 
 fn stored_bytes(objects: &[Located]) -> u64 {
     objects.iter().map(|it| it.object.bytes).sum()
@@ -37,7 +24,7 @@ pub(crate) async fn merge_summaries(
 ) -> Result<StoredSummary, Failure> {
     let (stored_bytes, mut total) = (stored_bytes(&step.summaries), Summary::default());
     cx.reserve(stored_bytes)?;
-    for bytes in fetch_all(&cx, &step.summaries).await? {
+    for bytes in cx.node.fetch_many(&step.summaries).await? {
         let part = cx.compute(move || Summary::from_bytes(&bytes)).await?;
         cx.reserve(stored_bytes + 2 * (total.memory_bytes() + part.memory_bytes()) as u64)?;
         let merge = move || {
@@ -128,7 +115,7 @@ pub(crate) async fn find_excess(cx: StepContext, step: &FindExcess) -> Result<Ex
         let piece_bytes = 8 * (summary.object.bytes + stored_bytes(term_lists));
         cx.reserve(2 * search.memory_bytes() + piece_bytes)?;
         let (summary, lists) =
-            futures::try_join!(cx.node.fetch(summary), fetch_all(&cx, term_lists))?;
+            futures::try_join!(cx.node.fetch(summary), cx.node.fetch_many(term_lists))?;
         let skip = move || -> Result<_> {
             let lists = Vec::from_iter(lists.iter().map(|list| &list[..]));
             Ok((search.skip_piece(&Summary::from_bytes(&summary)?, &lists, buckets)?, search))

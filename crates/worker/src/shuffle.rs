@@ -11,7 +11,7 @@ use rotamax_protocol::{
     Assemble, Assembled, Failure, Located, Object, OrderClasses, ProfileClasses, Scatter,
 };
 
-use crate::{exchange::Indexes, ingest::StepContext, numbering::fetch_all};
+use crate::{exchange::Indexes, ingest::StepContext};
 
 /// A step that scatters asks the shards for the ranks of this many chunks at once.
 const CHUNKS_ASKED_TOGETHER: usize = 2;
@@ -101,7 +101,7 @@ pub(crate) async fn profile(cx: StepContext, step: &ProfileClasses) -> Result<Ob
 /// See [`OrderClasses`].
 pub(crate) async fn order(cx: StepContext, step: &OrderClasses) -> Result<Object, Failure> {
     let ((stats, _), profiles) =
-        futures::try_join!(read_stats(&cx, &step.stats), fetch_all(&cx, &step.profiles))?;
+        futures::try_join!(read_stats(&cx, &step.stats), cx.node.fetch_many(&step.profiles))?;
     let order = cx.compute(move || ClassOrder::from_profiles(&stats, profiles, false)).await?;
     cx.save(order.to_bytes(), &step.to).await
 }

@@ -2,7 +2,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::{ClassBlock, Combiner, LapPart, LapRunner, MassList};
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_protocol::{
@@ -11,9 +10,6 @@ use rotamax_protocol::{
 
 use crate::{Node, accumulator::Accumulator, meters};
 
-/// How many of a group's class blocks are read from the disks, or written to them, at once.
-const READS_AT_ONCE: usize = 4;
-const SAVES_AT_ONCE: usize = 8;
 /// Deciding whether to score a row takes about this many times less than scoring it.
 const SCREENINGS_PER_SCORED_ROW: u64 = 256;
 
@@ -56,10 +52,7 @@ impl Node {
     async fn fetch_inputs(&self, input: &StageInput) -> Result<Vec<Buffer>, Failure> {
         match input {
             StageInput::Initial => Ok(Vec::new()),
-            StageInput::Stored(blocks) => {
-                let reads = Vec::from_iter(blocks.iter().map(|block| self.fetch(block)));
-                stream::iter(reads).buffered(READS_AT_ONCE).try_collect().await
-            }
+            StageInput::Stored(blocks) => self.fetch_many(blocks).await,
             StageInput::Output { from, stage } => self.pull_all(from, Pull::Output(*stage)).await,
         }
     }
@@ -71,9 +64,7 @@ impl Node {
         stage: Ticket,
         to: &Destination,
     ) -> Result<Vec<Object>, Failure> {
-        let output = self.tasks.outputs.get(stage)?;
-        let saves = Vec::from_iter(output.iter().map(|block| self.save(block.clone(), to, ticket)));
-        stream::iter(saves).buffered(SAVES_AT_ONCE).try_collect().await
+        self.save_many(&self.tasks.outputs.get(stage)?, to, ticket).await
     }
 
     /// The next part is fetched while the last one is being added.

@@ -122,7 +122,19 @@ impl Store {
         durability: Durability,
         pin: Pin,
     ) -> Result<Writer> {
-        let bytes = object.file_bytes();
+        let (room, copies) = self.reserve(&[object], durability, pin)?;
+        let (file, hasher) = (self.disk.create()?, Hasher::default());
+        Ok(Writer { room, copy: copies[0], file, checksums: Vec::new(), hasher })
+    }
+
+    /// Sets disk aside for new copies of these objects, and numbers the copies.
+    fn reserve(
+        self: &Arc<Self>,
+        objects: &[Object],
+        durability: Durability,
+        pin: Pin,
+    ) -> Result<(Room, Vec<StoredCopy>)> {
+        let bytes = objects.iter().map(Object::file_bytes).fold(0, u64::saturating_add);
         let mut state = self.state.lock().unwrap();
         if state.used_bytes.saturating_add(bytes) > self.capacity_bytes {
             let (bytes, capacity) = (ByteSize(bytes), ByteSize(self.capacity_bytes));
@@ -131,17 +143,36 @@ impl Store {
             )));
         }
         state.used_bytes += bytes;
-        state.next_number += 1;
-        let copy = StoredCopy { number: state.next_number, object, durability, pin };
-        drop(state);
-        let room = Room { store: self.clone(), bytes };
-        Ok(Writer {
-            room,
-            copy,
-            file: self.disk.create()?,
-            checksums: Vec::new(),
-            hasher: Hasher::default(),
-        })
+        let new_copy = |&object: &Object| {
+            state.next_number += 1;
+            StoredCopy { number: state.next_number, object, durability, pin }
+        };
+        let copies = objects.iter().map(new_copy).collect();
+        Ok((Room { store: self.clone(), bytes }, copies))
+    }
+
+    /// Stores several small objects with one wait for the disk. `contents` has the bytes of each,
+    /// which the caller has checked against its hash.
+    pub fn write_batch<'a>(
+        self: &Arc<Self>,
+        objects: &[Object],
+        contents: impl Iterator<Item = &'a [u8]>,
+        durability: Durability,
+        pin: Pin,
+    ) -> Result<()> {
+        let (room, copies) = self.reserve(objects, durability, pin)?;
+        let file = |(copy, bytes): (&StoredCopy, &[u8])| {
+            let mut file = Vec::with_capacity(copy.object.file_bytes() as usize);
+            file.extend_from_slice(bytes);
+            file.extend(pages::checksums(bytes));
+            (CopyFile::name(copy), file)
+        };
+        self.disk.write_files(
+            &Vec::from_iter(copies.iter().zip(contents).map(file)),
+            is_durable(durability),
+        )?;
+        room.fill(copies);
+        Ok(())
     }
 
     /// Stores bytes whose hash the caller has just taken.
@@ -252,6 +283,22 @@ struct Room {
     bytes: u64,
 }
 
+impl Room {
+    /// Adds the copies that now occupy it to the inventory, and tells the leader.
+    fn fill(mut self, copies: Vec<StoredCopy>) {
+        self.bytes = 0;
+        let mut state = self.store.state.lock().unwrap();
+        state.copies.extend(copies.iter().map(|&copy| ((copy.object.digest, copy.number), copy)));
+        if let Some(reports) = &state.reports {
+            reports.send(Report::Stored(copies));
+        }
+    }
+}
+
+fn is_durable(durability: Durability) -> bool {
+    durability == Durability::Fsynced && !Sabotage::FsyncOff.is_on()
+}
+
 impl Drop for Room {
     fn drop(&mut self) {
         self.store.state.lock().unwrap().used_bytes -= self.bytes;
@@ -289,14 +336,10 @@ impl Writer {
     }
 
     fn publish(self) -> Result<()> {
-        let Self { mut room, copy, mut file, checksums, .. } = self;
+        let Self { room, copy, mut file, checksums, .. } = self;
         file.append(&checksums)?;
-        let durable = copy.durability == Durability::Fsynced && !Sabotage::FsyncOff.is_on();
-        file.finish(&CopyFile::name(&copy), durable)?;
-        room.bytes = 0;
-        let mut state = room.store.state.lock().unwrap();
-        state.copies.insert((copy.object.digest, copy.number), copy);
-        state.reports.iter().for_each(|reports| reports.send(Report::Stored(vec![copy])));
+        file.finish(&CopyFile::name(&copy), is_durable(copy.durability))?;
+        room.fill(vec![copy]);
         Ok(())
     }
 }

@@ -38,6 +38,27 @@ pub(crate) fn staggered<T>(items: impl IntoIterator<Item = T>, ticket: Ticket) -
     items
 }
 
+/// Calls `write` for as many candidates as are asked for, and for the next whenever one fails. One
+/// copy is success. `object` names what is written, for the log.
+pub(crate) async fn write_copies<'a, F: Future<Output = Result<(), Failure>>>(
+    to: &'a Destination,
+    object: Object,
+    write: impl Fn(&'a Peer) -> F,
+) -> Result<(), Failure> {
+    let mut candidates = to.candidates.iter();
+    let mut writes: FuturesUnordered<_> =
+        candidates.by_ref().take(to.copies.into()).map(&write).collect();
+    let mut result = Err(Error::no_room("no node has room on its disk").into());
+    while let Some(written) = writes.next().await {
+        if let Err(failure) = &written {
+            tracing::warn!("a copy of {:?} was not saved: {}", object.digest, failure.error);
+            writes.extend(candidates.next().map(&write));
+        }
+        result = result.or(written);
+    }
+    result
+}
+
 impl Node {
     /// How many peers one task may be calling, when it wants a little from each of very many.
     /// Such calls are mostly waiting, but each connection has buffers.
@@ -185,25 +206,7 @@ impl Node {
         let object = self.runtime.blocking(move || Object::of(&hashed)).await;
         let write =
             |peer| self.write_to(peer, bytes.clone(), object, to.durability, Pin::Ticket(ticket));
-        let mut candidates = to.candidates.iter();
-        let mut writes: FuturesUnordered<_> =
-            candidates.by_ref().take(to.copies.into()).map(write).collect();
-        let mut result = Err(Error::no_room("no node has room on its disk").into());
-        while let Some(written) = writes.next().await {
-            match written {
-                Ok(()) => result = Ok(object),
-                Err(failure) => {
-                    tracing::warn!(
-                        "a copy of {:?} was not saved: {}",
-                        object.digest,
-                        failure.error
-                    );
-                    writes.extend(candidates.next().map(write));
-                    result = result.or(Err(failure));
-                }
-            }
-        }
-        result
+        write_copies(to, object, write).await.map(|()| object)
     }
 
     async fn write_to<B>(
@@ -268,13 +271,10 @@ impl Node {
         durability: Durability,
         pin: Pin,
     ) -> Result<()> {
-        let term = self.allegiance.lock().unwrap().term;
         if let Pin::Ticket(ticket) = pin
-            && ticket.term < term
+            && let Err(fenced) = self.check_writer(ticket)
         {
-            return connection
-                .reply::<()>(Err(self.reject(format!("a write under ticket {ticket}"))))
-                .await;
+            return connection.reply::<()>(Err(fenced)).await;
         }
         let permits = if matches!(pin, Pin::Upload(_)) { &self.uploads } else { &self.writes };
         let _turn = connection.keep_waiting(permits.acquire()).await?;
@@ -293,6 +293,15 @@ impl Node {
         let finished =
             connection.keep_waiting(self.runtime.blocking(move || writer.finish())).await?;
         connection.reply(finished).await
+    }
+
+    /// Refuses a write by a task that an earlier leader started.
+    pub(crate) fn check_writer(&self, ticket: Ticket) -> Result<()> {
+        let term = self.allegiance.lock().unwrap().term;
+        match ticket.term < term {
+            true => Err(self.reject(format!("a write under ticket {ticket}"))),
+            false => Ok(()),
+        }
     }
 
     async fn begin_write(

@@ -94,6 +94,11 @@ impl Disk for Watched<Arc<dyn Disk>> {
         Ok(Box::new(self.watchdog.wrap(self.watchdog.time(0, || self.inner.create())?)))
     }
 
+    fn write_files(&self, files: &[(String, Vec<u8>)], durable: bool) -> Result<()> {
+        let bytes = files.iter().map(|(_, bytes)| bytes.len()).sum();
+        self.watchdog.time(bytes, || self.inner.write_files(files, durable))
+    }
+
     fn open(&self, name: &str) -> Result<Arc<dyn OpenFile>> {
         Ok(Arc::new(self.watchdog.wrap(self.watchdog.time(0, || self.inner.open(name))?)))
     }

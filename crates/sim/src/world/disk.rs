@@ -207,6 +207,13 @@ impl Disk for Folder {
         Ok(Box::new(Unnamed { node: self.0, bytes: Vec::new() }))
     }
 
+    fn write_files(&self, files: &[(String, Vec<u8>)], durable: bool) -> Result<()> {
+        check_writable(self.0)?;
+        check_fsync(durable)?;
+        files.iter().for_each(|(name, bytes)| add_file(self.0, name, bytes.clone(), durable));
+        Ok(())
+    }
+
     fn open(&self, name: &str) -> Result<Arc<dyn OpenFile>> {
         let bytes = with(self.0, |drive| Some(drive.files.0.get(name)?.bytes.clone()));
         Ok(Arc::new(Opened(bytes.ok_or_else(|| not_found(name))?)))
@@ -237,31 +244,45 @@ struct Unnamed {
 
 impl NewFile for Unnamed {
     fn append(&mut self, bytes: &[u8]) -> Result<()> {
-        if let Some(kind) = with(self.node, |drive| drive.write_error) {
-            return Err(Error::new(kind, "the disk takes no more"));
-        }
+        check_writable(self.node)?;
         self.bytes.extend(bytes);
         Ok(())
     }
 
     fn finish(self: Box<Self>, name: &str, durable: bool) -> Result<()> {
-        if durable && random::chance(Weather::now().failed_fsync) {
-            diary::count("weather: failed fsyncs");
-            return Err(Error::new(ErrorKind::Io, "fsync failed"));
-        }
-        let copy = CopyFile::parse(name, self.bytes.len() as u64);
-        let file = File { bytes: self.bytes.into(), copy, fsynced: durable, damaged: false };
-        with(self.node, |drive| {
-            drive.files.0.insert(name.to_owned(), file);
-            drive.unsynced_removals.retain(|_| !durable);
-        });
-        let is_first = |copy: StoredCopy| saved_copies(copy.object.digest).len() == 1;
-        if copy.is_some_and(|copy| copy.durability == Durability::Scratch) {
-            Moment::ScratchWritten.announce(self.node);
-        } else if Moment::FirstCopy.is_awaited() && copy.is_some_and(is_first) {
-            Moment::FirstCopy.announce(self.node);
-        }
+        check_fsync(durable)?;
+        add_file(self.node, name, self.bytes, durable);
         Ok(())
+    }
+}
+
+fn check_writable(node: usize) -> Result<()> {
+    match with(node, |drive| drive.write_error) {
+        Some(kind) => Err(Error::new(kind, "the disk takes no more")),
+        None => Ok(()),
+    }
+}
+
+fn check_fsync(durable: bool) -> Result<()> {
+    if durable && random::chance(Weather::now().failed_fsync) {
+        diary::count("weather: failed fsyncs");
+        return Err(Error::new(ErrorKind::Io, "fsync failed"));
+    }
+    Ok(())
+}
+
+fn add_file(node: usize, name: &str, bytes: Vec<u8>, durable: bool) {
+    let copy = CopyFile::parse(name, bytes.len() as u64);
+    let file = File { bytes: bytes.into(), copy, fsynced: durable, damaged: false };
+    with(node, |drive| {
+        drive.files.0.insert(name.to_owned(), file);
+        drive.unsynced_removals.retain(|_| !durable);
+    });
+    let is_first = |copy: StoredCopy| saved_copies(copy.object.digest).len() == 1;
+    if copy.is_some_and(|copy| copy.durability == Durability::Scratch) {
+        Moment::ScratchWritten.announce(node);
+    } else if Moment::FirstCopy.is_awaited() && copy.is_some_and(is_first) {
+        Moment::FirstCopy.announce(node);
     }
 }
 

@@ -1,0 +1,220 @@
+//! Reads and saves many small objects a batch at a time.
+//!
+//! A sparse class block often takes only tens of kilobytes, and an epoch has thousands. Moved one by
+//! one, each would cost a request, several changes of thread and two fsyncs, which together take
+//! several times as long as its arithmetic. `journal/small-objects.md` has the measurements.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rotamax_base::{Buffer, Digest, Error, Result};
+use rotamax_host::{Connection, PIECE_BYTES};
+use rotamax_protocol::{
+    Destination, Durability, Failure, Located, NodeName, Object, Peer, Pin, Request, Ticket,
+    limits::{MAX_BATCH_BYTES, MAX_BATCH_OBJECTS},
+};
+
+use crate::{
+    Node,
+    transfer::{blame, write_copies},
+};
+
+/// How many batches one task reads or writes at once.
+const BATCHES_AT_ONCE: usize = 6;
+
+/// Cuts items into runs of at most `most_bytes`, or of a single item.
+fn batches<T>(mut items: &[T], most_bytes: u64, bytes_of: impl Fn(&T) -> u64) -> Vec<&[T]> {
+    let mut batches = Vec::new();
+    while !items.is_empty() {
+        let mut total = 0;
+        let fits = |item: &&T| {
+            total += bytes_of(item);
+            total <= most_bytes
+        };
+        let count = items.iter().take(MAX_BATCH_OBJECTS).take_while(fits).count().max(1);
+        batches.push(items.split_off(..count).expect("there are that many"));
+    }
+    batches
+}
+
+/// Cuts bytes that hold these objects end to end into the objects, and checks each against its hash.
+fn split_and_check<'a>(mut bytes: &'a [u8], objects: &[Object]) -> Result<Vec<&'a [u8]>> {
+    let take = |object: &Object| {
+        let part = bytes.split_off(..object.bytes as usize);
+        let damaged = || Error::damaged(format!("the bytes received are not {:?}", object.digest));
+        part.filter(|part| Digest::of(part) == object.digest).ok_or_else(damaged)
+    };
+    objects.iter().map(take).collect()
+}
+
+impl Node {
+    /// A batch is held in memory beside its objects, so a small node makes small ones.
+    fn batch_bytes(&self) -> u64 {
+        (self.spec.memory_bytes / 1024).clamp(PIECE_BYTES as u64 / 2, MAX_BATCH_BYTES)
+    }
+
+    /// Reads whole objects, and returns them in order. Those on one node are asked for together.
+    pub(crate) async fn fetch_many(&self, objects: &[Located]) -> Result<Vec<Buffer>, Failure> {
+        let mut by_holder: BTreeMap<Option<&NodeName>, Vec<(usize, &Located)>> = BTreeMap::new();
+        for (place, object) in objects.iter().enumerate() {
+            by_holder
+                .entry(self.nearest_holder(object).map(|it| &it.name))
+                .or_default()
+                .push((place, object));
+        }
+        let cut =
+            |objects| batches(objects, self.batch_bytes(), |it: &(_, &Located)| it.1.object.bytes);
+        let reads =
+            by_holder.values().flat_map(|objects| cut(objects)).map(|it| self.fetch_batch(it));
+        let reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(BATCHES_AT_ONCE);
+        let mut read: Vec<(usize, Buffer)> = reads.try_concat().await?;
+        read.sort_unstable_by_key(|&(place, _)| place);
+        Ok(read.into_iter().map(|(_, bytes)| bytes).collect())
+    }
+
+    /// This node if it has the object, and otherwise the holder that the leader prefers.
+    fn nearest_holder<'a>(&'a self, from: &'a Located) -> Option<&'a Peer> {
+        self.store.find(from.object.digest).map(|_| &self.spec.peer).or(from.holders.first())
+    }
+
+    /// Reads objects that have the same nearest holder. If that fails, each is read by itself, which
+    /// tries its other holders and finds out which object is at fault.
+    async fn fetch_batch(
+        &self,
+        batch: &[(usize, &Located)],
+    ) -> Result<Vec<(usize, Buffer)>, Failure> {
+        let places = batch.iter().map(|&(place, _)| place);
+        let mut failed_holder = None;
+        if let Some(holder) = self.nearest_holder(batch[0].1).filter(|_| batch.len() > 1) {
+            match self.read_together(holder, batch.iter().map(|it| it.1.object).collect()).await {
+                Ok(buffers) => return Ok(places.zip(buffers).collect()),
+                Err(failure) => failed_holder = failure.peer,
+            }
+        }
+        let mut buffers = Vec::new();
+        for &(_, from) in batch {
+            // A holder that has just been waited for in vain is asked last.
+            let mut from = from.clone();
+            from.holders.sort_by_key(|holder| Some(&holder.name) == failed_holder.as_ref());
+            buffers.push(self.fetch(&from).await?);
+        }
+        Ok(places.zip(buffers).collect())
+    }
+
+    async fn read_together(
+        &self,
+        holder: &Peer,
+        objects: Vec<Object>,
+    ) -> Result<Vec<Buffer>, Failure> {
+        let ranges = objects.iter().map(|object| (object.digest, 0..object.bytes)).collect();
+        let into = Buffer::zeroed(Object::total_bytes(&objects) as usize);
+        let (bytes, read) = self.read_ranges(holder, ranges, into).await;
+        read?;
+        // A batch is small enough to be hashed on this thread.
+        Ok(split_and_check(&bytes, &objects)?.into_iter().map(Buffer::copy_of).collect())
+    }
+
+    /// Does what [`Node::save`] does for each of these, and returns the objects in order.
+    pub(crate) async fn save_many(
+        &self,
+        contents: &[Arc<Buffer>],
+        to: &Destination,
+        ticket: Ticket,
+    ) -> Result<Vec<Object>, Failure> {
+        let batches = batches(contents, self.batch_bytes(), |bytes| bytes.len() as u64);
+        let saves = Vec::from_iter(batches.into_iter().map(|it| self.save_batch(it, to, ticket)));
+        stream::iter(saves).buffered(BATCHES_AT_ONCE).try_concat().await
+    }
+
+    async fn save_batch(
+        &self,
+        contents: &[Arc<Buffer>],
+        to: &Destination,
+        ticket: Ticket,
+    ) -> Result<Vec<Object>, Failure> {
+        if let [only] = contents {
+            return Ok(vec![self.save(only.clone(), to, ticket).await?]);
+        }
+        let objects = Vec::from_iter(contents.iter().map(|bytes| Object::of(bytes)));
+        let write = |peer| self.write_batch_to(peer, &objects, contents, (to.durability, ticket));
+        write_copies(to, objects[0], write).await.map(|()| objects)
+    }
+
+    async fn write_batch_to(
+        &self,
+        peer: &Peer,
+        objects: &[Object],
+        contents: &[Arc<Buffer>],
+        (durability, ticket): (Durability, Ticket),
+    ) -> Result<(), Failure> {
+        let objects = objects.to_vec();
+        if peer.name == self.spec.peer.name {
+            let (store, contents) = (self.store.clone(), contents.to_vec());
+            let write = move || {
+                store.write_batch(
+                    &objects,
+                    contents.iter().map(|it| &it[..]),
+                    durability,
+                    Pin::Ticket(ticket),
+                )
+            };
+            return Ok(self.runtime.blocking(write).await?);
+        }
+        let send = async {
+            let request = Request::WriteBatch { objects, durability, ticket };
+            let (mut conversation, ()) = self.dialer.open(&peer.address, &request).await?;
+            let bytes = Vec::from_iter(contents.iter().map(|it| &it[..])).concat();
+            conversation.sender.send_bytes(&bytes).await?;
+            conversation.await_reply::<()>().await??;
+            conversation.end();
+            Ok(())
+        };
+        self.unless_late(peer, send).await.map_err(|error| blame(peer, error))
+    }
+
+    /// The receiver's side of [`Request::WriteBatch`].
+    pub(crate) async fn serve_write_batch(
+        &self,
+        connection: &mut Connection,
+        objects: Vec<Object>,
+        durability: Durability,
+        ticket: Ticket,
+    ) -> Result<()> {
+        if let Err(fenced) = self.check_writer(ticket) {
+            return connection.reply::<()>(Err(fenced)).await;
+        }
+        let _turn = connection.keep_waiting(self.writes.acquire()).await?;
+        connection.reply(Ok(())).await?;
+        let mut bytes = vec![0; Object::total_bytes(&objects) as usize];
+        connection.receiver.receive_bytes(&mut bytes).await?;
+        let store = self.store.clone();
+        let write = move || {
+            let contents = split_and_check(&bytes, &objects)?;
+            store.write_batch(&objects, contents.into_iter(), durability, Pin::Ticket(ticket))
+        };
+        let written = connection.keep_waiting(self.runtime.blocking(write)).await?;
+        connection.reply(written).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_is_within_its_limits_or_has_one_item() {
+        let cut = batches(&[4, 5, 2, 30, 1, 9], 10, |&bytes| bytes);
+        assert_eq!(cut, [&[4, 5][..], &[2], &[30], &[1, 9]]);
+        let lengths =
+            batches(&[0; MAX_BATCH_OBJECTS + 1], 10, |&bytes| bytes).into_iter().map(<[u64]>::len);
+        assert_eq!(Vec::from_iter(lengths), [MAX_BATCH_OBJECTS, 1]);
+    }
+
+    #[test]
+    fn one_wrong_object_fails_its_batch() {
+        let objects = [Object::of(b"one"), Object::of(b"three")];
+        assert_eq!(split_and_check(b"onethree", &objects).unwrap(), [&b"one"[..], b"three"]);
+        assert!(split_and_check(b"onethr3e", &objects).is_err());
+        assert!(split_and_check(b"onethre", &objects).is_err());
+    }
+}
