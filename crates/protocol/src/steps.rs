@@ -331,6 +331,8 @@ pub struct OrderClasses {
     pub stats: Located,
     /// In order.
     pub profiles: Vec<Located>,
+    /// How many threads it may use. Each takes [`OrderNeeds::order_memory_bytes`] at most.
+    pub threads: u32,
     /// Where to save the order.
     pub to: Destination,
 }

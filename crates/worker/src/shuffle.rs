@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use rayon::ThreadPoolBuilder;
 use rotamax_algorithm::{ClassOrder, DataStats, Sampler};
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_data::{Numbering, Run, Scatterer, assemble_page};
@@ -102,6 +103,15 @@ pub(crate) async fn profile(cx: StepContext, step: &ProfileClasses) -> Result<Ob
 pub(crate) async fn order(cx: StepContext, step: &OrderClasses) -> Result<Object, Failure> {
     let ((stats, _), profiles) =
         futures::try_join!(read_stats(&cx, &step.stats), cx.node.fetch_many(&step.profiles))?;
-    let order = cx.compute(move || ClassOrder::from_profiles(&stats, profiles, false)).await?;
+    let threads = step.threads as usize;
+    let make = move || {
+        let order = |is_parallel| ClassOrder::from_profiles(&stats, profiles, is_parallel);
+        // If the system will not start more threads, this one does the work alone.
+        match (threads > 1).then(|| ThreadPoolBuilder::new().num_threads(threads).build()) {
+            Some(Ok(pool)) => pool.install(|| order(true)),
+            _ => order(false),
+        }
+    };
+    let order = cx.compute(make).await?;
     cx.save(order.to_bytes(), &step.to).await
 }

@@ -19,6 +19,8 @@ use crate::{
 
 /// Each of these tasks calls every node that has runs, so there are no more than this.
 const MAX_PROFILE_TASKS: u32 = 32;
+/// Putting fewer classes than this in order is not worth another thread.
+const CLASSES_OF_A_THREAD: u32 = 2048;
 
 /// The steps that make one data set's class order.
 #[derive(Default)]
@@ -67,9 +69,17 @@ impl ClassOrdering {
         }
         let profiles = self.profiles.iter().map(|(_, slot)| slot.output().copied());
         if let Some(profiles) = profiles.collect::<Option<Vec<Object>>>() {
-            let Some(on) = steps.pick_any(cluster, data.order.order_memory_bytes) else { return };
+            let thread_bytes = data.order.order_memory_bytes;
+            let Some(mut on) = steps.pick_any(cluster, thread_bytes) else { return };
+            // Training cannot begin without the order, so it gets a node's threads if they have room.
+            let member = &cluster.members[&on.node];
+            let to_fit = member.free_memory_bytes() / 2 / thread_bytes.max(1);
+            let worthwhile = data.shape.classes / CLASSES_OF_A_THREAD;
+            let threads = to_fit.min(member.spec.threads.min(worthwhile).into()).max(1) as u32;
+            on.memory_bytes = u64::from(threads) * thread_bytes;
             let order_bytes = 12 * u64::from(data.shape.classes);
             let step = OrderClasses {
+                threads,
                 stats: cluster.locate(data.stats),
                 profiles: profiles.into_iter().map(|it| cluster.locate(it)).collect(),
                 to: cluster.destination(
