@@ -22,7 +22,7 @@ pub enum Request {
     /// in `sender`, so that it is not waited for if it falls silent.
     Write { object: Object, durability: Durability, pin: Pin, sender: Option<Peer> },
     /// Like `Write`, for several small objects that a task has made. Their bytes are sent end to end.
-    WriteBatch { objects: Vec<Object>, durability: Durability, ticket: Ticket },
+    WriteBatch { objects: Vec<Object>, durability: Durability, ticket: Ticket, sender: Peer },
     /// Read from a holder's memory. Reply with the length of each byte string, and then send their
     /// bytes. The caller sends `()` once it has them all.
     Pull(Pull),

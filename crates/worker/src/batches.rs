@@ -161,7 +161,8 @@ impl Node {
             return Ok(self.runtime.blocking(write).await?);
         }
         let send = async {
-            let request = Request::WriteBatch { objects, durability, ticket };
+            let sender = self.spec.peer.clone();
+            let request = Request::WriteBatch { objects, durability, ticket, sender };
             let (mut conversation, ()) = self.dialer.open(&peer.address, &request).await?;
             let bytes = Vec::from_iter(contents.iter().map(|it| &it[..])).concat();
             conversation.sender.send_bytes(&bytes).await?;

@@ -201,9 +201,9 @@ impl Node {
                     None => write.await,
                 }
             }
-            Request::WriteBatch { objects, durability, ticket } => {
+            Request::WriteBatch { objects, durability, ticket, sender } => {
                 let write = self.serve_write_batch(connection, objects, durability, ticket);
-                Box::pin(self.watchdog.guard(write)).await
+                self.unless_late(&sender, Box::pin(self.watchdog.guard(write))).await
             }
             Request::Pull(what) => Box::pin(self.serve_pull(connection, what)).await,
             Request::SaveRecords { incarnation, after, position } => {
