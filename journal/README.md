@@ -22,6 +22,8 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 | [fault-costs.md](fault-costs.md) | What slow, paused and lost nodes cost, and how stages and slices are chosen to keep that small |
 | [full.md](full.md) | The full-size job, 1,008 processes, and a bad day on separate machines |
 | [ingest-at-scale.md](ingest-at-scale.md) | What happens between submission and the first tile |
+| [vocabulary.md](vocabulary.md) | Terms are counted in shards, so that no step holds the whole vocabulary |
+| [small-objects.md](small-objects.md) | Thousands of small class blocks are read and saved in batches |
 | [ingest.md](ingest.md), [uploads.md](uploads.md) | Ingest is a few pure steps, and data can be streamed in |
 | [protocol.md](protocol.md), [records.md](records.md) | What is recorded in etcd, and how much of it |
 | [etcd-members.md](etcd-members.md), [recovery.md](recovery.md) | Replacing an etcd member, and making etcd's records again from the nodes |
