@@ -31,6 +31,7 @@ It leaves out ingest, disks, the cost of each request, and the loss of the leade
 
 The last of these was found on processes, and the model does not show it. With five nodes, one of them slow and one frozen for good, the epoch of the loss took **18.7 s
 before 6a6f295 and 2.4 s after**, where other epochs took about 1.2 s. That is one run each, on a busy machine.
+No test guards it yet: a story that was written for it also passed with the short warning, and was removed.
 
 ## Results
 

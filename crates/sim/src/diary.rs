@@ -123,9 +123,6 @@ impl Subscriber for Listener {
             if let Some((_, what)) = PHRASES.iter().find(|(phrase, _)| line.starts_with(phrase)) {
                 count(what);
             }
-            if line.contains("was not saved") && line.contains("no answer within") {
-                count("recovered: saves that timed out");
-            }
         });
     }
 

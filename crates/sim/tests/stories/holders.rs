@@ -208,26 +208,3 @@ fn a_result_whose_only_copy_is_gone_before_it_is_reported_is_made_again() {
         assert_finishes(&cluster, job).await;
     });
 }
-
-/// A task that saves or reads many class blocks once waited a whole failure timeout for every few.
-#[test]
-fn a_silent_node_is_not_waited_for_by_any_save() {
-    let story = || async {
-        let plan = JobPlan {
-            rows: 1500,
-            classes: 1500,
-            block_width: 1,
-            rings: Some(4),
-            ..JobPlan::default()
-        };
-        let slow = |node| NodePlan { longest_work: Duration::from_millis(900), ..node };
-        let (cluster, job) =
-            start_job(NodePlan::roomy(4).into_iter().map(slow).collect(), plan).await;
-        let leader = Moment::AfterCommit.comes().await;
-        let silent = cluster.others(&[leader])[0];
-        Moment::FirstCopy.comes().await;
-        cluster.pause(silent, as_soon_as("it commits", async || counter(job) > 1)).await;
-        assert_eq!(count_of("recovered: saves that timed out"), 0);
-    };
-    (0..3).for_each(|seed| simulate(seed, story()).assert_clean());
-}
