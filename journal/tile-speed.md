@@ -6,7 +6,25 @@ At ef6f374, `kernel` (20 million rows in 78,485 classes) scored 33 other blocks 
 adding to hints took 31% of the time in tiles, choosing rows 11%, and scoring and updating most of the rest. A row's score was a chain of dependent steps
 that ended in an unpredictable branch, so rows did not overlap. The index and the weight table also had arrays as long as the list of all features.
 
-## What changed (cec4539 and the commit that adds this page)
+## The result
+
+Whole `train` commands on `kernel`, each pinned to 8 cores of one virtual machine of 32. The two builds ran side by side. In the first round a third
+job ran as well, which slowed all three. Other changes between the two commits, such as those to ingest and calibration, are included.
+
+| | ef6f374, seconds | b172077, seconds | Ratio | Top-1, old and new |
+|---|---|---|---|---|
+| Single words | 289, 259, 262 | 169, 140, 146 | 0.56 | 43.08, 43.23 |
+| `--ngrams 2` | 341 (the first round only) | 217, 209, 207 | 0.64 in the first round | 46.04, 46.00 |
+
+The target of two thirds is met, and the aim of one third is missed. Most of the gain comes from scoring about 18 other blocks for a row in place of 33.
+With 10 blocks, top-1 was under 43%.
+
+Top-1 elsewhere, old and new, from one run each: `places` 46.37 and 46.21, `wordnet` 54.70 and 54.53, `catalogue` 77.13 and 77.11, `uneven` 60.59 and 60.73,
+`many-classes` 50.90 and 50.96, `short-rows` 72.76 and 72.78, and 2.5 million listings 88.96 and 88.75. On a busy machine, `many-classes` and the listings took
+about half the processor time. Jobs with few blocks gained nothing. `long-rows` took 18% more time at about cec4539, and dense data 7 to 19% more, probably because a row that
+makes an update is now scored twice.
+
+## What changed (cec4539 and b172077)
 
 | Change | Why |
 |---|---|
