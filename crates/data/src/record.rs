@@ -75,12 +75,5 @@ impl<'a> Record<'a> {
 /// this every one is a wait for memory.
 #[inline]
 pub fn prefetch(bytes: &[u8]) {
-    #[cfg(target_arch = "x86_64")]
-    for line in bytes.chunks(64).take(PREFETCHED_LINES) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: a prefetch is only a hint, and every x86-64 has SSE.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = (bytes, PREFETCHED_LINES);
+    rotamax_kernel::prefetch(bytes.as_ptr(), bytes.len().min(64 * PREFETCHED_LINES));
 }
