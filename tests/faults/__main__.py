@@ -27,9 +27,11 @@ def parser() -> argparse.ArgumentParser:
     soak = commands.add_parser("soak", help="faults at random")
     soak.add_argument("--faults", type=int, default=200, help="for each cluster")
     soak.add_argument("--clusters", type=int, default=1, help="each with the next seed")
-    soak.add_argument(
+    kind = soak.add_mutually_exclusive_group()
+    kind.add_argument(
         "--replicated", action="store_true", help="one job at a time, on replicated slices"
     )
+    kind.add_argument("--text", action="store_true", help="aimed at the steps of raw text's jobs")
     for each in (aimed, soak):
         each.add_argument("--seed", type=int, default=1)
         each.add_argument("--out", type=path, default=ROOT / "target/faults")
@@ -59,7 +61,7 @@ def main() -> bool:
                 for name in args.names or [*SCENARIOS, *SABOTAGES]
             ]
         case "soak":
-            name = f"soak-{args.faults}" + "-replicated" * args.replicated
+            name = f"soak-{args.faults}" + "-replicated" * args.replicated + "-text" * args.text
             runs = [(name, args.seed + n, args.binary) for n in range(args.clusters)]
         case "check":
             run = checks.Run(record.load(args.folder), args.slack)

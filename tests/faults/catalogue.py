@@ -16,7 +16,20 @@ QUERY_ROWS = [1, 3, 10, 40, 150]
 # The forms of data. PRICED has a column that is far out of scale. DENSE has signed values in every
 # column, so it is not screened. TABLE is CSV with a text, a category and a number in each row.
 PLAIN, TEXT, PRICED, DENSE, TABLE = FORMS = range(5)
-_SUFFIXES = {TEXT: "tsv", TABLE: "csv"}
+# LISTINGS is `synth --listings` with some bad rows. Its text features are chosen from the data, and
+# the spec's `features` is its `--max-features`.
+LISTINGS = 5
+_SUFFIXES = {TEXT: "tsv", TABLE: "csv", LISTINGS: "csv"}
+# Rows that cannot be read. A job may skip exactly this many, so it fails if it counts one twice.
+_BAD_LISTINGS = [
+    "B1,Mug with no price,Acme,free,Mugs",
+    "B2,Mug, with one field too many,Acme,1.00,Mugs",
+    'B3,"Mug with a quote that is never closed,Acme,1.00,Mugs',
+    "B4,Mug with no label,Acme,1.00,",
+    "B5,Mug with too few fields",
+]
+# What `train` and `status` both say about the reading of the data.
+REPORT_FIELDS = ("bad_rows", "first_bad_rows", "chosen_features", "warnings")
 _DENSE_COLUMNS = 24
 
 
@@ -59,6 +72,9 @@ class Spec:
 
     def reading_options(self) -> list:
         columns = ["--text-column=title", "--category-column=brand", "--number-column=price"]
+        if self.form == LISTINGS:
+            limits = ["--max-bad-rows", len(_BAD_LISTINGS), "--max-features", self.features]
+            return ["--label-column=category", *columns, *limits]
         return columns if self.form == TABLE else []
 
 
@@ -116,6 +132,20 @@ def _rewrite_as_table(folder: Path):
         path.unlink()
 
 
+def _spoil_listings(folder: Path):
+    """Puts the bad rows into the parts, and makes the queries. The larger ones have a bad row."""
+    rng, parts = random.Random(0), sorted((folder / "train").iterdir())
+    for bad_row in _BAD_LISTINGS:
+        lines = (part := rng.choice(parts)).read_text().splitlines()
+        lines.insert(rng.randint(1, len(lines)), bad_row)
+        part.write_text("\n".join(lines) + "\n")
+    header, *lines = (folder / "test.csv").read_text().splitlines()
+    lines.insert(8, _BAD_LISTINGS[0])
+    for query, rows in enumerate(QUERY_ROWS):
+        text = "\n".join([header, *lines[query : query + rows]]) + "\n"
+        (folder / f"query-{query}.csv").write_text(text)
+
+
 class Catalogue:
     def __init__(self, binary: Path, folder: Path, seed: int):
         self._binary, self._folder = binary, folder
@@ -130,7 +160,11 @@ class Catalogue:
         """A folder with train/ and the queries."""
         name = f"data-{spec.rows}-{spec.features}-{spec.classes}-{spec.nnz}-{spec.form}"
         folder = self._folder / name
-        if not folder.exists():
+        if not folder.exists() and spec.form == LISTINGS:
+            shape = ["--rows", spec.rows, "--classes", spec.classes, "--seed", self._data_seed]
+            self._run("synth", "--listings", *shape, "--parts", 6, "--out", folder)
+            _spoil_listings(folder)
+        elif not folder.exists():
             shape = ["--rows", spec.rows, "--features", spec.features, "--classes", spec.classes]
             shape += ["--nnz", spec.nnz, "--seed", self._data_seed]
             self._run("synth", *shape, "--parts", 6, "--out", folder)
@@ -177,7 +211,13 @@ class Catalogue:
             rows = self.data(spec.parent) / "train"
             options = [*spec.parent.options(), *reading]
             self._run("train", rows, *options, "--reference", "--out", parent)
-        self._run("train", self.data(spec) / "train", *spec.options(), *reading, *how)
+        how += [*spec.options(), *reading, "--json"]
+        trained = json.loads(self._run("train", self.data(spec) / "train", *how))
+        report = {field: trained.get(field) for field in REPORT_FIELDS}
+        if spec.form == LISTINGS:
+            assert report["bad_rows"] == len(_BAD_LISTINGS), report
+            assert any("--max-features" in each for each in report["warnings"]), report
+        recorder.add("reference", spec=spec.name, op="read", query=None, epoch=0, **report)
         for epoch in range(1, spec.last_epoch + 1):
             manifest = json.loads((models / f"epoch-{epoch}/manifest.json").read_text())
             recorder.add(

@@ -180,6 +180,13 @@ class Traffic:
             self.client.catalogue.data(each.parent)
         self._users.append(spawn(self._inherit, specs, shared_files))
 
+    def add_retrainer(self, name: str, specs: list[Spec]):
+        """One more user, who trains on new files and then warm-starts from that job, in turns."""
+        for spec in specs:
+            self.client.catalogue.data(spec)
+            self.client.catalogue.data(spec.parent)
+        self._users.append(spawn(self._retrain, name, specs))
+
     def submit(self, spec: Spec, key: str, *options, client: Client | None = None) -> Job | None:
         """Retries under one key, as a script would. None means refused."""
         while not self._stop.is_set():
@@ -234,6 +241,23 @@ class Traffic:
             if self._no_more_jobs.is_set():
                 return
             self._delete(job)
+
+    def _retrain(self, user: str, specs: list[Spec]):
+        rng, finished = random.Random(f"{self._seed} {user}"), []
+        for serial in range(100_000):
+            spec, warm_start = rng.choice(specs), []
+            for each in (spec.parent, replace(spec, warm=1)):
+                options = warm_start + ["--shared"] * (rng.random() < 0.5)
+                job = self.submit(each, f"{user}/{serial}-{each.warm}", *options)
+                if not job:
+                    return
+                while len(finished) > 1:
+                    self._delete(finished.pop(0))
+                self.follow(job)
+                finished.append(job)
+                if self._no_more_jobs.is_set():
+                    return
+                warm_start = ["--warm-start", job.number]
 
     def _delete(self, job: Job):
         for _ in range(5):

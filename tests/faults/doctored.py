@@ -180,6 +180,17 @@ def an_export_differs(events):
     _calls(events, "export")[-1]["answer"]["sha256"] = "0" * 64
 
 
+@caught_by("reports_equal_the_reference")
+def a_good_row_is_said_to_be_skipped(events):
+    _calls(events, "status", lambda view: view["committed_epoch"])[-1]["answer"]["bad_rows"] = 1
+
+
+@caught_by("reports_equal_the_reference")
+def other_features_are_said_to_be_chosen(events):
+    view = _calls(events, "status", lambda view: view["committed_epoch"])[-1]["answer"]
+    view["chosen_features"] = "--ngrams 5"
+
+
 @caught_by("accepted_jobs_are_never_lost")
 def a_job_is_not_listed(events):
     _calls(events, "jobs")[-1]["answer"]["jobs"].clear()

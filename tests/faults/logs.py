@@ -13,6 +13,7 @@ LOG_FILTER = "warn,rotamax=info,decisions=debug"
 _PIECE = r"class block (?P<block>\d+)(?: part (?P<part>\d+))?"
 _IN_EPOCH = r"epoch (?P<epoch>\d+): "
 _STEPS = {
+    "ingest": r"starting step (?P<name>\w+) on (?P<worker>\S+)",
     "hold": r"(?P<holder>\S+) holds slice \d+ .* under ticket (?P<hold>\S+)",
     "fence": r"fenced (?P<holder>\S+), the holder of slice \d+ under ticket (?P<hold>\S+): .*",
     "start": _IN_EPOCH + r"starting (?P<blocks>\d+) class blocks on (?P<slices>\d+) slices",

@@ -82,6 +82,30 @@ def once_written(bed: Bed, kind: str, user: str, choose, first):
     return _in_etcd(bed, that, lambda job, it, _: it == kind and is_the_users(job), choose, first)
 
 
+def in_a_job(bed: Bed, name: str, users: str, choose):
+    """As such a step starts, in a job of a user whose name begins with `users`.
+
+    `name` is a step of ingest, "ParseAgain" for the second reading, or "Lap" for training. `choose`
+    is given the node that runs the step.
+    """
+    found, numbered = [], set()
+
+    def has_started(step, epoch):
+        job = step["node"], step["job"]
+        if not (bed.job_state(step["job"], "submission") or {}).get("user", "").startswith(users):
+            return False
+        if step["step"] == "accept" and len(epoch.accepted) <= epoch.blocks // 2:
+            started, worker = "Lap", bed.logs.holders[step["hold"]]
+        else:
+            started, worker = step.get("name"), step.get("worker")
+        if started == "NumberFeatures":
+            numbered.add(job)
+        found[:] = [bed.node(worker)]
+        return name == ("ParseAgain" if started == "Parse" and job in numbered else started)
+
+    return _when(bed, f"a job starts {name}", [bed.logs], has_started, lambda: choose(found[0]))
+
+
 def mid_lap(bed: Bed, choose):
     return _when(bed, "an epoch is under way", [bed.logs], _is_mid_lap, choose)
 

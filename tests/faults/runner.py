@@ -14,6 +14,7 @@ from . import checks, record
 from .bed import Bed
 from .controls import DOCTORED_SCENARIO, SABOTAGES, is_caught, uncaught_doctorings
 from .hosts import HEAD_START
+from .raw_text import soak_raw_text
 from .scenarios import LONG_SCENARIOS, SCENARIOS
 from .soak import soak
 
@@ -45,6 +46,8 @@ def play(name: str, binary: Path, folder: Path, seed: int):
     try:
         if name in SABOTAGES:
             SABOTAGES[name][0](bed)
+        elif name.startswith("soak-") and name.endswith("-text"):
+            soak_raw_text(bed, faults=int(name.split("-")[1]))
         elif name.startswith("soak-"):
             soak(bed, faults=int(name.split("-")[1]), replicated=name.endswith("-replicated"))
         else:

@@ -4,7 +4,7 @@ import functools
 import time
 from dataclasses import replace
 
-from . import capacity, harm, moments, recovery, serving, sharing, slices, sources
+from . import capacity, harm, moments, raw_text, recovery, serving, sharing, slices, sources
 from .bed import SPECS, Bed
 from .clients import Job
 from .record import wait_for
@@ -31,6 +31,7 @@ scenario(capacity.faults_in_a_job_larger_than_a_node)
 scenario(capacity.memory_under_churn)
 scenario(capacity.just_over_and_just_under)
 scenario(capacity.just_over_and_just_under_when_exact)
+scenario(raw_text.faults_in_raw_text)
 
 
 def crash_at_every_moment(crash, who: str, bed: Bed):

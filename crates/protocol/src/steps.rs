@@ -16,6 +16,9 @@ use crate::{Destination, Inherit, Located, MakeSchedule, Object, Peer, Validate}
 /// One kind of step. It names the type of its output, so that neither the node that runs a step nor
 /// the leader that waits for it can use another.
 pub trait Step: Into<IngestStep> {
+    /// What the log calls it.
+    const NAME: &str;
+
     /// What the step gives back when it succeeds.
     type Output;
 
@@ -47,6 +50,7 @@ macro_rules! steps {
         }
 
         impl Step for $step {
+            const NAME: &str = stringify!($step);
             type Output = $output;
 
             fn wrap(output: $output) -> StepOutput {

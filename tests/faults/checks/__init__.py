@@ -16,6 +16,7 @@ CHECKS = [
     writers.one_writer_and_none_after_its_fence,
     answers.commits_equal_the_reference,
     answers.answers_equal_the_reference,
+    answers.reports_equal_the_reference,
     jobs.accepted_jobs_are_never_lost,
     jobs.one_key_gives_one_job,
     jobs.jobs_finish_and_can_be_read,

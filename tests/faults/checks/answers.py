@@ -1,5 +1,6 @@
 """Promises 2 and 4: every commit and answer is the reference's, at the epoch that it names."""
 
+from ..catalogue import REPORT_FIELDS
 from .run import Run
 
 
@@ -44,3 +45,16 @@ def answers_equal_the_reference(run: Run):
             yield f"{call['args']} at {call['t']:.3f} was answered from epoch {answer['epoch']}"
         elif not reference or any(answer[key] != reference[key] for key in answer):
             yield f"{call['args']} at {call['t']:.3f} is not the reference's at {answer['epoch']}"
+
+
+def reports_equal_the_reference(run: Run):
+    """The same rows are skipped, the same features are chosen, and the same warnings are given."""
+    for call, job, view in run.views():
+        # `jobs` leaves the details out. The others have them once the data has been read.
+        if call["op"] == "jobs" or not (view["committed_epoch"] or view["state"] == "training"):
+            continue
+        submit = run.jobs[job].submit if job in run.jobs else None
+        reference = run.references.get((submit and submit["spec"], "read", None, 0), {})
+        for field in REPORT_FIELDS:
+            if (found := view.get(field) or None) != (reference.get(field) or None):
+                yield f"{call['op']} at {call['t']:.3f} gave job {job} the {field} {found}"

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_base::{Error, ErrorKind, JobScope, Result};
 
 use crate::{
     Destination, NodeName, Object, Outcome, Step, Task,
@@ -186,6 +186,10 @@ impl StepScheduler {
     pub fn start<S: Step>(&self, cluster: &mut Cluster, slot: &mut Slot<S>, on: Picked, step: S) {
         let memory_bytes = self.grant_bytes(cluster, on.memory_bytes);
         cluster.next_turn();
+        if let Some(job) = JobScope::current().job() {
+            // The fault tests aim at this line. `docs/records.md` describes it.
+            tracing::debug!(target: "decisions", "job {job}: starting step {} on {}", S::NAME, on.node);
+        }
         let task = Task::Ingest { step: step.into(), memory_bytes };
         slot.task = Some(cluster.start(&on.node, task, memory_bytes));
     }

@@ -1,0 +1,149 @@
+"""Faults aimed at each step of a job on raw text, while other jobs train and are queried."""
+
+import itertools
+import time
+from contextlib import ExitStack, contextmanager
+from dataclasses import replace
+
+from . import harm, moments
+from .bed import SPECS, Bed
+from .catalogue import LISTINGS, Spec
+from .steps import expect_repair, victims
+
+# Its features are chosen from the data, so it is read twice. A warm start keeps its parent's.
+_SMALL = Spec(rows=2400, features=3000, classes=120, epochs=2, block_width=4, form=LISTINGS)
+# This one has many small class blocks, and split laps.
+_LARGER = replace(_SMALL, rows=12_000, features=20_000, classes=600, epochs=4, part_rows=300)
+_USERS = "retrainer"
+
+
+def _runner(bed: Bed, node) -> list:
+    return [node]
+
+
+def _leader(bed: Bed, node) -> list:
+    return victims(bed, "leader")
+
+
+def _peer(bed: Bed, node) -> list:
+    """Another node, which probably has some of the step's inputs."""
+    return [bed.rng.choice([other for other in bed.nodes if other is not node])]
+
+
+def _runner_and_leader(bed: Bed, node) -> list:
+    return list({node, *_leader(bed, node)})
+
+
+def _everything(bed: Bed, node) -> list:
+    return bed.hosts
+
+
+@contextmanager
+def _partition(bed: Bed, frozen: list):
+    with harm.partition(bed, frozen, ways=bed.rng.choice(["both", "both", "in", "out"])):
+        harm.thaw(frozen)
+        yield
+
+
+@contextmanager
+def _broken_link(bed: Bed, frozen: list):
+    with harm.partition(bed, frozen, _peer(bed, frozen[0])):
+        harm.thaw(frozen)
+        yield
+
+
+@contextmanager
+def _empty_disk(bed: Bed, frozen: list):
+    """Two copies are kept, so the lost ones are made again before the next fault."""
+    with harm.empty_disk(bed, *frozen):
+        yield
+    expect_repair(bed)
+
+
+@contextmanager
+def _full_disk(bed: Bed, frozen: list):
+    with harm.full_disk(bed, *frozen):
+        frozen[0].disk.fill()
+        harm.thaw(frozen)
+        yield
+
+
+# The steps in their order, each with the fault that the short scenario aims at it.
+_AIMS = [
+    ("ListParts", harm.kill, _runner),
+    ("Parse", harm.power_loss, _runner),
+    ("MergeSummaries", harm.pause, _peer),
+    ("CountTerms", _partition, _peer),
+    ("NumberFeatures", harm.kill, _runner),
+    ("ParseAgain", harm.kill, _leader),
+    ("Scatter", _empty_disk, _runner),
+    ("ProfileClasses", harm.pause, _runner),
+    ("Assemble", harm.power_loss, _peer),
+    ("OrderClasses", _partition, _runner),
+    ("MakeSchedule", harm.kill, _runner),
+    ("Inherit", harm.power_loss, _runner),
+    ("Lap", harm.pause, _runner),
+]
+
+
+def _strike(bed: Bed, step: str, fault, choose):
+    return fault(bed, moments.in_a_job(bed, step, _USERS, lambda node: choose(bed, node)))
+
+
+def _start(bed: Bed, *specs_of_users: list[Spec]):
+    bed.start()
+    lone = [bed.client_of(node) for node in bed.nodes[:2]]
+    bed.traffic.start(SPECS, users=1, observers=[bed.client, *lone])
+    for number, specs in enumerate(specs_of_users):
+        bed.traffic.add_retrainer(f"{_USERS}-{number}", specs)
+
+
+def _expect_a_new_job_to_train(bed: Bed, when: str):
+    """A job that is submitted after this call is read, and has an epoch committed."""
+    known = {key for key in bed.history.state() if key.endswith("/submission")}
+
+    def has_trained():
+        return any(
+            key.endswith("/submission")
+            and key not in known
+            and value["user"].startswith(_USERS)
+            and bed.job_state(key.split("/")[-2], "progress")["committed_epoch"]
+            for key, value in bed.history.state().items()
+        )
+
+    bed.expect_soon(f"a new job of raw text trains {when}", has_trained)
+
+
+def faults_in_raw_text(bed: Bed):
+    """One fault at each step."""
+    _start(bed, [_SMALL], [_SMALL], [_SMALL])
+    for step, fault, choose in _AIMS:
+        with _strike(bed, step, fault, choose):
+            time.sleep(1.2)  # Long enough for the others to stop waiting for a silent node.
+
+
+def soak_raw_text(bed: Bed, faults: int):
+    """Every fault at every step, in a random order. Some are followed at once by a second."""
+    _start(bed, [_SMALL], [_SMALL, _LARGER], [_LARGER])
+    steps = [step for step, _, _ in _AIMS]
+    kinds = [harm.kill, harm.pause, harm.power_loss, _partition, _broken_link]
+    pairs = list(itertools.product(steps, [*kinds, _empty_disk, _full_disk]))
+    bed.rng.shuffle(pairs)
+    for step, fault in itertools.cycle(pairs):
+        if bed.faults >= faults:
+            break
+        choices = [_runner, _runner, _runner, _peer, _peer, _leader, _leader]
+        choices += [_runner_and_leader, _everything] * (fault in (harm.kill, harm.power_loss))
+        choose = bed.rng.choice(choices)
+        # With one node away every object still has a copy, so the others must carry on.
+        is_one = choose not in (_runner_and_leader, _everything)
+        with ExitStack() as stack:
+            stack.enter_context(_strike(bed, step, fault, choose))
+            draw = bed.rng.random()
+            if is_one and draw < 0.2:
+                _expect_a_new_job_to_train(bed, f"during a {fault.__name__} at {step}")
+            elif is_one and draw < 0.4 and fault is not _empty_disk:
+                stack.enter_context(_strike(bed, bed.rng.choice(steps), harm.kill, _runner))
+            bed.sleep(0, 4)
+    bed.traffic.finish()
+    bed.expect_no_litter(".upload-")
