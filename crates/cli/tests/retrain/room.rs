@@ -31,9 +31,18 @@ fn a_refusal_says_what_would_fit_and_plan_agrees() {
         let planned = cluster.error(3, &format!("plan {shape} --nodes 3 {nodes} {job}"));
         // Admission adds what it has measured of the parsed rows to the disk, which `plan` cannot know.
         let is_close = |real, planned: u64| (planned..planned + planned / 100).contains(&real);
-        let agrees = match size_after(&refusal, "need ").zip(size_after(&planned, "need ")) {
-            Some((real, planned)) => is_close(real, planned),
-            None => refusal.ends_with(&planned),
+        let both = |words| size_after(&refusal, words).zip(size_after(&planned, words)).unwrap();
+        let agrees = if lack == "disk" {
+            let (need, short) = (both("need "), both("would fit with "));
+            let supply = |text: &str| {
+                text.split([';', ',']).find(|it| it.contains("there is")).map(String::from)
+            };
+            // The figures are rounded to a tenth of a MiB.
+            is_close(need.0, need.1)
+                && (need.0 - short.0).abs_diff(need.1 - short.1) < 1 << 18
+                && supply(&refusal).is_some_and(|real| Some(real) == supply(&planned))
+        } else {
+            refusal.ends_with(&planned)
         };
         assert!(agrees, "{refusal}\n{planned}");
     }
@@ -218,6 +227,7 @@ fn a_job_with_the_largest_weights_for_its_shape_finishes_on_the_least_disk() {
         if let Some(more) =
             size_after(&String::from_utf8_lossy(&submitted.stderr), "would fit with ")
         {
+            assert!(more < 48 * 64_000, "`plan` is {more} bytes short: over 48 for each term");
             cluster.restart_empty(&format!(
                 "--nodes 2 --memory 96MiB --disk {}",
                 disk + more / 2 + (64 << 10)
