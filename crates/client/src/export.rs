@@ -1,6 +1,6 @@
 //! Bringing a model home, as the very files that `train` would have written.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::{ClassBlock, fingerprint};
@@ -39,7 +39,13 @@ impl Model {
         let epochs = (1..=view.epoch).filter(|_| parts == Parts::All);
         let epochs = epochs.map(|epoch| self.export_normalizers(&writer, epoch));
         let epochs = stream::iter(Vec::from_iter(epochs)).buffer_unordered(EPOCHS_IN_FLIGHT);
-        stream::select(blocks, epochs).map_ok(|()| written()).try_collect::<()>().await?;
+        let copied = stream::select(blocks, epochs).map_ok(|()| written()).try_collect().await;
+        // After an error, other threads may still be writing blocks. The unfinished folder is removed
+        // when the writer is dropped, and that must happen before the caller ends the process.
+        while Arc::strong_count(&writer) > 1 {
+            self.lease.client().runtime.sleep(Duration::from_millis(1)).await;
+        }
+        let () = copied?;
         let epochs = view.epochs.iter().take(view.epoch as usize);
         let losses: Vec<f64> = epochs.map(|epoch| epoch.loss).collect();
         let writer = Arc::into_inner(writer).expect("every block has been written");

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     fs,
     io::{BufRead, BufReader, Write},
-    process::Stdio,
+    process::{Command, Stdio},
     thread,
     time::{Duration, Instant},
 };
@@ -30,6 +30,24 @@ fn answers_equal_one_machines_bit_for_bit() {
     assert!(cluster.text("compare 1@2 reference data/test.svm").contains("identical"));
     assert!(cluster.error(1, "predict 1@3 row.svm").contains("epoch"));
     assert!(cluster.error(1, "predict 9 row.svm").contains("job 9"));
+}
+
+#[test]
+fn an_export_that_fails_half_way_leaves_nothing() {
+    let cluster =
+        Cluster::start("--rows 10000 --features 20000 --classes 2000", 2, "--memory 256MiB");
+    cluster.text("submit data/train --epochs 1 --exact --wait");
+    fs::create_dir(cluster.path("out")).unwrap();
+    // One block's write fails while others are under way. Whether any outlasts it is a race.
+    for sectors in (800..1400).step_by(30) {
+        let script = format!(r#"trap '' XFSZ; ulimit -f {sectors}; "$0" export 1 --out out/model"#);
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &script, env!("CARGO_BIN_EXE_rotamax")]).current_dir(cluster.path(""));
+        let output = shell.env("ROTAMAX_CLUSTER", cluster.path("cluster")).output().unwrap();
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(error.contains("weights") && error.contains("too large"), "{error}");
+        assert_eq!(fs::read_dir(cluster.path("out")).unwrap().count(), 0);
+    }
 }
 
 #[test]
