@@ -147,7 +147,9 @@ impl Needs {
         // Only files that the nodes can read again are ever scattered beside their example blocks.
         let unused = if self.upload_bytes > 0 { self.on_disk(shape.data_bytes()) } else { 0 };
         let scattering = ((scattering as f64 * DISK_SLACK) as u64).saturating_sub(unused);
-        self.on_disk(runs).max(scattering) + self.on_disk(measured.rank_bytes)
+        // `plan` has measured nothing, so it needs a figure for the ranks that is usually enough.
+        let ranks = measured.rank_bytes.max(shape.data_bytes() / 8);
+        self.on_disk(runs).max(scattering) + self.on_disk(ranks)
     }
 
     /// What each node has besides its share of the copies: what ingest spreads, and the schedule. And a
