@@ -190,12 +190,15 @@ impl Leader {
             return Err(Error::bad_input("the parent's sizes are not those of its uploads"));
         }
         let parent = self.take_parent(&mut submission)?;
-        let bad_rows = match submission.source {
-            Source::SameAs(id) => self.jobs[&id].progress.bad_rows.clone(),
-            _ => Default::default(),
+        // A job on stored data reports what was found when that data was read.
+        let Progress { bad_rows, warnings, chosen_features, .. } = match submission.source {
+            Source::SameAs(id) => self.jobs[&id].progress.clone(),
+            _ => Progress::default(),
         };
         let progress = Progress {
             bad_rows,
+            warnings,
+            chosen_features,
             turn: self.next_turn(&submission.user),
             submitted_at: Some(self.cluster.unix_seconds()),
             ..Progress::default()
