@@ -53,6 +53,14 @@ struct Place {
     start: usize,
 }
 
+/// What the vocabulary has made of a chunk's terms.
+struct NumberedTerms {
+    /// The feature that each term has become, by local number.
+    features: Vec<Option<Feature>>,
+    /// For each page, the names that this chunk must supply, each after its feature's number.
+    names: Vec<Vec<u8>>,
+}
+
 /// Turns chunks into runs.
 pub struct Scatterer {
     numbering: Numbering,
@@ -83,7 +91,7 @@ impl Scatterer {
     /// section of each shard's result, in order.
     pub fn scatter(&self, chunk: &[u8], first_row: u64, ranks: &[&[u8]]) -> Result<Run> {
         let (chunk, shape) = (ChunkReader::new(chunk)?, self.numbering.stats().shape);
-        let (features, names) = self.number_terms(&chunk, ranks)?;
+        let NumberedTerms { features, names } = self.number_terms(&chunk, ranks)?;
         let (records, rows) = (chunk.records(), self.place_rows(chunk.records(), first_row)?);
         let mut samples = vec![Vec::new(); self.sampler.ranges() as usize];
         let sections = Run::first_sample_section(shape) + self.sampler.ranges();
@@ -120,13 +128,8 @@ impl Scatterer {
         Ok(Run { rows: rows.len() as u64, bytes: run.finish() })
     }
 
-    /// The feature that each of the chunk's terms has become, by local number. And for each page,
-    /// the names that this chunk must supply, each after its feature's number.
-    fn number_terms(
-        &self,
-        chunk: &ChunkReader,
-        ranks: &[&[u8]],
-    ) -> Result<(Vec<Option<Feature>>, Vec<Vec<u8>>)> {
+    /// Numbers the chunk's terms, given their `ranks` from each shard of the vocabulary.
+    fn number_terms(&self, chunk: &ChunkReader, ranks: &[&[u8]]) -> Result<NumberedTerms> {
         let mut local_numbers = chunk.local_numbers();
         let replies: usize = ranks.iter().map(|section| Rank::all_in(section).len()).sum();
         if ranks.len() != self.numbering.shards() || replies != local_numbers.len() {
@@ -153,7 +156,7 @@ impl Scatterer {
                 }
             }
         }
-        Ok((features, names))
+        Ok(NumberedTerms { features, names })
     }
 
     /// The chunk's rows, in the order of their example blocks.
