@@ -145,15 +145,16 @@ impl WithSimd for Scoring<'_> {
             largest = largest.max(*peak);
         }
 
-        let mut totals = [0.0_f64; LANES];
+        let (mut totals, needs_odds) = ([0.0_f64; LANES], table.odds_compression > 0.0);
         for (&peak, run) in peaks.iter().zip(runs) {
             if peak >= largest - NEGLIGIBLE {
-                add_exponentials(run, largest, &mut totals);
+                add_exponentials(run, largest, needs_odds, &mut totals);
             }
         }
         let position = query.class.and_then(|class| table.positions.get(class as usize));
         let true_score = position.map(|&position| scores[position as usize]);
         let sum = totals.iter().sum::<f64>();
+        let sum = if needs_odds { sum } else { f64::from(sum as f32) };
         let best = best_classes(table.classes, scores, peaks, top as usize);
         Partial::whole(
             top,
@@ -166,15 +167,23 @@ impl WithSimd for Scoring<'_> {
     }
 }
 
+/// Adds each `exp(score − largest)` of a run to `totals`. If the model `needs_odds`, the sum keeps
+/// the small terms that an `f32` would lose beside a term of 1. Otherwise it is rounded as it was
+/// before odds were compressed, so that older files give the same answers in every digit.
 #[inline(always)]
-fn add_exponentials(run: &[f32; RUN], largest: f32, totals: &mut [f64; LANES]) {
+fn add_exponentials(run: &[f32; RUN], largest: f32, needs_odds: bool, totals: &mut [f64; LANES]) {
     let mut terms = [0.0; RUN];
     for (term, score) in terms.iter_mut().zip(run) {
         *term = fast_exp(score - largest);
     }
     for (lane, total) in totals.iter_mut().enumerate() {
-        let term = |vector: usize| f64::from(terms[vector * LANES + lane]);
-        *total += (term(0) + term(1)) + (term(2) + term(3));
+        let term = |vector: usize| terms[vector * LANES + lane];
+        let (a, b, c, d) = (term(0), term(1), term(2), term(3));
+        *total += if needs_odds {
+            (f64::from(a) + f64::from(b)) + (f64::from(c) + f64::from(d))
+        } else {
+            f64::from((a + b) + (c + d))
+        };
     }
 }
 

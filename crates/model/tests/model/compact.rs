@@ -165,7 +165,7 @@ fn a_file_of_version_1_gives_the_answers_that_it_gave() {
         let partial = &model.score(&[query], 1).unwrap()[0];
         let (best, (label, probability)) = (partial.best()[0], answer.split_once('\t').unwrap());
         assert_eq!(model.catalogue().labels()[best.class as usize], label);
-        assert!((partial.probability(best) - probability.parse::<f64>().unwrap()).abs() < 2e-6);
+        assert_eq!(format!("{:.6}", partial.probability(best) as f32), probability);
     }
 }
 
