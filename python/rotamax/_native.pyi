@@ -13,6 +13,7 @@ __all__ = [
     "__version__",
     "read_job_file",
     "size_bytes",
+    "standard_label",
     "train",
     "write_matrix",
 ]
