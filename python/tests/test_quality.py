@@ -61,10 +61,10 @@ def test_weights_mean_what_they_mean_in_scikit_learn(catalogue):
 
 @pytest.fixture(scope="module")
 def wordnet(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("wordnet")
-    script = Path(__file__).parents[2] / "benches" / "wordnet.py"
-    subprocess.run([sys.executable, script, folder], check=True)
-    return folder
+    root = tmp_path_factory.mktemp("datasets")
+    maker = Path(__file__).parents[2] / "benches" / "datasets"
+    subprocess.run([sys.executable, maker, root, "wordnet"], check=True)
+    return root / "wordnet"
 
 
 def top1(train, test, *options):
