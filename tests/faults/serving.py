@@ -70,6 +70,8 @@ def served_model_is_replaced(bed: Bed):
             "it is compacted", lambda: bed.client.compact(job, file)["answer"], 0.3
         )
         answer = json.loads(run(bed.binary, "predict", file, query, "--json"))
+        # A server reports the values that its model has never seen as metrics, not in its answers.
+        del answer["unseen"]
         expected[made["sha256"]] = summarise(answer)
         return file, made["sha256"]
 
