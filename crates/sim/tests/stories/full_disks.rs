@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use rotamax_base::ErrorKind;
 use rotamax_protocol::plan::Needs;
-use rotamax_sim::{Moment, TinyJob, count_of, sleep};
+use rotamax_sim::{Moment, TinyJob, count_of, network, sleep};
 
 use crate::{
     room::{assert_refused, least_nodes, with_disks},
@@ -190,6 +190,30 @@ fn a_job_that_is_not_yet_admitted_outlasts_the_failing_disk_of_the_only_node_tha
             sleep(seconds(30)).await;
             disk::fail_writes(leader, None);
             cluster.boot(1 - leader);
+        };
+        let job = JobPlan::default().prepare();
+        let ((), job) = futures::join!(fail, cluster.submit(&job));
+        assert_finishes(&cluster, job.unwrap()).await;
+    });
+}
+
+#[test]
+fn a_job_that_is_outlasting_failing_disks_does_not_fail_for_a_broken_connection() {
+    tell(|| async {
+        let cluster = Cluster::start(NodePlan::roomy(4)).await;
+        let fail = async {
+            let leader = Moment::Submitted.comes().await;
+            let down = cluster.others(&[leader])[0];
+            let up = cluster.others(&[down]);
+            cluster.crash(down);
+            up.iter().for_each(|&node| disk::fail_writes(node, Some(ErrorKind::Io)));
+            sleep(seconds(30)).await;
+            for &node in up.iter().cycle().take(300) {
+                network::reset_connections(node, Duration::ZERO);
+                sleep(Duration::from_millis(37)).await;
+            }
+            up.iter().for_each(|&node| disk::fail_writes(node, None));
+            cluster.boot(down);
         };
         let job = JobPlan::default().prepare();
         let ((), job) = futures::join!(fail, cluster.submit(&job));

@@ -235,13 +235,16 @@ impl StepScheduler {
             self.own_faults += 1;
             let is_full = error.kind == ErrorKind::NoRoom && self.scratch != Scratch::OwnDisk;
             self.scratch = if is_full { Scratch::CountsOnly } else { Scratch::AnyDisk };
+            if self.own_faults > MAX_OWN_FAULTS
+                && !self.is_admitted
+                && !self.may_pass(cluster, error)
+            {
+                return Err(error.clone().at(&fault.node));
+            }
         }
         self.last_fault = Some(format!("another try, after a fault on {}: {error}", fault.node));
         if cluster.is_up(&fault.node) {
             self.backoff_until = cluster.now + cluster.timeouts.beat() / 2;
-        }
-        if self.own_faults > MAX_OWN_FAULTS && !self.is_admitted && !self.may_pass(cluster, error) {
-            return Err(error.clone().at(&fault.node));
         }
         Ok(())
     }
