@@ -3,6 +3,7 @@
 import re
 import threading
 import time
+from collections import defaultdict
 from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
@@ -64,6 +65,8 @@ class LogWatcher:
     def __init__(self, paths: list[Path]):
         self.listeners = []
         self.holders: dict[str, str] = {}  # The node that each ticket made a holder.
+        # For each leader and job, the latest node on which each step of ingest was started.
+        self.workers: dict[tuple[str, int], dict[str, str]] = defaultdict(dict)
         self._epochs: dict[tuple[str, int], Epoch] = {}
         for path in paths:
             path.touch()
@@ -83,6 +86,8 @@ class LogWatcher:
     def _take(self, step: dict):
         key = step["node"], step["job"]
         match step["step"]:
+            case "ingest":
+                self.workers[key][step["name"]] = step["worker"]
             case "hold":
                 self.holders[step["hold"]] = step["holder"]
             case "start":

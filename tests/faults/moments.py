@@ -12,6 +12,17 @@ from .logs import Epoch
 from .record import STATE, spawn, wait_for
 
 _serials = itertools.count()
+# For a step of ingest, the step whose output it reads.
+_INPUT_OF = {
+    "MergeSummaries": "Parse",
+    "CountTerms": "Parse",
+    "NumberFeatures": "CountTerms",
+    "Scatter": "CountTerms",
+    "ProfileClasses": "Scatter",
+    "Assemble": "Scatter",
+    "OrderClasses": "ProfileClasses",
+    "MakeSchedule": "OrderClasses",
+}
 
 
 def _when(bed: Bed, that: str, sources: list, condition, choose, first=lambda: None) -> list:
@@ -86,24 +97,23 @@ def in_a_job(bed: Bed, name: str, users: str, choose):
     """As such a step starts, in a job of a user whose name begins with `users`.
 
     `name` is a step of ingest, "ParseAgain" for the second reading, or "Lap" for training. `choose`
-    is given the node that runs the step.
+    is given the node that runs the step, and one that has made some of its input, if any has.
     """
-    found, numbered = [], set()
+    found = []
 
     def has_started(step, epoch):
-        job = step["node"], step["job"]
         if not (bed.job_state(step["job"], "submission") or {}).get("user", "").startswith(users):
             return False
+        workers = bed.logs.workers[step["node"], step["job"]]
         if step["step"] == "accept" and len(epoch.accepted) <= epoch.blocks // 2:
             started, worker = "Lap", bed.logs.holders[step["hold"]]
         else:
             started, worker = step.get("name"), step.get("worker")
-        if started == "NumberFeatures":
-            numbered.add(job)
-        found[:] = [bed.node(worker)]
-        return name == ("ParseAgain" if started == "Parse" and job in numbered else started)
+        found[:] = bed.node(worker), bed.node(workers.get(_INPUT_OF.get(started)))
+        is_again = started == "Parse" and "NumberFeatures" in workers
+        return name == ("ParseAgain" if is_again else started)
 
-    return _when(bed, f"a job starts {name}", [bed.logs], has_started, lambda: choose(found[0]))
+    return _when(bed, f"a job starts {name}", [bed.logs], has_started, lambda: choose(*found))
 
 
 def mid_lap(bed: Bed, choose):

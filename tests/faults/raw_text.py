@@ -17,24 +17,24 @@ _LARGER = replace(_SMALL, rows=12_000, features=20_000, classes=600, epochs=4, p
 _USERS = "retrainer"
 
 
-def _runner(bed: Bed, node) -> list:
-    return [node]
+def _runner(bed: Bed, runner, supplier) -> list:
+    return [runner]
 
 
-def _leader(bed: Bed, node) -> list:
+def _supplier(bed: Bed, runner, supplier) -> list:
+    """A node that has some of the step's input. It may have the only copy."""
+    return [supplier or bed.rng.choice(bed.nodes)]
+
+
+def _leader(bed: Bed, *_) -> list:
     return victims(bed, "leader")
 
 
-def _peer(bed: Bed, node) -> list:
-    """Another node, which probably has some of the step's inputs."""
-    return [bed.rng.choice([other for other in bed.nodes if other is not node])]
+def _runner_and_leader(bed: Bed, runner, supplier) -> list:
+    return list({runner, *_leader(bed)})
 
 
-def _runner_and_leader(bed: Bed, node) -> list:
-    return list({node, *_leader(bed, node)})
-
-
-def _everything(bed: Bed, node) -> list:
+def _everything(bed: Bed, *_) -> list:
     return bed.hosts
 
 
@@ -47,7 +47,8 @@ def _partition(bed: Bed, frozen: list):
 
 @contextmanager
 def _broken_link(bed: Bed, frozen: list):
-    with harm.partition(bed, frozen, _peer(bed, frozen[0])):
+    peer = bed.rng.choice([node for node in bed.nodes if node not in frozen])
+    with harm.partition(bed, frozen, [peer]):
         harm.thaw(frozen)
         yield
 
@@ -72,13 +73,13 @@ def _full_disk(bed: Bed, frozen: list):
 _AIMS = [
     ("ListParts", harm.kill, _runner),
     ("Parse", harm.power_loss, _runner),
-    ("MergeSummaries", harm.pause, _peer),
-    ("CountTerms", _partition, _peer),
+    ("MergeSummaries", harm.pause, _supplier),
+    ("CountTerms", _partition, _supplier),
     ("NumberFeatures", harm.kill, _runner),
     ("ParseAgain", harm.kill, _leader),
     ("Scatter", _empty_disk, _runner),
     ("ProfileClasses", harm.pause, _runner),
-    ("Assemble", harm.power_loss, _peer),
+    ("Assemble", harm.power_loss, _supplier),
     ("OrderClasses", _partition, _runner),
     ("MakeSchedule", harm.kill, _runner),
     ("Inherit", harm.power_loss, _runner),
@@ -87,7 +88,7 @@ _AIMS = [
 
 
 def _strike(bed: Bed, step: str, fault, choose):
-    return fault(bed, moments.in_a_job(bed, step, _USERS, lambda node: choose(bed, node)))
+    return fault(bed, moments.in_a_job(bed, step, _USERS, lambda *nodes: choose(bed, *nodes)))
 
 
 def _start(bed: Bed, *specs_of_users: list[Spec]):
@@ -132,7 +133,7 @@ def soak_raw_text(bed: Bed, faults: int):
     for step, fault in itertools.cycle(pairs):
         if bed.faults >= faults:
             break
-        choices = [_runner, _runner, _runner, _peer, _peer, _leader, _leader]
+        choices = [_runner, _runner, _runner, _supplier, _supplier, _leader, _leader]
         choices += [_runner_and_leader, _everything] * (fault in (harm.kill, harm.power_loss))
         choose = bed.rng.choice(choices)
         # With one node away every object still has a copy, so the others must carry on.
