@@ -47,6 +47,14 @@ pub struct RowCoding {
 }
 
 impl RowCoding {
+    /// Rounds values of about unit size, such as tf-idf, so that each is stored in two bytes and not
+    /// four. The error is far below the noise of stochastic gradient descent.
+    #[inline]
+    pub fn round_to_four_places(values: &mut [f32]) {
+        let scale = SCALES[4];
+        values.iter_mut().for_each(|value| *value = ((*value * scale + ROUNDER) - ROUNDER) / scale);
+    }
+
     /// Appends the keys and then the values to `out`, and returns how they were stored.
     #[inline]
     pub fn write<K: RowKey>(keys: &[K], values: &[f32], out: &mut Vec<u8>) -> Self {
@@ -209,6 +217,14 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn rounded_values_take_two_bytes(given in prop::collection::vec(-3.2_f32..3.2, 2..40)) {
+            let mut values = given.clone();
+            RowCoding::round_to_four_places(&mut values);
+            prop_assert!(values.iter().zip(given).all(|(value, given)| (value - given).abs() < 6e-5));
+            prop_assert!(round_trip(&vec![0; values.len()], &values) <= values.len() * (2 + 2));
+        }
+
         #[test]
         fn any_row_comes_back_exactly(
             key_shift in 0..64_u32,

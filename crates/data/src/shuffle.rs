@@ -5,7 +5,8 @@
 
 use foldhash::HashMap;
 use rotamax_algorithm::{
-    DataStats, ExampleBlock, ExampleBlockBuilder, Sampler, Shape, example_block_of, shuffle_key,
+    DataStats, ExampleBlock, ExampleBlockBuilder, RowCoding, Sampler, Shape, example_block_of,
+    shuffle_key,
 };
 use rotamax_base::{Error, Result};
 
@@ -109,7 +110,10 @@ impl Scatterer {
                     row.push(feature.number, feature.group, count * feature.factor);
                 }
             }
-            self.numbering.groups.as_ref().inspect(|groups| groups.weigh(&mut row));
+            if let Some(groups) = &self.numbering.groups {
+                groups.weigh(&mut row);
+                RowCoding::round_to_four_places(&mut row.values);
+            }
             let mut tag = [0; TAG_BYTES];
             tag[..8].copy_from_slice(&number.to_le_bytes());
             tag[8..].copy_from_slice(&class.to_le_bytes());
