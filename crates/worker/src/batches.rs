@@ -47,10 +47,14 @@ fn split_and_check<'a>(mut bytes: &'a [u8], objects: &[Object]) -> Result<Vec<&'
     objects.iter().map(take).collect()
 }
 
+/// A batch is held in memory beside its objects, so a node with little memory makes small ones.
+pub(crate) fn batch_bytes(memory_bytes: u64) -> u64 {
+    (memory_bytes / 1024).clamp(PIECE_BYTES as u64 / 2, MAX_BATCH_BYTES)
+}
+
 impl Node {
-    /// A batch is held in memory beside its objects, so a small node makes small ones.
     fn batch_bytes(&self) -> u64 {
-        (self.spec.memory_bytes / 1024).clamp(PIECE_BYTES as u64 / 2, MAX_BATCH_BYTES)
+        batch_bytes(self.spec.memory_bytes)
     }
 
     /// Reads whole objects, and returns them in order. Those on one node are asked for together.
@@ -132,7 +136,9 @@ impl Node {
         to: &Destination,
         ticket: Ticket,
     ) -> Result<Vec<Object>, Failure> {
-        if let [only] = contents {
+        if let [only] = contents
+            && only.len() as u64 > self.batch_bytes()
+        {
             return Ok(vec![self.save(only.clone(), to, ticket).await?]);
         }
         let objects = Vec::from_iter(contents.iter().map(|bytes| Object::of(bytes)));
@@ -149,16 +155,12 @@ impl Node {
     ) -> Result<(), Failure> {
         let objects = objects.to_vec();
         if peer.name == self.spec.peer.name {
-            let (store, contents) = (self.store.clone(), contents.to_vec());
-            let write = move || {
-                store.write_batch(
-                    &objects,
-                    contents.iter().map(|it| &it[..]),
-                    durability,
-                    Pin::Ticket(ticket),
-                )
-            };
-            return Ok(self.runtime.blocking(write).await?);
+            let contents = contents.to_vec();
+            let written = self.group_commit.write(move |store| {
+                let contents = contents.iter().map(|it| &it[..]);
+                store.prepare_batch(&objects, contents, durability, Pin::Ticket(ticket))
+            });
+            return Ok(written.await?);
         }
         let send = async {
             let sender = self.spec.peer.clone();
@@ -188,12 +190,11 @@ impl Node {
         connection.reply(Ok(())).await?;
         let mut bytes = vec![0; Object::total_bytes(&objects) as usize];
         connection.receiver.receive_bytes(&mut bytes).await?;
-        let store = self.store.clone();
-        let write = move || {
+        let write = self.group_commit.write(move |store| {
             let contents = split_and_check(&bytes, &objects)?;
-            store.write_batch(&objects, contents.into_iter(), durability, Pin::Ticket(ticket))
-        };
-        let written = connection.keep_waiting(self.runtime.blocking(write)).await?;
+            store.prepare_batch(&objects, contents.into_iter(), durability, Pin::Ticket(ticket))
+        });
+        let written = connection.keep_waiting(write).await?;
         connection.reply(written).await
     }
 }

@@ -8,6 +8,7 @@ mod cores;
 mod election;
 mod exchange;
 mod follow;
+mod group_commit;
 mod ingest;
 mod inherit;
 mod late_peers;

@@ -13,8 +13,9 @@ use rotamax_protocol::{
 use tokio::sync::Semaphore;
 
 use crate::{
-    cores::Cores, follow::Allegiance, late_peers::LatePeers, lead::Office, memory::Memory,
-    meters::Counters, records::RecordFiles, store::Store, tasks::Tasks, watchdog::Watchdog,
+    batches::batch_bytes, cores::Cores, follow::Allegiance, group_commit::GroupCommit,
+    late_peers::LatePeers, lead::Office, memory::Memory, meters::Counters, records::RecordFiles,
+    store::Store, tasks::Tasks, watchdog::Watchdog,
 };
 
 /// Longer than a dialer keeps an idle connection, so that it is the dialer that hangs up.
@@ -65,6 +66,7 @@ pub struct Node {
     pub(crate) machine: Arc<dyn Machine>,
     pub(crate) dialer: Dialer,
     pub(crate) store: Arc<Store>,
+    pub(crate) group_commit: Arc<GroupCommit>,
     pub(crate) record_files: Arc<RecordFiles>,
     pub(crate) watchdog: Arc<Watchdog>,
     pub(crate) memory: Arc<Memory>,
@@ -94,10 +96,16 @@ impl Node {
             Ok((Store::open(disk, capacity_bytes, random)?, RecordFiles::open(records_disk)?))
         };
         let (store, record_files) = runtime.blocking(open).await?;
+        let store = Arc::new(store);
         let node = Arc::new(Self {
             dialer: Dialer::new(network, runtime.clone(), PROTOCOL, timeouts.silence)
                 .keeping_idle(idle_connections(spec.memory_bytes)),
-            store: Arc::new(store),
+            group_commit: GroupCommit::new(
+                runtime.clone(),
+                store.clone(),
+                batch_bytes(spec.memory_bytes),
+            ),
+            store,
             record_files: Arc::new(record_files),
             watchdog,
             memory: Arc::new(Memory::new(spec.memory_bytes)),

@@ -151,15 +151,15 @@ impl Store {
         Ok((Room { store: self.clone(), bytes }, copies))
     }
 
-    /// Stores several small objects with one wait for the disk. `contents` has the bytes of each,
-    /// which the caller has checked against its hash.
-    pub fn write_batch<'a>(
+    /// Sets disk aside for several small objects, and makes their files in memory. `contents` has
+    /// the bytes of each, which the caller has checked against its hash.
+    pub fn prepare_batch<'a>(
         self: &Arc<Self>,
         objects: &[Object],
         contents: impl Iterator<Item = &'a [u8]>,
         durability: Durability,
         pin: Pin,
-    ) -> Result<()> {
+    ) -> Result<PreparedBatch> {
         let (room, copies) = self.reserve(objects, durability, pin)?;
         let file = |(copy, bytes): (&StoredCopy, &[u8])| {
             let mut file = Vec::with_capacity(copy.object.file_bytes() as usize);
@@ -167,11 +167,15 @@ impl Store {
             file.extend(pages::checksums(bytes));
             (CopyFile::name(copy), file)
         };
-        self.disk.write_files(
-            &Vec::from_iter(copies.iter().zip(contents).map(file)),
-            is_durable(durability),
-        )?;
-        room.fill(copies);
+        let files = copies.iter().zip(contents).map(file).collect();
+        Ok(PreparedBatch { room, copies, files, is_durable: is_durable(durability) })
+    }
+
+    /// Stores all of these batches with one wait for the disk, or none of them.
+    pub fn write_batches(&self, mut batches: Vec<PreparedBatch>) -> Result<()> {
+        let files = Vec::from_iter(batches.iter_mut().flat_map(|batch| batch.files.drain(..)));
+        self.disk.write_files(&files, batches.iter().any(|batch| batch.is_durable))?;
+        batches.into_iter().for_each(|batch| batch.room.fill(batch.copies));
         Ok(())
     }
 
@@ -274,6 +278,25 @@ impl io::Read for Reader {
         self.read_at(self.position, &mut into[..count]).map_err(io::Error::other)?;
         self.position += count as u64;
         Ok(count)
+    }
+}
+
+/// Small objects that are ready for [`Store::write_batches`].
+pub(crate) struct PreparedBatch {
+    room: Room,
+    copies: Vec<StoredCopy>,
+    /// The name and the bytes of each copy's file.
+    files: Vec<(String, Vec<u8>)>,
+    is_durable: bool,
+}
+
+impl PreparedBatch {
+    pub fn objects(&self) -> usize {
+        self.copies.len()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.room.bytes
     }
 }
 

@@ -58,13 +58,14 @@ fn both_text_formats_give_the_same_data_however_they_are_cut() {
 }
 
 #[test]
-fn a_query_gets_the_values_that_training_did_and_every_line_is_a_query() {
+fn a_query_gets_the_values_that_training_rounded_and_every_line_is_a_query() {
     let (data, folder) = (load_words(Folder::new().write("a", TITLES)), Folder::new());
     let path = folder.write("titles", "Red cup, red lid\n\nunheard of\n");
     let mut reader = RowReader::open(&[path], data.catalogue()).unwrap();
     let rows: Vec<_> = std::iter::from_fn(|| reader.next_row().unwrap()).collect();
     assert_eq!(rows.iter().map(|row| row.features.len()).collect::<Vec<_>>(), [2, 0, 0]);
-    let asked: Vec<_> = rows[0].features.iter().copied().zip(rows[0].values.clone()).collect();
+    let rounded = rows[0].values.iter().map(|value| (value * 1e4).round() / 1e4);
+    let asked: Vec<_> = rows[0].features.iter().copied().zip(rounded).collect();
     assert!(data.block(0).unwrap().iter().any(|row| row.nonzeros().eq(asked.clone())));
 }
 
