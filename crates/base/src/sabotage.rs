@@ -15,7 +15,7 @@ pub enum Sabotage {
     FsyncOff,
     /// The first class block's mass is tallied twice.
     MassTwice,
-    /// The leader has one stage of the first class block counted twice.
+    /// The leader has the first stage of each epoch counted twice.
     PartTwice,
     /// Admission takes the weights to pack into a tenth of what it should.
     Underbooked,

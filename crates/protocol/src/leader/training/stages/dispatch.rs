@@ -7,8 +7,6 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use rotamax_base::Sabotage;
-
 use super::{Assignment, Group, Holder, HolderId, Ready, StageQueue, State};
 
 /// A critical stage waits for a busy holder only if it would take this many times as long without.
@@ -156,7 +154,7 @@ impl<T> StageQueue<T> {
             _ => None,
         };
         let (group, progress) = (&self.groups[index], &mut self.progress[index]);
-        let (slice, room_bytes) = (&mut self.slices[group.route()[stage]], progress.room_bytes);
+        let (slice, room_bytes) = (&self.slices[group.route()[stage]], progress.room_bytes);
         let counts = slice.needs_mass && progress.counted_by[stage].is_none();
         let cost = group.seconds(stage..stage + 1);
         let given = self.holders.get_mut(&holder).expect("it was just picked");
@@ -165,13 +163,10 @@ impl<T> StageQueue<T> {
             if lap_seconds > URGENT_SHARE * horizon { group.cost_from(stage) } else { 0 };
         given.begin_stage(index, cost, priority, room_bytes, self.now);
         self.stages_given += 1;
-        // The failpoint forgets the first order, so that it is given again.
-        let forgets = Sabotage::PartTwice.is_on() && self.stages_given == 1;
-        slice.uncounted += usize::from(counts && forgets);
         if stage == 0 {
             progress.started = self.stages_given;
         }
-        if counts && !forgets {
+        if counts {
             progress.counted_by[stage] = Some(holder);
             let stake = self.stakes.entry(holder).or_default();
             let lap_seconds = group.seconds(0..stage + 1);

@@ -33,6 +33,8 @@ use std::{
     time::Duration,
 };
 
+use rotamax_base::Sabotage;
+
 use self::holder::Holder;
 pub(super) use self::holder::{Capacity, Health};
 use super::groups::Group;
@@ -322,7 +324,12 @@ impl<T> StageQueue<T> {
         };
         let (route, progress) = (self.groups[group].route(), &mut self.progress[group]);
         let (room_bytes, is_last) = (progress.room_bytes, stage + 1 == route.len());
-        self.slices[route[stage]].uncounted -= usize::from(counts);
+        // The failpoint forgets that the epoch's first stage was counted, so it is counted again.
+        if Sabotage::PartTwice.is_on() && progress.started == 1 && stage == 0 {
+            progress.counted_by[stage] = None;
+        } else {
+            self.slices[route[stage]].uncounted -= usize::from(counts);
+        }
         let most = self.groups[group].bound_bytes().min(self.most_room_bytes);
         progress.room_bytes = room_bytes.max((bytes + bytes / 2).min(most));
         (progress.input_failures, progress.avoid) = (0, None);
