@@ -34,14 +34,28 @@ The second row is a single run of each, so only its large ratio means anything: 
 0.6 of `train`'s speed to 1.3-1.5 times it. Fewer class groups made no clear difference, and we left that
 constant alone.
 
+## Writers took the threads of the tiles
+
+After batching, threads still waited for half of each epoch on eight machines. A save does not count against a node's
+window of stages, so we first blamed the leader's latency. The cause was on the node. Tiles, reads and writes share one
+pool of threads that may block, and every save took one of them while it waited for its fsync.
+
+Now two threads write all small objects, and each takes as many batches as are waiting, as a database's group commit does
+(`worker/src/group_commit.rs`). On eight machines an epoch fell from 0.7-1.0 s to 0.5-0.8 s, and the job from 10.6 s to 8.9-9.8 s.
+
 ## What we chose
 
 A task asks each holder for all its small objects in one request, and sends all its results to a node in
-one request (`worker/src/batches.rs`). The receiver syncs the whole batch together. An object is still one
-file with its own name, so repair, scrubbing and garbage collection did not change. A batch that fails to
-be read is read again object by object, which finds the object or the holder that is at fault.
+one request (`worker/src/batches.rs`). An object is still one file with its own name, so repair, scrubbing and garbage collection
+did not change. A batch that fails to be read is read again object by object, which finds the object or the holder that is at fault.
 
-One file for a whole batch would be five times cheaper again. It would need a second level of garbage
-collection, for files in which only some objects are still wanted. After batching, a node's process still
-spends nearly as long in the operating system as in its own code, mostly creating and removing files, so
-that is the next thing to try.
+## What is left
+
+Creating the files still takes about half of such an epoch. In the sixth epoch on eight machines, the last stage ended after 0.31 s
+and the last block was saved after 0.63 s. It gets worse after the first epochs, because those machines have ext4 without a journal,
+which searches past every recently deleted inode for each new file. With the nodes' folders on tmpfs, five machines take 6.9 s (8.4 s in
+their first job), where they take 10.3 to 11.7 s on their disks.
+
+One file for a whole group would remove that cost on any file system. We did not build it. It needs garbage collection for files
+in which only some objects are still wanted, and it changes the documented layout of a node's folder, against which the fault
+tests check that every confirmed object is on two disks.
