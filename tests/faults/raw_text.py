@@ -69,15 +69,30 @@ def _full_disk(bed: Bed, frozen: list):
         yield
 
 
-# The steps in their order, each with the fault that the short scenario aims at it.
+@contextmanager
+def _lost_outputs(bed: Bed, frozen: list):
+    """One task is held up while the others of its step end. Then their nodes lose power.
+
+    The next step cannot have read their outputs yet, so these must be made again.
+    """
+    time.sleep(0.4)
+    spared = frozen + _leader(bed)
+    with harm.power_loss(bed, [node for node in bed.nodes if node not in spared]):
+        harm.thaw(frozen)
+        yield
+
+
+# The steps in their order, with the faults that the short scenario aims at them.
 _AIMS = [
     ("ListParts", harm.kill, _runner),
     ("Parse", harm.power_loss, _runner),
+    ("Parse", _lost_outputs, _runner),
     ("MergeSummaries", harm.pause, _supplier),
     ("CountTerms", _partition, _supplier),
     ("NumberFeatures", harm.kill, _runner),
     ("ParseAgain", harm.kill, _leader),
     ("Scatter", _empty_disk, _runner),
+    ("Scatter", _lost_outputs, _runner),
     ("ProfileClasses", harm.pause, _runner),
     ("Assemble", harm.power_loss, _supplier),
     ("OrderClasses", _partition, _runner),
@@ -116,7 +131,7 @@ def _expect_a_new_job_to_train(bed: Bed, when: str):
 
 
 def faults_in_raw_text(bed: Bed):
-    """One fault at each step."""
+    """A fault or two at each step."""
     _start(bed, [_SMALL], [_SMALL], [_SMALL])
     for step, fault, choose in _AIMS:
         with _strike(bed, step, fault, choose):
@@ -126,9 +141,9 @@ def faults_in_raw_text(bed: Bed):
 def soak_raw_text(bed: Bed, faults: int):
     """Every fault at every step, in a random order. Some are followed at once by a second."""
     _start(bed, [_SMALL], [_SMALL, _LARGER], [_LARGER])
-    steps = [step for step, _, _ in _AIMS]
+    steps = list(dict.fromkeys(step for step, _, _ in _AIMS))
     kinds = [harm.kill, harm.pause, harm.power_loss, _partition, _broken_link]
-    pairs = list(itertools.product(steps, [*kinds, _empty_disk, _full_disk]))
+    pairs = list(itertools.product(steps, [*kinds, _empty_disk, _full_disk, _lost_outputs]))
     bed.rng.shuffle(pairs)
     for step, fault in itertools.cycle(pairs):
         if bed.faults >= faults:
@@ -137,7 +152,7 @@ def soak_raw_text(bed: Bed, faults: int):
         choices += [_runner_and_leader, _everything] * (fault in (harm.kill, harm.power_loss))
         choose = bed.rng.choice(choices)
         # With one node away every object still has a copy, so the others must carry on.
-        is_one = choose not in (_runner_and_leader, _everything)
+        is_one = choose not in (_runner_and_leader, _everything) and fault is not _lost_outputs
         with ExitStack() as stack:
             stack.enter_context(_strike(bed, step, fault, choose))
             draw = bed.rng.random()

@@ -87,7 +87,7 @@ fn nothing_that_a_user_sends_spoils_the_list_of_jobs() {
     fs::write(cluster.path("bad.svm"), format!("a 1:1\nb 1:\u{1b}[2J{long}\n")).unwrap();
     cluster.exits(2, "submit bad.svm --format libsvm --wait");
     let list = cluster.text("jobs");
-    assert!(list.lines().count() <= 4 && list.len() < 400 && !list.contains('\u{1b}'), "{list}");
+    assert!(list.lines().count() == 4 && list.len() < 400 && !list.contains('\u{1b}'), "{list}");
 }
 
 #[test]
