@@ -339,3 +339,65 @@ Its longest time without a commit was 9.3 s, during the 10 s partition in halves
 These runs demand that every job ends after healing, but not that epochs are committed during a fault. With 16 nodes they also do not reach the way that ingest waits for lost runs above 128 nodes.
 
 The change to `machines.py` in a265b5f was then read by someone who did not write it. It only adds recording and load, and weakens no check.
+
+## Raw text
+
+Ingest was rewritten for raw text, and the scenarios had mostly met numbered features. So someone who had written none of the system added
+`faults_in_raw_text` and its long form, `soak --text`. Three users train on `synth --listings` and then warm-start from that job, in turns, while another
+user's jobs and three observers go on as usual. The features are chosen from the data, so the files are read twice, and `--max-features` applies. There
+are five bad rows and `--max-bad-rows 5`, so a job fails if it counts one twice. The leader now logs each task of ingest as it starts it, and a fault is
+aimed at that line. It strikes the task's node, a node that made its input, the leader, or every machine. The long form takes eight faults (a kill, a pause, a power
+loss, a partition, a broken link, an empty disk, a full disk, and the loss of a step's finished outputs) to each of thirteen steps, in a random order. All the existing checks apply.
+A new one, `reports_equal_the_reference`, compares the skipped rows, the chosen features and the warnings with those of `train`, in every scenario.
+
+### The scenario can fail
+
+Three bugs were planted in a release build, and not committed. Each acts only after a fault.
+
+| The bug | The short scenario |
+|---|---|
+| While a node is down, a piece is scattered with the wrong row numbers | Fails: jobs end with "a row came twice to its example block" |
+| While a node is down, the bad rows are not reported | Fails in `reports_equal_the_reference` |
+| The leader never makes a lost run again | **Passed at first,** on the one seed tried. When the victim became the node that had made the step's input, two of four seeds failed. Probably the next step reads such small runs before a fault can land, so one fault now holds a task up while the other nodes lose power. With it, three of three seeds fail |
+
+### What was found
+
+| Failure | Cause |
+|---|---|
+| `just_over_and_just_under`: a job was refused on 2% more disk than `plan` had asked for | Admission counted the shards' ranks, and `plan` did not. Both now reserve at least an eighth of the data's size for them (51129e3). Data with very many terms still needs more than `plan` says, and `room.rs` bounds how much |
+| `minority_partitions`: an `export` whose job was deleted left `.model.partial` | A thread that was still writing a block kept the writer alive until the process ended. Exports that were made to fail left the folder in 14 of 30 tries before 45ec4e8, and in none of 30 after |
+| Two ordinary soaks: a job with `--data-of` did not show the chosen features | Only the bad rows were copied from the first job (9c359ad). Both seeds pass with the fix |
+| `served_model_is_replaced`: every answer differed | The test was wrong. `predict --json` had gained the field `unseen`, which a server's answer does not have. Only that field is left out (e1bb1ca) |
+
+### Results with raw text
+
+The machine had 32 cores, and a load of 30 to 150. The long form gained its full disks at seed 201, its aim at the input at 401, and its lost outputs at 601.
+
+| Run | Built from | Seeds | Faults | Jobs | Commits | Answers | Result |
+|---|---|---|---|---|---|---|---|
+| `soak --text` | 3f195d7, with the new log line | 101 to 104 | 360 | 1,201 | 4,922 | 3,053 | No violation |
+| The 36 other aimed scenarios | the same | 1 | 161 | 500 | 4,490 | 3,070 | **Three failed,** above |
+| `soak --text` | 23ebc44, with the first two fixes | 201 to 204 | 481 | 1,523 | 6,205 | 4,310 | No violation |
+| `soak` | the same | 301, 302 | 81 | 212 | 1,614 | 683 | **Both failed,** above |
+| `soak` | 9c359ad | 301, 302 | 81 | 211 | 1,571 | 639 | No violation |
+| `soak --text` | 9c359ad | 401 to 403 | 270 | 777 | 3,209 | 2,298 | No violation |
+| `soak --text` | 39e3cb3 | 501 to 504, 601 to 603 | 770 | 2,538 | 10,287 | 6,518 | No violation |
+| All 39 aimed scenarios | 39e3cb3 | 2 | 187 | 676 | 5,815 | 3,352 | All pass |
+| `soak --text` | 705e093 | 701 to 703 | 182 | 546 | 2,200 | 1,543 | No violation |
+| Eight aimed scenarios | 705e093 | 3 | 52 | 112 | 844 | 762 | All pass |
+
+The failpoints, which need a debug build, were not run. The jobs have at most 12,000 rows, and six nodes do not reach the way that ingest waits for lost runs above 128 nodes.
+
+### The review of the changed tests
+
+| The change | Is the new one as strict? |
+|---|---|
+| Three stories poll every millisecond | Yes. Their faults and assertions are the same |
+| The simulator's etcd enforces its limits, and its disk has `write_files` | Yes. A batch meets the same faults as one file |
+| `saved_means_two_machines` takes the catalogue as a list | Yes. It demands two copies of every page |
+| The failpoint `part-twice` acts when a stage ends | Yes. Half of the seeds must still notice, and each must name the cause |
+| The story of a paused holder became two | **Not quite.** One holder has no work to lose, and the other keeps its work. No story demands that a holder is fenced within the pause when it has work that is quicker to do again |
+| `a_refusal_says_what_would_fit_and_plan_agrees` allows 1% | **No.** It had also stopped comparing the disk that there is and the shortfall. It compares them again |
+| The job with the largest weights follows the refusal's advice | **No.** `plan` could have been short by any amount, and was by 15%. The shortfall is now bounded by 48 bytes for each term |
+| The list of jobs may have up to four lines after a hostile error | **Not quite.** It must now have exactly four |
+| `--shared` data is refused by the rows that have been parsed | Yes. The time limit is the same |
