@@ -42,6 +42,7 @@ impl SummaryBuilder {
         let key = *key;
         if row.is_text() {
             self.summary.text_rows += 1;
+            self.summary.irregular.add_row(row);
             self.summary.numbers.offer(row);
             self.summary.text_sizes.add_row(row);
             self.summary.by_class.offer(row);

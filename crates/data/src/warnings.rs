@@ -33,14 +33,22 @@ impl ReadReport {
     }
 }
 
-/// The bad rows of some pieces, and the counts of lines that locate them and the suspect rows.
+/// What is wrong with the rows of some pieces, and the counts of lines that locate the bad rows and
+/// the suspect rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Irregularities {
     bad_rows: BadRowLog,
     lines: LineCounts,
+    /// How many rows have a text or a category that is not UTF-8. They are not bad rows.
+    rows_not_utf8: u64,
 }
 
 impl Irregularities {
+    /// Records a row that is used in training.
+    pub fn add_row(&mut self, row: &RawRow) {
+        self.rows_not_utf8 += u64::from(row.text.as_ref().is_some_and(|it| it.has_invalid_utf8));
+    }
+
     /// Records a piece that has been read to its end. `end` is the place after its last row.
     pub fn add_piece(&mut self, end: Option<Place>, bad_rows: BadRowLog) {
         end.into_iter().for_each(|end| self.lines.add(end));
@@ -51,6 +59,7 @@ impl Irregularities {
     pub fn merge(&mut self, other: Self) {
         self.lines.merge(other.lines);
         self.bad_rows.merge(other.bad_rows);
+        self.rows_not_utf8 = self.rows_not_utf8.saturating_add(other.rows_not_utf8);
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -85,7 +94,7 @@ impl Summary {
 
     /// What the user should be told. The summary must cover the whole data set.
     pub fn report(&self) -> ReadReport {
-        let Irregularities { bad_rows, lines } = &self.irregular;
+        let Irregularities { bad_rows, lines, .. } = &self.irregular;
         ReadReport {
             warnings: self.warnings(),
             bad_rows: bad_rows.report(lines),
@@ -118,6 +127,13 @@ impl Summary {
                 "the {rows} rows have {classes} different labels, such as {}, so the label may be \
                  an identifier and not a class; in a table, choose it with --label-column",
                 excerpt(example.as_bytes())
+            ));
+        }
+        if let count @ 1.. = self.irregular.rows_not_utf8 {
+            warnings.push(format!(
+                "in {count} of the {rows} rows, a text or a category has bytes that are not UTF-8; \
+                 such bytes are left out of words, and categories that differ only in them may \
+                 become one; convert the data, for example with `iconv -f ENCODING -t utf-8`"
             ));
         }
         warnings

@@ -71,6 +71,10 @@ trait Decoder: Send {
     fn next_row(&mut self, row: &mut RawRow, longest_line: usize) -> Result<bool, ReadError>;
     /// Where the last row was.
     fn position(&self) -> Position;
+    /// What a user should be told, once, if the last row was read by a doubtful guess at the format.
+    fn take_warning(&mut self) -> Option<String> {
+        None
+    }
     fn take_index_names(&mut self) -> Option<Names> {
         None
     }
@@ -142,6 +146,11 @@ impl<'a> PieceReader<'a> {
         let decoder = parquet::Source::stored(stored, piece.range.is_some())
             .and_then(|source| parquet::decoder(source.within(allowance), piece, options, purpose));
         Self::new(piece, options, decoder)
+    }
+
+    /// See [`Decoder::take_warning`].
+    pub fn take_warning(&mut self) -> Option<String> {
+        self.decoder.take_warning().map(|warning| format!("{}: {warning}", self.place()))
     }
 
     fn new(

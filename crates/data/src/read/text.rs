@@ -6,6 +6,8 @@ use super::{Decoder, Position, Purpose, ReadError, lines::Lines, number::any_val
 use crate::{Format, RawRow, ReadOptions, cell::Cell, features::Featuriser, message::excerpt};
 
 pub const LABEL_PREFIX: &[u8] = b"__label__";
+/// A field with more words than this is taken for text.
+const MOST_WORDS_IN_COLUMN_NAME: usize = 4;
 /// A first line with two of these as fields is plainly a header.
 const USUAL_COLUMN_NAMES: [&str; 14] = [
     "brand",
@@ -32,6 +34,10 @@ pub(super) struct Text<'a> {
     /// Whether the format was only guessed, from tabs that a table of numbers has too.
     may_be_table: bool,
     is_guessed: bool,
+    /// Whether the model was trained on named columns, so that its input usually has a header.
+    expects_header: bool,
+    /// See [`Decoder::take_warning`].
+    warning: Option<String>,
     featuriser: Featuriser,
     unlabelled: Vec<u8>,
 }
@@ -47,6 +53,8 @@ impl<'a> Text<'a> {
             first_label,
             may_be_table,
             is_guessed: options.format == Format::Auto,
+            expects_header: options.has_feature_columns(),
+            warning: None,
             featuriser,
             unlabelled: Vec::new(),
         }
@@ -66,6 +74,10 @@ impl Decoder for Text<'_> {
             }
             if number == Some(1) && self.format == Format::Tsv {
                 row.may_be_header = reads_like_header(line, self.is_guessed)?;
+                let is_guessed_query = self.is_guessed && self.purpose != Purpose::Training;
+                if is_guessed_query && (self.expects_header || may_be_column_names(line)) {
+                    self.warning = Some(no_header_warning(line, &self.featuriser));
+                }
             }
             // A model answers every line, so that its answers can be pasted beside them.
             if self.purpose == Purpose::Training && line.trim_ascii().is_empty() {
@@ -100,6 +112,34 @@ impl Decoder for Text<'_> {
     fn position(&self) -> Position {
         Position::LineOfPiece(self.lines.number())
     }
+
+    fn take_warning(&mut self) -> Option<String> {
+        self.warning.take()
+    }
+}
+
+/// Says that a query was read as plain lines, although it may be a table.
+fn no_header_warning(first_line: &[u8], featuriser: &Featuriser) -> String {
+    format!(
+        "there is no header that names the column `{}`, so every line is taken as a text, even \
+         the first, {}; pass --format tsv if that is right, or --format csv if this is a table",
+        featuriser.column_list(),
+        excerpt(first_line)
+    )
+}
+
+/// Whether a line that is read as a text could also be a header of several columns.
+fn may_be_column_names(line: &[u8]) -> bool {
+    let fields = Vec::from_iter(line.split(|byte| b",;|\t".contains(byte)).map(<[u8]>::trim_ascii));
+    let is_name = |field: &&[u8]| {
+        field.split(|&byte| byte == b' ').count() <= MOST_WORDS_IN_COLUMN_NAME
+            && !field.first().is_some_and(u8::is_ascii_digit)
+    };
+    // A label, a tab and a short text make an ordinary row, so that needs more evidence.
+    let mut words = line.split(|byte| !byte.is_ascii_alphanumeric());
+    fields.len() > 1
+        && fields.iter().all(is_name)
+        && (!line.contains(&b'\t') || words.any(is_usual_column_name))
 }
 
 /// Whether every field of the line is a single name. If they are the usual names of columns it is

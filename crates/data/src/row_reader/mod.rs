@@ -42,6 +42,7 @@ pub struct RowReader<'a> {
     only_held_out: bool,
     needs_labels: bool,
     bad_rows: BadRowLog,
+    format_warning: Option<String>,
     warns: bool,
 }
 
@@ -65,6 +66,7 @@ impl<'a> RowReader<'a> {
             only_held_out: false,
             needs_labels: false,
             bad_rows: BadRowLog::default(),
+            format_warning: None,
             warns: true,
         }
     }
@@ -101,7 +103,7 @@ impl<'a> RowReader<'a> {
         Self { bad_rows: BadRowLog::after(count), ..self }
     }
 
-    /// Logs no bad rows, because another reader of the same files does.
+    /// Logs no warnings, because another reader of the same files does.
     #[must_use]
     pub fn without_warnings(self) -> Self {
         Self { warns: false, ..self }
@@ -165,6 +167,12 @@ impl<'a> RowReader<'a> {
         if !reader.next_row(row)? {
             return Ok(false);
         }
+        if self.format_warning.is_none() {
+            self.format_warning = reader.take_warning();
+            if let (true, Some(warning)) = (self.warns, &self.format_warning) {
+                tracing::warn!("{warning}");
+            }
+        }
         if row.is_text() != self.catalogue.is_text() {
             return Err(ReadError::Fatal(Error::bad_input(match row.is_text() {
                 true => "the model reads numbers, but was given text",
@@ -203,6 +211,12 @@ impl<'a> RowReader<'a> {
     /// How many rows so far could not be read.
     pub fn bad_rows(&self) -> u64 {
         self.bad_rows.count()
+    }
+
+    /// The warning that was logged for the first file that was read as plain lines of text,
+    /// although it may be a table.
+    pub fn format_warning(&self) -> Option<&str> {
+        self.format_warning.as_deref()
     }
 
     /// The last row as its file has it. Its label is empty if it has none.

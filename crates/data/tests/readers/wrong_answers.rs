@@ -1,6 +1,6 @@
 //! Inputs that would give a wrong model without a word, unless they were refused or warned about.
 
-use rotamax_data::{CsrRows, Dataset, IngestOptions, RowReader, ingest_rows};
+use rotamax_data::{CsrRows, Dataset, Format, IngestOptions, RowReader, ingest_rows};
 use serde_json::json;
 
 use crate::{Folder, load, load_bytes, load_with, synthetic, tables::options};
@@ -70,6 +70,54 @@ fn a_lone_label_without_features_is_warned_about_with_its_line() {
     let [warning] = &data.report().warnings[..] else { panic!("{:?}", data.report().warnings) };
     assert!(warning.contains("a.svm:6002: the label `EOF` occurs only here"), "{warning}");
     assert!(load_bytes("a.svm", good).report().warnings.is_empty());
+}
+
+#[test]
+fn rows_that_are_not_utf8_are_kept_and_counted() {
+    let (folder, read) =
+        (Folder::new(), options(json!({"text_column": "text", "category_column": "shop"})));
+    let warnings = |odd_rows: &[u8]| {
+        // The file is large enough to be cut into pieces.
+        let good = format!("a,чашка{},Café\nb,pan,Cafè\n", " ".repeat(1000)).repeat(9000);
+        let file = [b"label,text,shop\n", odd_rows, good.as_bytes(), odd_rows].concat();
+        load_with(folder.write("a.csv", file), &read).unwrap().report().warnings.clone()
+    };
+    assert!(warnings(b"").is_empty());
+    let found = warnings(b"a,\xf7\xe0\xf8,x\nb,pan,Caf\xe9\nb,\xff,Caf\xe8\na,cup,x\n");
+    let [warning] = &found[..] else { panic!("{found:?}") };
+    assert!(
+        warning.starts_with("in 6 of the 18008 rows") && warning.contains("iconv"),
+        "{warning}"
+    );
+}
+
+#[test]
+fn what_may_be_a_table_is_not_read_as_plain_lines_in_silence() {
+    let folder = Folder::new();
+    let plain = load_bytes("a.csv", "label,text\na,red mug\nb,red pan\n");
+    let path = folder.write("b.csv", "label,title\na,red mug\nb,red pan\n");
+    let titled = load_with(path, &options(json!({"text_column": "title"}))).unwrap();
+    let warning = |data: &Dataset, query: &str, format: Format| {
+        let reader = RowReader::open(&[folder.write("query", query)], data.catalogue()).unwrap();
+        let mut reader = reader.with_options(format);
+        while reader.next_row().unwrap().is_some() {}
+        reader.format_warning().map(str::to_owned)
+    };
+    for (data, column, query) in [
+        (&plain, "text", "Product ID,Product Name\n1,red mug\n2,blue pan\n"),
+        (&plain, "text", "Product ID\tProduct Name\n1\tred mug\n2\tblue pan\n"),
+        (&titled, "title", "sku\ttitel\n1\tred mug\n2\tblue pan\n"),
+        (&titled, "title", "titel\nred mug\nblue pan\n"),
+    ] {
+        let said = warning(data, query, Format::Auto).expect(query);
+        assert!(said.contains(&format!("no header that names the column `{column}`")), "{said}");
+        assert_eq!(warning(data, query, Format::Tsv), None);
+    }
+    for (data, query) in
+        [(&plain, "red mug\n"), (&plain, "a\tred mug\n"), (&titled, "title\nred mug\n")]
+    {
+        assert_eq!(warning(data, query, Format::Auto), None, "{query}");
+    }
 }
 
 #[test]
