@@ -4,7 +4,8 @@ use std::{io, sync::Arc};
 
 use rotamax_base::Result;
 
-/// Memory for what only a file's own headers give the size of: Parquet's footer and pages.
+/// Memory for what only a file's contents give the size of: Parquet's footer and pages, and the
+/// terms of a long text.
 pub trait Allowance: Send + Sync {
     /// The reader is about to hold this much in all. An error stops it first.
     fn grow_to(&self, bytes: u64) -> Result<()>;

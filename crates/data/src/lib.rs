@@ -49,6 +49,7 @@ mod shuffle;
 mod store;
 mod summary;
 pub mod synth;
+mod term_memory;
 mod warnings;
 
 pub use allowance::{Allowance, StoredBytes};

@@ -74,7 +74,8 @@ impl<'a> Parser<'a> {
         }
     }
 
-    /// Refuses a line longer than this. Parsing one takes up to about eight times its length.
+    /// Refuses a line longer than this. Parsing one takes up to about eight times its length, besides
+    /// the memory for its terms, which is asked of the allowance.
     #[must_use]
     pub fn with_longest_line(mut self, bytes: usize) -> Self {
         self.source.set_longest_line(bytes);

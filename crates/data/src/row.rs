@@ -7,7 +7,7 @@ use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{ValueCounts, cell::Cell};
+use crate::{ValueCounts, cell::Cell, term_memory::TermMemory};
 
 /// Weights are totalled in fixed point, which needs a bound.
 const LARGEST_WEIGHT: f32 = 1e12;
@@ -35,6 +35,7 @@ pub struct RawRow {
     /// If this is `Some`, a reader leaves the row's texts here, each with its place among the
     /// featuriser's inputs, so that another thread can cut them into terms.
     pub(crate) deferred_texts: Option<Vec<(usize, Vec<u8>)>>,
+    pub(crate) term_memory: TermMemory,
 }
 
 /// The names of a row's features, in the order of its keys.

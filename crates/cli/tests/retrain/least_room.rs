@@ -219,3 +219,27 @@ fn a_long_validation_line_is_scored_or_is_refused_before_training() {
     let refusal = cluster.error(3, "submit data/train --epochs 1 --validation huge.svm");
     assert!(refusal.contains("--validation") && refusal.contains("would fit"), "{refusal}");
 }
+
+#[test]
+fn a_long_text_is_read_or_is_refused_and_crashes_no_node() {
+    let cluster = Cluster::start(TINY, 2, "--memory 96MiB");
+    let write = |name: &str, words: u64| {
+        let word = |index: u64| format!(" {:07x}", index.wrapping_mul(0x9e37_79b9) % (1 << 28));
+        let long: String = (0..words).map(word).collect();
+        let short = "cup,red cup\npan,blue pan\n".repeat(50);
+        fs::write(cluster.path(name), format!("label,text\n{short}cup,{long}\n")).unwrap();
+    };
+    write("long.csv", 5_000);
+    write("huge.csv", 125_000);
+    let options = "--epochs 1 --ngrams 2 --char-ngrams 2-4 --max-bad-rows 1";
+    let expected = cluster.json(&format!("train long.csv {options} --no-save"));
+    let done = cluster.json(&format!("submit long.csv {options} --validation long.csv --wait"));
+    assert_eq!(done["fingerprint"], expected["fingerprint"]);
+    let scored = cluster.status_when(1, |status| status["validation"] != "pending");
+    assert!(scored["validation"]["done"].is_object(), "{scored:#}");
+
+    for files in ["huge.csv", "long.csv --validation huge.csv"] {
+        let refusal = cluster.error(3, &format!("submit {files} {options} --wait"));
+        assert!(refusal.contains("would fit"), "{refusal}");
+    }
+}

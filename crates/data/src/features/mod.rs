@@ -61,6 +61,16 @@ impl Kind {
         }
     }
 
+    /// About the most times that terms of this kind can occur in a cell of so many bytes.
+    #[inline]
+    fn most_terms(self, bytes: u64) -> u64 {
+        match self {
+            Self::Words(longest) => bytes.div_ceil(2) * u64::from(longest),
+            Self::Characters(lengths) => (bytes + 1) * lengths.lengths().count() as u64,
+            Self::Category | Self::Number => 1,
+        }
+    }
+
     fn is_text(self) -> bool {
         matches!(self, Self::Words(_) | Self::Characters(_))
     }
@@ -187,6 +197,17 @@ impl Featuriser {
         self.groups == other.groups
     }
 
+    /// About the most times that terms can occur in a line of so many bytes. For a column whose
+    /// features are still to be chosen, it takes the choice that makes the most.
+    pub fn most_terms(options: &ReadOptions, line_bytes: u64) -> u64 {
+        let of_column = |name: &String| match options.features_of(name) {
+            Some(_) => Kind::of_text(options, name),
+            None => vec![Kind::Words(2), Kind::Characters(CharNgrams::new(2, 4))],
+        };
+        let terms = |kinds: Vec<Kind>| kinds.iter().map(|kind| kind.most_terms(line_bytes)).sum();
+        options.text_names().iter().map(of_column).map(terms).max().unwrap_or(0)
+    }
+
     /// The groups that are number columns.
     pub fn number_groups(&self) -> BTreeSet<u16> {
         (0..).zip(&self.groups).filter(|(_, it)| it.kind == Kind::Number).map(|it| it.0).collect()
@@ -236,6 +257,10 @@ impl Featuriser {
         }
         let terms = row.text.as_mut().expect("the row was begun");
         for group in self.inputs[input].groups.clone() {
+            if let Cell::Text(text) = cell {
+                row.term_memory
+                    .reserve_found(self.groups[group].kind.most_terms(text.len() as u64))?;
+            }
             self.add_to_group(input, group, cell, terms)
                 .map_err(|error| error.at(format_args!("column `{}`", self.inputs[input].name)))?;
         }

@@ -13,7 +13,7 @@ pub(crate) mod text;
 
 use std::{io, sync::Arc};
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, ErrorKind, Result};
 
 use crate::{
     Allowance, Format, Piece, RawRow, ReadOptions, StoredBytes,
@@ -91,6 +91,7 @@ pub(crate) struct PieceReader<'a> {
     /// Whether the piece's name may be opened to count lines.
     reachable: bool,
     longest_line: usize,
+    allowance: Option<Arc<dyn Allowance>>,
     decoder: Box<dyn Decoder + 'a>,
 }
 
@@ -102,12 +103,12 @@ impl<'a> PieceReader<'a> {
         allowance: Option<Arc<dyn Allowance>>,
     ) -> Result<Self> {
         let decoder = if piece.format == Format::Parquet {
-            let source = parquet::Source::open(&piece.name)?.within(allowance);
+            let source = parquet::Source::open(&piece.name)?.within(allowance.clone());
             parquet::decoder(source, piece, options, purpose)
         } else {
-            decoder(piece, piece.open()?, options, purpose, allowance)
+            decoder(piece, piece.open()?, options, purpose, allowance.clone())
         };
-        Ok(Self { reachable: true, ..Self::new(piece, options, decoder)? })
+        Ok(Self { reachable: true, ..Self::new(piece, options, decoder, allowance)? })
     }
 
     pub fn from_stream(
@@ -121,7 +122,8 @@ impl<'a> PieceReader<'a> {
             true => sniff::unwrap_lines(stream).map_err(|e| read_error(e).at(&piece.name))?,
             false => stream,
         };
-        Self::new(piece, options, decoder(piece, stream, options, purpose, allowance))
+        let decoder = decoder(piece, stream, options, purpose, allowance.clone());
+        Self::new(piece, options, decoder, allowance)
     }
 
     /// Parquet is read where it lies, unless the whole file has been compressed.
@@ -143,9 +145,10 @@ impl<'a> PieceReader<'a> {
         {
             return Self::from_stream(piece, stream(), options, purpose, allowance);
         }
-        let decoder = parquet::Source::stored(stored, piece.range.is_some())
-            .and_then(|source| parquet::decoder(source.within(allowance), piece, options, purpose));
-        Self::new(piece, options, decoder)
+        let decoder = parquet::Source::stored(stored, piece.range.is_some()).and_then(|source| {
+            parquet::decoder(source.within(allowance.clone()), piece, options, purpose)
+        });
+        Self::new(piece, options, decoder, allowance)
     }
 
     /// See [`Decoder::take_warning`].
@@ -157,6 +160,7 @@ impl<'a> PieceReader<'a> {
         piece: &Piece,
         options: &ReadOptions,
         decoder: Result<Box<dyn Decoder + 'a>>,
+        allowance: Option<Arc<dyn Allowance>>,
     ) -> Result<Self> {
         options.validate()?;
         let decoder = decoder.map_err(|error| error.at(&piece.name))?;
@@ -164,6 +168,7 @@ impl<'a> PieceReader<'a> {
             piece: piece.clone(),
             reachable: false,
             longest_line: LONGEST_LINE_BYTES,
+            allowance,
             decoder,
         })
     }
@@ -263,9 +268,16 @@ impl Decoder for NoRows {
 impl RowSource for PieceReader<'_> {
     fn next_row(&mut self, row: &mut RawRow) -> Result<bool, ReadError> {
         row.clear();
-        let is_row = self.decoder.next_row(row, self.longest_line)?;
+        row.term_memory.begin(self.allowance.as_ref());
+        let is_row = match self.decoder.next_row(row, self.longest_line) {
+            // Which rows are skipped must not depend on a node's memory.
+            Err(ReadError::BadRow(error)) if error.kind == ErrorKind::NoRoom => Err(error)?,
+            other => other?,
+        };
         if is_row {
             row.tidy().map_err(ReadError::BadRow)?;
+            let terms = row.text.as_ref().map_or(0, |terms| terms.places.len());
+            row.term_memory.reserve_distinct(terms as u64)?;
         }
         Ok(is_row)
     }

@@ -6,7 +6,10 @@ use rotamax_base::Result;
 use serde::{Deserialize, Serialize};
 
 use super::{Decoder, LONGEST_LINE_BYTES, read_error, rows_file::RowsFile, sniff};
-use crate::{Format, Piece, RawRow, bad_rows::ReadError};
+use crate::{
+    Format, Piece, RawRow, ReadOptions, bad_rows::ReadError, features::Featuriser,
+    term_memory::FOUND_TERM_BYTES,
+};
 
 /// Lines up to this length are always allowed for.
 const LEAST_LINE_BYTES: u64 = 128 << 10;
@@ -20,6 +23,8 @@ const STORED_NONZERO_BYTES: u64 = 12;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadingNeeds {
     longest_line_bytes: u64,
+    /// Of the lines that are cut into terms.
+    longest_text_bytes: u64,
     decompressor_bytes: u64,
 }
 
@@ -36,7 +41,10 @@ impl ReadingNeeds {
             Format::Rows => longest_row(RowsFile::new(stream)?)?,
             _ => longest_line(stream, format == Format::Csv).map_err(unreadable)?,
         };
-        Ok(Self { longest_line_bytes, decompressor_bytes: sniff::decompressor_bytes(open()?) })
+        let is_text = matches!(format, Format::Csv | Format::Tsv | Format::Fasttext);
+        let longest_text_bytes = if is_text { longest_line_bytes } else { 0 };
+        let decompressor_bytes = sniff::decompressor_bytes(open()?);
+        Ok(Self { longest_line_bytes, longest_text_bytes, decompressor_bytes })
     }
 
     /// What is needed to read both sets of pieces, one after another.
@@ -44,6 +52,7 @@ impl ReadingNeeds {
     pub fn and(self, other: Self) -> Self {
         Self {
             longest_line_bytes: self.longest_line_bytes.max(other.longest_line_bytes),
+            longest_text_bytes: self.longest_text_bytes.max(other.longest_text_bytes),
             decompressor_bytes: self.decompressor_bytes.max(other.decompressor_bytes),
         }
     }
@@ -58,10 +67,13 @@ impl ReadingNeeds {
         MEMORY_PER_LINE_BYTE * self.longest_line_bytes() as u64
     }
 
-    /// The same with the decompressor's memory. A client compresses plain text before it sends
-    /// it, so there is room for that too.
-    pub fn memory_bytes(self) -> u64 {
-        self.line_memory_bytes() + self.decompressor_bytes.clamp(1 << 20, 1 << 40)
+    /// The same with the memory for that line's terms, and for the decompressor. A client compresses
+    /// plain text before it sends it, so there is always room for one.
+    pub fn memory_bytes(self, options: &ReadOptions) -> u64 {
+        let text_bytes = self.longest_text_bytes.min(LONGEST_LINE_BYTES as u64);
+        FOUND_TERM_BYTES * Featuriser::most_terms(options, text_bytes)
+            + self.line_memory_bytes()
+            + self.decompressor_bytes.clamp(1 << 20, 1 << 40)
     }
 }
 

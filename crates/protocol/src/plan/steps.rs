@@ -106,7 +106,7 @@ impl StepMemory {
             + u64::from(layout.shape.classes) * VALIDATION_CLASS_BYTES
             + VALIDATION_BATCH_BYTES
             + piece_bytes
-            + submission.validation_needs.memory_bytes()
+            + submission.validation_needs.memory_bytes(&submission.options)
             + weight_bytes.max().unwrap_or(0);
         let reading_schedule = schedule_bytes(layout.shape, layout.class_blocks().into());
         Self { validating_bytes: scoring_bytes.max(reading_schedule), ..self }

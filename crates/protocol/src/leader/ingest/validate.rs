@@ -68,7 +68,7 @@ impl Validating {
         // Weights are usually far under their bound, so the step asks for more when it has seen them.
         let memory_bytes = self.memory.catalogue_bytes
             + VALIDATION_BATCH_BYTES
-            + submission.validation_needs.memory_bytes();
+            + submission.validation_needs.memory_bytes(&submission.options);
         let Some(on) = self.steps.pick_any(cluster, memory_bytes) else {
             return Ok(None);
         };

@@ -1,0 +1,63 @@
+//! Asks for memory before a long text is cut into terms, which can take hundreds of times its length.
+
+use std::{fmt, sync::Arc};
+
+use rotamax_base::Result;
+
+use crate::Allowance;
+
+/// Cutting a text into terms takes this much for each occurrence of a term, with room for lists to double.
+pub(crate) const FOUND_TERM_BYTES: u64 = 96;
+/// Each distinct term then takes this much more, in the dictionary of its chunk.
+const DISTINCT_TERM_BYTES: u64 = 160;
+/// Whoever runs a reader always has this much to spare, so a row that needs less does not ask.
+const SPARE_BYTES: u64 = 1 << 20;
+
+/// The memory that the terms of one row take. It is no part of the row's value.
+#[derive(Clone, Default)]
+pub(crate) struct TermMemory {
+    allowance: Option<Arc<dyn Allowance>>,
+    bytes: u64,
+}
+
+impl TermMemory {
+    /// Starts on a new row. Without an allowance, its memory has no limit.
+    #[inline]
+    pub fn begin(&mut self, allowance: Option<&Arc<dyn Allowance>>) {
+        self.bytes = 0;
+        self.allowance = allowance.cloned();
+    }
+
+    /// Call it before cutting a text in which terms may occur this many times.
+    #[inline]
+    pub fn reserve_found(&mut self, terms: u64) -> Result<()> {
+        self.reserve(terms * FOUND_TERM_BYTES)
+    }
+
+    /// Call it before passing on a row that has this many distinct terms.
+    #[inline]
+    pub fn reserve_distinct(&mut self, terms: u64) -> Result<()> {
+        self.reserve(terms * DISTINCT_TERM_BYTES)
+    }
+
+    #[inline]
+    fn reserve(&mut self, bytes: u64) -> Result<()> {
+        self.bytes += bytes;
+        match &self.allowance {
+            Some(allowance) if self.bytes > SPARE_BYTES => allowance.grow_to(self.bytes),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl PartialEq for TermMemory {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl fmt::Debug for TermMemory {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} bytes", self.bytes)
+    }
+}
