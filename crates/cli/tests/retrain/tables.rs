@@ -96,9 +96,9 @@ fn the_same_bad_rows_are_skipped_and_named_everywhere() {
     assert_eq!(expected["bad_rows"], 0);
     for job in ["train --out model", "submit --wait", "submit --shared --wait"] {
         let command = |limit| format!("{job} dirty.csv --config job.toml --max-bad-rows {limit}");
-        // Nodes read their pieces side by side, so any bad row may be the first to stop the job.
         let refusal = cluster.error(2, &command(0));
-        assert!(names_a_bad_line(&refusal) && refusal.contains("--max-bad-rows N"), "{refusal}");
+        assert!(refusal.contains(&format!("dirty.csv:{}: ", lines[0])), "{refusal}");
+        assert!(refusal.contains("--max-bad-rows N"), "{refusal}");
         let refusal = cluster.error(2, &command(2));
         assert!(refusal.contains(&format!("dirty.csv:{}: ", lines[2])), "{refusal}");
         let done = cluster.json(&command(3));

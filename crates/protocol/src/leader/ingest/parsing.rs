@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_data::{Piece, ReadOptions, bucket_count};
 
 use super::{
@@ -53,6 +53,9 @@ pub(super) struct Parsing {
     buckets: u32,
     /// A tree over the pieces' summaries, lowest level first.
     merges: Vec<Vec<Slot<MergeSummaries>>>,
+    /// The first piece that is known to have bad input, and its error. The pieces before it are
+    /// still parsed, so that the job names the first bad row, as `train` does.
+    first_bad_piece: Option<(usize, Error)>,
 }
 
 impl Parsing {
@@ -72,6 +75,7 @@ impl Parsing {
             pieces: pieces.into_iter().map(state).collect(),
             options,
             chunk_bytes: chunk_bytes(cluster),
+            first_bad_piece: None,
         }
     }
 
@@ -118,13 +122,30 @@ impl Parsing {
 
     /// Collects the steps that have ended.
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
-        for PieceState { piece, slot, first_chunks, .. } in &mut self.pieces {
-            if cx.steps.collect(cx.cluster, slot)?
+        for (index, PieceState { piece, slot, first_chunks, .. }) in
+            self.pieces.iter_mut().enumerate()
+        {
+            if self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= index) {
+                slot.cancel();
+            }
+            let is_new = match cx.steps.collect(cx.cluster, slot) {
+                Err(error) if error.kind == ErrorKind::BadInput => {
+                    self.first_bad_piece = Some((index, error));
+                    false
+                }
+                other => other?,
+            };
+            if is_new
                 && let Some(parsed) = slot.output()
                 && *first_chunks.get_or_insert_with(|| parsed.chunks.clone()) != parsed.chunks
             {
                 return Err(Error::bad_input("it changed while it was being read").at(&piece.name));
             }
+        }
+        if let Some((bad, error)) = &self.first_bad_piece
+            && self.pieces[..*bad].iter().all(|state| state.slot.output().is_some())
+        {
+            return Err(error.clone());
         }
         for slot in self.merges.iter_mut().flatten() {
             cx.steps.collect(cx.cluster, slot)?;
@@ -149,7 +170,8 @@ impl Parsing {
     /// Starts parsing a piece if a node is free, unless that is under way. For `excess`, see [`Parse`].
     pub fn parse(&mut self, cx: &mut Context, piece: usize, excess: Option<Located>) -> Result<()> {
         let state = &mut self.pieces[piece];
-        if state.slot.task().is_some() {
+        let is_needless = self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= piece);
+        if state.slot.task().is_some() || is_needless {
             return Ok(());
         }
         let memory_bytes =
