@@ -41,7 +41,10 @@ impl Leader {
                 self.charge_upload(caller.name(), upload, bytes).map(|()| Answer::Done)
             }
             Question::Abandon(upload) => {
-                cluster.uploads.abandon(upload, caller.name(), cluster.now);
+                // It is recorded before the answer, or a leader that stopped next would forget it.
+                if cluster.uploads.abandon(upload, caller.name(), cluster.now) {
+                    self.end_unfinished_uploads();
+                }
                 Ok(Answer::Done)
             }
             Question::CheckSize { submission, sampled, upload_bytes } => {

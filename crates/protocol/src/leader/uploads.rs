@@ -51,12 +51,13 @@ impl Uploads {
         }
     }
 
-    /// Lets the copies of an upload go, unless it is another user's.
-    pub fn abandon(&mut self, key: u64, user: &str, now: Duration) {
+    /// Lets the copies of an upload go, unless it is another user's. Returns whether the next
+    /// [`review`](Self::review) will report it.
+    pub fn abandon(&mut self, key: u64, user: &str, now: Duration) -> bool {
         let is_theirs = |upload: &&mut Upload| upload.owner.as_ref().is_none_or(|it| it == user);
-        if let Some(upload) = self.0.get_mut(&key).filter(is_theirs) {
-            upload.pinned_until = now;
-        }
+        let Some(upload) = self.0.get_mut(&key).filter(is_theirs) else { return false };
+        upload.pinned_until = now;
+        upload.owner.is_some() && upload.bytes > 0
     }
 
     /// Forgets an upload whose files now belong to a job.

@@ -154,6 +154,17 @@ fn a_paused_holder_with_no_work_to_lose_is_fenced_before_it_is_taken_to_be_down(
 }
 
 #[test]
+fn a_paused_holder_whose_work_is_quick_to_redo_is_fenced_before_it_is_taken_to_be_down() {
+    tell(|| async {
+        let (cluster, job, members) = replicated_job(2).await;
+        as_soon_as("an epoch is committed", async || counter(job) > 0).await;
+        as_soon_as("laps end", async || cluster.look(job).await.unwrap().laps_done > 0).await;
+        assert!(pause_a_holder(&cluster, job, &members).await);
+        assert!(count_of("recovered: stages counted again") > 0, "it had no work to lose");
+    });
+}
+
+#[test]
 fn a_holder_that_pauses_in_a_long_epoch_keeps_its_work() {
     tell(|| async {
         let (cluster, job, members) = replicated_job_slowed(2, 20).await;
