@@ -22,6 +22,7 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 | [fault-costs.md](fault-costs.md) | What slow, paused and lost nodes cost, and how stages and slices are chosen to keep that small |
 | [full.md](full.md) | The full-size job, 1,008 processes, and a bad day on separate machines |
 | [ingest-at-scale.md](ingest-at-scale.md) | What happens between submission and the first tile |
+| [text-on-clusters.md](text-on-clusters.md) | How much faster a cluster is than one machine from raw text, and where the rest of the time goes |
 | [vocabulary.md](vocabulary.md) | Terms are counted in shards, so that no step holds the whole vocabulary |
 | [small-objects.md](small-objects.md) | Thousands of small class blocks are read and saved in batches |
 | [ingest.md](ingest.md), [uploads.md](uploads.md) | Ingest is a few pure steps, and data can be streamed in |

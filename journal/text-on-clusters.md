@@ -1,0 +1,57 @@
+# How much faster a cluster is than one machine, from raw text
+
+## What was measured
+
+Issue 21 asks for the time of `train` on one machine of 8 cores, divided by the time from submission to the last commit on
+separate machines of the same kind. These runs use `benches/cluster`, `--ngrams 2` and ten epochs, in turns. The product's code was that of 6565e6a,
+less a few fixes that do not touch these paths. Every run had `train`'s fingerprint.
+
+| Job | Machines | `train`, seconds | Cluster, seconds | Ratio of the medians | Target |
+| --- | --- | --- | --- | --- | --- |
+| `kernel` | 8 | 239.6, 206.0, 249.3 | 47.6, 53.1, 51.6 | 4.6 | 5 |
+| 50 million listings | 8 | 232.5, 128.5, 189.8 | 53.7, 67.3, 58.8 | 3.2 | 5.5 |
+| 2.5 million listings | 5 | 7.6, 7.6, 7.6 | 11.7, 10.3, 10.9 | 0.7 | 1.8 |
+
+**All three targets are missed, and on the smallest job five machines are still slower than one.** The machines are virtual and uneven. The same
+`train` took from 128 to 232 s on one of them, and we do not know why. On the five machines of the last row, run all at once, it took 8.7, 13.4, 11.1, 9.8 and 12.9 s,
+and the table's figure is from the first of them.
+
+These are single runs on the same eight machines, and each had the right fingerprint too:
+
+| Job | Seconds | Result |
+| --- | --- | --- |
+| 50 million listings, with one machine 3 times slow and one lost in the first epoch | 77.4 | 1.32 times the calm median. The target is 1.3 |
+| `kernel` on 24 nodes of 1 GiB | 67.1 | The largest peak was 605 MiB |
+| 2.5 million listings on 24 nodes of 256 MiB | 15.9 | The largest peak was 163 MiB |
+
+`train --memory 256MiB` refuses the last job, after a peak of 115 MiB, because one machine holds the names of all the features that are kept.
+
+## Where the time goes
+
+For 50 million listings, about 15 s pass before the first tile. The epochs have 31 s of arithmetic, and 12 s of waiting, tail and commit.
+
+- **Ingest is bound by the network and the disks.** A machine received 250 to 500 MB/s in a test with plain sockets, and wrote 240 to 375 MB/s with an fsync.
+  Each row is sent to the node that assembles its example block, then to a second disk, and then to each of its slice's two holders. Before the change
+  below, those steps took 12 of the first 19 s.
+- **Each stage opens and closes its class blocks.** That was a tenth of all processor time with four slices, and a lap then has five stages where `train` has one.
+- **Between two epochs the threads wait about 0.7 s:** 0.4 s for the merge, and 0.3 s to open the next epoch.
+- **For 2.5 million listings, creating files takes as long as the arithmetic.** See [small-objects.md](small-objects.md).
+
+## What we tried
+
+**Rounding values to four places** (b183bac, kept). Example blocks could already store short decimals in two bytes, so rounding tf-idf takes a quarter off a row. For 50 million
+listings the time from the end of scattering to the first tile was 12.1 s in one run before, and 9.0, 9.3, 7.9, 10.2 and 6.2 s after.
+
+Top-1 on `kernel` then fell from 46.00, 46.02 and 45.91 to 45.74, 45.75 and 45.76 on three seeds, and we thought that rounding was to blame. But the order of the
+classes is made from a sample of the same values, and does not depend on the seed. With rounded rows and the old order, top-1 was 46.13. So a slightly different order moves
+top-1 on `kernel` by about 0.2 either way, and several seeds do not show it. On twelve smaller real sets rounding moved top-1 by -0.10 to +0.11, and by -0.03 on average.
+
+**Fewer slices** (`--rings`). With two slices in place of the planner's four, `kernel` took 47.6 s, and with one 51.6 s. Loading and merging
+take back what the stages save, so we left the planner alone.
+
+## Not yet tried
+
+- Loading slices while the example blocks are still being assembled. The two steps now follow each other, and one waits mostly for disks and the other for links.
+- Storing each example block on the nodes that will hold its slice. It would save most of the loading. But a partition that cut off those nodes would then cut off
+  both the copies on disk and the copies in memory.
+- Keeping the accumulators' memory from one epoch to the next. Much of the time between epochs is spent in the operating system, and we suspect page faults.
