@@ -7,8 +7,11 @@ use rotamax_base::Result;
 /// Memory for what only a file's contents give the size of: Parquet's footer and pages, and the
 /// terms of a long text.
 pub trait Allowance: Send + Sync {
-    /// The reader is about to hold this much in all. An error stops it first.
+    /// The reader is about to hold this much of the file. An error stops it first.
     fn grow_to(&self, bytes: u64) -> Result<()>;
+
+    /// The same for the terms of one row, which are held beside that.
+    fn grow_terms_to(&self, bytes: u64) -> Result<()>;
 }
 
 /// What [`crate::Piece::open`] gave on another machine, kept where it can be read in any order.

@@ -44,7 +44,7 @@ impl TermMemory {
     fn reserve(&mut self, bytes: u64) -> Result<()> {
         self.bytes += bytes;
         match &self.allowance {
-            Some(allowance) if self.bytes > SPARE_BYTES => allowance.grow_to(self.bytes),
+            Some(allowance) if self.bytes > SPARE_BYTES => allowance.grow_terms_to(self.bytes),
             _ => Ok(()),
         }
     }

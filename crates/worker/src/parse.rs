@@ -18,6 +18,7 @@ struct Shares {
     lease: Lease,
     window_bytes: u64,
     page_bytes: u64,
+    term_bytes: u64,
     row_bytes: u64,
     /// A reader's errors cannot say how much it wanted, so that is kept here.
     shortage: Option<Failure>,
@@ -27,7 +28,11 @@ impl Budget {
     fn change(&self, change: impl FnOnce(&mut Shares)) -> Result<()> {
         let mut shares = self.0.lock().unwrap();
         change(&mut shares);
-        let bytes = READER_BYTES + shares.window_bytes + shares.page_bytes + shares.row_bytes;
+        let bytes = READER_BYTES
+            + shares.window_bytes
+            + shares.page_bytes
+            + shares.term_bytes
+            + shares.row_bytes;
         let grown = shares.lease.grow_to(bytes);
         grown.map_err(|failure| shares.shortage.insert(failure).error.clone())
     }
@@ -36,6 +41,10 @@ impl Budget {
 impl Allowance for Budget {
     fn grow_to(&self, bytes: u64) -> Result<()> {
         self.change(|shares| shares.page_bytes = shares.page_bytes.max(bytes.min(1 << 40)))
+    }
+
+    fn grow_terms_to(&self, bytes: u64) -> Result<()> {
+        self.change(|shares| shares.term_bytes = shares.term_bytes.max(bytes.min(1 << 40)))
     }
 }
 
@@ -68,7 +77,14 @@ impl Node {
             let gone = || Error::not_found(format!("there is no copy of {:?}", upload.digest));
             self.store.find(upload.digest).ok_or_else(gone)
         });
-        let shares = Shares { lease, window_bytes: 0, page_bytes: 0, row_bytes: 0, shortage: None };
+        let shares = Shares {
+            lease,
+            window_bytes: 0,
+            page_bytes: 0,
+            term_bytes: 0,
+            row_bytes: 0,
+            shortage: None,
+        };
         let budget = Arc::new(Budget(Mutex::new(shares)));
         let work = Arc::new(Parsing {
             node: self.clone(),

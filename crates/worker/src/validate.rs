@@ -31,6 +31,7 @@ struct Shares {
     fixed_bytes: u64,
     piece_bytes: u64,
     reader_bytes: u64,
+    term_bytes: u64,
     weight_bytes: u64,
     /// A reader's errors cannot say how much it wanted, so that is kept here.
     shortage: Option<Failure>,
@@ -38,12 +39,13 @@ struct Shares {
 
 impl Budget {
     fn new(lease: Lease, fixed_bytes: u64) -> Arc<Self> {
-        let (piece_bytes, reader_bytes, weight_bytes, shortage) = Default::default();
+        let (piece_bytes, reader_bytes, term_bytes, weight_bytes, shortage) = Default::default();
         Arc::new(Self(Mutex::new(Shares {
             lease,
             fixed_bytes,
             piece_bytes,
             reader_bytes,
+            term_bytes,
             weight_bytes,
             shortage,
         })))
@@ -60,8 +62,11 @@ impl Budget {
     fn change(&self, change: impl FnOnce(&mut Shares)) -> Result<()> {
         let mut shares = self.0.lock().unwrap();
         change(&mut shares);
-        let bytes =
-            shares.fixed_bytes + shares.piece_bytes + shares.reader_bytes + shares.weight_bytes;
+        let bytes = shares.fixed_bytes
+            + shares.piece_bytes
+            + shares.reader_bytes
+            + shares.term_bytes
+            + shares.weight_bytes;
         let grown = shares.lease.grow_to(bytes);
         grown.map_err(|failure| shares.shortage.insert(failure).error.clone())
     }
@@ -74,6 +79,10 @@ impl Budget {
 impl Allowance for Budget {
     fn grow_to(&self, bytes: u64) -> Result<()> {
         self.change(|shares| shares.reader_bytes = shares.reader_bytes.max(bytes.min(1 << 40)))
+    }
+
+    fn grow_terms_to(&self, bytes: u64) -> Result<()> {
+        self.change(|shares| shares.term_bytes = shares.term_bytes.max(bytes.min(1 << 40)))
     }
 }
 
