@@ -12,7 +12,7 @@ The simulator runs real arithmetic on tiny jobs, and a piece of work takes a ran
 With the old leader it gave 1.72 for the bad day on `small`, where processes had given 1.67; 1.74 for two kills an epoch on `many`, against 1.68; and 1.21 for a slow node, against 1.16.
 
 It leaves out ingest, disks, the cost of each request, and the loss of the leader. Its merge still sends 8 bytes a row, as the old one did.
-**All figures below are from this model, unless they say otherwise. The benchmarks on processes and on separate machines have not been run again.**
+**All figures below are from this model, unless they say otherwise. [Measured on processes](#measured-on-processes) has the real timings.**
 
 ## What changed
 
@@ -58,6 +58,46 @@ On 52 nodes, the planner now takes the merge to be cheap and chooses 4 slices wi
   slices can take over only what their memory allows, after loading it. A node that restarts needs 2 s to load, which is most of an epoch.
 - A silent node is noticed after 1.1 s, which is a whole epoch of `small`.
 - On 5 and 8 machines, the bad day takes a third and a fifth of all the arithmetic away for good. No schedule can make that up.
+
+## Measured on processes
+
+These runs of `benches/retrain` compare ef6f374 (old) with f86acfa (new), in turns, on one idle virtual machine of 32 cores. There are 24 one-thread nodes of 256 MiB,
+with links of 625 Mbit/s. Times are seconds from submission to the last commit, so they include ingest, which the model leaves out. Every run had the fingerprint of its own
+build's `rotamax train`. The two commits also differ in ingest, the learner and storage, so these figures do not isolate the scheduler.
+
+**The new build is slower in every scenario but the bad day and one small job alone, where the two are about level.**
+
+| Scenario | Old, each run | New, each run | New ÷ old, medians | The model's new ÷ old |
+|---|---|---|---|---|
+| `small`, calm | 8.8, 9.7, 9.1 | 10.9, 10.6, 10.3 | **1.16** | |
+| `many`, calm | 38.6, 40.1, 38.5 | 42.4, 40.9, 37.2 | **1.06**, and the ranges overlap | 1.02 |
+| `small` for 40 epochs, calm | 44.2, 42.1, 39.9 | 45.5, 45.0, 43.1 | **1.07**, and the ranges overlap | 1.02 |
+| `small` for 40 epochs, `bad-day` | 71.2, 71.5, 68.5 | 71.5, 68.4, 68.5 | 0.96, and the ranges overlap | 0.92 |
+| `small`, one slow node (`slow-cpu`) | 11.7, 11.5, 10.9 | 12.5, 12.2, 11.9 | **1.06** | 0.94 |
+| `small`, one node killed (`kill-worker`) | 11.5, 10.3, 10.2 | 12.2, 12.0, 11.3 | **1.17**, and the ranges overlap | 0.96 |
+| `small`, two kills an epoch (`churn`) | 13.9, 13.3, 14.4 | 18.6, 17.3, 17.9 | **1.29** | 1.07 |
+| One job of 300,000 rows, on 60 nodes | 3.9, 3.8, 3.5 | not run, 3.8, 3.7 | 0.99 | |
+| Six such jobs at once (`six-jobs`) | 10.0, 9.3, 8.6 | not run, 11.7, 10.6 | **1.20** | |
+
+The next table sets each median against the same build's calm median. The model's figures are for 40 epochs of `small`. On processes only the bad day had
+40 epochs. The other faults had 6, so ingest is a third of those runs, and they compare only loosely with the model.
+
+| Cost | Target | Old | New | The model, old → new | Is the target met? |
+|---|---|---|---|---|---|
+| Bad day | 1.3×, plus the time for which data is out of reach | 1.69× | 1.52× | 1.72× → 1.54× | No. Without all 8 s of the partition it would still be 1.34× |
+| One slow node | 1.15× | 1.26× | 1.15× | 1.21× → 1.11× | At the limit |
+| One node killed | An epoch (1 s) plus 3 s | 1.2 s more | 1.4 s more | 8.6 s → 5.4 s more | Yes |
+| Two kills an epoch | 1.5× | 1.53× | 1.69× | 2.11× → 2.21× | No, and it is worse |
+| Six jobs against one | 1.5× | 2.45× | 2.97× | | No, and it is worse |
+
+- Most of the loss in calm runs comes before the first tile. The median time to reach it rose from 3.1 to 4.2 s on `small`, and from 4.8 to 6.6 s on `many`.
+  The rest of the job went from 6.0 to 6.4 s, and from 33.8 to 34.3 s. The cause has not been looked for.
+- The better ratios are due in part to slower calm runs. The bad day adds 23.5 s where it added 29.1, and the slow node 1.6 s where it added 2.4.
+- With two kills an epoch, waiting rose from 0.66–0.84 s an epoch to 0.96–1.26 s, and the bytes on a link from 38–41 MB to 61–65 MB.
+- The partition cut off every holder of some slice in all three of the new build's bad days, and in the last of the old build's.
+- The slow node was meant to get a third of a core. The benchmark measured 0.15 to 0.17 with both builds, so the fault may be harsher than the target's.
+- The 60 nodes share 32 cores, so six jobs may not have the room that the target assumes. The old build's 2.45× is also far from the 1.58× in stages.md, which has not been explained.
+- For lack of time, `small --exact` and the faults on `many` were not run, and the new build has only two runs on 60 nodes.
 
 ## What was tried and dropped
 
