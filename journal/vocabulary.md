@@ -46,6 +46,11 @@ On five machines of 8 cores, with 2.5 million made-up listings and `--ngrams 2` 
 1.9 million kept), parsing ends 0.3 s after submission, counting at 0.4 s, and the catalogue's header at 0.5 s. `train`
 runs the same steps on its threads, and its whole ingest takes 1.3 s.
 
+**Numbered features with a small vocabulary got slower.** They take the same path, although the old tree of summaries was nearly free for them. On `small`
+(50,000 features, 24 nodes of 256 MiB) the time to the first tile rose from 3.1 to 4.2 s, and on `many` from 4.8 to 6.6 s; see
+[fault-costs.md](fault-costs.md#measured-on-processes). In one further pair of runs of `small`, parsing took 0.2 s longer, counting 0.5 s and scattering 0.4 s, and the nodes
+sent 400 MB more. A small node makes small chunks, and each of them lists many of the same features. Such data needs no shards, because its summary already has a count for every index.
+
 The code did not shrink, although we had hoped that it would. These are lines, with unit tests:
 
 | Part of ingest | ef6f374 | With sharded counting |
