@@ -3,8 +3,8 @@
 ## What was measured
 
 Issue 21 asks for the time of `train` on one machine of 8 cores, divided by the time from submission to the last commit on
-separate machines of the same kind. These runs use `benches/cluster`, `--ngrams 2` and ten epochs, in turns. The product's code was that of 6565e6a,
-less a few fixes that do not touch these paths. Every run had `train`'s fingerprint.
+separate machines of the same kind. These runs use `benches/cluster`, `--ngrams 2` and ten epochs, in turns. The build had the changes of b183bac and 6565e6a,
+but lacked a few unrelated fixes that come before them in the history. Every run had `train`'s fingerprint.
 
 | Job | Machines | `train`, seconds | Cluster, seconds | Ratio of the medians | Target |
 | --- | --- | --- | --- | --- | --- |
@@ -13,8 +13,8 @@ less a few fixes that do not touch these paths. Every run had `train`'s fingerpr
 | 2.5 million listings | 5 | 7.6, 7.6, 7.6 | 11.7, 10.3, 10.9 | 0.7 | 1.8 |
 
 **All three targets are missed, and on the smallest job five machines are still slower than one.** The machines are virtual and uneven. The same
-`train` took from 128 to 232 s on one of them, and we do not know why. On the five machines of the last row, run all at once, it took 8.7, 13.4, 11.1, 9.8 and 12.9 s,
-and the table's figure is from the first of them.
+`train` took from 128 to 232 s on one of them, and we do not know why. We also ran the smallest job's `train` on all five machines at the same time. They took 8.7, 13.4, 11.1, 9.8 and 12.9 s.
+The table's figure comes from the first machine, which was the fastest.
 
 These are single runs on the same eight machines, and each had the right fingerprint too:
 
@@ -44,7 +44,7 @@ listings the time from the end of scattering to the first tile was 12.1 s in one
 
 Top-1 on `kernel` then fell from 46.00, 46.02 and 45.91 to 45.74, 45.75 and 45.76 on three seeds, and we thought that rounding was to blame. But the order of the
 classes is made from a sample of the same values, and does not depend on the seed. With rounded rows and the old order, top-1 was 46.13. So a slightly different order moves
-top-1 on `kernel` by about 0.2 either way, and several seeds do not show it. On twelve smaller real sets rounding moved top-1 by -0.10 to +0.11, and by -0.03 on average.
+top-1 on `kernel` by about 0.2 either way, and trying several seeds does not reveal that variation, because they all share one order. On twelve smaller real sets rounding moved top-1 by -0.10 to +0.11, and by -0.03 on average.
 
 **Fewer slices** (`--rings`). With two slices in place of the planner's four, `kernel` took 47.6 s, and with one 51.6 s. Loading and merging
 take back what the stages save, so we left the planner alone.

@@ -6,14 +6,17 @@ use rotamax_base::Result;
 
 use crate::Allowance;
 
-/// Cutting a text into terms takes this much for each occurrence of a term, with room for lists to double.
+/// The memory that cutting a text takes for each occurrence of a term. It allows for vectors whose
+/// capacity is twice their length.
 pub(crate) const FOUND_TERM_BYTES: u64 = 96;
 /// Each distinct term then takes this much more, in the dictionary of its chunk.
 const DISTINCT_TERM_BYTES: u64 = 160;
-/// Whoever runs a reader always has this much to spare, so a row that needs less does not ask.
+/// A row whose terms take no more than this does not ask the allowance. A reader's fixed share of
+/// memory covers it.
 const SPARE_BYTES: u64 = 1 << 20;
 
-/// The memory that the terms of one row take. It is no part of the row's value.
+/// Counts the memory that the terms of one row take, and asks the allowance for it. It is ignored
+/// when two rows are compared.
 #[derive(Clone, Default)]
 pub(crate) struct TermMemory {
     allowance: Option<Arc<dyn Allowance>>,

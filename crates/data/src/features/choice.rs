@@ -23,8 +23,8 @@ const FEWEST_WORDS_OF_A_SENTENCE: u64 = 5;
 /// A text of ideographs has words of one character. If it has more than this many, its pairs of words
 /// already are runs of characters, and enough of them.
 const MOST_WORDS_OF_A_PHRASE: u64 = 30;
-/// If texts have fewer words than this, and classes fewer rows than the next, a class shows so few
-/// words that whole words would only memorise its rows.
+/// If texts have fewer words than this and classes have fewer than [`FEWEST_ROWS_TO_LEARN_WORDS`] rows,
+/// a class has so few words in all that a model of whole words would only memorise its rows.
 const FEWEST_WORDS_TO_LEARN: u64 = 10;
 const FEWEST_ROWS_TO_LEARN_WORDS: u64 = 16;
 

@@ -23,7 +23,7 @@ const STORED_NONZERO_BYTES: u64 = 12;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadingNeeds {
     longest_line_bytes: u64,
-    /// Of the lines that are cut into terms.
+    /// The length of the longest line of text or of a table. It is zero for numbered features.
     longest_text_bytes: u64,
     decompressor_bytes: u64,
 }
@@ -67,8 +67,8 @@ impl ReadingNeeds {
         MEMORY_PER_LINE_BYTE * self.longest_line_bytes() as u64
     }
 
-    /// The same with the memory for that line's terms, and for the decompressor. A client compresses
-    /// plain text before it sends it, so there is always room for one.
+    /// The memory for parsing the longest line, for cutting it into terms, and for a decompressor.
+    /// A decompressor is always counted, because a client compresses plain text before it sends it.
     pub fn memory_bytes(self, options: &ReadOptions) -> u64 {
         let text_bytes = self.longest_text_bytes.min(LONGEST_LINE_BYTES as u64);
         FOUND_TERM_BYTES * Featuriser::most_terms(options, text_bytes)
