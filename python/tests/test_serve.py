@@ -245,6 +245,10 @@ BAD_REQUESTS = [
     (INFER, rows_input(datatype="FP8"), 400),
     (INFER, rows_input(data=None, parameters={"binary_data_size": 9}), 400),
     (INFER, rows_input() | {"outputs": [{"name": "scores"}]}, 400),
+    (INFER, rows_input() | {"parameters": {"min_probabilty": 0.9}}, 400),
+    (INFER, rows_input() | {"top": 3}, 400),
+    (INFER, rows_input(parameters={"top": 3}), 400),
+    (INFER, rows_input() | {"outputs": [{"name": "labels", "parameters": {"top": 3}}]}, 400),
 ]
 
 
@@ -253,6 +257,11 @@ def test_a_bad_request_gets_a_4xx(server, case):
     path, body, status = BAD_REQUESTS[case]
     assert server.ask(path, body)[0] == status
     assert server.ask(INFER, rows_input())[0] == 200
+
+
+def test_what_other_clients_add_to_a_request_is_accepted(server):
+    added = {"model_name": "shop", "parameters": {"content_type": "np", "headers": None}}
+    assert server.ask(INFER, rows_input(parameters={"content_type": "str"}) | added)[0] == 200
 
 
 def test_overload_gets_a_503_and_spares_single_rows(compact, lines):

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use rotamax_base::{Error, Result};
 use rotamax_data::{Catalogue, EncodedRow};
-use serde::Deserialize;
+use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Map, Value, json, value::RawValue};
 
 use crate::{
@@ -25,10 +25,16 @@ const MOST_INPUTS: usize = 4096;
 /// The most numbers in a row of a dense matrix.
 const MOST_COLUMNS: usize = 1 << 16;
 
+/// Unknown names are refused here and in every part of a request, because a misspelt one would change
+/// the answer in silence. The ignored fields are those that the protocol's usual clients add, and that
+/// have no bearing on the answer.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Request<'a> {
     id: Option<String>,
-    parameters: Option<Parameters>,
+    #[serde(rename = "model_name")]
+    _model_name: Option<IgnoredAny>,
+    parameters: Option<RequestParameters>,
     #[serde(borrow)]
     inputs: Vec<Input<'a>>,
     outputs: Option<Vec<RequestedOutput>>,
@@ -36,33 +42,53 @@ pub(crate) struct Request<'a> {
     binary: &'a [u8],
 }
 
-/// Those of a request, an input or an output. Clients add their own, so unknown ones are allowed.
-#[derive(Clone, Default, Deserialize)]
-struct Parameters {
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RequestParameters {
     top: Option<u32>,
     min_probability: Option<f64>,
     label_separator: Option<String>,
     binary_data_output: Option<bool>,
-    binary_data_size: Option<usize>,
-    binary_data: Option<bool>,
-    /// Triton's way to ask for the best classes. It is refused, since `top` does that here.
-    classification: Option<u32>,
+    #[serde(rename = "content_type")]
+    _content_type: Option<IgnoredAny>,
+    #[serde(rename = "headers")]
+    _headers: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Input<'a> {
     name: String,
     shape: Vec<usize>,
     datatype: Datatype,
-    parameters: Option<Parameters>,
+    parameters: Option<InputParameters>,
     #[serde(borrow)]
     data: Option<&'a RawValue>,
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct InputParameters {
+    binary_data_size: Option<usize>,
+    #[serde(rename = "content_type")]
+    _content_type: Option<IgnoredAny>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct RequestedOutput {
     name: Output,
-    parameters: Option<Parameters>,
+    parameters: Option<OutputParameters>,
+}
+
+#[derive(Clone, Copy, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OutputParameters {
+    binary_data: Option<bool>,
+    /// Triton's way to ask for the best classes. It is refused, since `top` does that here.
+    classification: Option<u32>,
+    #[serde(rename = "content_type")]
+    _content_type: Option<IgnoredAny>,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
@@ -205,7 +231,7 @@ impl<'a> Request<'a> {
         };
         let mut outputs = Vec::new();
         for RequestedOutput { name, parameters } in requested {
-            let parameters = parameters.clone().unwrap_or_default();
+            let parameters = parameters.unwrap_or_default();
             if parameters.classification.is_some_and(|classes| classes > 0) {
                 return Err(Refusal::bad_request("use the parameter `top`, not `classification`"));
             }
