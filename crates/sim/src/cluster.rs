@@ -119,7 +119,21 @@ impl Cluster {
 
     /// A connection to a node for requests that the client library would not make.
     pub async fn dial(&self, node: usize, protocol: FormatVersion) -> Result<Connection> {
-        let (network, runtime) = (Arc::new(Interface(CLIENTS)), Arc::new(Process::WORLD));
+        self.dial_from(CLIENTS, node, protocol).await
+    }
+
+    /// The same with a node's credentials.
+    pub async fn dial_as_a_node(&self, node: usize) -> Result<Connection> {
+        self.dial_from(network::OPERATOR, node, rotamax_protocol::versions::PROTOCOL).await
+    }
+
+    async fn dial_from(
+        &self,
+        from: usize,
+        node: usize,
+        protocol: FormatVersion,
+    ) -> Result<Connection> {
+        let (network, runtime) = (Arc::new(Interface(from)), Arc::new(Process::WORLD));
         let dialer = Dialer::new(network, runtime, protocol, self.timeouts.silence);
         dialer.connect(&network::address(node)).await
     }

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 use rotamax_base::Error;
 use rotamax_protocol::{
-    Durability, EpochView, Failure, Order, Outcome, Pin, Report, Ticket, Timeouts,
+    Durability, EpochView, Failure, Order, Outcome, Pin, Report, SliceView, Ticket, Timeouts,
     leader::{Action, Event, Leader},
     record::{JobKey, Key, PlacementRecord, Progress},
 };
@@ -19,7 +19,7 @@ const TICK_SECONDS: f64 = 1e-3;
 const LONGEST_RUN_SECONDS: f64 = 3000.0;
 
 /// What happens to a node.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
     /// It neither works nor answers for this many seconds, as in a pause or a partition.
     Silent(f64),
@@ -46,6 +46,8 @@ pub struct Timing {
     pub cuts: usize,
     /// Whether a committed epoch was run again.
     pub has_rebuilt: bool,
+    /// A line for each fault, placement and commit.
+    pub trace: String,
 }
 
 #[derive(Default)]
@@ -100,6 +102,7 @@ pub fn time(job: &Job, machines: &[Machine], strikes: &[Strike]) -> Timing {
         let epochs = cluster.timing.epochs.len() as f64 + share;
         for strike in strikes.extract_if(.., |strike| strike.epochs <= epochs) {
             cluster.links[strike.node].fault = Some((strike.fault, cluster.now));
+            cluster.trace(format!("node {} is {:?}", strike.node, strike.fault));
         }
         let is_beat = tick % timeouts.beat().as_millis() == 0;
         (0..machines.len()).for_each(|node| cluster.talk(node, is_beat));
@@ -113,6 +116,10 @@ pub fn time(job: &Job, machines: &[Machine], strikes: &[Strike]) -> Timing {
 }
 
 impl Cluster<'_> {
+    fn trace(&mut self, what: String) {
+        self.timing.trace += &format!("{:7.2} {what}\n", self.now);
+    }
+
     fn tell(&mut self, event: Event) {
         self.leader.handle(Duration::from_secs_f64(self.now), event);
     }
@@ -204,7 +211,9 @@ impl Cluster<'_> {
     fn note_record(&mut self, key: &Key, value: &[u8]) {
         match key {
             Key::Job(_, JobKey::Epoch(_)) => {
-                self.timing.epochs.push(serde_json::from_slice(value).unwrap());
+                let epoch: EpochView = serde_json::from_slice(value).unwrap();
+                self.trace(format!("epoch {} took {:.2} s", epoch.epoch, epoch.seconds));
+                self.timing.epochs.push(epoch);
                 self.given_seconds = 0.0;
             }
             Key::Job(_, JobKey::Progress) => {
@@ -212,6 +221,11 @@ impl Cluster<'_> {
             }
             Key::Job(_, JobKey::Placement) => {
                 let PlacementRecord { slices } = serde_json::from_slice(value).unwrap();
+                let describe = |it: &SliceView| {
+                    let holders = Vec::from_iter(it.holders.iter().map(|name| number_of(name)));
+                    format!("{}{holders:?} ", it.example_blocks.len())
+                };
+                self.trace(slices.iter().map(describe).collect());
                 self.timing.placements.push(slices.iter().map(|it| it.holders.len()).collect());
                 let cut = Vec::from_iter(slices.into_iter().map(|it| it.example_blocks));
                 self.timing.cuts += usize::from(cut != self.cut);

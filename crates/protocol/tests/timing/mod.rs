@@ -2,7 +2,8 @@
 //!
 //! The nodes only model what tasks cost, so this says nothing about results; the simulator does that.
 //! `cargo test -p rotamax-protocol --test leader report -- --ignored --nocapture` prints every figure,
-//! or with `ONLY="calm|bad day"` those whose names contain one of these.
+//! or with `ONLY="calm|bad day"` those whose names contain one of these. `TRACE=1` adds each run's
+//! faults, placements and commits.
 
 mod cluster;
 mod job;
@@ -174,6 +175,9 @@ fn report() {
                 time.tail_seconds,
                 time.commit_seconds,
             );
+            if std::env::var_os("TRACE").is_some() {
+                text.extend(runs.iter().map(|run| format!("{}\n", run.trace)));
+            }
         }
         text
     };

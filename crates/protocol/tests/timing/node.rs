@@ -17,8 +17,8 @@ const SECONDS_PER_LOADED_BYTE: f64 = 12e-9;
 const SECONDS_PER_MERGED_ROW: f64 = 60e-9;
 const SECONDS_PER_OPENED_ROW: f64 = 15e-9;
 const SECONDS_PER_STAGE: f64 = 200e-6;
-/// A row's normalizer, or its mass.
-const ROW_BYTES: u64 = 8;
+/// A row's normalizer, or its mass, packed.
+const ROW_BYTES: u64 = 3;
 
 /// What a node is made of.
 #[derive(Clone, Copy)]

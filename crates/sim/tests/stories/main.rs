@@ -6,6 +6,7 @@ mod connections;
 mod full_disks;
 mod holders;
 mod losses;
+mod outages;
 mod ownership;
 mod recovery;
 mod reports;
