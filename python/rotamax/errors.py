@@ -21,6 +21,12 @@ class NoRoomError(RotamaxError):
     kind = "no_room"
 
 
+class OverQuotaError(NoRoomError):
+    """Your disk quota does not allow it, though the cluster may have room."""
+
+    kind = "over_quota"
+
+
 class AuditFailedError(RotamaxError):
     """A model is not what its data and configuration give."""
 
@@ -81,7 +87,7 @@ class DeniedError(RotamaxError, PermissionError):
     kind = "denied"
 
 
-_KINDS = {exception.kind: exception for exception in RotamaxError.__subclasses__()}
+_KINDS = {exception.kind: exception for exception in [*RotamaxError.__subclasses__(), OverQuotaError]}
 
 
 def _of_kind(kind: str, message: str) -> RotamaxError:

@@ -29,6 +29,8 @@ pub enum ErrorKind {
     NeedsRecovery,
     /// The user may not do that, or their certificate has been revoked or has expired.
     Denied,
+    /// The user's disk quota does not allow it, though the cluster may have room.
+    OverQuota,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -54,7 +56,7 @@ impl Error {
     constructors!(
         bad_input => BadInput, no_room => NoRoom, damaged => Damaged, not_found => NotFound,
         unavailable => Unavailable, fenced => Fenced, cancelled => Cancelled, internal => Internal,
-        denied => Denied
+        denied => Denied, over_quota => OverQuota
     );
 
     /// Says where it happened: a file, a line, a node.
@@ -66,7 +68,7 @@ impl Error {
     pub fn exit_status(&self) -> u8 {
         match self.kind {
             ErrorKind::BadInput => 2,
-            ErrorKind::NoRoom => 3,
+            ErrorKind::NoRoom | ErrorKind::OverQuota => 3,
             ErrorKind::AuditFailed => 4,
             _ => 1,
         }

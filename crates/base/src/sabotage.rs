@@ -24,6 +24,8 @@ pub enum Sabotage {
     FaultyJobs,
     /// Every query panics.
     FaultyQueries,
+    /// Job 1's tasks, and the results of job 2's tasks, are too long for a message.
+    OversizedMessages,
 }
 
 #[cfg(not(debug_assertions))]
@@ -54,6 +56,7 @@ mod switch {
             "underbooked" => Sabotage::Underbooked,
             "faulty-jobs" => Sabotage::FaultyJobs,
             "faulty-queries" => Sabotage::FaultyQueries,
+            "oversized-messages" => Sabotage::OversizedMessages,
             other => panic!("ROTAMAX_SABOTAGE has no switch named `{other}`"),
         })
     }

@@ -373,7 +373,7 @@ impl Upload<'_> {
         loop {
             let limit = match error.kind {
                 ErrorKind::BadInput => return Err(error),
-                ErrorKind::NoRoom => NO_ROOM_LIMIT,
+                ErrorKind::NoRoom | ErrorKind::OverQuota => NO_ROOM_LIMIT,
                 _ => PIECE_LIMIT,
             };
             if runtime.now() > first_failure + limit {
@@ -399,6 +399,8 @@ impl Upload<'_> {
             let mut failure = Error::unavailable("too few nodes are up");
             while let Some(peer) = next_candidate() {
                 match self.write(&peer, input, object, place).await {
+                    // Every node would give the same answer.
+                    Err(error) if error.kind == ErrorKind::OverQuota => return Err(error),
                     Err(error) if error.kind != ErrorKind::BadInput => failure = error,
                     result => return result,
                 }

@@ -173,7 +173,7 @@ pub struct JobView {
     pub sources: Vec<String>,
     /// Present if it was submitted with held-out rows, unless it failed or was cancelled.
     pub validation: Option<Validation>,
-    /// Why it failed. A refusal has the kind `NoRoom`.
+    /// Why it failed. A refusal has the kind `NoRoom` or `OverQuota`.
     pub error: Option<Error>,
     /// What looks like a mistake in its data.
     pub warnings: Vec<String>,

@@ -5,9 +5,9 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use rotamax_base::Error;
-use rotamax_host::{Spawned, check_message_size};
-use rotamax_protocol::{Failure, Order, Outcome, Report, Task, Ticket};
+use rotamax_base::{Error, JobScope, Sabotage};
+use rotamax_host::{MAX_FRAME_BYTES, Spawned, check_message_size};
+use rotamax_protocol::{Failure, Object, Order, Outcome, Report, Task, Ticket};
 
 use crate::{
     Node, accumulator::Accumulator, exchange::MovedSources, follow::Reports, slice::HeldSlice,
@@ -111,7 +111,10 @@ impl Node {
         task: Task,
         reports: &Reports,
     ) -> Result<(), Failure> {
-        let finish = |outcome| {
+        let finish = |mut outcome| {
+            if Sabotage::OversizedMessages.is_on() && JobScope::current().job() == Some(2) {
+                outcome = Outcome::Saved(vec![Object::of(&[]); MAX_FRAME_BYTES / 32]);
+            }
             let report = Report::Finished(ticket, Ok(outcome));
             // Trying to send it would end the session, and with it the work of every other job.
             let fail = |error: Error| {

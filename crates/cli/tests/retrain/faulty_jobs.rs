@@ -110,3 +110,17 @@ fn a_job_that_cannot_move_is_shown_as_stalled_until_it_can() {
     let epoch = stalled["committed_epoch"].as_u64().unwrap();
     assert_eq!(cluster.committed(job, epoch + 2)["state"], "training");
 }
+
+/// Sending such a message would end its node's session, and with it the work of every other job.
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "failpoints exist only in debug builds")]
+fn a_task_or_a_result_that_is_too_long_for_a_message_fails_only_its_job() {
+    let cluster = Cluster::start(TINY, 2, "--memory 96MiB");
+    cluster.restart_with_failpoint("oversized-messages");
+    let submit = "submit data/train --epochs 2 --wait";
+    for words in ["a task names too many files", "a task's result names too many files"] {
+        let error = cluster.error(2, submit);
+        assert!(error.contains(words) && error.contains("the limit is"), "{error}");
+    }
+    assert_eq!(cluster.json(submit)["state"], "done");
+}

@@ -141,7 +141,11 @@ fn a_quota_refuses_a_job_and_old_jobs_expire_unless_they_are_kept() {
     assert!(used > 0 && ann["quota_bytes"].is_null());
 
     cluster.text(&format!("policy --default-quota {}", used + 1));
-    assert!(cluster.error(3, submit).contains("over the quota of ann"));
+    let refusal = cluster.error(3, submit);
+    assert!(
+        refusal.contains("over the quota of ann") && !refusal.contains("add disk"),
+        "{refusal}"
+    );
     let stored = "submit --data-of 1 --epochs 2 --wait --cluster ann.toml";
     assert!(cluster.error(3, stored).contains("over the quota of ann"));
     cluster.text(&format!("user quota ann {}", 20 * used));

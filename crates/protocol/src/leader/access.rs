@@ -164,7 +164,7 @@ impl Leader {
         let used = self.used_bytes(owner, Some(job.id));
         (need.saturating_add(used) > quota).then(|| {
             let [need, used, quota] = [need, used, quota].map(ByteSize);
-            Error::no_room(format!(
+            Error::over_quota(format!(
                 "the job is over the quota of {owner}: it needs {need} of disk, their other jobs \
                  and uploads take {used}, and the quota is {quota}. Delete some jobs, or ask an admin \
                  to raise it"
@@ -182,7 +182,7 @@ impl Leader {
                 let unfinished = self.cluster.uploads.bytes_of(owner);
                 let [bytes, jobs, unfinished, quota] =
                     [bytes, used - unfinished, unfinished, quota].map(ByteSize);
-                return Err(Error::no_room(format!(
+                return Err(Error::over_quota(format!(
                     "a further {bytes} is over the quota of {owner}: their jobs take {jobs}, their \
                      unfinished uploads take {unfinished}, and the quota is {quota}. An upload whose \
                      client has gone is freed after a minute, and an admin can raise the quota"

@@ -9,6 +9,7 @@ use rotamax_base::{Digest, ErrorKind, JobScope};
 
 use super::{
     Action, SessionId,
+    health::oversized_task,
     log::Log,
     members::Member,
     tickets::{Claim, Fault, Post, Tickets},
@@ -138,7 +139,8 @@ impl Cluster {
             is_ingest,
             has_mass,
         }));
-        let order = Order::Start(claim.ticket, JobScope::current().job(), Box::new(task));
+        let job = JobScope::current().job();
+        let order = Order::Start(claim.ticket, job, Box::new(oversized_task(job).unwrap_or(task)));
         self.actions.push(Action::Order(session, order));
         claim
     }

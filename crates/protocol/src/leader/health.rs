@@ -5,7 +5,10 @@ use std::time::Duration;
 use rotamax_base::{Error, ErrorKind, Sabotage};
 
 use super::{Leader, cluster::Cluster, job::Job};
-use crate::{Failure, JobId, NodeName, NodeSpec, Ticket};
+use crate::{
+    Durability, Failure, JobId, Located, NodeName, NodeSpec, Object, Peer, Task, Ticket,
+    limits::MAX_MESSAGE_BYTES,
+};
 
 /// A job is stopped when its work has crashed nodes this many times. One crash could be the fault
 /// of a machine, or of another job that had taken the memory.
@@ -102,4 +105,13 @@ impl Job {
 pub(super) fn leader_failpoint(job: &Job) {
     let is_faulty = Sabotage::FaultyJobs.is_on() && job.id == 3 && job.is_active();
     assert!(!(is_faulty && job.data.is_some()), "the failpoint of job 3");
+}
+
+/// The leader's failpoint of [`Sabotage::OversizedMessages`]: what to send in place of a task.
+pub(super) fn oversized_task(job: Option<JobId>) -> Option<Task> {
+    (Sabotage::OversizedMessages.is_on() && job == Some(1)).then(|| {
+        let holder = Peer { name: "x".repeat(MAX_MESSAGE_BYTES).into(), address: "".into() };
+        let from = Located { object: Object::of(&[]), holders: vec![holder] };
+        Task::Copy { from, durability: Durability::Scratch }
+    })
 }
