@@ -369,19 +369,22 @@ impl Upload<'_> {
     async fn store(&self, input: &Input, object: Object, place: Destination) -> Result<()> {
         let runtime = &*self.client.runtime;
         let Err(mut error) = self.store_at(input, object, &place).await else { return Ok(()) };
-        let (mut backoff, first_failure) = (Backoff::new(), runtime.now());
+        let (mut backoff, mut failing_since) = (Backoff::new(), runtime.now());
         loop {
             let limit = match error.kind {
                 ErrorKind::BadInput => return Err(error),
                 ErrorKind::NoRoom | ErrorKind::OverQuota => NO_ROOM_LIMIT,
                 _ => PIECE_LIMIT,
             };
-            if runtime.now() > first_failure + limit {
+            if runtime.now() > failing_since + limit {
                 return Err(error.at(format!("sending {}", input.piece.name)));
             }
             backoff.pause(runtime).await;
             let again = async {
+                let asked_at = runtime.now();
                 let place = self.places(1, object.bytes).await?.swap_remove(0);
+                // The answer is held back while the disks are full only for the moment.
+                failing_since += runtime.now() - asked_at;
                 self.store_at(input, object, &place).await
             };
             let Err(next) = again.await else { return Ok(()) };

@@ -1,6 +1,6 @@
 //! Answering clients.
 
-use rotamax_base::{ByteSize, Caller, Digest, Error, Result};
+use rotamax_base::{Caller, Digest, Error, Result};
 
 use super::{Leader, history::Committed, job::Job, log::put};
 use crate::{
@@ -149,12 +149,7 @@ impl Leader {
                 None if cluster.members.values().any(|member| !member.up) => {
                     return Err(Error::unavailable("too few nodes are up to store the data"));
                 }
-                None => {
-                    return Err(Error::no_room(format!(
-                        "fewer than {replicas} machines have {} of disk free",
-                        ByteSize(bytes)
-                    )));
-                }
+                None => return Err(self.lack_of_room_for_upload(bytes, replicas)),
             }
         }
         Ok(Answer::Places(places))

@@ -10,8 +10,8 @@ use rotamax_base::{ByteSize, Digest, Error};
 
 use super::{Leader, cluster::Cluster, job::Job};
 use crate::{
-    JobId, NodeSpec, Object,
-    plan::{Booking, Taken},
+    JobId, NodeSpec, Object, Pin, StoredCopy,
+    plan::{Booking, Taken, room_bytes},
 };
 
 /// A job with right of way starts its step afresh after this many graces without room.
@@ -137,6 +137,32 @@ impl Leader {
         taken
     }
 
+    /// Why no disks can take one more piece of an upload. The client is told to try again if the
+    /// piece fits beside all that the jobs have reserved, and the disks are full of things that will
+    /// go, such as the weights of old epochs that are still being read.
+    pub(super) fn lack_of_room_for_upload(&self, bytes: u64, replicas: u8) -> Error {
+        let nodes = Vec::from_iter(self.cluster.up().map(|member| &member.spec));
+        let booked = self.taken(None, &nodes).booked;
+        let is_upload = |copy: &&StoredCopy| match copy.pin {
+            Pin::Upload(key) => self.cluster.uploads.is_pinned(key, self.cluster.now),
+            _ => false,
+        };
+        let copies = self.cluster.copies.values().flatten().map(|(_, copy)| copy);
+        let uploaded: u64 = copies.filter(is_upload).map(|copy| copy.object.file_bytes()).sum();
+        let stored: u64 = self.cluster.up().map(|member| member.stored_bytes).sum();
+        let needed = bytes.saturating_mul(replicas.into()).saturating_add(uploaded);
+        let would_fit =
+            booked.bytes().saturating_add(needed) <= room_bytes(&nodes, replicas, |_| 0);
+        let problem =
+            format!("fewer than {replicas} machines have {} of disk free", ByteSize(bytes));
+        match would_fit && stored > booked.resting_bytes + uploaded {
+            true => Error::unavailable(format!(
+                "{problem} just now, while other jobs work or are read; try again later"
+            )),
+            false => Error::no_room(problem),
+        }
+    }
+
     /// Call it before the jobs say what they want, so that what is dropped goes in the same review.
     pub(super) fn make_room(&mut self) {
         let largest_memory = self.cluster.up().map(|member| member.spec.memory_bytes).max();
@@ -233,14 +259,16 @@ impl Leader {
     /// How far the nodes that are up fall short of what `id` was promised, if it was admitted.
     fn lacking_bytes(&self, id: JobId) -> u64 {
         let job = &self.jobs[&id];
-        let Some(shape) = job.progress.shape else { return 0 };
+        if job.progress.shape.is_none() {
+            return 0;
+        }
         let nodes: Vec<&NodeSpec> = self.cluster.up().map(|member| &member.spec).collect();
         let mut counted = BTreeSet::new();
         let unadmitted = self.jobs.values().filter(|job| job.is_unadmitted());
         let files: u64 = unadmitted.map(|it| it.uncounted_bytes(it.uploads(), &mut counted)).sum();
         let resting = self.taken(None, &nodes).booked.resting_bytes + files;
         let working = job.booking(&nodes, &mut counted).working_bytes;
-        (resting + working).saturating_sub(job.needs(shape).room_bytes(&nodes, |_| 0))
+        (resting + working).saturating_sub(room_bytes(&nodes, job.submission.replicas, |_| 0))
     }
 
     fn why_full(&self, id: JobId) -> String {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rotamax_base::{ByteSize, Error};
 
 use super::{
-    Booking, Footprint, Measured, StepMemory, Workload, footprint::memory_for_seat,
+    Booking, Footprint, Measured, StepMemory, Workload, footprint::memory_for_seat, room_bytes,
     seat_budget_bytes, task_budget_bytes,
 };
 use crate::NodeSpec;
@@ -109,7 +109,7 @@ pub fn admit(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
     if let Err(refusal) = needs.steps.check(task_budget_bytes(largest)) {
         return Verdict::Never(refusal);
     }
-    let (room, booking) = (needs.room_bytes(nodes, |_| 0), needs.booking(nodes));
+    let (room, booking) = (room_bytes(nodes, needs.replicas, |_| 0), needs.booking(nodes));
     let (need, need_of_all) = (booking.bytes(), booking.and(taken.booked).bytes());
     let figures = |taken: u64| {
         format!(

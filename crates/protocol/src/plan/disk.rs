@@ -128,7 +128,8 @@ impl Needs {
         let training = self
             .on_disk(second_epoch.saturating_add(self.per_row_bytes::<Normalizer>()))
             .saturating_add((parts as f64 * DISK_SLACK) as u64);
-        let margins = self.room_bytes(nodes, |_| 0) - self.room_bytes(nodes, |n| self.margin(n));
+        let margins = room_bytes(nodes, self.replicas, |_| 0)
+            - room_bytes(nodes, self.replicas, |node| self.margin(node));
         training.max(self.ingest_bytes(nodes.len() as u64)).saturating_add(margins)
     }
 
@@ -194,24 +195,24 @@ impl Needs {
     fn on_disk(&self, bytes: u64) -> u64 {
         (bytes as f64 * f64::from(self.replicas) * DISK_SLACK) as u64
     }
+}
 
-    /// What the disks can hold, less `unusable` of each. No host can usefully hold more than one
-    /// copy of everything, however large its disk.
-    pub(crate) fn room_bytes(
-        &self,
-        nodes: &[&NodeSpec],
-        unusable: impl Fn(&NodeSpec) -> u64,
-    ) -> u64 {
-        let mut hosts: BTreeMap<&str, u64> = BTreeMap::new();
-        for node in nodes {
-            *hosts.entry(&node.host).or_default() += node.disk_bytes.saturating_sub(unusable(node));
-        }
-        let mut hosts: Vec<u64> = hosts.into_values().collect();
-        hosts.sort_unstable_by(|a, b| b.cmp(a));
-        let replicas = usize::from(self.replicas);
-        let one_copy = (0..replicas)
-            .map(|largest| hosts.iter().skip(largest).sum::<u64>() / (replicas - largest) as u64)
-            .min();
-        one_copy.unwrap_or(0) * replicas as u64
+/// What the disks can hold of objects that have so many `replicas`, less `unusable` of each disk. No
+/// host can usefully hold more than one copy of everything, however large its disk.
+pub(crate) fn room_bytes(
+    nodes: &[&NodeSpec],
+    replicas: u8,
+    unusable: impl Fn(&NodeSpec) -> u64,
+) -> u64 {
+    let mut hosts: BTreeMap<&str, u64> = BTreeMap::new();
+    for node in nodes {
+        *hosts.entry(&node.host).or_default() += node.disk_bytes.saturating_sub(unusable(node));
     }
+    let mut hosts: Vec<u64> = hosts.into_values().collect();
+    hosts.sort_unstable_by(|a, b| b.cmp(a));
+    let replicas = usize::from(replicas);
+    let one_copy = (0..replicas)
+        .map(|largest| hosts.iter().skip(largest).sum::<u64>() / (replicas - largest) as u64)
+        .min();
+    one_copy.unwrap_or(0) * replicas as u64
 }

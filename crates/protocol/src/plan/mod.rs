@@ -20,4 +20,7 @@ pub use steps::{
     PAGES_AT_ONCE, StepMemory, VALIDATION_BATCH_BYTES, VALIDATION_CLASS_BYTES,
     VALIDATION_GROUP_BYTES, VALIDATION_TABLE_BYTES, check_step_fits,
 };
-pub(crate) use {cost::GROUPS_PER_THREAD, disk::SUMMARY_FAN_IN};
+pub(crate) use {
+    cost::GROUPS_PER_THREAD,
+    disk::{SUMMARY_FAN_IN, room_bytes},
+};

@@ -110,6 +110,24 @@ fn a_job_is_refused_if_its_files_would_wait_in_the_room_of_one_that_runs() {
     });
 }
 
+/// Seed 300678 of the tight disks had such an upload refused.
+#[test]
+fn an_upload_that_fits_waits_while_readers_of_old_epochs_fill_the_disks() {
+    tell_briefly(|| async {
+        let first = JobPlan { exact: true, epochs: 8, ..heavy_job() }.prepare();
+        let second = JobPlan { rows: 400, classes: 2, parts: 1, epochs: 1, ..JobPlan::default() };
+        let second = second.prepare();
+        let (cluster, first) = start_tightly(&first, 2, second.needs.final_disk_bytes()).await;
+        // Each query keeps its epoch's weights for a while, and nothing is reserved for those.
+        let is_full = async || {
+            let _ = query(&cluster, first).await;
+            count_of("recovered: full disks, by right of way") > 0
+        };
+        as_soon_as("the disks are full", is_full).await;
+        assert_finishes(&cluster, cluster.submit(&second).await.unwrap()).await;
+    });
+}
+
 #[test]
 fn a_rebuild_and_a_running_job_take_turns_in_the_room_for_one() {
     tell(|| async {
