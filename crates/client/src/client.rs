@@ -60,13 +60,18 @@ impl Client {
     }
 
     pub(crate) async fn ask_within(&self, limit: Duration, question: Question) -> Result<Answer> {
+        // An answer that takes longer than this is a sign of trouble.
+        let hedge = match question {
+            Question::Wait { within, .. } => ASK_HEDGE + within,
+            _ => ASK_HEDGE,
+        };
         let request = Request::Ask { question, passed_on_for: None };
         let mut last_failure = None;
         let rounds = async {
             let mut backoff = Backoff::new();
             let mut first = self.favourite.load(Ordering::Relaxed);
             loop {
-                match self.ask_some_nodes(first, &request).await {
+                match self.ask_some_nodes(first, &request, hedge).await {
                     Err(error) if is_passing(&error) => last_failure = Some(error),
                     answer => return Ok(answer),
                 }
@@ -76,7 +81,7 @@ impl Client {
         };
         let began = self.runtime.now();
         let answer = self.runtime.within(limit, rounds).await;
-        if self.runtime.now() >= began + ASK_HEDGE {
+        if self.runtime.now() >= began + hedge {
             // There may have been an outage, and a query has no time to wait on dead connections.
             self.dialer.close_idle();
         }
@@ -86,14 +91,19 @@ impl Client {
         })
     }
 
-    async fn ask_some_nodes(&self, first: usize, request: &Request) -> Result<Answer> {
+    async fn ask_some_nodes(
+        &self,
+        first: usize,
+        request: &Request,
+        hedge: Duration,
+    ) -> Result<Answer> {
         let count = self.nodes.len();
         let attempts = (first..first + count.min(NODES_PER_ROUND)).map(|turn| async move {
             let answer = self.dialer.call(&self.nodes[turn % count], request).await?;
             self.favourite.store(turn % count, Ordering::Relaxed);
             Ok(answer)
         });
-        first_answer(&*self.runtime, ASK_HEDGE, attempts.collect()).await
+        first_answer(&*self.runtime, hedge, attempts.collect()).await
     }
 
     /// Has a node write the latest replica of the records back to etcd, if etcd has lost changes,

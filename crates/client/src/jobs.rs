@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rotamax_base::{Error, Result};
 use rotamax_protocol::{
-    AdminChange, Answer, AuditEvent, ClusterView, JobId, JobState, JobView, Policy, Question,
-    UserView, Validation,
+    AdminChange, Answer, AuditEvent, ClusterView, JobId, JobState, JobView, LONGEST_WAIT, Policy,
+    Question, Until, UserView, Validation,
 };
 
 use crate::{Client, client::unexpected, hedge::is_passing};
@@ -14,26 +14,8 @@ use crate::{Client, client::unexpected, hedge::is_passing};
 const LONGEST_OUTAGE: Duration = Duration::from_secs(15 * 60);
 /// After this long without an answer, the watcher is told so.
 const OUTAGE_NOTICE: Duration = Duration::from_secs(5);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Until {
-    /// The job is known to fit, or has ended.
-    Admitted,
-    /// It has committed an epoch, or has ended.
-    Committed,
-    /// It is done and validated, has failed or was cancelled.
-    Ended,
-}
-
-impl Until {
-    fn holds(self, job: &JobView) -> bool {
-        let has_ended =
-            matches!(job.state, JobState::Done | JobState::Failed | JobState::Cancelled);
-        (has_ended && job.validation != Some(Validation::Pending))
-            || (self == Self::Admitted && job.admitted)
-            || (self == Self::Committed && job.committed_epoch > 0)
-    }
-}
+/// A watcher is shown a new view of a job that is still running at most this often.
+const SHORTEST_WAIT: Duration = Duration::from_millis(100);
 
 /// An error if the job has failed or was cancelled, or its held-out rows could not be scored.
 pub fn outcome(job: &JobView) -> Result<()> {
@@ -105,12 +87,14 @@ impl Client {
         mut watch: impl FnMut(Result<&JobView, &Error>),
     ) -> Result<JobView> {
         let started = self.runtime.now();
-        let mut answered = started;
+        let (mut answered, mut within) = (started, Duration::ZERO);
         loop {
-            match self.ask_within(OUTAGE_NOTICE, Question::Job(job)).await.and_then(job_in) {
+            let question = Question::Wait { job, until, within };
+            match self.ask_within(OUTAGE_NOTICE, question).await.and_then(job_in) {
                 Ok(view) => {
                     watch(Ok(&view));
-                    if until.holds(&view) {
+                    let is_validating = view.validation == Some(Validation::Pending);
+                    if until.holds(view.state, is_validating, view.admitted, view.committed_epoch) {
                         return Ok(view);
                     }
                     answered = self.runtime.now();
@@ -123,11 +107,9 @@ impl Client {
                 }
                 Err(error) => return Err(error),
             }
-            // Each look costs the leader a transaction. This adds 1% at most to a long wait.
-            let pause = self.runtime.now().saturating_sub(started) / 100;
-            self.runtime
-                .sleep(pause.clamp(Duration::from_millis(50), Duration::from_secs(1)))
-                .await;
+            // Each answer costs the leader a transaction, so a long wait asks for fewer.
+            within = (self.runtime.now().saturating_sub(started) / 100)
+                .clamp(SHORTEST_WAIT, LONGEST_WAIT);
         }
     }
 }

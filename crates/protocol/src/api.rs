@@ -3,7 +3,7 @@
 //! Every answer is held back until a transaction has confirmed that its leader still led after the
 //! answer was made, so no client ever sees a counter go back.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use rotamax_algorithm::{Config, Shape};
 use rotamax_base::{Digest, Error};
@@ -14,6 +14,36 @@ use crate::{
     AdminChange, AuditEvent, Destination, JobId, Located, Meters, NodeName, NodeSpec, Object,
     OptionValue, Policy, Priority, Span, Term, UserView, Validation, plan::Workload,
 };
+
+/// The longest that the leader holds back the answer to [`Question::Wait`].
+pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
+/// How far a job must get for a wait to end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Until {
+    /// The job is known to fit, or has ended.
+    Admitted,
+    /// It has committed an epoch, or has ended.
+    Committed,
+    /// It is done and validated, has failed or was cancelled.
+    Ended,
+}
+
+impl Until {
+    /// Whether a job of which these are true has got so far.
+    pub fn holds(
+        self,
+        state: JobState,
+        is_validating: bool,
+        is_admitted: bool,
+        epochs: u32,
+    ) -> bool {
+        let has_ended = matches!(state, JobState::Done | JobState::Failed | JobState::Cancelled);
+        (has_ended && !is_validating)
+            || (self == Self::Admitted && is_admitted)
+            || (self == Self::Committed && epochs > 0)
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
@@ -45,6 +75,13 @@ pub enum Question {
     /// Answered with the job. It is `loading` and not yet `admitted` until its data has been sized.
     Submit(Box<Submission>),
     Job(JobId),
+    /// Answered with the job as soon as it has got as far as `until`, and otherwise after `within`,
+    /// which counts as [`LONGEST_WAIT`] if it is longer.
+    Wait {
+        job: JobId,
+        until: Until,
+        within: Duration,
+    },
     Jobs,
     Cancel(JobId),
     Delete(JobId),

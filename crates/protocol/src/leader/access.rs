@@ -55,6 +55,7 @@ impl Leader {
             | Question::ChargeUpload { .. }
             | Question::Abandon(_)
             | Question::Job(_)
+            | Question::Wait { .. }
             | Question::Jobs
             | Question::Model { .. }
             | Question::Normalizers { .. }

@@ -32,8 +32,8 @@ use rotamax_base::{Caller, Error, JobScope, Result};
 
 pub use self::log::Write;
 use self::{
-    audit::AuditLog, cluster::Cluster, job::Job, members::Member, room::Shortage, tickets::Fault,
-    upkeep::Wanted,
+    audit::AuditLog, cluster::Cluster, job::Job, members::Member, questions::Waiter,
+    room::Shortage, tickets::Fault, upkeep::Wanted,
 };
 use crate::{
     Answer, Hello, JobId, NodeName, Order, Policy, Question, Report, Term, Ticket, Timeouts, Users,
@@ -94,6 +94,7 @@ pub struct Leader {
     policy: Policy,
     audit: AuditLog,
     shortage: Option<Shortage>,
+    waiters: Vec<Waiter>,
     /// Something has happened since jobs were last advanced.
     stirred: bool,
     next_review: Duration,
@@ -126,6 +127,7 @@ impl Leader {
             policy: Policy::default(),
             audit: AuditLog::default(),
             shortage: None,
+            waiters: Vec::new(),
             stirred: true,
             next_review: now,
             next_heartbeat_check: now,
@@ -176,11 +178,7 @@ impl Leader {
             }
             Event::Reported(session, report) => self.take_report(session, report),
             Event::Left(session) => self.leave(session),
-            Event::Asked(id, caller, question) => {
-                let allowed = self.authorize(&caller, &question);
-                let answer = allowed.and_then(|()| self.answer(&caller, question));
-                self.cluster.log.once_confirmed(Action::Answer(id, answer));
-            }
+            Event::Asked(id, caller, question) => self.take_question(id, &caller, question),
             Event::Confirmed => self.cluster.log.confirm(&mut self.cluster.actions),
         }
     }
@@ -202,6 +200,7 @@ impl Leader {
         } else if self.may_resume_training() {
             self.resume_training();
         }
+        self.answer_waiters();
         let cluster = &mut self.cluster;
         cluster.release_retired();
         cluster.actions.extend(cluster.log.next_transaction());

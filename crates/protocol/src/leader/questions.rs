@@ -1,10 +1,13 @@
 //! Answering clients.
 
+use std::time::Duration;
+
 use rotamax_base::{Caller, Digest, Error, Result};
 
-use super::{Leader, history::Committed, job::Job, log::put};
+use super::{Action, Leader, QuestionId, history::Committed, job::Job, log::put};
 use crate::{
-    Answer, AuditAction, Durability, JobId, NodeName, Object, Question, Source, Submission,
+    Answer, AuditAction, Durability, JobId, LONGEST_WAIT, NodeName, Object, Question, Source,
+    Submission, Until,
     record::{DataRecord, JobKey, Key, ParentRecord, Progress},
 };
 
@@ -16,8 +19,49 @@ fn no_such_job(id: JobId) -> Error {
     Error::not_found(format!("there is no job {id}; `rotamax jobs` lists them"))
 }
 
+/// A [`Question::Wait`] that has not been answered yet.
+pub(super) struct Waiter {
+    question: QuestionId,
+    job: JobId,
+    until: Until,
+    deadline: Duration,
+}
+
 impl Leader {
-    pub(super) fn answer(&mut self, caller: &Caller, question: Question) -> Result<Answer> {
+    /// Answers a question now, or keeps it for [`answer_waiters`](Self::answer_waiters).
+    pub(super) fn take_question(&mut self, id: QuestionId, caller: &Caller, question: Question) {
+        let answer = match (self.authorize(caller, &question), question) {
+            (Ok(()), Question::Wait { job, until, within }) => {
+                let deadline = self.cluster.now + within.min(LONGEST_WAIT);
+                return self.waiters.push(Waiter { question: id, job, until, deadline });
+            }
+            (allowed, question) => allowed.and_then(|()| self.answer(caller, question)),
+        };
+        self.cluster.log.once_confirmed(Action::Answer(id, answer));
+    }
+
+    /// Answers those whose job has got far enough or is gone, and those whose time is up.
+    pub(super) fn answer_waiters(&mut self) {
+        let (jobs, now) = (&self.jobs, self.cluster.now);
+        let is_due = |waiter: &mut Waiter| {
+            let has_got_there = |job: &Job| {
+                let Progress { shape, committed_epoch, .. } = job.progress;
+                waiter.until.holds(
+                    job.state(),
+                    job.awaits_validation(),
+                    shape.is_some(),
+                    committed_epoch,
+                )
+            };
+            now >= waiter.deadline || jobs.get(&waiter.job).is_none_or(has_got_there)
+        };
+        for Waiter { question, job, .. } in Vec::from_iter(self.waiters.extract_if(.., is_due)) {
+            let answer = self.answer(&Caller::Node, Question::Job(job));
+            self.cluster.log.once_confirmed(Action::Answer(question, answer));
+        }
+    }
+
+    fn answer(&mut self, caller: &Caller, question: Question) -> Result<Answer> {
         let cluster = &mut self.cluster;
         let depends_on_copies = matches!(
             question,
@@ -51,7 +95,9 @@ impl Leader {
                 self.check_size(&submission, sampled, upload_bytes).map(|()| Answer::Done)
             }
             Question::Submit(submission) => self.submit(caller, *submission),
-            Question::Job(id) => self.jobs.get(&id).map(view).ok_or_else(|| no_such_job(id)),
+            Question::Job(id) | Question::Wait { job: id, .. } => {
+                self.jobs.get(&id).map(view).ok_or_else(|| no_such_job(id))
+            }
             Question::Jobs => Ok(Answer::Jobs(self.job_list())),
             Question::Cancel(id) => {
                 let job = self.jobs.get_mut(&id).ok_or_else(|| no_such_job(id))?;

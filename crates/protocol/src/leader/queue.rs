@@ -79,6 +79,10 @@ impl Leader {
             if job.progress.started || !was_admitted {
                 job.save_progress(cluster);
             }
+            if job.progress.started && !cluster.log.unrecorded_jobs().contains(&id) {
+                // No task of the job is running, so no report would come to set it going.
+                JobScope::enter(Some(id), || job.collect(cluster));
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! Requests at the edge of what is allowed.
 
 use rotamax_model::Query;
+use rotamax_protocol::{IngestPhase, Until};
 use rotamax_sim::Values;
 
 use crate::*;
@@ -14,6 +15,27 @@ fn more_pieces_can_be_sent_than_the_leader_places_at_once() {
         cluster.delete(job).await.unwrap();
     };
     simulate(0, story).assert_clean();
+}
+
+#[test]
+fn neither_ingest_nor_a_client_that_waits_for_the_job_waits_for_a_timer() {
+    tell(|| async {
+        let longest_work = Duration::from_millis(1);
+        let nodes = NodePlan::roomy(3).into_iter().map(|plan| NodePlan { longest_work, ..plan });
+        let plan = JobPlan { epochs: 40, ..JobPlan::default() };
+        let (cluster, job) = start_job(nodes.collect(), plan).await;
+        let committed_at = async {
+            as_soon_as("the last epoch is committed", async || counter(job) == 40).await;
+            now()
+        };
+        let wait = async { (cluster.client.wait(job, Until::Ended, |_| {}).await.unwrap(), now()) };
+        let (committed_at, (view, returned_at)) = futures::join!(committed_at, wait);
+        let delay = returned_at.saturating_sub(committed_at);
+        assert!(delay < Duration::from_millis(40), "the wait returned {delay:?} after the commit");
+        let end_of = |phase| view.ingest_steps.iter().find(|it| it.0 == phase).unwrap().1;
+        let scattering = end_of(IngestPhase::Scatter) - end_of(IngestPhase::Catalogue);
+        assert!(scattering < 0.06, "scattering took {scattering} s");
+    });
 }
 
 #[test]
