@@ -44,3 +44,7 @@ ef6f374. It is now 100, 99.5, 100, 100 and 100%.
 
 A model of one text column takes plain lines as well as tables. A table whose header had none of the model's names was read as lines, and its header was
 answered. A first line now counts as a header if it is plainly a list of names, and the table is refused. `--format tsv` says that it is text.
+
+That left one column with a wrong name, such as `titel`, which no rule can tell from a short text. A model that was trained with `--text-column` warned
+whenever its input had no header, but one that was trained on a `label,text` file with no flags did not know that it came from a table. The summary of the
+rows now records it. Setting `text_column` in such a model would have been less code, but a warm start inherits that option, and would then have refused plain lines.

@@ -57,6 +57,11 @@ impl SummaryBuilder {
         self.summary.irregular.add_piece(end, bad_rows);
     }
 
+    /// Records that the rows come from a file that names its columns.
+    pub fn note_table(&mut self) {
+        self.summary.has_tables = true;
+    }
+
     /// Records the names of a matrix's columns.
     pub fn name_indices(&mut self, names: Names) {
         self.summary.index_names = names;

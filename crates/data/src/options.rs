@@ -226,6 +226,8 @@ pub struct ReadOptions {
     /// The columns were taken from a model and not from the user. A file without columns, such as
     /// LIBSVM, is then read without them instead of being refused.
     pub remembered: bool,
+    /// The model was trained on a table whose columns no option named.
+    pub had_header: bool,
     /// The features of some text columns were chosen from the data, and the user is to be told.
     pub features_were_chosen: bool,
     /// The model was trained by rotamax 0.2.0 or earlier, which made features from a cell as it
@@ -451,6 +453,11 @@ impl ReadOptions {
         [&self.text_columns, &self.category_columns, &self.number_columns]
             .iter()
             .any(|names| !names.is_empty())
+    }
+
+    /// Whether a model was trained on a table, so that the rows which it is given usually have a header.
+    pub(crate) fn expects_header(&self) -> bool {
+        self.had_header || self.has_feature_columns()
     }
 
     pub(crate) fn bad_row_limit(&self) -> u64 {

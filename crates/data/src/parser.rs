@@ -88,6 +88,9 @@ impl<'a> Parser<'a> {
         if let Some(names) = self.source.take_index_names() {
             self.summary.name_indices(names);
         }
+        if self.source.is_table() {
+            self.summary.note_table();
+        }
         while !self.chunk.is_full(max_bytes) && self.next_row()? {
             self.chunk.prefetch(&self.row);
             let label_key = self.summary.add(&self.row, || self.source.place());

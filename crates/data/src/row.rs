@@ -53,8 +53,8 @@ pub(crate) struct Terms {
     pub text_sizes: Vec<(u16, TextSize)>,
     /// How many groups the row would have if no cell were missing.
     pub groups: usize,
-    /// Whether a text or a category has bytes that are not UTF-8.
-    pub has_invalid_utf8: bool,
+    /// The featuriser's inputs whose text or category has bytes that are not UTF-8.
+    pub inputs_not_utf8: Vec<usize>,
 }
 
 /// The size of some texts.

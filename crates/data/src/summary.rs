@@ -63,6 +63,8 @@ pub enum FeatureChoice {
 pub struct Summary {
     pub(crate) numeric_rows: u64,
     pub(crate) text_rows: u64,
+    /// Whether some of the rows come from a file that names its columns.
+    pub(crate) has_tables: bool,
     pub(crate) labels: Labels,
     /// The highest index of a numbered feature.
     pub(crate) highest_index: u64,
@@ -96,6 +98,7 @@ impl Summary {
         self.highest_index = self.highest_index.max(other.highest_index);
         self.numeric_rows = self.numeric_rows.saturating_add(other.numeric_rows);
         self.text_rows = self.text_rows.saturating_add(other.text_rows);
+        self.has_tables |= other.has_tables;
         self.labels.merge(&other.labels);
         for (bucket, rows) in other.norms {
             let total = self.norms.entry(bucket).or_default();

@@ -15,6 +15,11 @@ const MOST_ROWS_NAMED: usize = 2;
 /// A tiny example has few rows in each class whatever its labels are.
 const FEWEST_ROWS_TO_JUDGE: u64 = 20;
 
+/// The end of a warning about some rows' text.
+pub(crate) const NOT_UTF8: &str = "has bytes that are not UTF-8; such bytes are left out of words, and \
+    categories that differ only in them may become one; convert the data, for example with \
+    `iconv -f ENCODING -t utf-8`";
+
 /// What a user should be told about the rows of a data set.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadReport {
@@ -46,7 +51,8 @@ pub(crate) struct Irregularities {
 impl Irregularities {
     /// Records a row that is used in training.
     pub fn add_row(&mut self, row: &RawRow) {
-        self.rows_not_utf8 += u64::from(row.text.as_ref().is_some_and(|it| it.has_invalid_utf8));
+        let is_not_utf8 = row.text.as_ref().is_some_and(|it| !it.inputs_not_utf8.is_empty());
+        self.rows_not_utf8 += u64::from(is_not_utf8);
     }
 
     /// Records a piece that has been read to its end. `end` is the place after its last row.
@@ -130,11 +136,8 @@ impl Summary {
             ));
         }
         if let count @ 1.. = self.irregular.rows_not_utf8 {
-            warnings.push(format!(
-                "in {count} of the {rows} rows, a text or a category has bytes that are not UTF-8; \
-                 such bytes are left out of words, and categories that differ only in them may \
-                 become one; convert the data, for example with `iconv -f ENCODING -t utf-8`"
-            ));
+            warnings
+                .push(format!("in {count} of the {rows} rows, a text or a category {NOT_UTF8}"));
         }
         warnings
     }

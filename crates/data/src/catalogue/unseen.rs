@@ -10,7 +10,7 @@ use std::{fmt, ops::Range};
 use serde::Serialize;
 
 use super::Catalogue;
-use crate::RawRow;
+use crate::{RawRow, warnings::NOT_UTF8};
 
 /// A share of unseen values is far above the expected one if its odds are this many times as high,
 /// and it is also higher by this much.
@@ -25,7 +25,14 @@ const EMPTIED_LEAST_EXPECTED: f64 = 100.0;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ValueCounts {
     rows: u64,
-    by_column: Vec<(u64, u64)>,
+    by_column: Vec<ColumnCounts>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct ColumnCounts {
+    values: u64,
+    unseen: u64,
+    rows_not_utf8: u64,
 }
 
 /// How much of one column a model has never seen.
@@ -41,7 +48,7 @@ pub struct UnseenValues {
     pub share: f64,
     /// The share that rows like the training rows would give. Models from 0.2.0 do not know it.
     pub expected: Option<f64>,
-    /// Says what is wrong, if the column is plainly unlike the one in the training data.
+    /// Says what is wrong, if the column is not UTF-8, or is plainly unlike the one in the training data.
     pub warning: Option<String>,
 }
 
@@ -49,9 +56,12 @@ impl ValueCounts {
     /// Adds the counts of other rows, which were made by the same model.
     pub fn add(&mut self, other: &Self) {
         self.rows += other.rows;
-        self.by_column.resize(self.by_column.len().max(other.by_column.len()), (0, 0));
+        self.by_column
+            .resize(self.by_column.len().max(other.by_column.len()), ColumnCounts::default());
         for (sum, more) in self.by_column.iter_mut().zip(&other.by_column) {
-            *sum = (sum.0 + more.0, sum.1 + more.1);
+            sum.values += more.values;
+            sum.unseen += more.unseen;
+            sum.rows_not_utf8 += more.rows_not_utf8;
         }
     }
 
@@ -66,19 +76,18 @@ impl Catalogue {
     pub(super) fn count_values(&self, row: &RawRow) -> ValueCounts {
         let is_unknown = |key: u64| self.feature_of(key).is_none();
         let (Some(groups), Some(terms)) = (self.groups(), &row.text) else {
-            let unseen = row.keys.iter().filter(|&&key| is_unknown(key)).count();
-            return ValueCounts {
-                rows: 1,
-                by_column: vec![(row.keys.len() as u64, unseen as u64)],
-            };
+            let unseen = row.keys.iter().filter(|&&key| is_unknown(key)).count() as u64;
+            let column = ColumnCounts { values: row.keys.len() as u64, unseen, rows_not_utf8: 0 };
+            return ValueCounts { rows: 1, by_column: vec![column] };
         };
         let inputs = self.featuriser.inputs();
-        let mut by_column = vec![(0, 0); inputs.len()];
+        let mut by_column = vec![ColumnCounts::default(); inputs.len()];
+        terms.inputs_not_utf8.iter().for_each(|&input| by_column[input].rows_not_utf8 = 1);
         for (position, (&key, &value)) in row.keys.iter().zip(&row.values).enumerate() {
             let (group, _) = terms.get(position);
             let column = inputs.partition_point(|input| input.groups.end <= usize::from(group));
-            by_column[column].0 += 1;
-            by_column[column].1 +=
+            by_column[column].values += 1;
+            by_column[column].unseen +=
                 u64::from(is_unknown(key) || groups.is_outside_bins(group, value));
         }
         ValueCounts { rows: 1, by_column }
@@ -90,7 +99,8 @@ impl Catalogue {
         let columns = if self.is_text() { inputs.collect() } else { vec![("features", 0..1)] };
         let expected_shares = self.expected_unseen_shares();
         let describe = |(place, (name, groups)): (usize, (&str, Range<usize>))| {
-            let (values, unseen) = counts.by_column.get(place).copied().unwrap_or_default();
+            let ColumnCounts { values, unseen, rows_not_utf8 } =
+                counts.by_column.get(place).copied().unwrap_or_default();
             let share = unseen as f64 / values.max(1) as f64;
             let groups = groups.start as u16..groups.end as u16;
             let outside_bins = self
@@ -108,7 +118,12 @@ impl Catalogue {
                 expected,
                 warning: None,
             };
-            found.warning = found.find_problem(counts.rows, per_row);
+            found.warning = match rows_not_utf8 {
+                0 => found.find_problem(counts.rows, per_row),
+                count => {
+                    Some(format!("in {count} of the {} rows, `{name}` {NOT_UTF8}", counts.rows))
+                }
+            };
             found
         };
         columns.into_iter().enumerate().map(describe).collect()

@@ -241,7 +241,7 @@ impl Featuriser {
         terms.places.clear();
         terms.numbers.clear();
         terms.cells_hash = 0;
-        terms.has_invalid_utf8 = false;
+        terms.inputs_not_utf8.clear();
         terms.text_sizes.clear();
         terms.groups = self.groups.len();
         self.found.clear();
@@ -288,7 +288,7 @@ impl Featuriser {
         };
         if group == self.inputs[input].groups.start && !text.is_empty() {
             hash_cell(text);
-            terms.has_invalid_utf8 |= str::from_utf8(text).is_err();
+            terms.inputs_not_utf8.extend(str::from_utf8(text).is_err().then_some(input));
         }
         let (found, group) = (&mut self.found, group as u16);
         let mut emit = |all: &str, span: Range<usize>, value| {

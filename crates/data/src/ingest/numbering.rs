@@ -233,7 +233,8 @@ impl Counts {
             groups: groups.clone(),
             runs: chosen.runs,
         };
-        let options = options.for_model(self.is_text());
+        let mut options = options.for_model(self.is_text());
+        options.had_header = summary.has_tables && self.is_text() && !options.has_feature_columns();
         let header = CatalogueHeader { options, index_names: self.summary.index_names, contents };
         for kept in &mut chosen.shards {
             // A number column's place among the features is not its place among the ranks.

@@ -63,6 +63,10 @@ pub(crate) trait RowSource: Send {
     }
     /// The names of a matrix's columns, if this source has them and no row has been read yet.
     fn take_index_names(&mut self) -> Option<Names>;
+    /// Whether the rows come from a file that names its columns.
+    fn is_table(&self) -> bool {
+        false
+    }
     fn set_longest_line(&mut self, _bytes: usize) {}
 }
 
@@ -77,6 +81,10 @@ trait Decoder: Send {
     }
     fn take_index_names(&mut self) -> Option<Names> {
         None
+    }
+    /// See [`RowSource::is_table`].
+    fn is_table(&self) -> bool {
+        false
     }
 }
 
@@ -296,6 +304,10 @@ impl RowSource for PieceReader<'_> {
 
     fn take_index_names(&mut self) -> Option<Names> {
         self.decoder.take_index_names()
+    }
+
+    fn is_table(&self) -> bool {
+        self.decoder.is_table()
     }
 
     fn blame(&self, error: Error) -> Error {

@@ -34,7 +34,7 @@ pub(super) struct Text<'a> {
     /// Whether the format was only guessed, from tabs that a table of numbers has too.
     may_be_table: bool,
     is_guessed: bool,
-    /// Whether the model was trained on named columns, so that its input usually has a header.
+    /// See [`ReadOptions::expects_header`].
     expects_header: bool,
     /// See [`Decoder::take_warning`].
     warning: Option<String>,
@@ -53,7 +53,7 @@ impl<'a> Text<'a> {
             first_label,
             may_be_table,
             is_guessed: options.format == Format::Auto,
-            expects_header: options.has_feature_columns(),
+            expects_header: options.expects_header(),
             warning: None,
             featuriser,
             unlabelled: Vec::new(),
@@ -128,7 +128,7 @@ fn no_header_warning(first_line: &[u8], featuriser: &Featuriser) -> String {
     )
 }
 
-/// Whether a line that is read as a text could also be a header of several columns.
+/// Whether a line that is read as a text could also be a header.
 fn may_be_column_names(line: &[u8]) -> bool {
     let fields = Vec::from_iter(line.split(|byte| b",;|\t".contains(byte)).map(<[u8]>::trim_ascii));
     let is_name = |field: &&[u8]| {
@@ -137,9 +137,13 @@ fn may_be_column_names(line: &[u8]) -> bool {
     };
     // A label, a tab and a short text make an ordinary row, so that needs more evidence.
     let mut words = line.split(|byte| !byte.is_ascii_alphanumeric());
-    fields.len() > 1
-        && fields.iter().all(is_name)
-        && (!line.contains(&b'\t') || words.any(is_usual_column_name))
+    match &fields[..] {
+        [only] => is_usual_column_name(only),
+        _ => {
+            fields.iter().all(is_name)
+                && (!line.contains(&b'\t') || words.any(is_usual_column_name))
+        }
+    }
 }
 
 /// Whether every field of the line is a single name. If they are the usual names of columns it is

@@ -1,6 +1,6 @@
 //! Inputs that would give a wrong model without a word, unless they were refused or warned about.
 
-use rotamax_data::{CsrRows, Dataset, Format, IngestOptions, RowReader, ingest_rows};
+use rotamax_data::{CsrRows, Dataset, Format, IngestOptions, RowReader, ValueCounts, ingest_rows};
 use serde_json::json;
 
 use crate::{Folder, load, load_bytes, load_with, synthetic, tables::options};
@@ -95,6 +95,7 @@ fn rows_that_are_not_utf8_are_kept_and_counted() {
 fn what_may_be_a_table_is_not_read_as_plain_lines_in_silence() {
     let folder = Folder::new();
     let plain = load_bytes("a.csv", "label,text\na,red mug\nb,red pan\n");
+    let lines = load_bytes("a.tsv", "a\tred mug\nb\tred pan\n");
     let path = folder.write("b.csv", "label,title\na,red mug\nb,red pan\n");
     let titled = load_with(path, &options(json!({"text_column": "title"}))).unwrap();
     let warning = |data: &Dataset, query: &str, format: Format| {
@@ -104,8 +105,10 @@ fn what_may_be_a_table_is_not_read_as_plain_lines_in_silence() {
         reader.format_warning().map(str::to_owned)
     };
     for (data, column, query) in [
-        (&plain, "text", "Product ID,Product Name\n1,red mug\n2,blue pan\n"),
-        (&plain, "text", "Product ID\tProduct Name\n1\tred mug\n2\tblue pan\n"),
+        (&plain, "text", "titel\nred mug\nblue pan\n"),
+        (&lines, "text", "title\nred mug\nblue pan\n"),
+        (&lines, "text", "Product ID,Product Name\n1,red mug\n2,blue pan\n"),
+        (&lines, "text", "Product ID\tProduct Name\n1\tred mug\n2\tblue pan\n"),
         (&titled, "title", "sku\ttitel\n1\tred mug\n2\tblue pan\n"),
         (&titled, "title", "titel\nred mug\nblue pan\n"),
     ] {
@@ -113,11 +116,41 @@ fn what_may_be_a_table_is_not_read_as_plain_lines_in_silence() {
         assert!(said.contains(&format!("no header that names the column `{column}`")), "{said}");
         assert_eq!(warning(data, query, Format::Tsv), None);
     }
-    for (data, query) in
-        [(&plain, "red mug\n"), (&plain, "a\tred mug\n"), (&titled, "title\nred mug\n")]
-    {
+    for (data, query) in [
+        (&lines, "red mug\n"),
+        (&lines, "a\tred mug\n"),
+        (&plain, "text\nred mug\n"),
+        (&titled, "title\nred mug\n"),
+    ] {
         assert_eq!(warning(data, query, Format::Auto), None, "{query}");
     }
+}
+
+#[test]
+fn a_model_of_a_table_expects_a_header_even_if_no_flag_named_its_columns() {
+    let (data, folder) = (load_bytes("a.csv", "label,text\na,red mug\nb,red pan\n"), Folder::new());
+    let open = |query: &str| RowReader::open(&[folder.write("query", query)], data.catalogue());
+    let mut reader = open("text\nred mug\n").unwrap();
+    assert!(reader.next_row().unwrap().is_some() && reader.next_row().unwrap().is_none());
+    let refusal = folder.refusal(open("title\nred mug\n").unwrap().next_row());
+    assert!(refusal.contains("reads a column `text`, but the table has only title"), "{refusal}");
+}
+
+#[test]
+fn a_query_that_is_not_utf8_gets_a_warning_that_names_its_column() {
+    let (folder, read) =
+        (Folder::new(), options(json!({"text_column": "text", "category_column": "shop"})));
+    let data = load_with(folder.write("a.csv", "label,text,shop\na,cup,x\nb,cup,x\n"), &read);
+    let (data, mut counts) = (data.unwrap(), ValueCounts::default());
+    let query = folder.write("query.csv", b"text,shop\ncup,x\ncup caf\xe9,x\ncup,x\n");
+    let mut reader = RowReader::open(&[query], data.catalogue()).unwrap();
+    while let Some(row) = reader.next_row().unwrap() {
+        counts.add(&row.counts);
+    }
+    let [text, shop] = &data.catalogue().unseen_values(&counts)[..] else { panic!() };
+    let warning = text.warning.as_deref().unwrap_or_default();
+    assert!(warning.starts_with("in 1 of the 3 rows, `text` has bytes that are not UTF-8"));
+    assert_eq!(shop.warning, None);
 }
 
 #[test]

@@ -150,6 +150,10 @@ impl Decoder for Parquet {
         })
     }
 
+    fn is_table(&self) -> bool {
+        true
+    }
+
     fn position(&self) -> Position {
         Position::RowOfPart(self.row)
     }

@@ -176,6 +176,10 @@ impl Decoder for Table<'_> {
         self.decode(row).map(|()| true).map_err(ReadError::BadRow)
     }
 
+    fn is_table(&self) -> bool {
+        true
+    }
+
     fn position(&self) -> Position {
         Position::LineOfPiece(self.record_line - self.added_lines)
     }
@@ -199,9 +203,12 @@ fn read_header(file_name: &str, line: &[u8]) -> Result<(Record, Vec<Vec<u8>>)> {
 /// is plainly a list of names counts as a header too, unless the user has given a format.
 pub(super) fn has_header(file_name: &str, first_line: &[u8], options: &ReadOptions) -> bool {
     let featuriser = Featuriser::new(options);
-    let is_table_model = options.has_feature_columns();
+    let is_table_model = options.expects_header();
     let tabs = memchr::memchr_iter(b'\t', first_line).count();
-    if !featuriser.reads_one_text() || options.id_column.is_some() || (is_table_model && tabs > 1) {
+    if !featuriser.reads_one_text()
+        || options.id_column.is_some()
+        || (options.has_feature_columns() && tabs > 1)
+    {
         return true;
     }
     let Ok((_, names)) = read_header(file_name, first_line) else { return false };
