@@ -40,6 +40,13 @@ filler like -1 or 999 too. A column without repeated quantiles keeps its bins.
 On five tables of 400,000 rows, in which a number is non-zero in 0.05% of the rows and decides a class, that class's recall was 0, 62, 0, 0 and 58% at
 ef6f374. It is now 100, 99.5, 100, 100 and 100%.
 
+## Bins that depend on their own column alone
+
+The 1,024 rows were those with the smallest hashes of the whole row. So a change to any other column, or to its features, moved a number's bins, and
+copies of a row counted once. A hash of the value alone samples distinct values and not rows, and a row's position is not known when it is parsed.
+The rows are now counted in a histogram of at most 1,024 buckets, which drops as few of a value's last bits as it can. That is exact for a column of
+few values, and does not depend on the order of the rows. Where a bucket is too coarse, its quantiles repeat, and the sample of distinct values fills in.
+
 ## A wrong header in a pipe
 
 A model of one text column takes plain lines as well as tables. A table whose header had none of the model's names was read as lines, and its header was

@@ -7,8 +7,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::HashMap;
 use rotamax_kernel::mix;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::RawRow;
 
@@ -17,13 +18,79 @@ pub(super) const SAMPLE_VALUES: usize = 1024;
 const FEWEST_BINS: u64 = 4;
 const MOST_BINS: u64 = 32;
 
-/// The values that came with the smallest hashes. That choice does not depend on the order of the
-/// rows, or on how they were shared among parsers.
+/// How many rows have each value of one column. It does not depend on the order of the rows, or on how
+/// they were shared among parsers.
+///
+/// Values share a bucket if their [`ordered_bits`] differ only in the last few. Those are as few as
+/// will leave at most [`SAMPLE_VALUES`] buckets, so a column with few distinct values is counted exactly.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct HashSample(BTreeSet<(u64, u32)>);
+struct Histogram {
+    dropped_bits: u32,
+    /// By the bits that are kept.
+    #[serde(serialize_with = "serialize_in_order")]
+    buckets: HashMap<u32, Bucket>,
+}
 
-impl HashSample {
-    /// `entry` is a hash, and the bits of a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Bucket {
+    /// The [`ordered_bits`] of its lowest value.
+    lowest: u32,
+    rows: u64,
+}
+
+impl Histogram {
+    fn add(&mut self, more: Bucket) {
+        let key = more.lowest.unbounded_shr(self.dropped_bits);
+        let bucket = self.buckets.entry(key).or_insert(Bucket { rows: 0, ..more });
+        bucket.lowest = bucket.lowest.min(more.lowest);
+        bucket.rows = bucket.rows.saturating_add(more.rows);
+        if self.buckets.len() > SAMPLE_VALUES {
+            self.merge(Self { dropped_bits: self.dropped_bits + 1, buckets: HashMap::default() });
+        }
+    }
+
+    fn merge(&mut self, mut other: Self) {
+        if other.dropped_bits > self.dropped_bits {
+            std::mem::swap(self, &mut other);
+        }
+        other.buckets.into_values().for_each(|bucket| self.add(bucket));
+    }
+
+    /// The values of up to [`SAMPLE_VALUES`] rows, taken at equal steps through the sorted column.
+    fn ascending_values(&self) -> Vec<f32> {
+        let buckets = BTreeSet::from_iter(self.buckets.values());
+        let rows: u128 = buckets.iter().map(|bucket| u128::from(bucket.rows)).sum();
+        let (count, mut values, mut rows_so_far) = (rows.min(SAMPLE_VALUES as u128), Vec::new(), 0);
+        for bucket in buckets {
+            rows_so_far += u128::from(bucket.rows);
+            let values_so_far = (rows_so_far * count + rows / 2) / rows.max(1);
+            values.resize(values_so_far as usize, number_of(bucket.lowest));
+        }
+        values
+    }
+}
+
+/// A summary's bytes must be the same whenever it is made again.
+fn serialize_in_order<S: Serializer>(map: &HashMap<u32, Bucket>, to: S) -> Result<S::Ok, S::Error> {
+    BTreeMap::from_iter(map).serialize(to)
+}
+
+/// An integer that sorts as the number does.
+fn ordered_bits(number: f32) -> u32 {
+    if number.is_sign_negative() { !number.to_bits() } else { number.to_bits() | 1 << 31 }
+}
+
+/// Undoes [`ordered_bits`].
+fn number_of(ordered: u32) -> f32 {
+    f32::from_bits(if ordered >> 31 == 0 { !ordered } else { ordered & !(1 << 31) })
+}
+
+/// The distinct values with the smallest hashes, each as its hash and its bits. It has the rare values
+/// of a column in which nearly all rows have the same one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct DistinctSample(BTreeSet<(u64, u32)>);
+
+impl DistinctSample {
     fn offer(&mut self, entry: (u64, u32)) {
         if self.0.len() < SAMPLE_VALUES {
             self.0.insert(entry);
@@ -43,14 +110,11 @@ impl HashSample {
     }
 }
 
-/// Two samples of one number column.
+/// What is known of one number column. No other column has any part in it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct ColumnSamples {
-    /// Chosen by the hash of the row, so that every row is as likely to be in it.
-    of_rows: HashSample,
-    /// Chosen by the hash of the value, so that every distinct value is as likely to be in it.
-    /// It has the rare values of a column in which nearly all rows have the same one.
-    of_distinct_values: HashSample,
+    of_rows: Histogram,
+    of_distinct_values: DistinctSample,
 }
 
 /// What the bins of every number column are chosen from.
@@ -62,13 +126,9 @@ pub(crate) struct NumberSamples {
 impl NumberSamples {
     /// Considers the numbers of one row.
     pub fn offer(&mut self, row: &RawRow) {
-        let Some(terms) = row.text.as_ref().filter(|terms| !terms.numbers.is_empty()) else {
-            return;
-        };
-        let hash = row.content_hash();
-        for &(group, number) in &terms.numbers {
+        for &(group, number) in row.text.iter().flat_map(|terms| &terms.numbers) {
             let (samples, bits) = (self.by_group.entry(group).or_default(), number.to_bits());
-            samples.of_rows.offer((hash, bits));
+            samples.of_rows.add(Bucket { lowest: ordered_bits(number), rows: 1 });
             samples.of_distinct_values.offer((mix(bits.into()), bits));
         }
     }
@@ -84,7 +144,8 @@ impl NumberSamples {
 
     /// About how much memory it takes.
     pub fn memory_bytes(&self) -> usize {
-        let entries = |it: &ColumnSamples| it.of_rows.0.len() + it.of_distinct_values.0.len();
+        let entries =
+            |it: &ColumnSamples| 2 * it.of_rows.buckets.len() + it.of_distinct_values.0.len();
         32 * self.by_group.values().map(entries).sum::<usize>()
     }
 

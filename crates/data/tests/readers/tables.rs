@@ -247,6 +247,22 @@ fn bins_do_not_depend_on_how_many_rows_are_shared_among_parsers() {
 }
 
 #[test]
+fn bins_are_at_the_quantiles_of_their_own_column_whatever_the_others_hold() {
+    let options = options(json!({"number_column": "price", "category_column": "shop"}));
+    let centres = |shops: u64| {
+        let row = |i: u64| format!("{},{},s{}\n", i % 3, (i * 7919 % 9000).pow(2), i % shops);
+        let table = "label,price,shop\n".to_owned() + &String::from_iter((0..9000).map(row));
+        let catalogue = catalogue_of(&table, &options);
+        let names = (0..catalogue.shape().features).map(|feature| catalogue.feature_name(feature));
+        Vec::from_iter(names.filter_map(|it| it.strip_prefix("price near ")?.parse::<f64>().ok()))
+    };
+    assert_eq!((centres(5).len(), centres(5)), (32, centres(7)));
+    for (bin, centre) in centres(5).into_iter().enumerate() {
+        assert!((centre.sqrt() / 9000.0 - bin as f64 / 31.0).abs() < 0.01, "{bin}: {centre}");
+    }
+}
+
+#[test]
 fn a_number_column_that_nearly_always_has_one_value_tells_the_others_from_it() {
     let options = options(json!({"number_column": ["id", "refund"]}));
     for usual in [0, -1, 999] {
