@@ -26,6 +26,9 @@ The price is that two different strings can become one value. These were the dou
 | `nan` | A missing category, but a label | pyarrow and Polars write a float's NaN in that way. It is also the code of a language |
 | A 64-bit float that a 32-bit float holds exactly | It is written with the 32-bit float's digits | `tolist()` widens floats before JSON sees them. Rounding every number to 32 bits would join tariff codes such as `8471.3001` |
 | Nanoseconds | Dropped | Python's `datetime` cannot hold them |
+| `22:30:00` | A time of day is the duration since midnight | Python and PostgreSQL write a short duration in just that way, so the two cannot be told apart |
+| A duration in Parquet | Its unit is read from the Arrow schema in the footer | Parquet itself has only an integer |
+| A 16-bit float | Its exact value | Arrow and Polars write that. pandas' `to_csv` writes the fewest digits that a 16-bit float needs, but spelling every such value so would join the prices 300.25 and 300.2 |
 | A date in a number column | Days since 1970 | That is what Parquet's dates were before |
 
 Older models have the old spellings in their vocabularies, so they carry the option `untyped_cells` and read cells as before. Looking their terms up under

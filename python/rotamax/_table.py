@@ -7,6 +7,7 @@ file would hold. It gives every value one spelling, so a table and its file give
 import csv
 import json
 import numbers
+import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -57,7 +58,7 @@ class Table:
     def is_numeric(self) -> bool:
         """Whether every column holds numbers, so that the table can be used as a matrix."""
         samples = (value for name in self.columns for value in self.sample(name))
-        return all(isinstance(value, numbers.Number | np.bool_) for value in samples)
+        return all(_is_number(value) for value in samples)
 
     def suggestion(self, label: str) -> str:
         """The keywords that would probably read this table, for a message."""
@@ -129,6 +130,11 @@ def is_missing(value: Any) -> bool:
         return False
 
 
+def _is_number(value: Any) -> bool:
+    # numpy counts its durations as integers, in whatever unit they have.
+    return isinstance(value, numbers.Number | np.bool_) and not isinstance(value, np.timedelta64)
+
+
 def _each_value(column: Any) -> Iterator[Any]:
     for start in range(0, len(column), 100):
         yield from _values(column, start, start + 100)
@@ -137,7 +143,7 @@ def _each_value(column: Any) -> Iterator[Any]:
 def _values(column: Any, start: int, stop: int) -> list[Any]:
     part = getattr(column, "iloc", column)[start:stop]
     # `tolist` turns numpy's nanoseconds into integers, and gives a float32 too many digits.
-    if isinstance(part, np.ndarray) and part.dtype.kind == "M":
+    if isinstance(part, np.ndarray) and part.dtype.kind in "mM":
         return list(part)
     if str(getattr(part, "dtype", getattr(part, "type", ""))).lower() in _FLOAT32_NAMES:
         return [it if is_missing(it) or abs(it) <= 2**24 else np.float32(it) for it in _list(part)]
@@ -155,7 +161,7 @@ def _texts(name: str, column: Any, start: int) -> list[str]:
     texts = []
     for value in _values(column, start, start + _ROWS_AT_ONCE):
         if isinstance(value, bytes):
-            value = value.decode(errors="replace")
+            value = _decoded(name, value)
         if isinstance(value, str):
             texts.append(value if value.isprintable() else value.translate(_ON_ONE_LINE))
         elif isinstance(value, list | tuple | Mapping | np.ndarray):
@@ -163,11 +169,27 @@ def _texts(name: str, column: Any, start: int) -> list[str]:
                 f"column {name!r} holds lists; a value must be a string or a number"
             )
         else:
-            texts.append("" if is_missing(value) else str(value))
+            texts.append("" if is_missing(value) else _spelling(value))
     return texts
+
+
+def _decoded(name: str, value: bytes) -> str:
+    try:
+        return value.decode()
+    except UnicodeDecodeError:
+        problem = f"column {name!r} has bytes that are not UTF-8; decode them first"
+        warnings.warn(problem, UserWarning, stacklevel=1)
+        return value.decode(errors="replace")
+
+
+def _spelling(value: Any) -> str:
+    """`str`, but for the numpy scalars that it would write in a way of their own."""
+    if isinstance(value, np.timedelta64):
+        value = value.astype("timedelta64[us]").item()
+    return str(float(value) if isinstance(value, np.float16) else value)
 
 
 def label_of(value: Any) -> str:
     """The name of the class that this value gives. It is the same for 3, 3.0 and "3"."""
-    text = value.decode(errors="replace") if isinstance(value, bytes) else str(value)
+    text = value.decode(errors="replace") if isinstance(value, bytes) else _spelling(value)
     return _native.standard_label(text)

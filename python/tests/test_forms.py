@@ -70,7 +70,7 @@ def random_table(seed):
     return pa.table(columns | {"label": column(list(TYPES)[seed], [])}), options
 
 
-def forms(table, folder):
+def forms(table, folder, leaving_out=()):
     """The table in memory and in files, as each library gives it."""
     frame, polars = table.to_pandas(), pl.from_arrow(table)
     in_memory = {
@@ -90,6 +90,7 @@ def forms(table, folder):
         "pandas.parquet": frame.to_parquet,
         "polars.parquet": polars.write_parquet,
     }
+    writers = {name: write for name, write in writers.items() if name not in leaving_out}
     for name, write in writers.items():
         write(folder / name)
     return in_memory, {name: folder / name for name in writers}
@@ -98,7 +99,10 @@ def forms(table, folder):
 @pytest.mark.parametrize("seed", range(len(TYPES)))
 def test_every_form_of_a_table_gives_one_data_hash_and_the_same_predictions(seed, tmp_path):
     table, options = random_table(seed)
-    in_memory, files = forms(table, tmp_path)
+    check_forms_agree(table, options, *forms(table, tmp_path), tmp_path)
+
+
+def check_forms_agree(table, options, in_memory, files, tmp_path):
     model = rotamax.train(files["arrow.parquet"], out=tmp_path / "model", **options)
     for name, data in (in_memory | files).items():
         assert rotamax.train(data, threads=1, **options).data_hash == model.data_hash, name
@@ -121,6 +125,30 @@ def test_every_form_of_a_table_gives_one_data_hash_and_the_same_predictions(seed
     with serving(tmp_path / "model") as server:
         body = f'{{"top": 1, "rows": {in_memory["polars"].write_json()}}}'
         check_json("HTTP", server.ask("/predict", body.encode())[1]["predictions"])
+
+
+def span(draw, unit):
+    """A duration that this unit can hold. It may be negative, or a whole number of days."""
+    return moment(draw, unit) - START - dt.timedelta(days=draw.choice([0, 15_000]))
+
+
+@pytest.mark.parametrize(
+    "kind", [pa.duration("s"), pa.duration("ms"), pa.duration("ns"), pa.float16()], ids=str
+)
+def test_durations_and_16_bit_floats_mean_the_same_in_every_form_that_can_hold_them(kind, tmp_path):
+    draw = random.Random(0)
+    if is_duration := pa.types.is_duration(kind):
+        short = [dt.timedelta(0), dt.timedelta(minutes=-90), dt.timedelta(hours=9)]
+        values = pa.array([span(draw, kind.unit) for _ in range(8)] + short, kind)
+    else:
+        values = pa.array(np.array([1.1, 0.1, 300.25, 65504, -6e-5, 0], np.float16))
+    labels = values.take(draw.choices(range(len(values)), k=ROWS))
+    table = pa.table({"label": labels, "x": pa.concat_arrays([labels[1:], pa.nulls(1, kind)])})
+    # Arrow writes a duration as a number without its unit, and pandas rounds a 16-bit float.
+    lossy = ["arrow.csv", "polars.csv"] if is_duration else ["pandas.csv", "pandas.tsv"]
+    in_memory, files = forms(table, tmp_path, leaving_out=lossy)
+    options = {"category_column": "x", "number_column": "x", "text_column": "x", "epochs": 2}
+    check_forms_agree(table, options, in_memory, files, tmp_path)
 
 
 def test_json_numbers_that_python_has_widened_match_a_float32_column(tmp_path):

@@ -35,8 +35,8 @@ pub(crate) enum Cell<'a> {
     /// Microseconds since 1970 began in UTC. A date is its midnight, and a timestamp that has no
     /// time zone is taken to be in UTC.
     Timestamp(i64),
-    /// Microseconds since midnight.
-    TimeOfDay(i64),
+    /// A length of time in microseconds. A time of day is the time since midnight.
+    Duration(i64),
     /// A string, or a field of a text file. It may spell any of the above.
     Text(&'a [u8]),
 }
@@ -50,8 +50,8 @@ impl<'a> Cell<'a> {
         })
     }
 
-    /// The cell as a number, or `None` if it is missing. The number may be infinite. Dates and
-    /// times count in days.
+    /// The cell as a number, or `None` if it is missing. The number may be infinite. Dates, times
+    /// and durations count in days.
     pub fn number(self) -> Result<Option<f32>> {
         let number = match self {
             Self::Missing => return Ok(None),
@@ -59,7 +59,7 @@ impl<'a> Cell<'a> {
             Self::Integer(number) => number as f64,
             Self::Float(number) => number,
             Self::Decimal { digits, places } => decimal_value(digits, places),
-            Self::Timestamp(time) | Self::TimeOfDay(time) => {
+            Self::Timestamp(time) | Self::Duration(time) => {
                 time as f64 / MICROSECONDS_IN_A_DAY as f64
             }
             Self::Text(text) => return number_of_text(text.trim_ascii()),
@@ -104,11 +104,15 @@ impl<'a> Cell<'a> {
 
     /// Appends the cell as a label, or nothing if it is missing.
     ///
-    /// Two classes must not be joined by mistake, so a label keeps two things that the standard
-    /// spelling drops: the zeros that end a fraction, as in section `1.10`, and the word `nan`.
+    /// Two classes must not be joined by mistake, so a label keeps three things that the standard
+    /// spelling changes: the zeros that end a fraction, as in section `1.10`, the word `nan`, and a code
+    /// such as `P3D` that is also a duration in ISO 8601.
     pub fn write_label(self, label: &mut String) -> Result<()> {
         match (self, self.typed()) {
             (Self::Text(text), Self::Text(_) | Self::Missing) => {
+                label.push_str(label_text(text.trim_ascii())?);
+            }
+            (Self::Text(text), Self::Duration(_)) if text.contains(&b'P') => {
                 label.push_str(label_text(text.trim_ascii())?);
             }
             (_, typed) => typed.write_to(label),
@@ -131,6 +135,7 @@ impl<'a> Cell<'a> {
                 text @ [b'0'..=b'9' | b'+' | b'-' | b'.', ..] => {
                     spelt_number(text).or_else(|| time::parse(text)).unwrap_or(Self::Text(text))
                 }
+                text @ [b'P', ..] => time::parse(text).unwrap_or(Self::Text(text)),
                 text => boolean(text).map_or(Self::Text(text), Self::Boolean),
             },
             other => other,
@@ -165,7 +170,7 @@ impl fmt::Display for Cell<'_> {
                 write!(f, "{sign}{whole}{}{fraction}", if places > 0 { "." } else { "" })
             }
             Self::Timestamp(time) => time::write_timestamp(time, f),
-            Self::TimeOfDay(time) => time::write_time_of_day(time, f),
+            Self::Duration(time) => time::write_duration(time, f),
             Self::Text(text) => f.write_str(&String::from_utf8_lossy(text)),
         }
     }
@@ -271,7 +276,11 @@ mod tests {
             &["2020-01-01", "2020-01-01 00:00:00", "2020-01-01T00:00:00.000000000Z"],
             &["2020-01-01", "2020-01-01 05:30:00+05:30", "2019-12-31T19:00-0500"],
             &["1969-12-31 23:59:59.5", "1969-12-31 23:59:59.500000999 UTC"],
-            &["09:30:00", "09:30:00.000"],
+            &["09:30:00", "09:30:00.000", "9:30:00", "0 days 09:30:00"],
+            &["1 day 02:00:03.5", "1 days 02:00:03.500000", "1 day, 2:00:03.500000", "26:00:03.5"],
+            &["-01:30:00", "-1 days +22:30:00", "-1 day, 22:30:00"],
+            &["-2 days -01:00:00", "-3 days +23:00:00"],
+            &["3 days", "3 days 00:00:00", "3 days, 0:00:00"],
         ] {
             for text in same {
                 assert_eq!(spelling(Cell::Text(text.as_bytes())), same[0], "{text}");
@@ -281,10 +290,27 @@ mod tests {
     }
 
     #[test]
+    fn an_iso_duration_is_a_duration_but_may_be_a_code_as_a_label() {
+        for (iso, standard) in [
+            ("PT93603.5S", "1 day 02:00:03.5"),
+            ("P1DT2H0M3.500S", "1 day 02:00:03.5"),
+            ("-PT1H30M", "-01:30:00"),
+            ("P-1DT22H30M0S", "-01:30:00"),
+            ("P0D", "00:00:00"),
+        ] {
+            assert_eq!(spelling(Cell::Text(iso.as_bytes())), standard);
+            assert_eq!(standard_label(iso), iso);
+        }
+    }
+
+    #[test]
     fn codes_stay_as_they_are() {
         for code in ["007", "007.0", "1e5", "1.2.3", "-", "2020-13-01", "16:09", "NA", "1e+999"] {
             assert_eq!(spelling(Cell::Text(code.as_bytes())), code);
             assert_eq!(standard_label(code), code);
+        }
+        for code in ["P", "PT", "P1DT", "P1M", "PT5", "Pen", "3 days left", "99999999999999 days"] {
+            assert_eq!(spelling(Cell::Text(code.as_bytes())), code);
         }
         for (label, category) in [("1.10", "1.1"), ("-0.050", "-0.05"), ("nan", "")] {
             assert_eq!(spelling(Cell::Text(label.as_bytes())), category);
@@ -314,7 +340,8 @@ mod tests {
             (any::<i64>(), 0..25_u8)
                 .prop_map(|(digits, places)| Cell::Decimal { digits: digits.into(), places }),
             (-years..years).prop_map(Cell::Timestamp),
-            (0..MICROSECONDS_IN_A_DAY).prop_map(Cell::TimeOfDay),
+            (-MICROSECONDS_IN_A_DAY..MICROSECONDS_IN_A_DAY).prop_map(Cell::Duration),
+            (-years..years).prop_map(Cell::Duration),
         ]
     }
 

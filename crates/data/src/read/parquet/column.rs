@@ -1,7 +1,8 @@
 //! One column of a row group, a row at a time.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
+use half::f16;
 use parquet::{
     basic::{ConvertedType, LogicalType, TimeUnit, Type},
     column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader},
@@ -53,7 +54,10 @@ impl Kind {
             Type::FLOAT | Type::DOUBLE => Some(Self::Float),
             Type::BOOLEAN => Some(Self::Boolean),
             Type::BYTE_ARRAY => Some(Self::Text),
-            Type::FIXED_LEN_BYTE_ARRAY => None,
+            Type::FIXED_LEN_BYTE_ARRAY => {
+                matches!(column.logical_type_ref(), Some(LogicalType::Float16))
+                    .then_some(Self::Float)
+            }
         }
     }
 }
@@ -63,39 +67,47 @@ impl Kind {
 enum Meaning {
     Signed,
     Unsigned,
-    Decimal { places: u8 },
+    Decimal {
+        places: u8,
+    },
     Date,
-    Timestamp(TimeUnit),
-    TimeOfDay(TimeUnit),
+    /// With the nanoseconds in its unit.
+    Timestamp(i64),
+    /// The same for a duration or a time of day.
+    Duration(i64),
 }
 
 impl Meaning {
-    fn of(column: &ColumnDescriptor, untyped_cells: bool) -> Self {
+    fn of(column: &ColumnDescriptor, duration_unit: Option<i64>, untyped_cells: bool) -> Self {
+        let nanoseconds = |unit| match unit {
+            TimeUnit::MILLIS => 1_000_000,
+            TimeUnit::MICROS => 1000,
+            TimeUnit::NANOS => 1,
+        };
         match (column.converted_type(), column.logical_type_ref()) {
             (ConvertedType::UINT_32 | ConvertedType::UINT_64, _) => Self::Unsigned,
             (ConvertedType::DECIMAL, _) => {
                 Self::Decimal { places: column.type_scale().clamp(0, 40) as u8 }
             }
             _ if untyped_cells => Self::Signed,
-            (_, Some(LogicalType::Timestamp(about))) => Self::Timestamp(about.unit),
-            (_, Some(LogicalType::Time(about))) => Self::TimeOfDay(about.unit),
+            (_, Some(LogicalType::Timestamp(about))) => Self::Timestamp(nanoseconds(about.unit)),
+            (_, Some(LogicalType::Time(about))) => Self::Duration(nanoseconds(about.unit)),
             (ConvertedType::DATE, _) => Self::Date,
             // Old writers give only these.
-            (ConvertedType::TIMESTAMP_MILLIS, _) => Self::Timestamp(TimeUnit::MILLIS),
-            (ConvertedType::TIMESTAMP_MICROS, _) => Self::Timestamp(TimeUnit::MICROS),
-            (ConvertedType::TIME_MILLIS, _) => Self::TimeOfDay(TimeUnit::MILLIS),
-            (ConvertedType::TIME_MICROS, _) => Self::TimeOfDay(TimeUnit::MICROS),
-            _ => Self::Signed,
+            (ConvertedType::TIMESTAMP_MILLIS, _) => Self::Timestamp(1_000_000),
+            (ConvertedType::TIMESTAMP_MICROS, _) => Self::Timestamp(1000),
+            (ConvertedType::TIME_MILLIS, _) => Self::Duration(1_000_000),
+            (ConvertedType::TIME_MICROS, _) => Self::Duration(1000),
+            _ => duration_unit.map_or(Self::Signed, Self::Duration),
         }
     }
 
     /// The value of a stored integer, given with its sign and as the same bits without one.
     #[inline]
     fn cell(self, signed: i64, unsigned: u64) -> Cell<'static> {
-        let microseconds = |unit| match unit {
-            TimeUnit::MILLIS => signed.saturating_mul(1000),
-            TimeUnit::MICROS => signed,
-            TimeUnit::NANOS => signed.div_euclid(1000),
+        let microseconds = |unit: i64| match unit {
+            1 => signed.div_euclid(1000),
+            _ => signed.saturating_mul(unit / 1000),
         };
         match self {
             Self::Signed => Cell::Integer(signed.into()),
@@ -103,7 +115,7 @@ impl Meaning {
             Self::Decimal { places } => Cell::Decimal { digits: signed.into(), places },
             Self::Date => Cell::Timestamp(signed.saturating_mul(MICROSECONDS_IN_A_DAY)),
             Self::Timestamp(unit) => Cell::Timestamp(microseconds(unit)),
-            Self::TimeOfDay(unit) => Cell::TimeOfDay(microseconds(unit)),
+            Self::Duration(unit) => Cell::Duration(microseconds(unit)),
         }
     }
 }
@@ -139,7 +151,8 @@ enum AnyBatch {
     Float(Batch<FloatType>),
     Double(Batch<DoubleType>),
     Text(Batch<ByteArrayType>),
-    Decimal(Batch<FixedLenByteArrayType>),
+    /// Decimals, or 16-bit floats.
+    Fixed(Batch<FixedLenByteArrayType>),
 }
 
 pub struct Column {
@@ -162,6 +175,7 @@ impl Column {
         group: &dyn RowGroupReader,
         index: usize,
         meter: Arc<Meter>,
+        duration_units: &BTreeMap<String, i64>,
         untyped_cells: bool,
     ) -> Result<Self> {
         let (rows, chunk) = (group.metadata().num_rows(), group.metadata().column(index));
@@ -180,12 +194,13 @@ impl Column {
             ColumnReader::DoubleColumnReader(reader) => AnyBatch::Double(Batch::new(reader)),
             ColumnReader::ByteArrayColumnReader(reader) => AnyBatch::Text(Batch::new(reader)),
             ColumnReader::FixedLenByteArrayColumnReader(reader) => {
-                AnyBatch::Decimal(Batch::new(reader))
+                AnyBatch::Fixed(Batch::new(reader))
             }
             ColumnReader::Int96ColumnReader(reader) => AnyBatch::Int96(Batch::new(reader)),
         };
+        let duration_unit = duration_units.get(&about.path().string()).copied();
         Ok(Self {
-            meaning: Meaning::of(&about, untyped_cells),
+            meaning: Meaning::of(&about, duration_unit, untyped_cells),
             untyped_cells,
             about,
             batch,
@@ -257,7 +272,7 @@ impl Column {
             AnyBatch::Float(batch) => batch.refill(rows, defined, repeated),
             AnyBatch::Double(batch) => batch.refill(rows, defined, repeated),
             AnyBatch::Text(batch) => batch.refill(rows, defined, repeated),
-            AnyBatch::Decimal(batch) => batch.refill(rows, defined, repeated),
+            AnyBatch::Fixed(batch) => batch.refill(rows, defined, repeated),
         };
         (self.levels, self.next_value) = (0..levels.map_err(failure)?, 0);
         if self.levels.is_empty() {
@@ -269,15 +284,15 @@ impl Column {
     #[inline]
     fn value(&self, at: usize) -> Cell<'_> {
         match &self.batch {
-            AnyBatch::Decimal(batch) => {
-                // The bytes are a big-endian integer in two's complement.
+            AnyBatch::Fixed(batch) => {
                 let bytes = batch.values[at].data();
+                let Meaning::Decimal { places } = self.meaning else {
+                    return Cell::Float(f16::from_le_bytes([bytes[0], bytes[1]]).to_f64());
+                };
+                // The bytes are a big-endian integer in two's complement.
                 let sign = bytes.first().map_or(0, |&first| i128::from(first.cast_signed() >> 7));
                 let digits =
                     bytes.iter().fold(sign, |digits, &byte| digits << 8 | i128::from(byte));
-                let Meaning::Decimal { places } = self.meaning else {
-                    unreachable!("a column's kind is checked when it is chosen")
-                };
                 Cell::Decimal { digits, places }
             }
             AnyBatch::Boolean(batch) => Cell::Boolean(batch.values[at]),

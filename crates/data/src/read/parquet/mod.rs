@@ -2,10 +2,11 @@
 
 mod choice;
 mod column;
+mod durations;
 mod pages;
 mod source;
 
-use std::{cell, io, ops::Range, panic, sync::Once};
+use std::{cell, collections::BTreeMap, io, ops::Range, panic, sync::Once};
 
 use parquet::{
     errors::ParquetError,
@@ -35,6 +36,8 @@ struct Parquet {
     featuriser: Featuriser,
     /// See [`ReadOptions::untyped_cells`].
     untyped_cells: bool,
+    /// See [`durations::duration_units`].
+    duration_units: BTreeMap<String, i64>,
     groups: Range<usize>,
     columns: Option<Columns<Column>>,
     /// The last row's number in the whole part, and how many rows come before its group
@@ -67,6 +70,7 @@ pub(super) fn decoder(
         let groups = groups_in(metadata.row_groups(), start..end);
         let row = metadata.row_groups()[..groups.start].iter().map(rows).sum();
         Ok(Box::new(Parquet {
+            duration_units: durations::duration_units(metadata.file_metadata()),
             source,
             file,
             chosen,
@@ -132,7 +136,15 @@ impl Decoder for Parquet {
                 let group = self.file.get_row_group(index).map_err(failure)?;
                 self.group_start = self.row;
                 self.group_end += rows(group.metadata());
-                let open = |index| Column::open(&*group, index, meter.clone(), self.untyped_cells);
+                let open = |index| {
+                    Column::open(
+                        &*group,
+                        index,
+                        meter.clone(),
+                        &self.duration_units,
+                        self.untyped_cells,
+                    )
+                };
                 self.columns = Some(self.chosen.open(open)?);
             }
             self.row += 1;
