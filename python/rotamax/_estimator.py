@@ -22,7 +22,14 @@ from ._model import Model, Predictions, train
 from .errors import BadInputError
 
 _FLOATS = (np.float32, np.float64)
-_READING_KEYS = (*_table.FEATURE_KEYS, "ngrams", "char_ngrams", "min_count", "max_features")
+_READING_KEYS = (
+    *_table.FEATURE_KEYS,
+    "ngrams",
+    "char_ngrams",
+    "min_count",
+    "max_features",
+    "max_bad_rows",
+)
 
 
 class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
@@ -60,6 +67,9 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         Features in fewer rows are dropped. By default it is 2 for text and categories.
     max_features : int, default=None
         Only so many of the commonest terms of text and categories are kept. By default, 16 million.
+    max_bad_rows : int, default=None
+        `fit` skips up to so many rows of text or of a table that cannot be read or have no label,
+        and warns. Predicting still raises an error for one, because every row must get a class.
     random_state : int or RandomState, default=0
         The seed. `None` draws one.
     warm_start : bool, default=False
@@ -103,6 +113,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         char_ngrams: str | tuple[int, int] | None = None,
         min_count: int | None = None,
         max_features: int | None = None,
+        max_bad_rows: int | None = None,
         random_state: int | np.random.RandomState | None = 0,
         warm_start: bool = False,
         cluster: _data.StrPath | Client | None = None,
@@ -122,6 +133,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         self.char_ngrams = char_ngrams
         self.min_count = min_count
         self.max_features = max_features
+        self.max_bad_rows = max_bad_rows
         self.random_state = random_state
         self.warm_start = warm_start
         self.cluster = cluster
@@ -146,10 +158,17 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
             rows, y = validate_data(trial, X, y, accept_sparse="csr", dtype=_FLOATS)
             if feature_names is None:
                 feature_names = getattr(trial, "feature_names_in_", None)
+            labels = y
+        elif self.max_bad_rows:
+            rows, labels = (
+                X,
+                np.asarray([it for it in np.asarray(y, object) if not _table.is_missing(it)]),
+            )
         else:
             rows, y = X, _data.checked_labels(y)
-        check_classification_targets(y)
-        classes = np.unique(y)
+            labels = y
+        check_classification_targets(labels)
+        classes = np.unique(labels)
         if len(classes) < 2:
             raise BadInputError("y has only one class; a classifier needs two or more")
         place = {_table.label_of(label): index for index, label in enumerate(classes)}
@@ -168,8 +187,10 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
             self.__dict__.pop("n_features_in_", None)
             self.__dict__.pop("feature_names_in_", None)
         # The model orders strings that spell integers by value, and numpy orders them by letter.
-        self._places = np.array([place[label] for label in model.labels])
-        self.classes_, self.model_, self.fingerprint_ = classes, model, model.fingerprint
+        places = [place[label] for label in model.labels]
+        # A class whose rows were all skipped is not in the model.
+        kept, self._places = np.unique(places, return_inverse=True)
+        self.classes_, self.model_, self.fingerprint_ = classes[kept], model, model.fingerprint
         return self
 
     def _makes_features(self, X: Any) -> bool:

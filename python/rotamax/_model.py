@@ -19,6 +19,8 @@ from ._data import StrPath
 from ._progress import progress_bar
 from .errors import BadInputError
 
+_MOST_BAD_ROWS_LISTED = 100
+
 
 class Predictions(NamedTuple):
     """A row for each row that was asked about, best first."""
@@ -152,6 +154,7 @@ class Model:
         *,
         min_probability: float | None = None,
         label_separator: str | None = None,
+        max_bad_rows: int | None = None,
         threads: int | None = None,
     ) -> Predictions:
         """The `top` likeliest labels of each row.
@@ -160,8 +163,11 @@ class Model:
         strings, or a matrix. A row whose best label is less likely than `min_probability` gets
         `None` for its labels. If labels are paths with `label_separator` between their parts, such
         a row first gets the deepest ancestor whose classes together are likely enough.
+
+        Up to `max_bad_rows` rows that cannot be read get `None` and NaN, and a warning lists them.
+        By default that is as many as the model was trained with.
         """
-        best = self._best(X, top, threads, min_probability, label_separator)
+        best = self._best(X, top, threads, min_probability, label_separator, max_bad_rows)
         return Predictions(best.labels[best.places], best.probabilities)
 
     def predict_frame(
@@ -171,6 +177,7 @@ class Model:
         *,
         min_probability: float | None = None,
         label_separator: str | None = None,
+        max_bad_rows: int | None = None,
         threads: int | None = None,
     ) -> Any:
         """What `predict` gives, as a pandas DataFrame with the index of `X`.
@@ -180,7 +187,7 @@ class Model:
         """
         import pandas as pd
 
-        best = self._best(X, top, threads, min_probability, label_separator)
+        best = self._best(X, top, threads, min_probability, label_separator, max_bad_rows)
         labels, probabilities = best.labels[best.places], best.probabilities
         columns = {}
         for rank in range(labels.shape[1]):
@@ -248,19 +255,30 @@ class Model:
         threads: int | None,
         min_probability: float | None = None,
         label_separator: str | None = None,
+        max_bad_rows: int | None = 0,
     ) -> _Best:
         if top < 1:
             raise BadInputError(f"top is {top}; it must be at least 1")
-        top = min(top, len(self.labels))
-        places, probabilities, others, unseen = self._native.predict(
-            _inputs.queries(X, self._reading), top, threads or 0, min_probability, label_separator
+        if max_bad_rows is None:
+            max_bad_rows = self._reading.options["max_bad_rows"] or 0
+        if max_bad_rows < 0:
+            raise BadInputError(f"max_bad_rows is {max_bad_rows}; it must be at least 0")
+        top, rows = min(top, len(self.labels)), _inputs.queries(X, self._reading)
+        places, probabilities, others, unseen, bad_rows = self._native.predict(
+            rows, top, threads or 0, min_probability, label_separator, max_bad_rows
         )
-        labels = (
-            self.labels if min_probability is None else np.append(self.labels, np.array(others))
-        )
-        columns = json.loads(unseen)
-        _warn((column["warning"] for column in columns), stacklevel=3)
-        return _Best(places.reshape(-1, top), probabilities.reshape(-1, top), labels, columns)
+        places, probabilities = places.reshape(-1, top), probabilities.reshape(-1, top)
+        labels, columns = self.labels, json.loads(unseen)
+        messages = [column["warning"] for column in columns]
+        if bad_rows or min_probability is not None:
+            labels = np.append(labels, np.array(others))
+        if bad_rows:
+            numbers, reasons = map(list, zip(*bad_rows, strict=True))
+            places[numbers], probabilities[numbers] = len(self.labels), np.nan
+            total = f"bad rows that got an empty answer: {len(bad_rows)}"
+            messages.append("\n".join([total, *reasons[:_MOST_BAD_ROWS_LISTED]]))
+        _warn(messages, stacklevel=3)
+        return _Best(places, probabilities, labels, columns)
 
     def __repr__(self) -> str:
         return f"<Model {self.fingerprint[:12]}: {len(self.labels)} classes, epoch {self.epoch}>"

@@ -44,7 +44,10 @@ class Model:
         threads: int,
         min_probability: float | None,
         label_separator: str | None,
-    ) -> tuple[NDArray[np.uint32], NDArray[np.float64], list[str | None], str]: ...
+        max_bad_rows: int,
+    ) -> tuple[
+        NDArray[np.uint32], NDArray[np.float64], list[str | None], str, list[tuple[int, str]]
+    ]: ...
     def scores(
         self, rows: Matrix | list[str], table: NDArray[np.float32], threads: int, as_logits: bool
     ) -> None: ...

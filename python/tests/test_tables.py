@@ -158,3 +158,38 @@ def test_the_names_of_a_matrix_reach_a_cluster_and_order_its_columns(cluster):
     assert sorted(model.feature_names) == ["x", "y", "z"]
     assert model.evaluate(frame[["z", "y", "x"]], frame["x"] > 0)["top1"] > 0.9
     client.delete(job)
+
+
+def prices(*odd):
+    return {"price": [1, 9] * 10 + list(odd)}, ["cheap", "dear"] * 10
+
+
+def test_predict_gives_a_tolerated_bad_row_an_empty_answer():
+    model = rotamax.train(*prices(), number_column="price", max_bad_rows=1)
+    with pytest.warns(UserWarning, match="empty answer: 1\nrow 1: column `price`: `free` is not"):
+        labels, probabilities = model.predict({"price": [1, "free", 9]}, top=2)
+    assert labels.tolist() == [["cheap", "dear"], [None, None], ["dear", "cheap"]]
+    assert np.isnan(probabilities).tolist() == [[False] * 2, [True] * 2, [False] * 2]
+    with pytest.raises(BadInputError, match="row 1: .* than max_bad_rows=1 allows"):
+        model.predict({"price": ["free", "ask"]})
+    with pytest.raises(BadInputError, match="row 0: column `price`"):
+        model.predict({"price": ["free"]}, max_bad_rows=0)
+    with pytest.warns(UserWarning, match="empty answer: 2"):
+        frame = model.predict_frame({"price": [1] * 200_000 + ["free", "ask"]}, max_bad_rows=2)
+    assert frame["label"].isna().tolist()[-3:] == [False, True, True]
+
+
+def test_the_estimator_skips_bad_rows_and_the_classes_that_only_they_have():
+    X, y = prices("free", 5)
+    estimator = rotamax.SoftmaxClassifier(number_column="price", max_bad_rows=2)
+    with pytest.warns(UserWarning, match="bad rows were skipped: 2"):
+        estimator.fit(X, [*y, "absurd", None])
+    assert estimator.classes_.tolist() == ["cheap", "dear"]
+    assert estimator.predict_proba({"price": [1, 9]}).argmax(axis=1).tolist() == [0, 1]
+    assert estimator.predict({"price": [1, 9]}).tolist() == ["cheap", "dear"]
+
+
+def test_bytes_that_are_not_utf8_get_a_warning():
+    model = rotamax.train(["red", "blue"] * 9, [0, 1] * 9)
+    with pytest.warns(UserWarning, match="column 'text' has bytes that are not UTF-8"):
+        model.predict({"text": [b"red caf\xe9"]})

@@ -48,7 +48,10 @@ enum RowsRef<'a> {
 }
 
 type Array<'py, T> = Bound<'py, PyArray1<T>>;
-type Predictions<'py, 'a> = (Array<'py, u32>, Array<'py, f64>, Vec<Option<&'a str>>, String);
+/// The number of each row that could not be read, and why.
+type BadRows = Vec<(usize, String)>;
+type Predictions<'py, 'a> =
+    (Array<'py, u32>, Array<'py, f64>, Vec<Option<&'a str>>, String, BadRows);
 
 #[pymethods]
 impl Model {
@@ -102,7 +105,9 @@ impl Model {
 
     /// `top` labels and their probabilities for each row, row after row. A label is a place among
     /// the model's labels followed by the list that is returned, which has `None` and the ancestors.
-    /// Last comes how much of each column the model has never seen, as JSON.
+    /// Then come how much of each column the model has never seen, as JSON, and the bad rows, whose
+    /// answers mean nothing.
+    #[expect(clippy::too_many_arguments, reason = "they are those of the Python method")]
     fn predict<'py>(
         &self,
         py: Python<'py>,
@@ -111,6 +116,7 @@ impl Model {
         threads: usize,
         min_probability: Option<f64>,
         label_separator: Option<&str>,
+        max_bad_rows: u64,
     ) -> PyResult<Predictions<'py, '_>> {
         let rows = rows.view()?;
         let taxonomy = label_separator.map(|it| Taxonomy::new(it, self.labels()));
@@ -130,20 +136,20 @@ impl Model {
             Ok(())
         };
         let is_small = rows.len() * self.labels().len() <= SCORES_PER_THREAD;
-        let counts = match &self.0 {
+        let log = match &self.0 {
             // Starting a thread would take many times longer than the scoring.
             Home::Folder(model) if is_small && model.is_loaded() => {
-                let mut counts = ValueCounts::default();
+                let mut log = ReadLog::new(max_bad_rows);
                 let encoded = (0..rows.len()).map(|row| rows.encode(row, self.catalogue()));
-                py.detach(|| answer(&queries_of(encoded, &mut counts)?)).map_err(exception)?;
-                counts
+                py.detach(|| answer(&log.queries_of(0, encoded)?)).map_err(exception)?;
+                log
             }
             _ => Task::run(py, self.threads_for(rows, threads), None, |_| {
-                self.each_batch(rows, top, |_, queries| answer(queries))
+                self.each_batch(rows, top, max_bad_rows, |_, queries| answer(queries))
             })?,
         };
-        let unseen = to_json(&self.catalogue().unseen_values(&counts));
-        Ok((places.into_pyarray(py), probabilities.into_pyarray(py), others, unseen))
+        let unseen = to_json(&self.catalogue().unseen_values(&log.counts));
+        Ok((places.into_pyarray(py), probabilities.into_pyarray(py), others, unseen, log.bad_rows))
     }
 
     /// Fills `table`, which has a row for each row and a column for each class.
@@ -157,7 +163,7 @@ impl Model {
     ) -> PyResult<()> {
         let (rows, table, classes) = (rows.view()?, table.as_slice_mut()?, self.labels().len());
         Task::run(py, self.threads_for(rows, threads), None, |_| {
-            self.each_batch(rows, 0, |first, queries| {
+            self.each_batch(rows, 0, 0, |first, queries| {
                 let table = &mut table[first * classes..][..queries.len() * classes];
                 match as_logits {
                     true => self.local()?.fill_logits(queries, table),
@@ -217,7 +223,7 @@ impl Model {
     fn explain(&self, py: Python, rows: Rows, most: usize) -> PyResult<String> {
         let (rows, mut all) = (rows.view()?, Vec::new());
         Task::run(py, self.threads_for(rows, 0), None, |_| {
-            self.each_batch(rows, 1, |_, queries| {
+            self.each_batch(rows, 1, 0, |_, queries| {
                 let partials = self.score(queries, 1)?;
                 let best = Vec::from_iter(partials.iter().map(|partial| partial.best()[0].class));
                 let pairs = Vec::from_iter(queries.iter().zip(best.iter().copied()));
@@ -296,34 +302,63 @@ impl Model {
         }
     }
 
-    /// Gives `visit` the number of each batch's first row, and its queries. Returns how much of all
-    /// the rows the model knew.
+    /// Gives `visit` the number of each batch's first row, and its queries.
     fn each_batch(
         &self,
         rows: RowsRef,
         top: u32,
+        max_bad_rows: u64,
         mut visit: impl FnMut(usize, &[Query]) -> Result<()>,
-    ) -> Result<ValueCounts> {
+    ) -> Result<ReadLog> {
         let batch_rows = (self.batch_bytes() / row_bytes(rows.mean_nonzeros(), top)).max(1);
-        let (catalogue, mut counts) = (self.catalogue(), ValueCounts::default());
+        let (catalogue, mut log) = (self.catalogue(), ReadLog::new(max_bad_rows));
         for first in (0..rows.len()).step_by(batch_rows) {
             carry_on()?;
             let batch = (first..rows.len().min(first + batch_rows)).into_par_iter();
             let encoded: Vec<_> = batch.map(|row| rows.encode(row, catalogue)).collect();
-            visit(first, &queries_of(encoded, &mut counts)?)?;
+            visit(first, &log.queries_of(first, encoded)?)?;
         }
-        Ok(counts)
+        Ok(log)
     }
 }
 
-/// Turns rows into queries, and adds their values to `counts`.
-fn queries_of(
-    rows: impl IntoIterator<Item = Result<EncodedRow>>,
-    counts: &mut ValueCounts,
-) -> Result<Vec<Query>> {
-    rows.into_iter()
-        .map(|row| row.inspect(|row| counts.add(&row.counts)).map(Query::from))
-        .collect()
+/// What is learnt about the rows of one call while they are read.
+struct ReadLog {
+    /// How much of the good rows the model knew.
+    counts: ValueCounts,
+    bad_rows: BadRows,
+    max_bad_rows: u64,
+}
+
+impl ReadLog {
+    fn new(max_bad_rows: u64) -> Self {
+        Self { counts: ValueCounts::default(), bad_rows: Vec::new(), max_bad_rows }
+    }
+
+    /// Turns the rows from number `first` on into queries. A tolerated bad row gives an empty one.
+    fn queries_of(
+        &mut self,
+        first: usize,
+        rows: impl IntoIterator<Item = Result<EncodedRow>>,
+    ) -> Result<Vec<Query>> {
+        let query = |(number, row): (usize, Result<EncodedRow>)| match row {
+            Ok(row) => {
+                self.counts.add(&row.counts);
+                Ok(row.into())
+            }
+            Err(error) if (self.bad_rows.len() as u64) < self.max_bad_rows => {
+                self.bad_rows.push((number, error.message));
+                Ok(EncodedRow::default().into())
+            }
+            Err(error) => Err(match self.max_bad_rows {
+                0 => error,
+                most => Error::bad_input(format!(
+                    "{error} (there are more bad rows than max_bad_rows={most} allows)"
+                )),
+            }),
+        };
+        (first..).zip(rows).map(query).collect()
+    }
 }
 
 /// The model itself, but for stopping between batches after Ctrl-C.
