@@ -1,7 +1,6 @@
 """Promise 5, and the budgets."""
 
 import json
-import os
 import subprocess
 import threading
 import time
@@ -11,6 +10,7 @@ from . import harm, moments
 from .bed import MIB, Bed
 from .catalogue import Spec
 from .clients import Job
+from .disks import stored_bytes
 from .hosts import run
 from .record import spawn
 from .steps import expect_done, struck, victims
@@ -57,23 +57,13 @@ def _least_budgets(bed: Bed, spec: Spec) -> tuple[int, int]:
     return memory, _least(lambda disk: fits(int(memory * (1 + MARGIN)), disk))
 
 
-def _stored_bytes(bed: Bed, node) -> int:
-    total = 0
-    for name in os.listdir(bed.objects(node)):
-        try:
-            total += (bed.objects(node) / name).stat().st_size
-        except FileNotFoundError:
-            pass
-    return total
-
-
 def _watch_disks(bed: Bed, disk_bytes: int):
     """Returns the function that ends the watch, and judges it."""
     peaks, over = [0], threading.Event()
 
     def measure():
         while not over.wait(0.02):
-            peaks.append(max(_stored_bytes(bed, node) for node in bed.nodes))
+            peaks.append(max(stored_bytes(bed.objects(node)) for node in bed.nodes))
 
     def judge():
         over.set()

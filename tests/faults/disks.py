@@ -6,6 +6,8 @@ import select
 import struct
 import threading
 import time
+from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 from blake3 import blake3
@@ -34,14 +36,69 @@ def digest_in(content: bytes) -> str:
     return blake3(content[: len(content) - pages * _CRC_BYTES]).hexdigest()
 
 
-def _intact_since(path: Path) -> float | None:
-    """When the file last changed, or None if its bytes are not those that its name promises."""
+def pack_of(name: str) -> str | None:
+    """The number of the pack that a copy shares with others, if it is in one."""
+    numbers = name.split(".")[1].split("-") if "." in name else []
+    return numbers[1] if len(numbers) == 4 else None
+
+
+def range_of(name: str, file_bytes: int) -> range:
+    """The part of a file of this size that holds the named copy, with its checksums."""
+    if pack_of(name) is None:
+        return range(file_bytes)
+    offset, size = (int(number, 16) for number in name.split(".")[1].split("-")[2:])
+    return range(offset, offset + size + -(-size // _PAGE_BYTES) * _CRC_BYTES)
+
+
+def stored_bytes(objects: Path) -> int:
+    """What the files hold. A pack counts for its copies, and for every other page that has data."""
+    sizes, packs = {}, {}  # By inode, because a pack keeps its temporary name while it gets others.
+    for name in os.listdir(objects):
+        if pack := pack_of(name):
+            packs.setdefault(pack, []).append(name)
+        else:
+            with suppress(FileNotFoundError):
+                status = (objects / name).stat()
+                sizes[status.st_ino] = status.st_size
+    for names in packs.values():
+        for name in names:
+            with suppress(FileNotFoundError), open(objects / name, "rb", buffering=0) as file:
+                copies = [range_of(each, 0) for each in names]
+                sizes[os.fstat(file.fileno()).st_ino] = _bytes_in_pack(file.fileno(), copies)
+                break
+    return sum(sizes.values())
+
+
+def _bytes_in_pack(pack: int, copies: list[range]) -> int:
+    size, total, end = os.fstat(pack).st_size, 0, 0
+    # OSError says that there is no more data.
+    with suppress(OSError):
+        while True:
+            start = os.lseek(pack, end, os.SEEK_DATA)
+            end = os.lseek(pack, start, os.SEEK_HOLE)
+            for page in range(start, end, _PAGE_BYTES):
+                stop = min(page + _PAGE_BYTES, size)
+                named = sum(max(0, min(stop, c.stop) - max(page, c.start)) for c in copies)
+                total += named or stop - page
+    return total
+
+
+def _read_intact(path: Path) -> os.stat_result | None:
+    """The file's status, or None if the copy's bytes are not those that its name promises."""
     with open(path, "rb") as file:
-        content = file.read()
+        own = range_of(path.name, os.fstat(file.fileno()).st_size)
+        content = os.pread(file.fileno(), len(own), own.start)
         status = os.fstat(file.fileno())
-    # The ctime is when it got its name, unless it was removed while we read it.
-    changed = status.st_ctime if status.st_nlink else status.st_mtime
-    return changed if digest_in(content) == digest_of(path.name) else None
+    if len(content) == len(own) and digest_in(content) == digest_of(path.name):
+        return status
+    if pack_of(path.name):
+        path.stat()  # It is not damaged if it was removed, and its pack trimmed, while we read it.
+    return None
+
+
+def _last_change(status: os.stat_result) -> float:
+    """The ctime is when the file got its last name, unless it was removed while we read it."""
+    return status.st_ctime if status.st_nlink else status.st_mtime
 
 
 class DiskWatcher:
@@ -52,6 +109,7 @@ class DiskWatcher:
         self._inotify = _libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
         self._drained_at = time.time()
         self._copies = set()
+        self._links = Counter()  # How many names each pack has been seen to get.
         self.listeners = []
         self.lock = threading.RLock()  # Hold it to change the disk under the watcher.
         self.scan()
@@ -78,8 +136,8 @@ class DiskWatcher:
         copies, damaged = {}, []
         for name in filter(is_durable, os.listdir(self._objects)):
             try:
-                if since := _intact_since(self._objects / name):
-                    copies[name] = since
+                if status := _read_intact(self._objects / name):
+                    copies[name] = _last_change(status)
                 else:
                     damaged.append(name)
             except FileNotFoundError:
@@ -100,25 +158,35 @@ class DiskWatcher:
                 except BlockingIOError:
                     self._drained_at = now
                     return
-                for mask, name in _events(buffer):
-                    if is_durable(name):
-                        self._handle(mask, name)
+                events = [(mask, name) for mask, name in _events(buffer) if is_durable(name)]
+                self._links.update(pack_of(n) for mask, n in events if mask & (_CREATE | _MOVED_TO))
+                for mask, name in events:
+                    self._handle(mask, name)
 
     def _handle(self, mask: int, name: str):
         if mask & (_DELETE | _MOVED_FROM):
             self._copies.discard(name)
             self._recorder.add("gone", node=self._node, name=name)
         elif name not in self._copies:
-            try:
-                since = _intact_since(self._objects / name)
-            except FileNotFoundError:
-                # Written and removed while we were busy. It came after our last look.
-                since = None if mask & _CREATE else self._drained_at
-            if since:
+            if since := self._arrival(mask, name):
                 self._copies.add(name)
                 self._recorder.add("copy", node=self._node, name=name, since=since)
                 for listener in list(self.listeners):
                     listener(self._node, name)
+
+    def _arrival(self, mask: int, name: str) -> float | None:
+        """When a new copy got its name, or None if it is not intact."""
+        pack = pack_of(name)
+        try:
+            status = _read_intact(self._objects / name)
+        except FileNotFoundError:
+            # Written and removed while we were busy. It came after our last look. A new link is
+            # complete at once, but a file that was created under its name was not.
+            return None if mask & _CREATE and not pack else self._drained_at
+        if status and pack and status.st_nlink < self._links[pack]:
+            # So was another copy in its pack, and that removal has changed the pack's times.
+            return self._drained_at
+        return status and _last_change(status)
 
 
 def _events(buffer: bytes):

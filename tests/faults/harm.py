@@ -5,6 +5,7 @@ import threading
 from contextlib import contextmanager
 
 from .bed import Bed
+from .disks import range_of
 from .hosts import Host
 from .record import spawn
 
@@ -170,8 +171,9 @@ def flip_bit(bed: Bed, node: Host, name: str) -> bool:
                 bed.note("flipped bit", [node], name=name)
                 bed.note_destroyed(node, [name], by_restart=False)
                 content = file.read()
+                own = range_of(name, len(content))
                 # In the first half, so that it is in the object and not in the checksums after it.
-                at = file.seek(bed.rng.randrange(len(content) // 2))
+                at = file.seek(own.start + bed.rng.randrange(len(own) // 2))
                 file.write(bytes([content[at] ^ 1 << bed.rng.randrange(8)]))
         except FileNotFoundError:
             return False

@@ -6,7 +6,7 @@ from contextlib import ExitStack, suppress
 
 from .bed import SPECS, Bed
 from .checks.run import job_key
-from .disks import digest_in, is_durable
+from .disks import digest_in, digest_of, is_durable, pack_of, range_of
 from .harm import freeze, thaw
 from .logs import Epoch
 from .record import STATE, spawn, wait_for
@@ -166,9 +166,13 @@ def _holds_up_a_second_copy(bed: Bed, node) -> bool:
     for path in bed.objects(node).iterdir():
         if not is_durable(path.name) and not path.name.endswith(".scratch"):
             with suppress(FileNotFoundError):
-                if any(
-                    other is not node for other, _ in bed.copies_of(digest_in(path.read_bytes()))
-                ):
+                content = path.read_bytes()
+                others = (watcher for other, watcher in bed.watchers.items() if other is not node)
+                names = [name for watcher in others for name in watcher.copies()]
+                # An unfinished pack does not say where its first object ends, so try each length.
+                lengths = {len(range_of(name, 0)) for name in filter(pack_of, names)}
+                firsts = {digest_in(content[:length]) for length in lengths | {len(content)}}
+                if firsts.intersection(map(digest_of, names)):
                     return True
     return False
 

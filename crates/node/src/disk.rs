@@ -1,4 +1,4 @@
-//! A real folder of immutable files.
+//! A real folder of files that are written once.
 //!
 //! A file is written under a temporary name, fsynced, and only then renamed, so a power loss never
 //! leaves a finished name on unfinished bytes.
@@ -6,19 +6,22 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
-    os::{fd::AsRawFd, unix::fs::FileExt},
+    ops::Range,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use rotamax_base::{Error, Result};
 use rotamax_host::{Disk, NewFile, OpenFile};
+use rustix::fs::{FallocateFlags, fallocate};
 use tempfile::NamedTempFile;
 
 const UNFINISHED: &str = ".unfinished-";
 
 pub struct Folder {
     path: PathBuf,
+    supports_packs: bool,
 }
 
 impl Folder {
@@ -37,10 +40,36 @@ impl Folder {
             for folder in path.ancestors().filter_map(|folder| File::open(folder).ok()) {
                 let _ = folder.sync_all();
             }
-            Ok(Self { path })
+            Ok(Self { supports_packs: supports_packs(&path), path })
         };
         prepare().map_err(at(path))
     }
+}
+
+/// Tries a hard link and a hole. A disk that is only full, or failing for now, is not held against it.
+fn supports_packs(folder: &Path) -> bool {
+    let attempt = || {
+        let mut file = NamedTempFile::with_prefix_in(UNFINISHED, folder)?;
+        let link = file.path().with_extension("link");
+        fs::hard_link(file.path(), &link).and_then(|()| fs::remove_file(&link))?;
+        file.write_all(&[0])?;
+        punch_hole(file.as_file(), 0..1)
+    };
+    let is_refusal = |error: &io::Error| {
+        matches!(error.kind(), io::ErrorKind::Unsupported | io::ErrorKind::PermissionDenied)
+    };
+    let refusal = attempt().err().filter(is_refusal).inspect(|error| {
+        tracing::warn!(
+            "{} lacks hard links or sparse files ({error}), so saving small objects will be slow",
+            folder.display()
+        )
+    });
+    refusal.is_none()
+}
+
+fn punch_hole(file: &File, range: Range<u64>) -> io::Result<()> {
+    let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    Ok(fallocate(file, mode, range.start, range.end - range.start)?)
 }
 
 /// Nine tenths of the free space under `path`: the rest is left for logs, etcd and neighbours.
@@ -74,28 +103,6 @@ impl Disk for Folder {
         Ok(Box::new(Unfinished(file)))
     }
 
-    fn write_files(&self, files: &[(String, Vec<u8>)], durable: bool) -> Result<()> {
-        let write = || -> io::Result<()> {
-            let mut unfinished = Vec::with_capacity(files.len());
-            for (_, bytes) in files {
-                let mut file = NamedTempFile::with_prefix_in(UNFINISHED, &self.path)?;
-                file.write_all(bytes)?;
-                unfinished.push(file);
-            }
-            if durable {
-                // With all the writes under way, the first fsync does most of the work of the others.
-                unfinished.iter().for_each(|file| start_writing_back(file.as_file()));
-                unfinished.iter().try_for_each(|file| file.as_file().sync_data())?;
-            }
-            for (file, (name, _)) in unfinished.into_iter().zip(files) {
-                file.persist(self.path.join(name))?;
-            }
-            if durable { File::open(&self.path)?.sync_all() } else { Ok(()) }
-        };
-        let remove_all = |_: &_| files.iter().for_each(|(name, _)| drop(self.remove(name)));
-        write().inspect_err(remove_all).map_err(at(&self.path))
-    }
-
     fn open(&self, name: &str) -> Result<Arc<dyn OpenFile>> {
         let path = self.path.join(name);
         let file = File::open(&path).map_err(at(&path))?;
@@ -107,12 +114,31 @@ impl Disk for Folder {
         let path = self.path.join(name);
         fs::remove_file(&path).map_err(at(&path))
     }
-}
 
-/// Asks the system to begin writing the file to the disk, and does not wait. It promises nothing.
-fn start_writing_back(file: &File) {
-    // SAFETY: the descriptor is open for as long as `file` is borrowed, and no memory is passed.
-    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+    fn supports_packs(&self) -> bool {
+        self.supports_packs
+    }
+
+    fn sync_removals(&self) -> Result<()> {
+        File::open(&self.path).and_then(|folder| folder.sync_all()).map_err(at(&self.path))
+    }
+
+    /// Only whole blocks are punched, so that a block that holds wanted bytes is never written again.
+    fn punch_holes(&self, name: &str, ranges: &[Range<u64>]) -> Result<()> {
+        let path = self.path.join(name);
+        let punch = || {
+            let file = File::options().write(true).open(&path)?;
+            let file_bytes = file.metadata()?.size();
+            let block_bytes = rustix::fs::fstatvfs(&file)?.f_frsize.max(1);
+            let whole_blocks = |range: &Range<u64>| {
+                let end = range.end + if range.end == file_bytes { block_bytes - 1 } else { 0 };
+                range.start.next_multiple_of(block_bytes)..end / block_bytes * block_bytes
+            };
+            let mut holes = ranges.iter().map(whole_blocks).filter(|hole| !hole.is_empty());
+            holes.try_for_each(|hole| punch_hole(&file, hole))
+        };
+        punch().map_err(at(&path))
+    }
 }
 
 struct Unfinished(NamedTempFile);
@@ -122,20 +148,23 @@ impl NewFile for Unfinished {
         Ok(self.0.write_all(bytes)?)
     }
 
-    fn finish(self: Box<Self>, name: &str, durable: bool) -> Result<()> {
-        let path = self.0.path().with_file_name(name);
+    fn finish_linked(self: Box<Self>, names: &[String], durable: bool) -> Result<()> {
+        let folder = self.0.path().parent().expect("the file is in a folder").to_owned();
+        let (last, others) = names.split_last().expect("a file needs a name");
         if durable {
-            self.0.as_file().sync_data().map_err(at(&path))?;
+            self.0.as_file().sync_data().map_err(at(&folder.join(last)))?;
         }
-        self.0.persist(&path).map_err(|failure| at(&path)(failure.error))?;
-        if durable {
-            let folder = path.parent().expect("the file is in a folder");
-            if let Err(error) = File::open(folder).and_then(|folder| folder.sync_all()) {
-                let _ = fs::remove_file(&path);
-                return Err(at(folder)(error));
+        let give_names = || -> io::Result<()> {
+            others.iter().try_for_each(|name| fs::hard_link(self.0.path(), folder.join(name)))?;
+            let file = self.0.persist(folder.join(last))?;
+            // The count of links is part of the file, not of the folder.
+            if durable && !others.is_empty() {
+                file.sync_all()?;
             }
-        }
-        Ok(())
+            if durable { File::open(&folder)?.sync_all() } else { Ok(()) }
+        };
+        let remove_all = |_: &_| names.iter().for_each(|it| _ = fs::remove_file(folder.join(it)));
+        give_names().inspect_err(remove_all).map_err(at(&folder.join(last)))
     }
 }
 
@@ -155,15 +184,34 @@ impl OpenFile for Finished {
 mod tests {
     use super::*;
 
+    fn write(disk: &Folder, bytes: &[u8], names: &[&str]) -> Result<()> {
+        let mut file = disk.create()?;
+        file.append(bytes)?;
+        file.finish_linked(&Vec::from_iter(names.iter().map(|&name| name.to_owned())), true)
+    }
+
     #[test]
-    fn several_files_are_written_together_or_not_at_all() {
+    fn a_file_gets_all_of_its_names_or_none() {
         let scratch = tempfile::tempdir().unwrap();
         let disk = Folder::open(scratch.path()).unwrap();
-        let file = |name: &str| (name.to_owned(), name.as_bytes().to_vec());
-        disk.write_files(&[file("one"), file("three")], true).unwrap();
-        assert!(disk.write_files(&[file("fourth"), file("no/folder")], true).is_err());
-        assert_eq!(disk.list().unwrap(), [("one".to_owned(), 3), ("three".to_owned(), 5)]);
+        write(&disk, b"abc", &["one", "two"]).unwrap();
+        assert!(write(&disk, b"de", &["three", "no/folder"]).is_err());
+        assert_eq!(disk.list().unwrap(), [("one".to_owned(), 3), ("two".to_owned(), 3)]);
         assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 2);
+    }
+
+    #[test]
+    fn holes_free_disk_and_leave_the_other_bytes_alone() {
+        let scratch = tempfile::tempdir().unwrap();
+        let disk = Folder::open(scratch.path()).unwrap();
+        assert!(disk.supports_packs());
+        write(&disk, &[7; 1_000_000], &["one", "two"]).unwrap();
+        disk.punch_holes("one", &[10..20, 100..500_000, 500_100..1_000_000]).unwrap();
+        let path = scratch.path().join("two");
+        let bytes = fs::read(&path).unwrap();
+        assert_eq!(bytes.len(), 1_000_000);
+        assert_eq!([&bytes[..10], &bytes[20..100], &bytes[500_000..500_100]].concat(), [7; 190]);
+        assert!(fs::metadata(path).unwrap().blocks() * 512 < 300_000);
     }
 
     #[test]

@@ -11,10 +11,10 @@ use crate::{AdminChange, Question, Request, ScoreWork, Source, Submission};
 
 /// The most bytes in one message, other than the objects that follow it.
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
-/// The receiver of a [`Request::WriteBatch`] has a file open for each of its objects.
-pub const MAX_BATCH_OBJECTS: usize = 32;
-/// It also holds all their bytes in memory.
-pub const MAX_BATCH_BYTES: u64 = 1 << 20;
+/// The most objects in a [`Request::WriteBatch`].
+pub const MAX_BATCH_OBJECTS: usize = 64;
+/// The most bytes in one. Its receiver holds them all in memory.
+pub const MAX_BATCH_BYTES: u64 = 2 << 20;
 /// The most characters in the name of a job.
 pub const MAX_JOB_NAME_CHARS: usize = 100;
 /// The most characters in the name of a user.

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rotamax_base::{Buffer, Digest, Error, Result};
+use rotamax_base::{Buffer, Result};
 use rotamax_host::{Connection, PIECE_BYTES};
 use rotamax_protocol::{
     Destination, Durability, Failure, Located, NodeName, Object, Peer, Pin, Request, Ticket,
@@ -16,6 +16,7 @@ use rotamax_protocol::{
 
 use crate::{
     Node,
+    store::{Batch, Traffic, split_objects},
     transfer::{blame, write_copies},
 };
 
@@ -37,24 +38,10 @@ fn batches<T>(mut items: &[T], most_bytes: u64, bytes_of: impl Fn(&T) -> u64) ->
     batches
 }
 
-/// Cuts bytes that hold these objects end to end into the objects, and checks each against its hash.
-fn split_and_check<'a>(mut bytes: &'a [u8], objects: &[Object]) -> Result<Vec<&'a [u8]>> {
-    let take = |object: &Object| {
-        let part = bytes.split_off(..object.bytes as usize);
-        let damaged = || Error::damaged(format!("the bytes received are not {:?}", object.digest));
-        part.filter(|part| Digest::of(part) == object.digest).ok_or_else(damaged)
-    };
-    objects.iter().map(take).collect()
-}
-
-/// A batch is held in memory beside its objects, so a node with little memory makes small ones.
-pub(crate) fn batch_bytes(memory_bytes: u64) -> u64 {
-    (memory_bytes / 1024).clamp(PIECE_BYTES as u64 / 2, MAX_BATCH_BYTES)
-}
-
 impl Node {
+    /// A batch is held in memory beside its objects, so a node with little memory makes small ones.
     fn batch_bytes(&self) -> u64 {
-        batch_bytes(self.spec.memory_bytes)
+        (self.spec.memory_bytes / 1024).clamp(PIECE_BYTES as u64 / 2, MAX_BATCH_BYTES)
     }
 
     /// Reads whole objects, and returns them in order. Those on one node are asked for together.
@@ -115,7 +102,7 @@ impl Node {
         let (bytes, read) = self.read_ranges(holder, ranges, into).await;
         read?;
         // A batch is small enough to be hashed on this thread.
-        Ok(split_and_check(&bytes, &objects)?.into_iter().map(Buffer::copy_of).collect())
+        Ok(split_objects(&bytes, &objects, false)?.into_iter().map(Buffer::copy_of).collect())
     }
 
     /// Does what [`Node::save`] does for each of these, and returns the objects in order.
@@ -126,48 +113,51 @@ impl Node {
         ticket: Ticket,
     ) -> Result<Vec<Object>, Failure> {
         let batches = batches(contents, self.batch_bytes(), |bytes| bytes.len() as u64);
-        let saves = Vec::from_iter(batches.into_iter().map(|it| self.save_batch(it, to, ticket)));
+        let save = async |contents: &[Arc<Buffer>]| match contents {
+            [only] => Ok(vec![self.save(only.clone(), to, ticket).await?]),
+            _ => {
+                let contents = Vec::from_iter(contents.iter().map(|bytes| &bytes[..]));
+                self.save_batch(&contents, to, ticket).await
+            }
+        };
+        let saves = Vec::from_iter(batches.into_iter().map(save));
         stream::iter(saves).buffered(BATCHES_AT_ONCE).try_concat().await
     }
 
-    async fn save_batch(
+    /// Saves objects that together are small enough to be hashed on this thread.
+    pub(crate) async fn save_batch(
         &self,
-        contents: &[Arc<Buffer>],
+        contents: &[&[u8]],
         to: &Destination,
         ticket: Ticket,
     ) -> Result<Vec<Object>, Failure> {
-        if let [only] = contents
-            && only.len() as u64 > self.batch_bytes()
-        {
-            return Ok(vec![self.save(only.clone(), to, ticket).await?]);
-        }
-        let objects = Vec::from_iter(contents.iter().map(|bytes| Object::of(bytes)));
-        let write = |peer| self.write_batch_to(peer, &objects, contents, (to.durability, ticket));
-        write_copies(to, objects[0], write).await.map(|()| objects)
+        let batch = Batch {
+            objects: contents.iter().map(|bytes| Object::of(bytes)).collect(),
+            bytes: Arc::new(contents.concat()),
+            is_trusted: true,
+            durability: to.durability,
+            pin: Pin::Ticket(ticket),
+        };
+        write_copies(to, batch.objects[0], |peer| self.write_batch_to(peer, &batch, ticket))
+            .await?;
+        Ok(batch.objects)
     }
 
     async fn write_batch_to(
         &self,
         peer: &Peer,
-        objects: &[Object],
-        contents: &[Arc<Buffer>],
-        (durability, ticket): (Durability, Ticket),
+        batch: &Batch,
+        ticket: Ticket,
     ) -> Result<(), Failure> {
-        let objects = objects.to_vec();
         if peer.name == self.spec.peer.name {
-            let contents = contents.to_vec();
-            let written = self.group_commit.write(move |store| {
-                let contents = contents.iter().map(|it| &it[..]);
-                store.prepare_batch(&objects, contents, durability, Pin::Ticket(ticket))
-            });
-            return Ok(written.await?);
+            return Ok(self.store.write_batch(batch.clone()).await?);
         }
         let send = async {
-            let sender = self.spec.peer.clone();
-            let request = Request::WriteBatch { objects, durability, ticket, sender };
+            let (objects, sender) = (batch.objects.clone(), self.spec.peer.clone());
+            let request =
+                Request::WriteBatch { objects, durability: batch.durability, ticket, sender };
             let (mut conversation, ()) = self.dialer.open(&peer.address, &request).await?;
-            let bytes = Vec::from_iter(contents.iter().map(|it| &it[..])).concat();
-            conversation.sender.send_bytes(&bytes).await?;
+            conversation.sender.send_bytes(&batch.bytes).await?;
             conversation.await_reply::<()>().await??;
             conversation.end();
             Ok(())
@@ -186,15 +176,13 @@ impl Node {
         if let Err(fenced) = self.check_writer(ticket) {
             return connection.reply::<()>(Err(fenced)).await;
         }
-        let _turn = connection.keep_waiting(self.writes.acquire()).await?;
+        let _turn = connection.keep_waiting(self.store.permit(Traffic::PeerWrite)).await?;
         connection.reply(Ok(())).await?;
         let mut bytes = vec![0; Object::total_bytes(&objects) as usize];
         connection.receiver.receive_bytes(&mut bytes).await?;
-        let write = self.group_commit.write(move |store| {
-            let contents = split_and_check(&bytes, &objects)?;
-            store.prepare_batch(&objects, contents.into_iter(), durability, Pin::Ticket(ticket))
-        });
-        let written = connection.keep_waiting(write).await?;
+        let (bytes, pin) = (Arc::new(bytes), Pin::Ticket(ticket));
+        let batch = Batch { objects, bytes, is_trusted: false, durability, pin };
+        let written = connection.keep_waiting(self.store.write_batch(batch)).await?;
         connection.reply(written).await
     }
 }
@@ -210,13 +198,5 @@ mod tests {
         let lengths =
             batches(&[0; MAX_BATCH_OBJECTS + 1], 10, |&bytes| bytes).into_iter().map(<[u64]>::len);
         assert_eq!(Vec::from_iter(lengths), [MAX_BATCH_OBJECTS, 1]);
-    }
-
-    #[test]
-    fn one_wrong_object_fails_its_batch() {
-        let objects = [Object::of(b"one"), Object::of(b"three")];
-        assert_eq!(split_and_check(b"onethree", &objects).unwrap(), [&b"one"[..], b"three"]);
-        assert!(split_and_check(b"onethr3e", &objects).is_err());
-        assert!(split_and_check(b"onethre", &objects).is_err());
     }
 }

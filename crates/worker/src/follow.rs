@@ -36,6 +36,12 @@ pub(crate) struct Allegiance {
 pub(crate) struct Reports(mpsc::UnboundedSender<Report>);
 
 impl Reports {
+    /// A new one, and the end at which its reports arrive.
+    pub fn channel() -> (Self, mpsc::UnboundedReceiver<Report>) {
+        let (sender, unsent) = mpsc::unbounded_channel();
+        (Self(sender), unsent)
+    }
+
     pub fn send(&self, report: Report) {
         let _ = self.0.send(report);
     }
@@ -75,7 +81,9 @@ impl Node {
                 // The last leader may still be there for a node that has only lost etcd.
                 Err(error) => tracing::warn!("cannot reach etcd: {error}"),
             }
-            if let Some((leader, term)) = known.as_ref().filter(|_| self.watchdog.check().is_ok()) {
+            if let Some((leader, term)) =
+                known.as_ref().filter(|_| self.store.watchdog().check().is_ok())
+            {
                 match self.join(leader).await {
                     Ok(connection) => {
                         let Err(error) = self.keep_session(connection, leader).await;
@@ -189,8 +197,7 @@ impl Node {
         self.late_peers.forget_all();
         // If the last session ended in a partition, TCP may take seconds to revive these.
         self.dialer.close_idle();
-        let (sender, unsent) = mpsc::unbounded_channel();
-        let reports = Reports(sender);
+        let (reports, unsent) = Reports::channel();
         self.store.report_to(reports.clone());
         self.allegiance.lock().unwrap().leader_address = Some(leader.address.clone());
         let ended = tokio::select! {
@@ -215,7 +222,7 @@ impl Node {
 
     async fn beat(&self, reports: &Reports) -> Result<Infallible> {
         loop {
-            self.watchdog.check()?;
+            self.store.watchdog().check()?;
             reports.send(Report::Beat(self.meters()));
             self.runtime.sleep(self.timeouts.beat()).await;
         }

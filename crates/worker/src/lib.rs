@@ -8,7 +8,6 @@ mod cores;
 mod election;
 mod exchange;
 mod follow;
-mod group_commit;
 mod ingest;
 mod inherit;
 mod late_peers;
@@ -37,5 +36,5 @@ mod watchdog;
 
 pub use election::{HISTORY_KEY, LEADER_KEY, STATE_PREFIX};
 pub use node::{Host, Machine, Node};
-pub use pages::CopyFile;
 pub use records::ALARM_KEY;
+pub use store::CopyFile;

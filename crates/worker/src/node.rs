@@ -13,19 +13,19 @@ use rotamax_protocol::{
 use tokio::sync::Semaphore;
 
 use crate::{
-    batches::batch_bytes, cores::Cores, follow::Allegiance, group_commit::GroupCommit,
-    late_peers::LatePeers, lead::Office, memory::Memory, meters::Counters, records::RecordFiles,
-    store::Store, tasks::Tasks, watchdog::Watchdog,
+    cores::Cores,
+    follow::Allegiance,
+    late_peers::LatePeers,
+    lead::Office,
+    memory::Memory,
+    meters::Counters,
+    records::RecordFiles,
+    store::{ObjectStore, Traffic},
+    tasks::Tasks,
 };
 
 /// Longer than a dialer keeps an idle connection, so that it is the dialer that hangs up.
 const IDLE_LIMIT: Duration = Duration::from_secs(30);
-/// Each takes a piece or two of memory. Further peers wait their turn.
-const READS_AT_ONCE: usize = 12;
-const WRITES_AT_ONCE: usize = 8;
-/// Clients have permits of their own, so that those on slow links cannot hold up training.
-const DOWNLOADS_AT_ONCE: usize = 8;
-const UPLOADS_AT_ONCE: usize = 8;
 
 /// In the shuffle, each of a node's tasks calls every peer. A handshake costs as much as moving a
 /// megabyte, so a node with memory to spare keeps more connections open.
@@ -65,18 +65,12 @@ pub struct Node {
     pub(crate) etcd: Arc<dyn Etcd>,
     pub(crate) machine: Arc<dyn Machine>,
     pub(crate) dialer: Dialer,
-    pub(crate) store: Arc<Store>,
-    pub(crate) group_commit: Arc<GroupCommit>,
+    pub(crate) store: Arc<ObjectStore>,
     pub(crate) record_files: Arc<RecordFiles>,
-    pub(crate) watchdog: Arc<Watchdog>,
     pub(crate) memory: Arc<Memory>,
     pub(crate) cores: Cores,
     /// One for each thread that answers queries.
     pub(crate) scorers: Arc<Semaphore>,
-    pub(crate) reads: Semaphore,
-    pub(crate) writes: Semaphore,
-    downloads: Semaphore,
-    pub(crate) uploads: Semaphore,
     pub(crate) counters: Counters,
     pub(crate) tasks: Tasks,
     pub(crate) late_peers: LatePeers,
@@ -89,32 +83,20 @@ impl Node {
     /// Reads the disk, and from then on works by itself for as long as the runtime does.
     pub async fn start(spec: NodeSpec, timeouts: Timeouts, host: Host) -> Result<Arc<Self>> {
         let Host { runtime, network, disk, records_disk, etcd, machine } = host;
-        let (capacity_bytes, random) = (spec.disk_bytes, runtime.random());
-        let watchdog = Watchdog::new(runtime.clone(), timeouts);
-        let (disk, records_disk) = (watchdog.watch(disk), watchdog.watch(records_disk));
+        let (store_runtime, capacity_bytes) = (runtime.clone(), spec.disk_bytes);
         let open = move || -> Result<_> {
-            Ok((Store::open(disk, capacity_bytes, random)?, RecordFiles::open(records_disk)?))
+            let store = ObjectStore::open(store_runtime, timeouts, disk, capacity_bytes)?;
+            Ok((RecordFiles::open(store.watchdog().watch(records_disk))?, store))
         };
-        let (store, record_files) = runtime.blocking(open).await?;
-        let store = Arc::new(store);
+        let (record_files, store) = runtime.blocking(open).await?;
         let node = Arc::new(Self {
             dialer: Dialer::new(network, runtime.clone(), PROTOCOL, timeouts.silence)
                 .keeping_idle(idle_connections(spec.memory_bytes)),
-            group_commit: GroupCommit::new(
-                runtime.clone(),
-                store.clone(),
-                batch_bytes(spec.memory_bytes),
-            ),
             store,
             record_files: Arc::new(record_files),
-            watchdog,
             memory: Arc::new(Memory::new(spec.memory_bytes)),
             cores: Cores::new(runtime.clone(), spec.threads),
             scorers: Arc::new(Semaphore::new(spec.threads.div_ceil(2) as usize)),
-            reads: Semaphore::new(READS_AT_ONCE),
-            writes: Semaphore::new(WRITES_AT_ONCE),
-            downloads: Semaphore::new(DOWNLOADS_AT_ONCE),
-            uploads: Semaphore::new(UPLOADS_AT_ONCE),
             counters: Counters::default(),
             tasks: Tasks::default(),
             late_peers: LatePeers::default(),
@@ -127,7 +109,7 @@ impl Node {
             machine,
         });
         node.runtime.spawn_boxed(Box::pin(node.clone().follow_leaders()));
-        node.runtime.spawn_boxed(Box::pin(node.clone().scrub()));
+        node.runtime.spawn_boxed(Box::pin(node.store.clone().scrub()));
         Ok(node)
     }
 
@@ -181,6 +163,7 @@ impl Node {
         if let Err(error) = admitted.and_then(|()| request.check()) {
             return connection.reply::<()>(Err(error)).await;
         }
+        let watchdog = self.store.watchdog();
         // Boxed, so that an idle connection does not carry the state of the largest conversation.
         match request {
             Request::Join(hello) => Box::pin(self.serve_session(connection, hello)).await,
@@ -191,8 +174,9 @@ impl Node {
                 connection.reply(answer).await
             }
             Request::Read(ranges) => {
-                let permits = if caller == Caller::Node { &self.reads } else { &self.downloads };
-                Box::pin(self.watchdog.guard(self.serve_read(connection, ranges, permits))).await
+                let traffic =
+                    if caller == Caller::Node { Traffic::PeerRead } else { Traffic::Download };
+                Box::pin(watchdog.guard(self.serve_read(connection, ranges, traffic))).await
             }
             Request::Write { object, durability, pin, sender } => {
                 if let Pin::Upload(upload) = pin {
@@ -202,7 +186,7 @@ impl Node {
                     }
                 }
                 let write = self.serve_write(connection, object, durability, pin);
-                let write = Box::pin(self.watchdog.guard(write));
+                let write = Box::pin(watchdog.guard(write));
                 // A silent sender would keep its turn to write, and hold up every other sender.
                 match sender {
                     Some(sender) => self.unless_late(&sender, write).await,
@@ -211,18 +195,16 @@ impl Node {
             }
             Request::WriteBatch { objects, durability, ticket, sender } => {
                 let write = self.serve_write_batch(connection, objects, durability, ticket);
-                self.unless_late(&sender, Box::pin(self.watchdog.guard(write))).await
+                self.unless_late(&sender, Box::pin(watchdog.guard(write))).await
             }
             Request::Pull(what) => Box::pin(self.serve_pull(connection, what)).await,
             Request::SaveRecords { incarnation, after, position } => {
                 let save = self.serve_save_records(connection, incarnation, after, position);
-                Box::pin(self.watchdog.guard(save)).await
+                Box::pin(watchdog.guard(save)).await
             }
-            Request::SurveyRecords => {
-                Box::pin(self.watchdog.guard(self.serve_survey(connection))).await
-            }
+            Request::SurveyRecords => Box::pin(watchdog.guard(self.serve_survey(connection))).await,
             Request::ReadRecords => {
-                Box::pin(self.watchdog.guard(self.serve_read_records(connection))).await
+                Box::pin(watchdog.guard(self.serve_read_records(connection))).await
             }
             Request::Recover(options) => {
                 let recovery = Box::pin(connection.keep_waiting(self.recover(options))).await?;
@@ -230,7 +212,7 @@ impl Node {
             }
             Request::Score(request) => {
                 assert!(!Sabotage::FaultyQueries.is_on(), "the failpoint of queries");
-                Box::pin(self.watchdog.guard(self.serve_score(connection, request))).await
+                Box::pin(watchdog.guard(self.serve_score(connection, request))).await
             }
         }
     }

@@ -50,7 +50,7 @@ impl Allowance for Budget {
 
 impl StoredBytes for Reader {
     fn bytes(&self) -> u64 {
-        self.copy.object.bytes
+        self.object().bytes
     }
 
     fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {

@@ -4,7 +4,7 @@ use rotamax_base::{Buffer, Error, Result};
 use rotamax_host::Connection;
 use rotamax_protocol::{Failure, Peer, Pull, Request};
 
-use crate::{Node, memory::ResidentKey, meters::Direction, transfer::blame};
+use crate::{Node, memory::ResidentKey, meters::Direction, store::Traffic, transfer::blame};
 
 impl Node {
     /// Gives each byte string to `take` as it arrives.
@@ -67,7 +67,8 @@ impl Node {
             Pull::Examples { schedule, number, example_block } => {
                 match self.memory.resident(ResidentKey { schedule, number, example_block }) {
                     Some(resident) => {
-                        let _turn = connection.keep_waiting(self.reads.acquire()).await?;
+                        let _turn =
+                            connection.keep_waiting(self.store.permit(Traffic::PeerRead)).await?;
                         let encode =
                             self.runtime.blocking(move || resident.examples.as_bytes().to_vec());
                         let bytes = connection.keep_waiting(encode).await?;

@@ -7,11 +7,11 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use rotamax_base::{Digest, Result};
 
-use crate::store::{Reader, Store};
+use crate::store::{ObjectStore, Reader};
 
 /// The ranges that are still to be read. Reading blocks.
 pub(crate) struct RangeReader {
-    store: Arc<Store>,
+    store: Arc<ObjectStore>,
     ranges: VecDeque<(Digest, Range<u64>)>,
     bytes_left: u64,
     /// The object that was read last, which is kept open.
@@ -19,7 +19,7 @@ pub(crate) struct RangeReader {
 }
 
 impl RangeReader {
-    pub fn new(store: Arc<Store>, mut ranges: Vec<(Digest, Range<u64>)>) -> Self {
+    pub fn new(store: Arc<ObjectStore>, mut ranges: Vec<(Digest, Range<u64>)>) -> Self {
         ranges.retain(|(_, range)| !range.is_empty());
         let lengths = ranges.iter().map(|(_, range)| range.end - range.start);
         let bytes_left = lengths.fold(0, u64::saturating_add);

@@ -12,7 +12,7 @@ use rotamax_host::Connection;
 use rotamax_model::{Partial, Query, ReadAt, Selection, row_bytes, streamed_squared_norm};
 use rotamax_protocol::{Object, ScoreRequest, ScoreWork, Scores, plan::side_bytes};
 
-use crate::{Node, memory::Lease, store::Store};
+use crate::{Node, memory::Lease, store::ObjectStore};
 
 /// One turn on a thread scores at most this many class blocks, and stops once it has read this many
 /// bytes of them.
@@ -98,17 +98,20 @@ fn next_turn<'a>(blocks: &mut &'a [Object]) -> &'a [Object] {
     blocks.split_off(..taken.count()).expect("they were counted in this list")
 }
 
-fn open_block(store: &Arc<Store>, block: &Object) -> Result<BlockStream<impl ReadAt + use<>>> {
+fn open_block(
+    store: &Arc<ObjectStore>,
+    block: &Object,
+) -> Result<BlockStream<impl ReadAt + use<>>> {
     let reader = store.reader(block.digest)?;
     // The length is the client's word, and a shorter one would silently leave out weights.
-    if store.find(block.digest).is_some_and(|copy| copy.object != *block) {
+    if reader.object() != *block {
         return Err(Error::bad_input("a class block does not have the length that was given"));
     }
     BlockStream::open(block.bytes, move |offset, into: &mut [u8]| reader.read_at(offset, into))
 }
 
 impl Scoring {
-    fn add(&mut self, store: &Arc<Store>, blocks: &[Object]) -> Result<()> {
+    fn add(&mut self, store: &Arc<ObjectStore>, blocks: &[Object]) -> Result<()> {
         let streams = || blocks.iter().map(|block| open_block(store, block));
         let ScoreWork::Queries { rows, top, .. } = self.work else {
             for block in streams() {

@@ -96,12 +96,7 @@ impl Node {
                 drop(self.tasks.running.lock().unwrap().remove(&ticket));
                 self.tasks.moved_sources.forget(ticket);
             }
-            Order::Remove(numbers) => {
-                let (store, copies) = (self.store.clone(), self.store.withdraw(numbers));
-                self.runtime.spawn_blocking(Box::new(move || {
-                    copies.iter().for_each(|copy| store.unlink(copy))
-                }));
-            }
+            Order::Remove(numbers) => self.store.remove(&numbers),
         }
     }
 

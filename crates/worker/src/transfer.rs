@@ -3,7 +3,6 @@
 use std::{
     ops::{Deref, Range},
     sync::Arc,
-    time::Duration,
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -12,13 +11,12 @@ use rotamax_host::{Connection, PIECE_BYTES};
 use rotamax_protocol::{
     Destination, Durability, Failure, Located, Object, Peer, Pin, Request, Ticket,
 };
-use tokio::sync::Semaphore;
 
-use crate::{Node, range_reader::RangeReader, store::Writer};
-
-/// The scrubber reads no faster than this, and rests between its rounds.
-const SCRUB_BYTES_PER_SECOND: f64 = 4e6;
-const SCRUB_REST_IN_SILENCES: u32 = 10;
+use crate::{
+    Node,
+    range_reader::RangeReader,
+    store::{Traffic, Writer},
+};
 
 pub(crate) type Ranges = Vec<(Digest, Range<u64>)>;
 
@@ -165,7 +163,7 @@ impl Node {
         ticket: Ticket,
     ) -> Result<(), Failure> {
         let Object { digest, bytes } = from.object;
-        let _turn = self.writes.acquire().await;
+        let _turn = self.store.permit(Traffic::PeerWrite).await;
         let mut failure =
             Failure::from(Error::unavailable(format!("no node that is up has {digest:?}")));
         for holder in &from.holders {
@@ -202,6 +200,9 @@ impl Node {
     where
         B: Deref<Target = [u8]> + Send + Sync + 'static,
     {
+        if bytes.len() <= PIECE_BYTES {
+            return Ok(self.save_batch(&[&bytes], to, ticket).await?[0]);
+        }
         let hashed = bytes.clone();
         let object = self.runtime.blocking(move || Object::of(&hashed)).await;
         let write =
@@ -222,10 +223,9 @@ impl Node {
     {
         if peer.name == self.spec.peer.name {
             let store = self.store.clone();
-            return Ok(self
-                .runtime
-                .blocking(move || store.write(&bytes, object, durability, pin))
-                .await?);
+            let write =
+                move || Writer::create(&store, object, durability, pin)?.write_trusted(&bytes);
+            return Ok(self.runtime.blocking(write).await?);
         }
         let send = async {
             let sender = Some(self.spec.peer.clone());
@@ -245,9 +245,9 @@ impl Node {
         &self,
         connection: &mut Connection,
         ranges: Ranges,
-        permits: &Semaphore,
+        traffic: Traffic,
     ) -> Result<()> {
-        let _turn = connection.keep_waiting(permits.acquire()).await?;
+        let _turn = connection.keep_waiting(self.store.permit(traffic)).await?;
         connection.reply(Ok(())).await?;
         let (mut reader, mut piece) = (RangeReader::new(self.store.clone(), ranges), Vec::new());
         while reader.bytes_left() > 0 {
@@ -276,8 +276,9 @@ impl Node {
         {
             return connection.reply::<()>(Err(fenced)).await;
         }
-        let permits = if matches!(pin, Pin::Upload(_)) { &self.uploads } else { &self.writes };
-        let _turn = connection.keep_waiting(permits.acquire()).await?;
+        let traffic =
+            if matches!(pin, Pin::Upload(_)) { Traffic::Upload } else { Traffic::PeerWrite };
+        let _turn = connection.keep_waiting(self.store.permit(traffic)).await?;
         let mut writer =
             match connection.keep_waiting(self.begin_write(object, durability, pin)).await? {
                 Ok(writer) => writer,
@@ -311,7 +312,7 @@ impl Node {
         pin: Pin,
     ) -> Result<Writer> {
         let store = self.store.clone();
-        self.runtime.blocking(move || store.writer(object, durability, pin)).await
+        self.runtime.blocking(move || Writer::create(&store, object, durability, pin)).await
     }
 
     async fn receive_piece(
@@ -324,28 +325,5 @@ impl Node {
         piece.resize(bytes_left.min(PIECE_BYTES as u64) as usize, 0);
         connection.receiver.receive_bytes(&mut piece).await?;
         self.runtime.blocking(move || writer.append(&piece).map(|()| (writer, piece))).await
-    }
-
-    /// Reads every copy now and then, so that damage is found while the other copy is still good.
-    pub(crate) async fn scrub(self: Arc<Self>) {
-        loop {
-            self.runtime.sleep(self.timeouts.silence * SCRUB_REST_IN_SILENCES).await;
-            for copy in self
-                .store
-                .copies()
-                .into_iter()
-                .filter(|copy| copy.durability == Durability::Fsynced)
-            {
-                let store = self.store.clone();
-                // A copy that fails has been discarded and reported by then.
-                if self.runtime.blocking(move || store.reader_of(copy)?.verify()).await.is_ok() {
-                    self.runtime
-                        .sleep(Duration::from_secs_f64(
-                            copy.object.bytes as f64 / SCRUB_BYTES_PER_SECOND,
-                        ))
-                        .await;
-                }
-            }
-        }
     }
 }

@@ -6,6 +6,7 @@
 
 use std::{
     collections::BTreeSet,
+    ops::Range,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -94,17 +95,24 @@ impl Disk for Watched<Arc<dyn Disk>> {
         Ok(Box::new(self.watchdog.wrap(self.watchdog.time(0, || self.inner.create())?)))
     }
 
-    fn write_files(&self, files: &[(String, Vec<u8>)], durable: bool) -> Result<()> {
-        let bytes = files.iter().map(|(_, bytes)| bytes.len()).sum();
-        self.watchdog.time(bytes, || self.inner.write_files(files, durable))
-    }
-
     fn open(&self, name: &str) -> Result<Arc<dyn OpenFile>> {
         Ok(Arc::new(self.watchdog.wrap(self.watchdog.time(0, || self.inner.open(name))?)))
     }
 
     fn remove(&self, name: &str) -> Result<()> {
         self.watchdog.time(0, || self.inner.remove(name))
+    }
+
+    fn supports_packs(&self) -> bool {
+        self.inner.supports_packs()
+    }
+
+    fn sync_removals(&self) -> Result<()> {
+        self.watchdog.time(0, || self.inner.sync_removals())
+    }
+
+    fn punch_holes(&self, name: &str, ranges: &[Range<u64>]) -> Result<()> {
+        self.watchdog.time(0, || self.inner.punch_holes(name, ranges))
     }
 }
 
@@ -114,9 +122,9 @@ impl NewFile for Watched<Box<dyn NewFile>> {
         self.watchdog.time(self.written_bytes, || self.inner.append(bytes))
     }
 
-    fn finish(self: Box<Self>, name: &str, durable: bool) -> Result<()> {
+    fn finish_linked(self: Box<Self>, names: &[String], durable: bool) -> Result<()> {
         let Self { inner, watchdog, written_bytes } = *self;
-        watchdog.time(written_bytes, || inner.finish(name, durable))
+        watchdog.time(written_bytes, || inner.finish_linked(names, durable))
     }
 }
 

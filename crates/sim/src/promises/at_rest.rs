@@ -18,7 +18,9 @@ pub(crate) fn unfinished_job() -> Option<JobId> {
 /// Describes a copy that is missing or left over. An upload may be kept for as long as its client
 /// might come back, so those count only `with_uploads`.
 pub(crate) fn untidy_copy(with_uploads: bool) -> Option<String> {
-    LEDGER.with_borrow(|ledger| ledger.missing_copy().or_else(|| ledger.leaked_copy(with_uploads)))
+    LEDGER
+        .with_borrow(|ledger| ledger.missing_copy().or_else(|| ledger.leaked_copy(with_uploads)))
+        .or_else(disk::untrimmed_pack)
 }
 
 pub(crate) fn untidy_record() -> Option<String> {

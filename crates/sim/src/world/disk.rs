@@ -3,7 +3,7 @@
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
-    ops::Bound,
+    ops::{Bound, Range},
     sync::Arc,
 };
 
@@ -15,11 +15,15 @@ use rotamax_worker::CopyFile;
 use super::{Weather, etcd};
 use crate::{Moment, diary, promises, random};
 
+/// One name of a file.
 #[derive(Clone)]
 struct File {
+    /// The same for all the names of one file.
+    inode: u64,
     bytes: Arc<Vec<u8>>,
-    /// What its name says that it is.
+    /// What its name says that it is, and the part of the file that is its own.
     copy: Option<StoredCopy>,
+    range: Range<u64>,
     fsynced: bool,
     damaged: bool,
 }
@@ -30,9 +34,9 @@ impl File {
     }
 }
 
-/// A disk's files at some time.
+/// A disk's files at some time, by name, and the holes that have been punched in them, by inode.
 #[derive(Clone, Default)]
-pub struct Image(BTreeMap<String, File>);
+pub struct Image(BTreeMap<String, File>, BTreeMap<u64, Vec<Range<u64>>>);
 
 #[derive(Default)]
 struct Drive {
@@ -40,6 +44,8 @@ struct Drive {
     files: Image,
     /// A removal is not fsynced, so a power loss may undo it until the folder next is.
     unsynced_removals: Vec<(String, File)>,
+    /// Nor is a hole, so a power loss may put these back as they were.
+    unsynced_holes: Vec<u64>,
     write_error: Option<ErrorKind>,
 }
 
@@ -54,6 +60,7 @@ pub struct Saved {
 #[derive(Default)]
 struct Disks {
     drives: Vec<Drive>,
+    last_inode: u64,
     /// For each fsynced copy that a fault has destroyed: its host, and etcd's revision at the time.
     destroyed: BTreeMap<Digest, Vec<(usize, u64)>>,
     /// Objects that faults have, at some time, left with no sound copy.
@@ -119,6 +126,25 @@ pub fn all_copies() -> Vec<(usize, StoredCopy)> {
     })
 }
 
+/// Describes a part of a pack that no name refers to, and that still takes disk.
+pub(crate) fn untrimmed_pack() -> Option<String> {
+    let untrimmed = |(node, drive): (usize, &Drive)| {
+        let Image(files, holes) = &drive.files;
+        let mut covered = holes.clone();
+        files.values().for_each(|it| covered.entry(it.inode).or_default().push(it.range.clone()));
+        covered.values_mut().for_each(|ranges| ranges.sort_by_key(|range| range.start));
+        let (name, _) = files.iter().find(|(_, file)| {
+            let extend = |end: u64, next: &Range<u64>| match next.start <= end {
+                true => end.max(next.end),
+                false => end,
+            };
+            covered[&file.inode].iter().fold(0, extend) < file.bytes.len() as u64
+        })?;
+        Some(format!("node{node} has garbage in the pack of {name}"))
+    };
+    DISKS.with_borrow(|disks| disks.drives.iter().enumerate().find_map(untrimmed))
+}
+
 fn note_if_lost(digest: Digest) {
     if saved_copies(digest).iter().all(|copy| copy.damaged) {
         DISKS.with_borrow_mut(|disks| disks.lost.insert(digest));
@@ -154,6 +180,9 @@ pub(crate) fn lose_power(node: usize) {
             Arc::make_mut(&mut file.bytes).truncate(length);
         }
         drive.files.0.extend(drive.unsynced_removals.drain(..).filter(|_| random::chance(0.5)));
+        for inode in drive.unsynced_holes.drain(..).filter(|_| random::chance(0.5)) {
+            drive.files.1.get_mut(&inode).map(Vec::pop);
+        }
     });
 }
 
@@ -162,7 +191,10 @@ pub fn flip_bit(node: usize, digest: Digest) {
     with(node, |drive| {
         let is_it = |file: &&mut File| file.copy.is_some_and(|copy| copy.object.digest == digest);
         for file in drive.files.0.values_mut().filter(is_it).filter(|file| !file.damaged) {
-            let at = random::below(file.bytes.len());
+            let Range { start, end } = file.range;
+            let at = start as usize + random::below((end - start) as usize);
+            // A torn scratch file may end before the copy does.
+            let at = at.min(file.bytes.len() - 1);
             Arc::make_mut(&mut file.bytes)[at] ^= 1 << random::below(8);
             file.damaged = true;
         }
@@ -207,16 +239,9 @@ impl Disk for Folder {
         Ok(Box::new(Unnamed { node: self.0, bytes: Vec::new() }))
     }
 
-    fn write_files(&self, files: &[(String, Vec<u8>)], durable: bool) -> Result<()> {
-        check_writable(self.0)?;
-        check_fsync(durable)?;
-        files.iter().for_each(|(name, bytes)| add_file(self.0, name, bytes.clone(), durable));
-        Ok(())
-    }
-
     fn open(&self, name: &str) -> Result<Arc<dyn OpenFile>> {
-        let bytes = with(self.0, |drive| Some(drive.files.0.get(name)?.bytes.clone()));
-        Ok(Arc::new(Opened(bytes.ok_or_else(|| not_found(name))?)))
+        let file = with(self.0, |drive| drive.files.0.get(name).cloned());
+        Ok(Arc::new(Opened { node: self.0, file: file.ok_or_else(|| not_found(name))? }))
     }
 
     fn remove(&self, name: &str) -> Result<()> {
@@ -235,6 +260,40 @@ impl Disk for Folder {
         with(self.0, |drive| drive.unsynced_removals.push((name, file)));
         Ok(())
     }
+
+    /// One disk in eight does not.
+    fn supports_packs(&self) -> bool {
+        self.0 % 8 != 7
+    }
+
+    fn sync_removals(&self) -> Result<()> {
+        check_fsync(true)?;
+        with(self.0, |drive| drive.unsynced_removals.clear());
+        Ok(())
+    }
+
+    fn punch_holes(&self, name: &str, ranges: &[Range<u64>]) -> Result<()> {
+        check_writable(self.0)?;
+        diary::count("packs trimmed");
+        let harmed = with(self.0, |drive| {
+            let inode = drive.files.0.get(name).ok_or_else(|| not_found(name))?.inode;
+            drive.files.1.entry(inode).or_default().extend_from_slice(ranges);
+            drive.unsynced_holes.extend(ranges.iter().map(|_| inode));
+            let may_return = drive.unsynced_removals.iter().map(|(name, file)| (name, file));
+            let harmed = drive.files.0.iter().chain(may_return).find(|(_, file)| {
+                file.inode == inode && ranges.iter().any(|hole| overlap(hole, &file.range))
+            });
+            Ok::<_, Error>(harmed.map(|(name, _)| name.clone()))
+        })?;
+        if let Some(name) = harmed {
+            diary::violate(format_args!("promise 1: node{} punched a hole in {name}", self.0));
+        }
+        Ok(())
+    }
+}
+
+fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
+    one.start.max(other.start) < one.end.min(other.end)
 }
 
 struct Unnamed {
@@ -249,9 +308,17 @@ impl NewFile for Unnamed {
         Ok(())
     }
 
-    fn finish(self: Box<Self>, name: &str, durable: bool) -> Result<()> {
+    fn finish_linked(self: Box<Self>, names: &[String], durable: bool) -> Result<()> {
         check_fsync(durable)?;
-        add_file(self.node, name, self.bytes, durable);
+        if names.len() > 1 {
+            diary::count("packs written");
+        }
+        let inode = DISKS.with_borrow_mut(|disks| {
+            disks.last_inode += 1;
+            disks.last_inode
+        });
+        let bytes = Arc::new(self.bytes);
+        names.iter().for_each(|name| add_name(self.node, name, (inode, bytes.clone()), durable));
         Ok(())
     }
 }
@@ -271,9 +338,11 @@ fn check_fsync(durable: bool) -> Result<()> {
     Ok(())
 }
 
-fn add_file(node: usize, name: &str, bytes: Vec<u8>, durable: bool) {
-    let copy = CopyFile::parse(name, bytes.len() as u64);
-    let file = File { bytes: bytes.into(), copy, fsynced: durable, damaged: false };
+fn add_name(node: usize, name: &str, (inode, bytes): (u64, Arc<Vec<u8>>), durable: bool) {
+    let parsed = CopyFile::parse(name, bytes.len() as u64);
+    let copy = parsed.map(|file| file.copy);
+    let range = parsed.map_or(0..bytes.len() as u64, |file| file.range());
+    let file = File { inode, bytes, copy, range, fsynced: durable, damaged: false };
     with(node, |drive| {
         drive.files.0.insert(name.to_owned(), file);
         drive.unsynced_removals.retain(|_| !durable);
@@ -286,12 +355,23 @@ fn add_file(node: usize, name: &str, bytes: Vec<u8>, durable: bool) {
     }
 }
 
-struct Opened(Arc<Vec<u8>>);
+struct Opened {
+    node: usize,
+    file: File,
+}
 
 impl OpenFile for Opened {
     fn read_exact_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {
-        let bytes = self.0.get(offset as usize..offset as usize + into.len());
+        let range = offset..offset + into.len() as u64;
+        let bytes = self.file.bytes.get(range.start as usize..range.end as usize);
         into.copy_from_slice(bytes.ok_or_else(|| Error::new(ErrorKind::Io, "the file is short"))?);
+        let meets_a_hole = with(self.node, |drive| {
+            let mut holes = drive.files.1.get(&self.file.inode).into_iter().flatten();
+            holes.any(|hole| overlap(hole, &range))
+        });
+        if meets_a_hole {
+            into.fill(0);
+        }
         Ok(())
     }
 }

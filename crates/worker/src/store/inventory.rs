@@ -1,0 +1,200 @@
+//! What is on the node's disk and how much of it that takes. This module does no I/O.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    ops::Range,
+};
+
+use rotamax_base::{ByteSize, Digest, Error, Result};
+use rotamax_protocol::{Report, StoredCopy};
+
+use super::CopyFile;
+use crate::follow::Reports;
+
+const COPIES_PER_REPORT: usize = 4096;
+
+/// The copies, the packs that some of them share, and the disk budget.
+///
+/// A write calls `reserve`, and then `add` or `release`. A removal calls `withdraw`, and then
+/// `note_unlinked` once the name has gone. If that leaves garbage in a pack, `take_garbage` and
+/// `note_trimmed` follow. Bytes count against the budget from the first of these steps to the last.
+#[derive(Default)]
+pub(super) struct Inventory {
+    capacity_bytes: u64,
+    used_bytes: u64,
+    next_number: u64,
+    /// The copies that can be read, by number. The map is never iterated over.
+    files: HashMap<u64, CopyFile>,
+    /// The same copies, by object.
+    numbers: BTreeSet<(Digest, u64)>,
+    packs: BTreeMap<u64, Pack>,
+    packs_with_garbage: BTreeSet<u64>,
+    /// The leader hears of each change before the next is made, so it sees them in order.
+    reports: Option<Reports>,
+}
+
+#[derive(Default)]
+struct Pack {
+    file_bytes: u64,
+    /// The copies whose names are still on the disk, even if they have been withdrawn.
+    named: Vec<CopyFile>,
+    /// The bytes of copies whose names have gone, but whose disk has not been given back.
+    garbage_bytes: u64,
+}
+
+/// The parts of a pack that no name refers to.
+pub(super) struct Garbage {
+    pack: u64,
+    bytes: u64,
+    /// One of the pack's remaining names.
+    pub name: String,
+    pub ranges: Vec<Range<u64>>,
+}
+
+impl Inventory {
+    /// `found` are the copies on the disk, each with the size of its whole file. New copies are
+    /// numbered from `first_number`.
+    pub fn new(capacity_bytes: u64, first_number: u64, found: Vec<(CopyFile, u64)>) -> Self {
+        let mut inventory = Self { capacity_bytes, next_number: first_number, ..Self::default() };
+        for (file, file_bytes) in found {
+            inventory.used_bytes += file.copy.object.file_bytes();
+            inventory.insert(file, file_bytes);
+        }
+        // The last process may have died between removing a name and trimming its pack.
+        for (&number, pack) in &mut inventory.packs {
+            let named_bytes = pack.named.iter().map(|file| file.copy.object.file_bytes()).sum();
+            pack.garbage_bytes = pack.file_bytes.saturating_sub(named_bytes);
+            inventory.used_bytes += pack.garbage_bytes;
+            inventory.packs_with_garbage.extend((pack.garbage_bytes > 0).then_some(number));
+        }
+        inventory
+    }
+
+    /// Sends a new session every copy, and every change from then on.
+    pub fn report_to(&mut self, reports: Reports) {
+        let copies = Vec::from_iter(self.files().map(|file| file.copy));
+        for copies in copies.chunks(COPIES_PER_REPORT) {
+            reports.send(Report::Stored(copies.to_vec()));
+        }
+        reports.send(Report::InventoryDone);
+        self.reports = Some(reports);
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = CopyFile> {
+        self.numbers.iter().map(|(_, number)| self.files[number])
+    }
+
+    pub fn get(&self, number: u64) -> Option<CopyFile> {
+        self.files.get(&number).copied()
+    }
+
+    /// The newest copy of an object, which is the one that the leader keeps if there are several.
+    pub fn find(&self, digest: Digest) -> Option<CopyFile> {
+        let (_, number) = self.numbers.range((digest, 0)..=(digest, u64::MAX)).next_back()?;
+        self.get(*number)
+    }
+
+    /// The copies that can be read from this pack.
+    pub fn files_in(&self, pack: u64) -> Vec<CopyFile> {
+        let named = self.packs.get(&pack).into_iter().flat_map(|pack| &pack.named);
+        named.filter_map(|file| self.get(file.copy.number)).collect()
+    }
+
+    /// Sets `bytes` aside for `count` new copies, and returns the first of their numbers.
+    pub fn reserve(&mut self, bytes: u64, count: usize) -> Result<u64> {
+        if self.used_bytes.saturating_add(bytes) > self.capacity_bytes {
+            let (bytes, capacity) = (ByteSize(bytes), ByteSize(self.capacity_bytes));
+            return Err(Error::no_room(format!(
+                "{bytes} more would pass the node's --disk of {capacity}"
+            )));
+        }
+        self.used_bytes += bytes;
+        self.next_number += count as u64;
+        Ok(self.next_number - count as u64)
+    }
+
+    /// Gives back bytes that were reserved and not written.
+    pub fn release(&mut self, bytes: u64) {
+        self.used_bytes -= bytes;
+    }
+
+    /// Adds the copies in one new file, whose bytes were reserved, and tells the leader.
+    pub fn add(&mut self, files: &[CopyFile]) {
+        let file_bytes = files.last().map_or(0, |last| last.range().end);
+        files.iter().for_each(|&file| self.insert(file, file_bytes));
+        self.report(Report::Stored(files.iter().map(|file| file.copy).collect()));
+    }
+
+    fn insert(&mut self, file: CopyFile, file_bytes: u64) {
+        self.files.insert(file.copy.number, file);
+        self.numbers.insert((file.copy.object.digest, file.copy.number));
+        if let Some(pack) = file.pack {
+            let pack = self.packs.entry(pack).or_default();
+            pack.file_bytes = file_bytes;
+            pack.named.push(file);
+        }
+    }
+
+    /// Makes a copy unreadable, and returns it unless that had been done already.
+    pub fn withdraw(&mut self, number: u64) -> Option<CopyFile> {
+        let file = self.files.remove(&number)?;
+        self.numbers.remove(&(file.copy.object.digest, number));
+        Some(file)
+    }
+
+    /// Withdraws a copy that the leader did not ask to remove, and tells it so.
+    pub fn withdraw_damaged(&mut self, copy: StoredCopy) -> bool {
+        self.withdraw(copy.number).inspect(|_| self.report(Report::Lost(copy))).is_some()
+    }
+
+    /// The name of a withdrawn copy has been removed from the disk.
+    pub fn note_unlinked(&mut self, file: &CopyFile) {
+        let bytes = file.copy.object.file_bytes();
+        let Some(number) = file.pack else { return self.release(bytes) };
+        let pack = self.packs.get_mut(&number).expect("a pack is known while it has a name");
+        pack.named.retain(|other| other.copy.number != file.copy.number);
+        pack.garbage_bytes += bytes;
+        if pack.named.is_empty() {
+            self.used_bytes -= pack.garbage_bytes;
+            self.packs.remove(&number);
+            self.packs_with_garbage.remove(&number);
+        } else {
+            self.packs_with_garbage.insert(number);
+        }
+    }
+
+    /// Hands over all garbage in packs. The caller must pass each part to [`Self::note_trimmed`].
+    pub fn take_garbage(&mut self) -> Vec<Garbage> {
+        let garbage_of = |number| {
+            let pack = self.packs.get_mut(&number).expect("a pack with garbage has a name");
+            pack.named.sort_by_key(|file| (file.offset, file.copy.object.bytes));
+            let ends = [0].into_iter().chain(pack.named.iter().map(|file| file.range().end));
+            let starts = pack.named.iter().map(|file| file.offset).chain([pack.file_bytes]);
+            let gaps = ends.zip(starts).map(|(end, next_start)| end..next_start);
+            Garbage {
+                pack: number,
+                bytes: std::mem::take(&mut pack.garbage_bytes),
+                name: pack.named[0].name(),
+                ranges: gaps.filter(|gap| !gap.is_empty()).collect(),
+            }
+        };
+        std::mem::take(&mut self.packs_with_garbage).into_iter().map(garbage_of).collect()
+    }
+
+    /// If the garbage was not freed, it still counts, and is handed over again next time.
+    pub fn note_trimmed(&mut self, garbage: &Garbage, was_freed: bool) {
+        match self.packs.get_mut(&garbage.pack) {
+            Some(pack) if !was_freed => {
+                pack.garbage_bytes += garbage.bytes;
+                self.packs_with_garbage.insert(garbage.pack);
+            }
+            _ => self.release(garbage.bytes),
+        }
+    }
+
+    fn report(&self, report: Report) {
+        if let Some(reports) = &self.reports {
+            reports.send(report);
+        }
+    }
+}

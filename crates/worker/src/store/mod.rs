@@ -1,0 +1,283 @@
+//! The copies of objects on this node's disk.
+//!
+//! Each copy has a name in the node's folder. A large object has a file to itself. Small objects that
+//! are written at the same time share one file, a **pack**, which has a hard link for each of them.
+//! The name says which part of the pack is the copy's, so a pack needs no index. The file system frees
+//! a pack with its last name. Until then the store **trims** it, which is to punch holes where the
+//! removed copies were. `journal/small-objects.md` compares this with other designs.
+
+mod access;
+mod copy_file;
+mod group_commit;
+mod inventory;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use rotamax_base::{Digest, Error, ErrorKind, Result};
+use rotamax_host::{Disk, Runtime};
+use rotamax_protocol::{Durability, StoredCopy, Timeouts, versions::NODE_FOLDER};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+pub use self::copy_file::CopyFile;
+pub(crate) use self::{
+    access::{Reader, Writer},
+    group_commit::{Batch, split_objects},
+};
+use self::{group_commit::GroupCommit, inventory::Inventory};
+use crate::{follow::Reports, watchdog::Watchdog};
+
+const CLUSTER_FILE_PREFIX: &str = "cluster.";
+const FORMAT_FILE_PREFIX: &str = "format.";
+/// The scrubber reads no faster than this, and rests between its rounds.
+const SCRUB_BYTES_PER_SECOND: f64 = 4e6;
+const SCRUB_REST_IN_SILENCES: u32 = 10;
+
+/// The kinds of transfer to and from the disk. Each has its own permits, so that clients on slow
+/// links cannot hold up training, and two nodes that write to each other cannot deadlock on reads.
+#[derive(Clone, Copy)]
+pub(crate) enum Traffic {
+    PeerRead,
+    PeerWrite,
+    Download,
+    Upload,
+}
+
+/// How many transfers of each kind run at once, in that order. Each takes a piece or two of memory.
+const TRANSFERS_AT_ONCE: [usize; 4] = [12, 8, 8, 8];
+
+/// Stores, reads, checks and removes copies, keeps them within the disk budget, and tells the leader
+/// of every change. The methods that are not `async` may block, unless they only look a copy up.
+pub(crate) struct ObjectStore {
+    runtime: Arc<dyn Runtime>,
+    timeouts: Timeouts,
+    disk: Arc<dyn Disk>,
+    watchdog: Arc<Watchdog>,
+    inventory: Mutex<Inventory>,
+    group_commit: GroupCommit,
+    permits: [Semaphore; 4],
+    cluster: Mutex<Option<u64>>,
+    damaged_copies: AtomicU64,
+}
+
+impl ObjectStore {
+    /// Reads the folder, and clears away what the last process left behind.
+    pub fn open(
+        runtime: Arc<dyn Runtime>,
+        timeouts: Timeouts,
+        disk: Arc<dyn Disk>,
+        capacity_bytes: u64,
+    ) -> Result<Arc<Self>> {
+        let watchdog = Watchdog::new(runtime.clone(), timeouts);
+        let disk = watchdog.watch(disk);
+        let names = disk.list()?;
+        check_format(&names).map_err(|error| error.at("the node's --dir"))?;
+        let (mut cluster, mut found) = (None, Vec::new());
+        for (name, bytes) in names {
+            if let Some(number) = name.strip_prefix(CLUSTER_FILE_PREFIX) {
+                cluster = u64::from_str_radix(number, 16).ok();
+            }
+            let Some(file) = CopyFile::parse(&name, bytes) else { continue };
+            // Scratch was never fsynced, so it may be torn. A pack may have been cut short by damage.
+            match file.copy.durability == Durability::Scratch || file.range().end > bytes {
+                true => disk.remove(&name)?,
+                false => found.push((file, bytes)),
+            }
+        }
+        let store = Self {
+            inventory: Mutex::new(Inventory::new(capacity_bytes, runtime.random() >> 1, found)),
+            group_commit: GroupCommit::new(runtime.clone()),
+            permits: TRANSFERS_AT_ONCE.map(Semaphore::new),
+            cluster: Mutex::new(cluster),
+            damaged_copies: AtomicU64::new(0),
+            runtime,
+            timeouts,
+            disk,
+            watchdog,
+        };
+        store.trim_packs();
+        Ok(Arc::new(store))
+    }
+
+    fn inventory(&self) -> MutexGuard<'_, Inventory> {
+        self.inventory.lock().unwrap()
+    }
+
+    /// It knows whether the disk has stopped answering.
+    pub fn watchdog(&self) -> &Arc<Watchdog> {
+        &self.watchdog
+    }
+
+    /// Waits until one more transfer of this kind may run.
+    pub async fn permit(&self, traffic: Traffic) -> SemaphorePermit<'_> {
+        self.permits[traffic as usize].acquire().await.expect("the semaphore is never closed")
+    }
+
+    /// The cluster that the disk belongs to, once it has joined one.
+    pub fn cluster(&self) -> Option<u64> {
+        *self.cluster.lock().unwrap()
+    }
+
+    pub fn join_cluster(&self, cluster: u64) -> Result<()> {
+        let format = format!("{FORMAT_FILE_PREFIX}{}", NODE_FOLDER.number());
+        self.disk.create()?.finish(&format, true)?;
+        if let Some(former) = self.cluster() {
+            self.disk.remove(&format!("{CLUSTER_FILE_PREFIX}{former:x}"))?;
+            *self.cluster.lock().unwrap() = None;
+        }
+        self.disk.create()?.finish(&format!("{CLUSTER_FILE_PREFIX}{cluster:x}"), true)?;
+        *self.cluster.lock().unwrap() = Some(cluster);
+        Ok(())
+    }
+
+    /// How many copies this process has discarded.
+    pub fn damaged_copies(&self) -> u64 {
+        self.damaged_copies.load(Ordering::Relaxed)
+    }
+
+    /// Sends a new session every copy, and every change from then on.
+    pub fn report_to(&self, reports: Reports) {
+        self.inventory().report_to(reports);
+    }
+
+    /// The newest copy of an object.
+    pub fn find(&self, digest: Digest) -> Option<StoredCopy> {
+        self.inventory().find(digest).map(|file| file.copy)
+    }
+
+    /// Opens the newest copy of an object.
+    pub fn reader(self: &Arc<Self>, digest: Digest) -> Result<Reader> {
+        let file = self.inventory().find(digest);
+        self.open_copy(file.ok_or_else(|| no_copy(digest))?)
+    }
+
+    pub fn reader_of(self: &Arc<Self>, copy: StoredCopy) -> Result<Reader> {
+        let file = self.inventory().get(copy.number);
+        self.open_copy(file.ok_or_else(|| no_copy(copy.object.digest))?)
+    }
+
+    fn open_copy(self: &Arc<Self>, file: CopyFile) -> Result<Reader> {
+        Reader::open(self, file).map_err(|error| match error.kind {
+            ErrorKind::NotFound => self.discard(file, error),
+            _ => error,
+        })
+    }
+
+    /// Makes these copies unreadable at once, and frees their disk in the background.
+    pub fn remove(self: &Arc<Self>, numbers: &[u64]) {
+        let mut inventory = self.inventory();
+        let files = Vec::from_iter(numbers.iter().filter_map(|&it| inventory.withdraw(it)));
+        drop(inventory);
+        // In two steps, so that the simulator can cut the power between them.
+        let (store, mut files) = (self.clone(), Some(files));
+        self.runtime.spawn_steps(Box::new(move || {
+            let Some(files) = files.take() else {
+                store.trim_packs();
+                return false;
+            };
+            files.iter().for_each(|file| store.unlink(file));
+            files.iter().any(|file| file.pack.is_some())
+        }));
+    }
+
+    /// A copy whose name cannot be removed goes on counting against the budget.
+    fn unlink(&self, file: &CopyFile) {
+        match self.disk.remove(&file.name()) {
+            Err(error) if error.kind != ErrorKind::NotFound => {
+                tracing::warn!("cannot remove a copy of {:?}: {error}", file.copy.object.digest)
+            }
+            _ => self.inventory().note_unlinked(file),
+        }
+    }
+
+    /// Frees the disk of removed copies whose packs still hold others. The scrubber tries again
+    /// whatever fails here.
+    fn trim_packs(&self) {
+        let garbage = self.inventory().take_garbage();
+        if garbage.is_empty() {
+            return;
+        }
+        // Without this, a power loss could bring back a name whose bytes have gone.
+        let synced = self.disk.sync_removals();
+        for part in garbage {
+            let freed =
+                synced.clone().and_then(|()| self.disk.punch_holes(&part.name, &part.ranges));
+            // The name is not found if it has been removed in the meantime.
+            if let Some(error) = freed.as_ref().err().filter(|it| it.kind != ErrorKind::NotFound) {
+                tracing::warn!("cannot free the disk of removed copies yet: {error}");
+            }
+            self.inventory().note_trimmed(&part, freed.is_ok());
+        }
+    }
+
+    /// Gives up a copy that could not be read, and returns the error for its reader. The leader then
+    /// has it made again from a good one.
+    fn discard(self: &Arc<Self>, file: CopyFile, why: Error) -> Error {
+        let digest = file.copy.object.digest;
+        if !self.discard_one(file, &why) {
+            // It was removed while it was being read, so its bytes may have been trimmed away.
+            return no_copy(digest);
+        }
+        // Whatever damaged one part of a pack may have damaged more of it.
+        let neighbours = file.pack.map(|pack| self.inventory().files_in(pack));
+        for other in neighbours.into_iter().flatten() {
+            if let Err(why) = Reader::open(self, other).and_then(|reader| reader.check_hash())
+                && matches!(why.kind, ErrorKind::Damaged | ErrorKind::NotFound)
+            {
+                self.discard_one(other, &why);
+            }
+        }
+        self.trim_packs();
+        why.at(format!("the copy of {digest:?}"))
+    }
+
+    /// Returns false if the copy had been withdrawn already.
+    fn discard_one(&self, file: CopyFile, why: &Error) -> bool {
+        let was_present = self.inventory().withdraw_damaged(file.copy);
+        if was_present {
+            tracing::warn!("discarding a damaged copy of {}: {why}", file.copy.object.digest);
+            self.damaged_copies.fetch_add(1, Ordering::Relaxed);
+            self.unlink(&file);
+        }
+        was_present
+    }
+
+    /// Reads every copy now and then, so that damage is found while the other copy is still good.
+    pub async fn scrub(self: Arc<Self>) {
+        loop {
+            self.runtime.sleep(self.timeouts.silence * SCRUB_REST_IN_SILENCES).await;
+            let store = self.clone();
+            self.runtime.blocking(move || store.trim_packs()).await;
+            let copies = Vec::from_iter(self.inventory().files().map(|file| file.copy));
+            for copy in copies.into_iter().filter(|copy| copy.durability == Durability::Fsynced) {
+                let store = self.clone();
+                // A copy that fails has been discarded and reported by then.
+                if self.runtime.blocking(move || store.reader_of(copy)?.verify()).await.is_ok() {
+                    let seconds = copy.object.bytes as f64 / SCRUB_BYTES_PER_SECOND;
+                    self.runtime.sleep(Duration::from_secs_f64(seconds)).await;
+                }
+            }
+        }
+    }
+}
+
+fn no_copy(digest: Digest) -> Error {
+    Error::not_found(format!("there is no copy of {digest:?}"))
+}
+
+/// The format file is written before the cluster file. Version 1 had only the cluster file.
+fn check_format(files: &[(String, u64)]) -> Result<()> {
+    let find = |prefix| files.iter().find_map(|(name, _)| name.strip_prefix(prefix));
+    match (find(FORMAT_FILE_PREFIX), find(CLUSTER_FILE_PREFIX)) {
+        (Some(version), _) => NODE_FOLDER.check(version.parse().map_err(Error::damaged)?),
+        (None, Some(_)) => NODE_FOLDER.check(1),
+        (None, None) => Ok(()),
+    }
+}

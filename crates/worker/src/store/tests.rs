@@ -1,0 +1,317 @@
+//! The store alone, on a disk in memory whose power can be cut.
+
+use std::{collections::BTreeMap, ops::Range, pin::pin};
+
+use futures::{FutureExt, future::BoxFuture, future::join_all};
+use rotamax_host::{NewFile, OpenFile};
+use rotamax_protocol::{Object, Pin, Report};
+
+use super::*;
+
+type Bytes = Arc<Mutex<Vec<u8>>>;
+
+#[derive(Default)]
+struct Names {
+    present: BTreeMap<String, Bytes>,
+    /// The removals that a power loss would undo.
+    removed: BTreeMap<String, Bytes>,
+    sync_fails: bool,
+    lacks_packs: bool,
+}
+
+#[derive(Clone, Default)]
+struct MemoryDisk(Arc<Mutex<Names>>);
+
+impl MemoryDisk {
+    fn names(&self) -> MutexGuard<'_, Names> {
+        self.0.lock().unwrap()
+    }
+
+    fn file(&self, name: &str) -> Result<Bytes> {
+        self.names().present.get(name).cloned().ok_or_else(|| Error::not_found(name))
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn list(&self) -> Result<Vec<(String, u64)>> {
+        let size = |bytes: &Bytes| bytes.lock().unwrap().len() as u64;
+        Ok(self.names().present.iter().map(|(name, bytes)| (name.clone(), size(bytes))).collect())
+    }
+
+    fn create(&self) -> Result<Box<dyn NewFile>> {
+        Ok(Box::new(MemoryFile(self.clone(), Bytes::default())))
+    }
+
+    fn open(&self, name: &str) -> Result<Arc<dyn OpenFile>> {
+        Ok(Arc::new(MemoryFile(self.clone(), self.file(name)?)))
+    }
+
+    fn remove(&self, name: &str) -> Result<()> {
+        let (bytes, mut names) = (self.file(name)?, self.names());
+        names.present.remove(name);
+        names.removed.insert(name.to_owned(), bytes);
+        Ok(())
+    }
+
+    fn supports_packs(&self) -> bool {
+        !self.names().lacks_packs
+    }
+
+    fn sync_removals(&self) -> Result<()> {
+        let mut names = self.names();
+        if names.sync_fails {
+            return Err(Error::new(ErrorKind::Io, "fsync failed"));
+        }
+        names.removed.clear();
+        Ok(())
+    }
+
+    fn punch_holes(&self, name: &str, ranges: &[Range<u64>]) -> Result<()> {
+        let file = self.file(name)?;
+        for range in ranges {
+            file.lock().unwrap()[range.start as usize..range.end as usize].fill(0);
+        }
+        Ok(())
+    }
+}
+
+struct MemoryFile(MemoryDisk, Bytes);
+
+impl NewFile for MemoryFile {
+    fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        self.1.lock().unwrap().extend(bytes);
+        Ok(())
+    }
+
+    fn finish_linked(self: Box<Self>, names: &[String], _durable: bool) -> Result<()> {
+        self.0.sync_removals()?;
+        self.0.names().present.extend(names.iter().map(|name| (name.clone(), self.1.clone())));
+        Ok(())
+    }
+}
+
+impl OpenFile for MemoryFile {
+    fn read_exact_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {
+        into.copy_from_slice(&self.1.lock().unwrap()[offset as usize..][..into.len()]);
+        Ok(())
+    }
+}
+
+/// Blocking work waits until the test runs it.
+#[derive(Default)]
+struct ManualRuntime(Mutex<Vec<Box<dyn FnOnce() + Send>>>, AtomicU64);
+
+impl Runtime for ManualRuntime {
+    fn now(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn sleep(&self, _: Duration) -> BoxFuture<'static, ()> {
+        std::future::pending().boxed()
+    }
+
+    fn spawn_boxed(&self, _: BoxFuture<'static, ()>) {
+        unreachable!("the store starts no task");
+    }
+
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        self.0.lock().unwrap().push(work);
+    }
+
+    fn random(&self) -> u64 {
+        self.1.fetch_add(1000, Ordering::Relaxed)
+    }
+}
+
+/// Each test object is this long, and takes `COPY_BYTES` with its checksums.
+const OBJECT_BYTES: usize = 5000;
+const COPY_BYTES: u64 = 5008;
+
+fn content(id: u8) -> Vec<u8> {
+    vec![id; OBJECT_BYTES]
+}
+
+fn digest(id: u8) -> Digest {
+    Digest::of(&content(id))
+}
+
+fn batch(ids: &[u8]) -> Batch {
+    Batch {
+        objects: ids.iter().map(|&id| Object::of(&content(id))).collect(),
+        bytes: Arc::new(ids.iter().copied().flat_map(content).collect()),
+        is_trusted: false,
+        durability: Durability::Fsynced,
+        pin: Pin::None,
+    }
+}
+
+/// A store with room for four copies.
+struct Bench {
+    runtime: Arc<ManualRuntime>,
+    disk: MemoryDisk,
+    store: Arc<ObjectStore>,
+}
+
+impl Bench {
+    fn new() -> Self {
+        Self::open(Arc::default(), MemoryDisk::default())
+    }
+
+    fn open(runtime: Arc<ManualRuntime>, disk: MemoryDisk) -> Self {
+        let timeouts = Timeouts::default();
+        let store =
+            ObjectStore::open(runtime.clone(), timeouts, Arc::new(disk.clone()), 4 * COPY_BYTES);
+        Self { runtime, disk, store: store.unwrap() }
+    }
+
+    fn restart(self) -> Self {
+        Self::open(self.runtime, self.disk)
+    }
+
+    fn lose_power(self) -> Self {
+        let removed = std::mem::take(&mut self.disk.names().removed);
+        self.disk.names().present.extend(removed);
+        self.restart()
+    }
+
+    fn run_threads(&self) {
+        let work = std::mem::take(&mut *self.runtime.0.lock().unwrap());
+        work.into_iter().for_each(|work| work());
+    }
+
+    /// Writes batches that all arrive before any thread starts.
+    fn write_together(&self, batches: Vec<Batch>) -> Vec<Result<()>> {
+        let mut writes = pin!(join_all(batches.into_iter().map(|it| self.store.write_batch(it))));
+        assert!(writes.as_mut().now_or_never().is_none());
+        self.run_threads();
+        writes.now_or_never().expect("every batch has been answered")
+    }
+
+    fn write(&self, ids: &[u8]) -> Result<(), ErrorKind> {
+        self.write_together(vec![batch(ids)]).remove(0).map_err(|error| error.kind)
+    }
+
+    fn file(&self, id: u8) -> CopyFile {
+        self.store.inventory().find(digest(id)).unwrap()
+    }
+
+    fn remove(&self, ids: &[u8]) {
+        self.store.remove(&Vec::from_iter(ids.iter().map(|&id| self.file(id).copy.number)));
+        self.run_threads();
+    }
+
+    /// The objects that the store has. Each must be sound.
+    fn ids(&self) -> Vec<u8> {
+        let ids = Vec::from_iter((1..10).filter(|&id| self.store.find(digest(id)).is_some()));
+        ids.iter().for_each(|&id| self.store.reader(digest(id)).unwrap().verify().unwrap());
+        ids
+    }
+
+    /// Whether the pack of `neighbour` still holds the bytes of `id`.
+    fn pack_holds(&self, neighbour: u8, id: u8) -> bool {
+        let pack = self.disk.file(&self.file(neighbour).name()).unwrap();
+        pack.lock().unwrap().windows(100).any(|bytes| bytes == [id; 100])
+    }
+}
+
+#[test]
+fn waiting_batches_share_a_pack_and_a_bad_one_fails_alone() {
+    let bench = Bench::new();
+    let garbled = Batch { bytes: Arc::new(content(9)), ..batch(&[3]) };
+    let scratch = Batch { durability: Durability::Scratch, ..batch(&[8]) };
+    let batches = vec![batch(&[1, 2]), garbled, scratch, batch(&[4, 5, 6]), batch(&[7])];
+    let results = bench.write_together(batches).into_iter();
+    let errors = Vec::from_iter(results.map(|result| result.err().map(|error| error.kind)));
+    assert_eq!(errors, [None, Some(ErrorKind::Damaged), None, Some(ErrorKind::NoRoom), None]);
+    assert!(bench.pack_holds(1, 7) && !bench.pack_holds(1, 8));
+    assert_eq!(bench.ids(), [1, 2, 7, 8]);
+    assert_eq!(bench.lose_power().ids(), [1, 2, 7]);
+}
+
+#[test]
+fn removing_part_of_a_pack_frees_its_disk_for_good() {
+    let bench = Bench::new();
+    bench.write(&[1, 2, 3, 4]).unwrap();
+    let reader = bench.store.reader(digest(3)).unwrap();
+    bench.remove(&[1, 3, 4]);
+    assert!([1, 3, 4].iter().all(|&id| !bench.pack_holds(2, id)));
+    assert_eq!(reader.verify().unwrap_err().kind, ErrorKind::NotFound);
+    assert_eq!(bench.store.damaged_copies(), 0);
+
+    let bench = bench.lose_power();
+    assert_eq!(bench.ids(), [2]);
+    bench.write(&[5, 6, 7]).unwrap();
+    assert_eq!(bench.write(&[8]), Err(ErrorKind::NoRoom));
+    bench.remove(&[2, 5, 6, 7]);
+    bench.write(&[1, 2, 3, 4]).unwrap();
+}
+
+#[test]
+fn garbage_keeps_its_bytes_and_counts_until_its_removal_is_durable() {
+    let begin = || {
+        let bench = Bench::new();
+        bench.write(&[1, 2, 3, 4]).unwrap();
+        bench.disk.names().sync_fails = true;
+        bench.remove(&[2]);
+        bench.disk.names().sync_fails = false;
+        assert_eq!(bench.write(&[5]), Err(ErrorKind::NoRoom));
+        bench
+    };
+    assert_eq!(begin().lose_power().ids(), [1, 2, 3, 4]);
+
+    let retried = begin();
+    retried.store.trim_packs();
+    for bench in [retried, begin().restart()] {
+        assert!(!bench.pack_holds(1, 2));
+        bench.write(&[5]).unwrap();
+        assert_eq!(bench.lose_power().ids(), [1, 3, 4, 5]);
+    }
+}
+
+#[test]
+fn a_failed_write_gives_its_disk_back() {
+    let bench = Bench::new();
+    bench.disk.names().sync_fails = true;
+    assert_eq!(bench.write(&[1, 2, 3]), Err(ErrorKind::Io));
+    bench.disk.names().sync_fails = false;
+    bench.write(&[4, 5, 6, 7]).unwrap();
+    assert_eq!(bench.ids(), [4, 5, 6, 7]);
+}
+
+#[test]
+fn damage_to_one_copy_has_the_rest_of_its_pack_checked() {
+    let bench = Bench::new();
+    bench.write(&[1, 2, 3, 4]).unwrap();
+    let (reports, mut sent) = Reports::channel();
+    bench.store.report_to(reports);
+    let damaged = [1, 3].map(|id| bench.file(id));
+    for file in damaged {
+        bench.disk.file(&file.name()).unwrap().lock().unwrap()[file.offset as usize] ^= 1;
+    }
+    let error = bench.store.reader(digest(1)).unwrap().read_at(0, &mut [0]).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Damaged);
+    let lost = std::iter::from_fn(|| sent.try_recv().ok())
+        .filter_map(|report| if let Report::Lost(copy) = report { Some(copy) } else { None });
+    assert_eq!(Vec::from_iter(lost), damaged.map(|file| file.copy));
+    assert_eq!(bench.lose_power().ids(), [2, 4]);
+}
+
+#[test]
+fn a_pack_that_was_cut_short_keeps_only_its_whole_copies() {
+    let bench = Bench::new();
+    bench.write(&[1, 2, 3]).unwrap();
+    let pack = bench.disk.file(&bench.file(1).name()).unwrap();
+    pack.lock().unwrap().truncate(2 * COPY_BYTES as usize - 1);
+    let bench = bench.restart();
+    assert_eq!(bench.ids(), [1]);
+    bench.write(&[4, 5, 6]).unwrap();
+}
+
+#[test]
+fn a_file_system_without_packs_gets_a_file_for_each_object() {
+    let bench = Bench::new();
+    bench.disk.names().lacks_packs = true;
+    bench.write(&[1, 2]).unwrap();
+    assert!(!bench.pack_holds(1, 2));
+    assert_eq!(bench.restart().ids(), [1, 2]);
+}
