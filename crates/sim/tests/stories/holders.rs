@@ -159,7 +159,12 @@ fn a_paused_holder_whose_work_is_quick_to_redo_is_fenced_before_it_is_taken_to_b
         let (cluster, job, members) = replicated_job(2).await;
         as_soon_as("an epoch is committed", async || counter(job) > 0).await;
         as_soon_as("laps end", async || cluster.look(job).await.unwrap().laps_done > 0).await;
-        assert!(pause_a_holder(&cluster, job, &members).await);
+        // A holder that is asked for a stage's output has counted that stage.
+        let (leader, mut busy) = (cluster.leader().await, Moment::Transfer.comes().await);
+        while busy == leader {
+            busy = Moment::Transfer.comes().await;
+        }
+        assert!(members.contains(&busy) && pause_a_holder(&cluster, job, &[busy]).await);
         assert!(count_of("recovered: stages counted again") > 0, "it had no work to lose");
     });
 }
