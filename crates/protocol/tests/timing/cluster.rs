@@ -1,6 +1,10 @@
 //! The real leader, with nodes that share their threads and links out millisecond by millisecond.
 
-use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use rotamax_base::Error;
 use rotamax_protocol::{
@@ -17,6 +21,9 @@ use crate::{joining, object};
 
 const TICK_SECONDS: f64 = 1e-3;
 const LONGEST_RUN_SECONDS: f64 = 3000.0;
+/// What it takes the leader to receive or to send one message, and to look over one node.
+const LEADER_SECONDS_PER_MESSAGE: f64 = 15e-6;
+const LEADER_SECONDS_PER_NODE: f64 = 2e-6;
 
 /// What happens to a node.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -48,6 +55,11 @@ pub struct Timing {
     pub has_rebuilt: bool,
     /// A line for each fault, placement and commit.
     pub trace: String,
+    /// How many reports the leader read and orders it gave.
+    pub messages: u64,
+    /// The real time that the leader took in all, and for its slowest decision.
+    pub leader_time: Duration,
+    pub longest_decision: Duration,
 }
 
 #[derive(Default)]
@@ -65,7 +77,8 @@ struct Cluster<'a> {
     nodes: Vec<Node>,
     links: Vec<Link>,
     now: f64,
-    sessions_begun: u64,
+    /// The node of each session that has begun, by the session's number.
+    sessions: Vec<usize>,
     cut: Vec<std::ops::Range<u32>>,
     /// The work of the stages that have been given out since the last commit.
     given_seconds: f64,
@@ -81,7 +94,7 @@ pub fn time(job: &Job, machines: &[Machine], strikes: &[Strike]) -> Timing {
         nodes: machines.iter().copied().map(Node::new).collect(),
         links: machines.iter().map(|_| Link::default()).collect(),
         now: 0.0,
-        sessions_begun: 0,
+        sessions: Vec::new(),
         cut: Vec::new(),
         given_seconds: 0.0,
         timing: Timing::default(),
@@ -95,6 +108,7 @@ pub fn time(job: &Job, machines: &[Machine], strikes: &[Strike]) -> Timing {
         }
     }
     let (mut strikes, epoch_seconds) = (strikes.to_vec(), job.epoch_seconds());
+    let (mut leader_is_free_at, mut is_beat) = (0.0, false);
     for tick in 0.. {
         cluster.now = tick as f64 * TICK_SECONDS;
         assert!(cluster.now < LONGEST_RUN_SECONDS, "the job is stuck");
@@ -104,9 +118,16 @@ pub fn time(job: &Job, machines: &[Machine], strikes: &[Strike]) -> Timing {
             cluster.links[strike.node].fault = Some((strike.fault, cluster.now));
             cluster.trace(format!("node {} is {:?}", strike.node, strike.fault));
         }
-        let is_beat = tick % timeouts.beat().as_millis() == 0;
-        (0..machines.len()).for_each(|node| cluster.talk(node, is_beat));
-        cluster.lead();
+        is_beat |= tick % timeouts.beat().as_millis() == 0;
+        if cluster.now >= leader_is_free_at {
+            let before = cluster.timing.messages;
+            (0..machines.len()).for_each(|node| cluster.talk(node, is_beat));
+            cluster.lead();
+            let busy_seconds = (cluster.timing.messages - before) as f64
+                * LEADER_SECONDS_PER_MESSAGE
+                + machines.len() as f64 * LEADER_SECONDS_PER_NODE;
+            (leader_is_free_at, is_beat) = (cluster.now + busy_seconds - TICK_SECONDS / 2.0, false);
+        }
         cluster.work();
         if cluster.timing.epochs.len() == job.config.epochs as usize {
             break;
@@ -121,7 +142,10 @@ impl Cluster<'_> {
     }
 
     fn tell(&mut self, event: Event) {
+        let began = Instant::now();
         self.leader.handle(Duration::from_secs_f64(self.now), event);
+        self.timing.leader_time += began.elapsed();
+        self.timing.messages += 1;
     }
 
     /// Passes one node's messages both ways, as far as its fault allows.
@@ -159,8 +183,8 @@ impl Cluster<'_> {
     }
 
     fn join(&mut self, me: usize) -> u64 {
-        self.sessions_begun += 1;
-        let (session, node) = (self.sessions_begun, &mut self.nodes[me]);
+        let (session, node) = (self.sessions.len() as u64, &mut self.nodes[me]);
+        self.sessions.push(me);
         let [Event::Joined(_, mut hello), ..] = joining(me as u64) else { unreachable!() };
         (hello.spec.threads, hello.spec.memory_bytes) =
             (node.machine.threads, node.machine.memory_bytes);
@@ -175,11 +199,17 @@ impl Cluster<'_> {
     }
 
     fn lead(&mut self) {
-        for action in self.leader.advance(Duration::from_secs_f64(self.now)) {
+        let began = Instant::now();
+        let actions = self.leader.advance(Duration::from_secs_f64(self.now));
+        self.timing.leader_time += began.elapsed();
+        self.timing.longest_decision = self.timing.longest_decision.max(began.elapsed());
+        for action in actions {
             match action {
                 Action::Order(session, order) => {
                     self.note_order(&order);
-                    if let Some(to) = self.links.iter().position(|it| it.session == Some(session)) {
+                    self.timing.messages += 1;
+                    let to = self.sessions[session as usize];
+                    if self.links[to].session == Some(session) {
                         self.nodes[to].orders.push(order);
                     }
                 }

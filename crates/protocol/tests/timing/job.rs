@@ -53,6 +53,12 @@ impl Job {
         Self::new(shape, epochs, 0.6, 1800.0, 450e6)
     }
 
+    /// The standard workload `listings`.
+    pub fn listings(epochs: u32) -> Self {
+        let shape = Shape::new(400_000_000, 5_800_000_000, 16_000_000, 80_000);
+        Self::new(shape, epochs, 0.75, 1400.0, 490e6)
+    }
+
     /// The rows of the class blocks follow Zipf's law with this `exponent`. A lap's time is up to
     /// a third away from what its rows suggest.
     fn new(shape: Shape, epochs: u32, exponent: f64, core_seconds: f64, model_bytes: f64) -> Self {

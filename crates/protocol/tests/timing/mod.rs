@@ -123,6 +123,28 @@ fn nodes_that_restart_get_their_places_back() {
     assert!(at_last >= calm, "{at_last} nodes, against {calm}");
 }
 
+/// `MEMORY=448 EPOCHS=3 FAULT_EVERY=0.5` choose the nodes' mebibytes, the job's length, and the
+/// epochs between two faults, which are kills and pauses in turn.
+#[test]
+#[ignore = "it only prints, and takes minutes"]
+fn listings_on_a_thousand_nodes() {
+    let setting =
+        |name, default: f64| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let job = Job::listings(setting("EPOCHS", 3.0) as u32);
+    let trial = Trial::new(job, machines(1000, 1, setting("MEMORY", 448.0) as u64), 0);
+    let gap = 2.0 * setting("FAULT_EVERY", f64::INFINITY);
+    let timing = trial.every(gap, Fault::Killed(2.0)).every(1.1 * gap, Fault::Silent(8.0)).run();
+    let Timing { seconds, cuts, messages, leader_time, longest_decision, .. } = timing;
+    let epochs = Vec::from_iter(timing.epochs.iter().map(|epoch| epoch.seconds.round()));
+    let last = timing.placements.last().unwrap();
+    println!(
+        "{seconds:.0} s, epochs {epochs:?}, {cuts} cuts, at last {} slices on {} nodes. The leader had \
+         {messages} messages, and took {leader_time:.1?} in all and {longest_decision:.1?} at most",
+        last.len(),
+        last.iter().sum::<usize>(),
+    );
+}
+
 type Trouble = fn(Trial) -> Trial;
 
 const TROUBLES: [(&str, Trouble); 8] = [
