@@ -188,13 +188,16 @@ impl Cluster {
             .for_each(|(it, is_slow)| it.has_slow_link = is_slow);
     }
 
+    /// Tells the nodes to release the tasks whose claims have been dropped. A stage that has ended
+    /// holds only a part of its node's buffer, which nothing needs before the node's next task. So
+    /// its release is sent with that task, which halves the leader's writes in an epoch.
     pub fn release_retired(&mut self) {
-        while let Some((ticket, post)) = self.tickets.next_retired() {
+        while let Some((ticket, post, is_ended_stage)) = self.tickets.next_retired() {
             let member = self.members.get_mut(&post.node);
             if let Some(member) = member.filter(|member| member.session == Some(post.session)) {
                 member.claimed_bytes -= post.memory_bytes;
                 member.ingest_tasks -= u32::from(post.is_ingest);
-                match member.is_late() {
+                match is_ended_stage || member.is_late() {
                     true => member.unreleased.push((ticket, post.has_mass)),
                     false => self.actions.push(Action::Order(post.session, Order::Release(ticket))),
                 }
@@ -202,7 +205,7 @@ impl Cluster {
         }
     }
 
-    /// Releases the tickets of a node that were retired while it was late. Returns those of its
+    /// Releases the tickets that were held back from a node. Returns those of its
     /// accumulators, whose mass will never be merged.
     pub fn release_held_back(&mut self, node: &NodeName) -> Vec<Ticket> {
         let member = self.member_mut(node);

@@ -16,8 +16,8 @@ pub(super) struct Member {
     pub late_since: Option<Duration>,
     /// When it was last heard from again after being late.
     pub caught_up_at: Option<Duration>,
-    /// Its tickets that were retired while it was late. It is told when it is next heard from. With
-    /// each is whether it had an accumulator.
+    /// Its retired tickets of which it will be told with its next task, or after its next heartbeat.
+    /// With each is whether it had an accumulator.
     pub unreleased: Vec<(Ticket, bool)>,
     pub down_since: Duration,
     /// The latest totals, and when they came.

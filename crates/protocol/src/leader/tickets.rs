@@ -129,8 +129,11 @@ impl Tickets {
         }
     }
 
-    /// The next task whose claim has been dropped.
-    pub fn next_retired(&mut self) -> Option<(Ticket, Post)> {
-        self.retired.try_iter().find_map(|ticket| Some((ticket, self.live.remove(&ticket)?.post?)))
+    /// The next task whose claim has been dropped, and whether it is a stage that has ended.
+    pub fn next_retired(&mut self) -> Option<(Ticket, Post, bool)> {
+        self.retired.try_iter().find_map(|ticket| {
+            let Live { post, result, .. } = self.live.remove(&ticket)?;
+            Some((ticket, post?, matches!(result, Some(Ok(Outcome::Ran { .. })))))
+        })
     }
 }

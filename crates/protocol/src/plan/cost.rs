@@ -9,8 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Candidate, Problem, SlicePlan};
 
-/// Light laps are put in groups, until there are about this many groups for each thread.
-pub(crate) const GROUPS_PER_THREAD: u64 = 12;
+/// Light laps are put in groups, until there are at most about this many groups for each thread.
+const GROUPS_PER_THREAD: u64 = 12;
+/// So few groups are no load on the leader, so nothing is gained by having fewer.
+const CHEAP_GROUPS: u64 = 256;
 
 /// What it costs a core to encrypt, check and copy a byte, in and then out, on a virtual machine.
 const CORE_SECONDS_PER_TRANSFERRED_BYTE: f64 = 2.5e-9;
@@ -29,7 +31,7 @@ const SCREENED_WORK_RANGE: [f64; 2] = [0.5, 3.0];
 const CORE_SECONDS_PER_EXACT_NONZERO: f64 = 5e-9;
 /// The messages and wake-ups of one stage, on its holder and on the leader.
 const HOLDER_SECONDS_PER_STAGE: f64 = 200e-6;
-const LEADER_SECONDS_PER_STAGE: f64 = 20e-6;
+const LEADER_SECONDS_PER_STAGE: f64 = 40e-6;
 /// From the end of one stage to the start of the next, besides the transfer itself.
 const HOP_SECONDS: f64 = 1e-3;
 /// Saving the last objects of an epoch, and opening the next epoch.
@@ -131,6 +133,18 @@ impl Workload {
     }
 }
 
+/// How many groups an epoch's laps should form, if its stages take `stage_seconds` in all.
+///
+/// With `g` groups, the threads are busy for about `g / (g + threads)` of the time. But the leader
+/// orders a stage for every group on every slice. So this is the `g` at which the threads and the
+/// leader need the same time.
+pub(crate) fn group_count(stage_seconds: f64, threads: u64, slices: usize) -> u64 {
+    let leader_seconds = (slices + 2) as f64 * LEADER_SECONDS_PER_STAGE;
+    let half = stage_seconds / threads.max(1) as f64 / leader_seconds / 2.0;
+    let balanced = half + (half * half + stage_seconds / leader_seconds).sqrt();
+    (balanced as u64).max(CHEAP_GROUPS).min(GROUPS_PER_THREAD * threads).max(1)
+}
+
 /// The rows of a dense block are long, so it has far fewer of them to each byte.
 fn seconds_per_opened_byte(layout: &Layout) -> f64 {
     CORE_SECONDS_PER_OPENED_BYTE / if layout.exact { 4.0 } else { 1.0 }
@@ -148,8 +162,11 @@ impl Problem<'_> {
         let shape = footprint.layout().shape;
         let holders = || slices.iter().flat_map(|slice| &slice.holders).map(|&it| &nodes[it]);
         let threads: u64 = holders().map(|node| u64::from(node.threads)).sum();
-        let groups = (GROUPS_PER_THREAD * threads).min(self.laps) as f64;
         let opening = seconds_per_opened_byte(footprint.layout());
+        let stage_seconds = core_seconds + model_bytes * slices.len() as f64 * opening;
+        // Laps that start in different slices are never in one group.
+        let groups = group_count(stage_seconds, threads, slices.len()).max(slices.len() as u64);
+        let groups = groups.min(self.laps) as f64;
         let hops = if slices.len() > 1 { 1.0 } else { 0.0 };
 
         let (mut slowest, mut usual_lap, mut longest_lap, mut barrier) = (0.0, 0.0, 0.0, 0.0);

@@ -21,6 +21,6 @@ pub use steps::{
     VALIDATION_GROUP_BYTES, VALIDATION_TABLE_BYTES, check_step_fits,
 };
 pub(crate) use {
-    cost::GROUPS_PER_THREAD,
+    cost::group_count,
     disk::{SUMMARY_FAN_IN, room_bytes},
 };

@@ -22,7 +22,7 @@ use crate::{joining, object};
 const TICK_SECONDS: f64 = 1e-3;
 const LONGEST_RUN_SECONDS: f64 = 3000.0;
 /// What it takes the leader to receive or to send one message, and to look over one node.
-const LEADER_SECONDS_PER_MESSAGE: f64 = 15e-6;
+const LEADER_SECONDS_PER_MESSAGE: f64 = 20e-6;
 const LEADER_SECONDS_PER_NODE: f64 = 2e-6;
 
 /// What happens to a node.
@@ -207,7 +207,8 @@ impl Cluster<'_> {
             match action {
                 Action::Order(session, order) => {
                     self.note_order(&order);
-                    self.timing.messages += 1;
+                    // A release nearly always shares a write with another order.
+                    self.timing.messages += u64::from(!matches!(order, Order::Release(_)));
                     let to = self.sessions[session as usize];
                     if self.links[to].session == Some(session) {
                         self.nodes[to].orders.push(order);

@@ -32,11 +32,11 @@ use crate::{
         tickets::{Claim, Fault},
         upkeep::{Want, Wanted},
     },
-    plan::{Allowance, GROUPS_PER_THREAD},
+    plan::{Allowance, group_count},
 };
 
 /// So many groups of the largest size fit in the smallest buffer, unless a single lap is larger.
-const GROUPS_PER_BUFFER: u64 = 8;
+const GROUPS_PER_BUFFER: u64 = 4;
 
 /// A holder with many rows merges them in several tasks, so that its threads, its link and its disk
 /// all work at once. Each task makes a span of at least this size.
@@ -103,12 +103,12 @@ impl EpochDriver {
         placement: &SlicePlacement,
     ) -> Self {
         let laps = laps_of(&goal.class_blocks, &layout, costs, by_bounds);
-        let groups = GROUPS_PER_THREAD * u64::from(placement.threads());
+        let (cut, cost) = (placement.cut().to_vec(), laps.iter().map(|lap| lap.cost).sum());
+        let groups = group_count(Group::seconds_of(cost), placement.threads().into(), cut.len());
         let limits = GroupLimits {
-            cost: laps.iter().map(|lap| lap.cost).sum::<u64>() / groups.max(1),
+            cost: cost / groups,
             usual_bytes: placement.least_buffer_bytes() / GROUPS_PER_BUFFER,
         };
-        let cut = placement.cut().to_vec();
         let groups = Group::form(laps, &cut, limits);
         let log = Decisions::start(job, goal.epoch, goal.class_blocks.len(), cut.len());
         Self {
