@@ -73,11 +73,7 @@ impl LapRunner {
         let layout = schedule.layout();
         Self {
             weights: match layout.screened {
-                true => WeightTable::sparse(
-                    layout.shape.features,
-                    layout.max_features(),
-                    schedule.recipe.hinted_features,
-                ),
+                true => WeightTable::sparse(layout.max_features(), schedule.recipe.hinted_features),
                 false => WeightTable::full(layout.shape.features),
             },
             schedule,
@@ -114,7 +110,7 @@ impl LapRunner {
         if !belongs {
             return Err(Error::damaged(format!("{lap:?} was given a class block for {found:?}")));
         }
-        self.weights.reset(header.unit, layout.block(lap.class_block).max_features);
+        self.weights.reset(header.unit, header.rows, layout.block(lap.class_block).max_features);
         let (mut reader, mut row) = (block.row_reader(), WeightRow::default());
         while let Some(feature) = reader.next(&mut row)? {
             if !self.weights.insert(feature, &row) {

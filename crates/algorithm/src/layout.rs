@@ -225,7 +225,7 @@ impl Layout {
     /// The most memory that a [`crate::LapRunner`] takes, without the blocks that it reads and makes.
     pub fn runner_bytes(&self) -> u64 {
         let encoded = (0..self.class_blocks()).map(|block| self.max_transfer_bytes(block)).max();
-        WeightTable::memory_bytes(self.shape.features, self.max_features())
+        WeightTable::memory_bytes(self.max_features())
             + Scratch::MEMORY_BYTES
             + encoded.unwrap_or(0)
     }

@@ -194,6 +194,15 @@ pub fn nonzero_lanes(values: &[i16; LANES]) -> u32 {
     (0..LANES).fold(0, |mask, lane| mask | u32::from(values[lane] != 0) << lane)
 }
 
+/// A mask with a bit for each of `values` that equals `wanted`.
+#[inline(always)]
+pub(crate) fn equal_lanes(values: &[u32; 8], wanted: u32) -> u32 {
+    #[cfg(target_arch = "x86_64")]
+    return crate::x86::equal_lanes(values, wanted);
+    #[cfg(not(target_arch = "x86_64"))]
+    (0..8).fold(0, |mask, lane| mask | u32::from(values[lane] == wanted) << lane)
+}
+
 /// The largest of `values` and the negated smallest, neither less than zero.
 #[inline(always)]
 pub(crate) fn peaks(values: &[i16; LANES]) -> [i16; 2] {

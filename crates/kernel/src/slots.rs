@@ -2,45 +2,90 @@
 //!
 //! A row's place is its *slot*. Slot 0 is a row of zeros that stands for every absent feature.
 
-use bytemuck::{cast_slice, cast_slice_mut};
-use rotamax_base::Buffer;
+use bytemuck::{Pod, Zeroable, must_cast_ref};
 
-use crate::set_bits;
+use crate::{prefetch, set_bits, simd::equal_lanes};
 
-/// A page has the slots of this many consecutive features, and is one cache line.
-const PAGE: usize = 16;
+/// How many features a [`Bucket`] has room for.
+const BUCKET_ENTRIES: usize = 7;
+
+/// A new hash table has a bucket for about this many features. It is rebuilt when the mean reaches
+/// [`MOST_LOAD`], at which one bucket in twenty has overflowed.
+const FIRST_LOAD: f32 = 2.5;
+const MOST_LOAD: usize = 4;
+
+/// One cache line of the hash table.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct Bucket {
+    features: [u32; BUCKET_ENTRIES],
+    /// How many features were offered to this bucket. Those that found it full are in later ones.
+    offered: u32,
+    /// The slot of each feature. The unused entries, and always the last, are zero.
+    slots: [u32; BUCKET_ENTRIES + 1],
+}
+
+impl Bucket {
+    /// The feature's slot, or 0 if this bucket does not have it.
+    #[inline(always)]
+    fn find(&self, feature: u32) -> u32 {
+        let [features, _]: &[[u32; 8]; 2] = must_cast_ref(self);
+        let matches = equal_lanes(features, feature) | 1 << BUCKET_ENTRIES;
+        self.slots[matches.trailing_zeros() as usize]
+    }
+
+    #[inline(always)]
+    fn has_overflowed(&self) -> bool {
+        self.offered as usize > BUCKET_ENTRIES
+    }
+}
 
 /// The slots of a table that has rows only for the features that its class block uses.
 ///
-/// It is a table of two levels, so that a lookup needs no branch and a data set with tens of millions
-/// of features costs little memory. Features get slots in the order in which they are added. That
-/// depends on where a lap was last interrupted, so no result may depend on it.
+/// It is a hash table whose size follows the block's, so that it stays in the cache however many
+/// features the data has. A lookup nearly always reads one cache line and takes no branch, whether
+/// the feature is there or not, which a general hash table does not offer.
+///
+/// Features get slots in the order in which they are added. That depends on where a lap was last
+/// interrupted, so no result may depend on it.
 pub(crate) struct SparseSlots {
-    /// For each run of [`PAGE`] features, where its page starts in `pages`. Page 0 is all zeros.
-    page_starts: Buffer,
-    pages: Buffer,
-    used_pages: usize,
+    buckets: Vec<Bucket>,
     feature_by_slot: Vec<u32>,
 }
 
 impl SparseSlots {
-    /// For a data set with `features` features, of which at most `capacity` get a slot.
-    pub fn new(features: u32, capacity: u32) -> Self {
-        let [page_starts, pages] = Self::table_bytes(features, capacity).map(Buffer::zeroed);
-        let mut feature_by_slot = Vec::with_capacity(capacity as usize + 1);
-        feature_by_slot.push(0);
-        Self { page_starts, pages, used_pages: 1, feature_by_slot }
+    /// An empty table, in which at most `capacity` features will get a slot.
+    pub fn new(capacity: u32) -> Self {
+        let mut slots = Self {
+            buckets: Vec::with_capacity(Self::buckets_for(capacity as usize)),
+            feature_by_slot: Vec::with_capacity(capacity as usize + 1),
+        };
+        slots.clear(0);
+        slots
     }
 
     /// The most memory that [`Self::new`] and [`Self::in_order`] can come to use.
-    pub fn memory_bytes(features: u32, capacity: u32) -> u64 {
-        Self::table_bytes(features, capacity).iter().sum::<usize>() as u64
-            + 12 * u64::from(capacity)
+    pub fn memory_bytes(capacity: u32) -> u64 {
+        (Self::buckets_for(capacity as usize) * size_of::<Bucket>()) as u64
+            + 16 * u64::from(capacity)
     }
 
-    fn table_bytes(features: u32, capacity: u32) -> [usize; 2] {
-        let runs = (features as usize).div_ceil(PAGE).max(1);
-        [runs, (runs.min(capacity as usize) + 1) * PAGE].map(|count| count * size_of::<u32>())
+    fn buckets_for(features: usize) -> usize {
+        (features as f32 / FIRST_LOAD) as usize + 16
+    }
+
+    /// Takes every feature's slot away, and makes room for `expected` features.
+    pub fn clear(&mut self, expected: usize) {
+        self.feature_by_slot.clear();
+        self.feature_by_slot.push(0);
+        self.rebuild(expected);
+    }
+
+    #[cold]
+    fn rebuild(&mut self, expected: usize) {
+        self.buckets.clear();
+        self.buckets.resize(Self::buckets_for(expected), Bucket::zeroed());
+        (1..self.len()).for_each(|slot| self.insert(self.feature_by_slot[slot], slot as u32));
     }
 
     /// How many slots are in use, slot 0 included.
@@ -49,12 +94,33 @@ impl SparseSlots {
         self.feature_by_slot.len()
     }
 
-    /// A function from a feature to its slot.
+    /// The first bucket in which to look for a feature (Fibonacci hashing).
     #[inline(always)]
-    pub fn finder(&self) -> impl Fn(u32) -> u32 + Copy {
-        let (starts, pages): (&[u32], &[u32]) =
-            (cast_slice(&self.page_starts), cast_slice(&self.pages));
-        move |feature| pages[starts[feature as usize / PAGE] as usize + feature as usize % PAGE]
+    fn home(&self, feature: u32) -> usize {
+        ((u64::from(feature.wrapping_mul(0x9e37_79b9)) * self.buckets.len() as u64) >> 32) as usize
+    }
+
+    /// The feature's slot, or 0 if it has none.
+    #[inline(always)]
+    pub fn find(&self, feature: u32) -> u32 {
+        let mut place = self.home(feature);
+        loop {
+            let bucket = &self.buckets[place];
+            let slot = bucket.find(feature);
+            if !bucket.has_overflowed() || slot != 0 {
+                return slot;
+            }
+            place = (place + 1) % self.buckets.len();
+        }
+    }
+
+    /// Replaces each feature by its slot.
+    #[inline(always)]
+    fn find_all(&self, features: &mut [u32]) {
+        for &feature in &*features {
+            prefetch(self.buckets.as_ptr().wrapping_add(self.home(feature)), 1);
+        }
+        features.iter_mut().for_each(|feature| *feature = self.find(*feature));
     }
 
     #[inline(always)]
@@ -63,33 +129,48 @@ impl SparseSlots {
     }
 
     /// Gives the next free slot to a feature that has none, and returns it.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, feature: u32) -> u32 {
-        let pages: &mut [u32] = cast_slice_mut(&mut self.pages);
-        let start = &mut cast_slice_mut::<_, u32>(&mut self.page_starts)[feature as usize / PAGE];
-        if *start == 0 {
-            *start = (self.used_pages * PAGE) as u32;
-            pages[*start as usize..][..PAGE].fill(0);
-            self.used_pages += 1;
+        if self.len() > MOST_LOAD * self.buckets.len() {
+            self.rebuild(self.len());
         }
-        let slot = self.feature_by_slot.len() as u32;
-        pages[*start as usize + feature as usize % PAGE] = slot;
+        let slot = self.len() as u32;
         self.feature_by_slot.push(feature);
+        self.insert(feature, slot);
         slot
     }
 
-    /// Takes every feature's slot away.
-    pub fn clear(&mut self) {
-        let starts: &mut [u32] = cast_slice_mut(&mut self.page_starts);
-        self.feature_by_slot.drain(1..).for_each(|feature| starts[feature as usize / PAGE] = 0);
-        self.used_pages = 1;
+    #[inline(always)]
+    fn insert(&mut self, feature: u32, slot: u32) {
+        let mut place = self.home(feature);
+        loop {
+            let bucket = &mut self.buckets[place];
+            let entry = bucket.offered as usize;
+            bucket.offered += 1;
+            if entry < BUCKET_ENTRIES {
+                return (bucket.features[entry], bucket.slots[entry]) = (feature, slot);
+            }
+            place = (place + 1) % self.buckets.len();
+        }
     }
 
     /// The slots in use, in the order of their features.
     pub fn in_order(&self) -> Vec<u32> {
-        let mut slots = Vec::from_iter(1..self.len() as u32);
-        // Most were added in order when the block was opened, and this sort is quick on such a run.
-        slots.sort_by_key(|&slot| self.feature_by_slot[slot as usize]);
+        // Those that were added when the block was opened are in order, so only the rest are sorted.
+        let features = &self.feature_by_slot;
+        let sorted = 1 + features.windows(2).take_while(|pair| pair[0] <= pair[1]).count();
+        let key = |slot: usize| u64::from(features[slot]) << 32 | slot as u64;
+        let mut later = Vec::from_iter((sorted..self.len()).map(key));
+        later.sort_unstable();
+        let (mut slots, mut next) = (Vec::with_capacity(self.len()), 1);
+        for later in later {
+            while next < sorted && key(next) < later {
+                slots.push(next as u32);
+                next += 1;
+            }
+            slots.push(later as u32);
+        }
+        slots.extend(next as u32..sorted as u32);
         slots
     }
 }
@@ -154,7 +235,7 @@ impl Slots {
     #[inline(always)]
     pub fn find(&self, feature: u32) -> u32 {
         match self {
-            Self::Sparse(slots) => slots.finder()(feature),
+            Self::Sparse(slots) => slots.find(feature),
             Self::Full(_) => feature + 1,
         }
     }
@@ -163,10 +244,7 @@ impl Slots {
     #[inline(always)]
     pub fn find_all(&self, features: &mut [u32]) {
         match self {
-            Self::Sparse(slots) => {
-                let find = slots.finder();
-                features.iter_mut().for_each(|feature| *feature = find(*feature));
-            }
+            Self::Sparse(slots) => slots.find_all(features),
             Self::Full(_) => features.iter_mut().for_each(|feature| *feature += 1),
         }
     }
@@ -187,14 +265,21 @@ mod tests {
 
     #[test]
     fn features_keep_their_slots_until_they_are_cleared() {
-        let mut slots = SparseSlots::new(30_000_000, 4);
-        for features in [[29_999_999, 0, 17, 16], [18, 5_000_000, 1, 64]] {
-            assert_eq!(features.map(slots.finder()), [0; 4]);
-            assert_eq!(features.map(|feature| slots.add(feature)), [1, 2, 3, 4]);
-            assert_eq!(features.map(slots.finder()), [1, 2, 3, 4]);
-            assert!(slots.in_order().iter().map(|&slot| features[slot as usize - 1]).is_sorted());
-            slots.clear();
+        let mut slots = SparseSlots::new(5000);
+        // The table must grow, and among so many features some buckets overflow.
+        for (seed, expected) in [(0, 0), (1 << 20, 3000)] {
+            let mut features = vec![0, 1, 7, 8, u32::MAX];
+            features.extend((seed..seed + 4000).map(|n| crate::mix(n) as u32));
+            slots.clear(expected);
+            for (slot, &feature) in (1..).zip(&features) {
+                assert_eq!((slots.find(feature), slots.add(feature)), (0, slot));
+            }
+            assert!(slots.buckets.iter().any(Bucket::has_overflowed));
+            assert!(features.iter().map(|&feature| slots.find(feature)).eq(1..=4005));
+            let in_order = slots.in_order().into_iter().map(|slot| features[slot as usize - 1]);
+            let in_order = Vec::from_iter(in_order);
+            features.sort_unstable();
+            assert_eq!(in_order, features);
         }
-        assert!(SparseSlots::memory_bytes(30_000_000, 1 << 17) < 20 << 20);
     }
 }

@@ -49,16 +49,18 @@ pub struct WeightTable {
     peaks: [Vec<[i16; LANES]>; 2],
     /// A bit for each slot whose row has changed since its peaks were worked out.
     changed: Vec<u64>,
+    /// The largest magnitude in the rows whose peaks were worked out since [`Self::prepare`] ran.
+    largest_new_weight: i16,
     max_features: usize,
     /// The peaks of later features are kept at zero, so that screening passes over them.
     hinted_features: u32,
 }
 
 impl WeightTable {
-    /// An empty sparse table for a data set with `features` features, with room for `capacity` of them.
-    /// Screening takes hints from the first `hinted_features`.
-    pub fn sparse(features: u32, capacity: u32, hinted_features: u32) -> Self {
-        Self::new(Slots::Sparse(SparseSlots::new(features, capacity)), capacity, hinted_features)
+    /// An empty sparse table with room for `capacity` features. Screening takes hints from the
+    /// features that are numbered under `hinted_features`.
+    pub fn sparse(capacity: u32, hinted_features: u32) -> Self {
+        Self::new(Slots::Sparse(SparseSlots::new(capacity)), capacity, hinted_features)
     }
 
     /// A full table of zeros for a data set with `features` features.
@@ -74,6 +76,7 @@ impl WeightTable {
             rows: Buffer::zeroed(rows * size_of::<WeightRow>()),
             peaks: [(); 2].map(|()| vec![[0; LANES]; rows.div_ceil(LANES)]),
             changed: vec![0; rows.div_ceil(64)],
+            largest_new_weight: 0,
             max_features: capacity as usize,
             hinted_features,
         }
@@ -81,23 +84,24 @@ impl WeightTable {
 
     /// The most memory that [`Self::sparse`] can come to use. [`Self::full`] uses less than a sparse
     /// table with room for all the features.
-    pub fn memory_bytes(features: u32, capacity: u32) -> u64 {
-        SparseSlots::memory_bytes(features, capacity) + (u64::from(capacity) + 64) * 69
+    pub fn memory_bytes(capacity: u32) -> u64 {
+        SparseSlots::memory_bytes(capacity) + (u64::from(capacity) + 64) * 69
     }
 
-    /// Empties the table for a class block that may use at most `max_features` features.
-    pub fn reset(&mut self, unit: f64, max_features: u32) {
+    /// Empties the table for a class block that has `features` features now, and may come to use
+    /// `max_features`.
+    pub fn reset(&mut self, unit: f64, features: u32, max_features: u32) {
         assert!((max_features as usize) < self.rows.len() / size_of::<WeightRow>());
         (self.unit, self.max_features) = (unit, max_features as usize);
-        self.clear();
+        self.clear(features.min(max_features) as usize);
     }
 
-    fn clear(&mut self) {
+    fn clear(&mut self, expected_features: usize) {
         let used = self.slots.len();
         match &mut self.slots {
             // A row is zeroed when its slot is given out again.
             Slots::Sparse(slots) => {
-                slots.clear();
+                slots.clear(expected_features);
                 for peaks in &mut self.peaks {
                     peaks[..used.div_ceil(LANES)].fill([0; LANES]);
                 }
@@ -111,6 +115,7 @@ impl WeightTable {
             }
         }
         self.changed[..used.div_ceil(64)].fill(0);
+        self.largest_new_weight = 0;
     }
 
     /// How many features have a row.
@@ -118,14 +123,19 @@ impl WeightTable {
         self.slots.len() - 1
     }
 
-    /// Gives `feature` this row. Returns false if the feature is new and there is no room.
-    #[inline]
+    /// Gives this row to a feature that has none. Returns false if there is no room.
+    #[inline(always)]
     pub fn insert(&mut self, feature: u32, row: &WeightRow) -> bool {
-        let slot = self.slot_or_new(feature);
-        if slot != 0 {
-            *self.row_in_slot_mut(slot) = *row;
+        match &mut self.slots {
+            Slots::Sparse(slots) if slots.len() > self.max_features => return false,
+            Slots::Sparse(slots) => {
+                let slot = slots.add(feature) as usize;
+                cast_slice_mut(&mut self.rows)[slot] = *row;
+                self.set_peaks(slot, feature, row.peaks());
+            }
+            Slots::Full(_) => *self.row_in_slot_mut(feature + 1) = *row,
         }
-        slot != 0
+        true
     }
 
     /// The feature's row, if it has one.
@@ -152,7 +162,7 @@ impl WeightTable {
         let mut magnitudes = Vec::from_iter(self.rows()[1..slots.len()].iter().map(magnitude));
         let (_, &mut last_to_go, _) = magnitudes.select_nth_unstable(count.max(1) - 1);
         let features = slots.feature_by_slot().to_vec();
-        self.clear();
+        self.clear(features.len());
         // No row gets a later slot than it had, so none is overwritten before it is read.
         for (slot, feature) in features.into_iter().enumerate().skip(1) {
             let row = self.rows()[slot];
@@ -196,19 +206,21 @@ impl WeightTable {
         if let Slots::Full(slots) = &mut self.slots {
             slots.note_written(&self.changed);
         }
-        let rows: &[WeightRow] = cast_slice(&self.rows);
-        let [ups, downs] = self.peaks.each_mut().map(|peaks| peaks.as_flattened_mut());
-        let mut largest = 0;
         for word in 0..self.slots.len().div_ceil(64) {
             for bit in set_bits(std::mem::take(&mut self.changed[word])) {
                 let slot = word * 64 + bit;
-                let [up, down] = rows[slot].peaks();
-                largest = largest.max(up).max(down);
-                let is_hinted = i16::from(self.slots.feature(slot as u32) < self.hinted_features);
-                [ups[slot], downs[slot]] = [up * is_hinted, down * is_hinted];
+                self.set_peaks(slot, self.slots.feature(slot as u32), self.rows()[slot].peaks());
             }
         }
-        largest
+        std::mem::take(&mut self.largest_new_weight)
+    }
+
+    #[inline(always)]
+    fn set_peaks(&mut self, slot: usize, feature: u32, [up, down]: [i16; 2]) {
+        self.largest_new_weight = self.largest_new_weight.max(up).max(down);
+        let is_hinted = i16::from(feature < self.hinted_features);
+        self.peaks[0].as_flattened_mut()[slot] = up * is_hinted;
+        self.peaks[1].as_flattened_mut()[slot] = down * is_hinted;
     }
 
     #[inline(always)]

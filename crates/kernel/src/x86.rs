@@ -35,6 +35,18 @@ pub(crate) fn nonzero_lanes(values: &[i16; LANES]) -> u32 {
     }
 }
 
+/// Uses only SSE2.
+#[inline(always)]
+pub(crate) fn equal_lanes(values: &[u32; 8], wanted: u32) -> u32 {
+    let [low, high]: [__m128i; 2] = must_cast(*values);
+    // SAFETY: SSE2 is part of x86-64.
+    unsafe {
+        let wanted = _mm_set1_epi32(wanted as i32);
+        let equal = _mm_packs_epi32(_mm_cmpeq_epi32(low, wanted), _mm_cmpeq_epi32(high, wanted));
+        _mm_movemask_epi8(_mm_packs_epi16(equal, _mm_setzero_si128())) as u32
+    }
+}
+
 /// Uses only SSE2. Compilers do not find these instructions by themselves.
 #[inline(always)]
 pub(crate) fn peaks(values: &[i16; LANES]) -> [i16; 2] {
