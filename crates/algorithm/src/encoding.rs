@@ -12,12 +12,6 @@
 //! Weights take one byte in kinds 4 and 6, and two in kinds 5 and 7. Kinds 6 and 7 suit a block in
 //! mid-lap, where neighbouring classes have had the same updates. The writer always chooses in the
 //! same way, so equal weights have equal bytes.
-//!
-//! The code here defines the format. A block is read and written at every stage of its lap, and a
-//! branch on a row's kind cannot be predicted, so [`avx512`] does the same work without branches.
-
-#[cfg(target_arch = "x86_64")]
-mod avx512;
 
 use rotamax_base::{Error, Result};
 use rotamax_kernel::{LANES, WeightRow, nonzero_lanes, set_bits};
@@ -60,15 +54,6 @@ impl<'a> RowWriter<'a> {
     pub fn push(&mut self, feature: u32, row: &WeightRow) {
         let skipped = u64::from(feature - self.next_feature) * 8;
         (self.next_feature, self.rows) = (feature + 1, self.rows + 1);
-        #[cfg(target_arch = "x86_64")]
-        if let Some(avx512) = avx512::Avx512::detect() {
-            return avx512.write_row(skipped, row, self.bytes);
-        }
-        self.write_row(skipped, row);
-    }
-
-    /// `skipped` is the row's first number, without its kind.
-    fn write_row(&mut self, skipped: u64, row: &WeightRow) {
         let (nonzero, [up, down]) = (nonzero_lanes(&row.0), row.peaks());
         let mut out = RowBytes { bytes: [0; 80], len: 0 };
         if nonzero.count_ones() <= MOST_LISTED && up.max(down) <= LARGEST_LISTED_WEIGHT {
@@ -174,30 +159,14 @@ impl<'a> RowReader<'a> {
         if self.bytes.is_empty() {
             return Ok(None);
         }
-        let number = self.read_row_quickly(row).or_else(|| self.read_row(row));
-        let feature = self.next_feature + number.ok_or_else(damaged)? / 8;
-        self.next_feature = feature + 1;
-        if feature < self.features.into() { Ok(Some(feature as u32)) } else { Err(damaged()) }
+        self.read_row(row).map(Some).ok_or_else(damaged)
     }
 
-    /// Like [`Self::read_row`], but reads nothing without AVX-512, or near the end of the bytes.
     #[inline(always)]
-    fn read_row_quickly(&mut self, _row: &mut WeightRow) -> Option<u64> {
-        #[cfg(target_arch = "x86_64")]
-        {
-            let (number, length) =
-                avx512::Avx512::detect()?.read_row(self.bytes.first_chunk()?, _row);
-            self.bytes = self.bytes.get(length..)?;
-            Some(number)
-        }
-        #[cfg(not(target_arch = "x86_64"))]
-        None
-    }
-
-    /// Returns the row's first number, or `None` if the row is damaged.
-    fn read_row(&mut self, row: &mut WeightRow) -> Option<u64> {
+    fn read_row(&mut self, row: &mut WeightRow) -> Option<u32> {
         let number = self.take_number()?;
-        let kind = number % 8;
+        let (feature, kind) = (self.next_feature + number / 8, number % 8);
+        self.next_feature = feature + 1;
         *row = WeightRow::default();
         if kind < MASKED {
             for _ in 0..kind {
@@ -223,7 +192,7 @@ impl<'a> RowReader<'a> {
                 row.0.copy_from_slice(&padded[..LANES]);
             }
         }
-        Some(number)
+        (feature < self.features.into()).then_some(feature as u32)
     }
 
     #[inline(always)]
@@ -294,24 +263,6 @@ mod tests {
             rows.iter().for_each(|(&feature, row)| writer.push(feature, row));
             prop_assert!(bytes.len() as u64 <= rows.len() as u64 * max_row_bytes(LANES));
             prop_assert_eq!(read_all(&bytes, u32::MAX).unwrap(), rows);
-        }
-
-        #[test]
-        fn every_processor_writes_the_same_bytes(skipped in any::<u32>(), shift in 0..32, row in any_row()) {
-            let (feature, mut fastest, mut plain) = ((skipped / 2) >> shift, Vec::new(), Vec::new());
-            RowWriter::new(&mut fastest).push(feature, &row);
-            RowWriter::new(&mut plain).write_row(u64::from(feature) * 8, &row);
-            prop_assert_eq!(fastest, plain);
-        }
-
-        #[test]
-        fn every_processor_reads_the_same_row(bytes in prop::collection::vec(any::<u8>(), 80)) {
-            let [mut fastest, mut plain] = [(); 2].map(|()| RowReader::new(&bytes, 0));
-            let [mut row, mut plain_row] = [WeightRow([1; LANES]); 2];
-            let expected = plain.read_row(&mut plain_row);
-            if let Some(number) = fastest.read_row_quickly(&mut row) {
-                prop_assert_eq!((Some(number), row, fastest.bytes), (expected, plain_row, plain.bytes));
-            }
         }
 
         #[test]
