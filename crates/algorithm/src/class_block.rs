@@ -4,6 +4,9 @@
 //! ```text
 //! header | the rescaled columns that the block has weights for | rows of weights (see `encoding`)
 //! ```
+//!
+//! A block that was closed with tiles left to run has a snapshot of its weights in place of the rows
+//! (see [`rotamax_kernel::Kernel::save`]). Only a [`crate::LapRunner`] can read that.
 
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice};
 use rotamax_base::{Buffer, Digest, Error, FormatVersion, Hasher, Result};
@@ -205,7 +208,12 @@ impl ClassBlock {
     }
 
     pub(crate) fn row_reader(&self) -> RowReader<'_> {
-        RowReader::new(&self.bytes[HEADER_BYTES + size_of_val(self.columns())..], self.features())
+        RowReader::new(self.body(), self.features())
+    }
+
+    /// The rows of weights, or their snapshot.
+    pub(crate) fn body(&self) -> &[u8] {
+        &self.bytes[HEADER_BYTES + size_of_val(self.columns())..]
     }
 
     fn columns(&self) -> &[ScaledColumn] {

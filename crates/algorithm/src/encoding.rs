@@ -9,8 +9,8 @@
 //! | 4, 5 | A 32-bit mask of the lanes that are not zero, then their weights |
 //! | 6, 7 | A 32-bit mask of the lanes that differ from the lane before, then their weights |
 //!
-//! Weights take one byte in kinds 4 and 6, and two in kinds 5 and 7. Kinds 6 and 7 suit a block in
-//! mid-lap, where neighbouring classes have had the same updates. The writer always chooses in the
+//! Weights take one byte in kinds 4 and 6, and two in kinds 5 and 7. Kinds 6 and 7 suit
+//! neighbouring classes that have had the same updates. The writer always chooses in the
 //! same way, so equal weights have equal bytes.
 
 use rotamax_base::{Error, Result};

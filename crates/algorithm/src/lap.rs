@@ -10,7 +10,6 @@ use crate::{
     ClassBlock, Examples, Kernel, Mass, Normalizers, Schedule, Work,
     class_block::{FINISHED, Header},
     columns::refund_penalty,
-    encoding::RowWriter,
 };
 
 /// Names one part of one class block's lap. Most laps have only part 0.
@@ -111,14 +110,35 @@ impl LapRunner {
             return Err(Error::damaged(format!("{lap:?} was given a class block for {found:?}")));
         }
         self.weights.reset(header.unit, header.rows, layout.block(lap.class_block).max_features);
-        let (mut reader, mut row) = (block.row_reader(), WeightRow::default());
-        while let Some(feature) = reader.next(&mut row)? {
-            if !self.weights.insert(feature, &row) {
-                return Err(Error::damaged("a class block has more features than its job allows"));
+        let fits = match block.is_finished() {
+            true => self.insert_stored_rows(block)?,
+            false => {
+                self.kernel.restore(block.body(), header.rows, header.features, &mut self.weights)
             }
+        };
+        if !fits {
+            return Err(Error::damaged("a class block's weights do not fit its job"));
         }
         self.header = Some(header);
         Ok(())
+    }
+
+    /// Returns false if the table has no room for them.
+    fn insert_stored_rows(&mut self, block: &ClassBlock) -> Result<bool> {
+        const AT_ONCE: usize = 64;
+        let (mut features, mut rows) = ([0; AT_ONCE], [WeightRow::default(); AT_ONCE]);
+        let (mut reader, mut fits) = (block.row_reader(), true);
+        while fits && reader.bytes_left() > 0 {
+            let mut count = 0;
+            while count < AT_ONCE
+                && let Some(feature) = reader.next(&mut rows[count])?
+            {
+                features[count] = feature;
+                count += 1;
+            }
+            fits = self.weights.insert_all(&features[..count], &rows[..count]);
+        }
+        Ok(fits)
     }
 
     /// The example block of the open block's next tile, or `None` if its part has no tile left.
@@ -191,9 +211,7 @@ impl LapRunner {
         header.unit = self.weights.unit;
         if tiles_are_left {
             self.bytes.clear();
-            let mut writer = RowWriter::new(&mut self.bytes);
-            self.weights.iter().for_each(|(feature, row)| writer.push(feature, row));
-            header.rows = writer.rows();
+            header.rows = self.kernel.save(&self.weights, &mut self.bytes);
             return ClassBlock::assemble(header, &[], &self.bytes);
         }
         if self.schedule.layout().block(header.index).parts == 1 {

@@ -4,7 +4,9 @@
 //! Every size here is a hard bound. Training enforces it, by dropping the smallest weights of a
 //! block that would pass it.
 
-use rotamax_kernel::{IndexedRows, LANES, NonzeroFormat, Scratch, WeightTable, mix};
+use rotamax_kernel::{
+    IndexedRows, LANES, NonzeroFormat, Scratch, WeightTable, max_snapshot_bytes, mix,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -218,7 +220,7 @@ impl Layout {
     /// The most bytes that a class block has at any point of its lap. It is usually far smaller.
     pub fn max_transfer_bytes(&self, class_block: u32) -> u64 {
         let block = self.block(class_block);
-        let rows = u64::from(block.max_features) * max_row_bytes(self.block_width as usize);
+        let rows = max_snapshot_bytes(block.max_features.into(), self.block_width as usize);
         block.max_stored_bytes.max(HEADER_BYTES as u64 + rows)
     }
 

@@ -1,6 +1,16 @@
 //! Chooses the instructions that run a tile. The choice changes the speed and never the bits.
 
-use crate::{Tile, Work, simd::Portable};
+use crate::{
+    Tile, WeightTable, Work,
+    simd::{Portable, Simd},
+    snapshot::{Restore, Save},
+};
+
+/// Some work that is compiled once for each instruction set. `run` must be `#[inline(always)]`.
+pub(crate) trait Routine {
+    type Output;
+    fn run<S: Simd>(self) -> Self::Output;
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Instructions {
@@ -28,7 +38,9 @@ impl Kernel {
             let avx512 = avx2
                 && is_x86_feature_detected!("avx512f")
                 && is_x86_feature_detected!("avx512bw")
-                && is_x86_feature_detected!("avx512vl");
+                && is_x86_feature_detected!("avx512vl")
+                && is_x86_feature_detected!("avx512vbmi2")
+                && is_x86_feature_detected!("avx512bitalg");
             [avx2.then_some(Instructions::Avx2), avx512.then_some(Instructions::Avx512)]
         };
         #[cfg(not(target_arch = "x86_64"))]
@@ -54,14 +66,31 @@ impl Kernel {
 
     /// Runs a tile, and returns how much work that was.
     pub fn run(self, tile: Tile) -> Work {
+        self.dispatch(tile)
+    }
+
+    /// Appends a snapshot of `table` to `out`, and returns how many rows it has. Any kernel can
+    /// restore it. It has at most [`crate::max_snapshot_bytes`].
+    pub fn save(self, table: &WeightTable, out: &mut Vec<u8>) -> u32 {
+        self.dispatch(Save { table, out })
+    }
+
+    /// Fills an empty table from a snapshot of so many `rows`, of a data set with so many `features`.
+    /// Returns false if the bytes are not such a snapshot, or if the table has no room for them.
+    #[must_use]
+    pub fn restore(self, bytes: &[u8], rows: u32, features: u32, table: &mut WeightTable) -> bool {
+        self.dispatch(Restore { table, bytes, rows, features }).is_some()
+    }
+
+    fn dispatch<R: Routine>(self, routine: R) -> R::Output {
         match self.0 {
-            Instructions::Portable => tile.run::<Portable>(),
+            Instructions::Portable => routine.run::<Portable>(),
             #[cfg(target_arch = "x86_64")]
             // SAFETY: only `available` makes kernels, and it found these instructions.
-            Instructions::Avx2 => unsafe { crate::x86::run_avx2(tile) },
+            Instructions::Avx2 => unsafe { crate::x86::run_avx2(routine) },
             #[cfg(target_arch = "x86_64")]
             // SAFETY: as above.
-            Instructions::Avx512 => unsafe { crate::x86::run_avx512(tile) },
+            Instructions::Avx512 => unsafe { crate::x86::run_avx512(routine) },
         }
     }
 }

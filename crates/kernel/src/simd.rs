@@ -5,7 +5,7 @@
 
 use std::array::from_fn;
 
-use crate::{WeightRow, terms::Groups};
+use crate::{WeightRow, snapshot::GROUP_BYTES, terms::Groups};
 
 /// The most classes that a class block can hold.
 pub const LANES: usize = 32;
@@ -65,6 +65,47 @@ pub(crate) trait Simd: Vector {
     fn largest(self) -> f32;
     /// A mask with a bit for each of `values` that is greater than `limit`.
     fn lanes_above(values: &[i16; LANES], limit: i16) -> u32;
+
+    /// Returns a mask of the lanes that differ from the lane before, or from zero for the first lane.
+    /// Their weights are written to the start of `weights`, and the rest of it may be overwritten.
+    #[inline(always)]
+    fn find_runs(row: &WeightRow, weights: &mut [i16; LANES]) -> u32 {
+        let mut differences = [0; LANES];
+        differences[1..].copy_from_slice(&row.0[..LANES - 1]);
+        differences.iter_mut().zip(&row.0).for_each(|(before, weight)| *before ^= weight);
+        let starts = nonzero_lanes(&differences);
+        weights.iter_mut().zip(set_bits(starts)).for_each(|(weight, lane)| *weight = row.0[lane]);
+        starts
+    }
+
+    /// Undoes [`Self::find_runs`].
+    #[inline(always)]
+    fn fill_runs(starts: u32, weights: &[i16; LANES]) -> WeightRow {
+        // Each run is written to the end of the row, and the next run overwrites it.
+        let mut padded = [0; 2 * LANES];
+        for (lane, &weight) in set_bits(starts).zip(weights) {
+            padded[lane..lane + LANES].fill(weight);
+        }
+        WeightRow(*padded.first_chunk().expect("it is longer"))
+    }
+
+    /// Returns a mask of the bytes that are not zero. They are written to the start of `kept`, and
+    /// the rest of it may be overwritten.
+    #[inline(always)]
+    fn drop_zeros(bytes: &[u8; GROUP_BYTES], kept: &mut [u8; GROUP_BYTES]) -> u64 {
+        let [low, high]: [[i16; LANES]; 2] = bytemuck::must_cast(bytes.map(i16::from));
+        let nonzero = u64::from(nonzero_lanes(&low)) | u64::from(nonzero_lanes(&high)) << LANES;
+        kept.iter_mut().zip(set_bits(nonzero)).for_each(|(kept, place)| *kept = bytes[place]);
+        nonzero
+    }
+
+    /// Undoes [`Self::drop_zeros`].
+    #[inline(always)]
+    fn restore_zeros(nonzero: u64, kept: &[u8]) -> [u8; GROUP_BYTES] {
+        let mut bytes = [0; GROUP_BYTES];
+        set_bits(nonzero).zip(kept).for_each(|(place, &byte)| bytes[place] = byte);
+        bytes
+    }
 }
 
 impl Vector for f32 {

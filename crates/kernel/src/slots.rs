@@ -40,6 +40,30 @@ impl Bucket {
     }
 }
 
+/// The first bucket in which to look for a feature (Fibonacci hashing).
+#[inline(always)]
+fn home(buckets: &[Bucket], feature: u32) -> usize {
+    ((u64::from(feature.wrapping_mul(0x9e37_79b9)) * buckets.len() as u64) >> 32) as usize
+}
+
+/// Enters features that have consecutive slots.
+#[inline(always)]
+fn insert_all(buckets: &mut [Bucket], features: &[u32], first_slot: u32) {
+    for (slot, &feature) in (first_slot..).zip(features) {
+        let mut place = home(buckets, feature);
+        loop {
+            let bucket = &mut buckets[place];
+            let entry = bucket.offered as usize;
+            bucket.offered += 1;
+            if entry < BUCKET_ENTRIES {
+                (bucket.features[entry], bucket.slots[entry]) = (feature, slot);
+                break;
+            }
+            place = (place + 1) % buckets.len();
+        }
+    }
+}
+
 /// The slots of a table that has rows only for the features that its class block uses.
 ///
 /// It is a hash table whose size follows the block's, so that it stays in the cache however many
@@ -85,7 +109,7 @@ impl SparseSlots {
     fn rebuild(&mut self, expected: usize) {
         self.buckets.clear();
         self.buckets.resize(Self::buckets_for(expected), Bucket::zeroed());
-        (1..self.len()).for_each(|slot| self.insert(self.feature_by_slot[slot], slot as u32));
+        insert_all(&mut self.buckets, &self.feature_by_slot[1..], 1);
     }
 
     /// How many slots are in use, slot 0 included.
@@ -94,16 +118,10 @@ impl SparseSlots {
         self.feature_by_slot.len()
     }
 
-    /// The first bucket in which to look for a feature (Fibonacci hashing).
-    #[inline(always)]
-    fn home(&self, feature: u32) -> usize {
-        ((u64::from(feature.wrapping_mul(0x9e37_79b9)) * self.buckets.len() as u64) >> 32) as usize
-    }
-
     /// The feature's slot, or 0 if it has none.
     #[inline(always)]
     pub fn find(&self, feature: u32) -> u32 {
-        let mut place = self.home(feature);
+        let mut place = home(&self.buckets, feature);
         loop {
             let bucket = &self.buckets[place];
             let slot = bucket.find(feature);
@@ -118,7 +136,7 @@ impl SparseSlots {
     #[inline(always)]
     fn find_all(&self, features: &mut [u32]) {
         for &feature in &*features {
-            prefetch(self.buckets.as_ptr().wrapping_add(self.home(feature)), 1);
+            prefetch(self.buckets.as_ptr().wrapping_add(home(&self.buckets, feature)), 1);
         }
         features.iter_mut().for_each(|feature| *feature = self.find(*feature));
     }
@@ -128,35 +146,21 @@ impl SparseSlots {
         &self.feature_by_slot
     }
 
-    /// Gives the next free slot to a feature that has none, and returns it.
+    /// Gives the next free slots to features that have none.
     #[inline(always)]
-    pub fn add(&mut self, feature: u32) -> u32 {
+    pub fn add_all(&mut self, features: &[u32]) {
+        let first_slot = self.len();
+        self.feature_by_slot.extend_from_slice(features);
         if self.len() > MOST_LOAD * self.buckets.len() {
-            self.rebuild(self.len());
-        }
-        let slot = self.len() as u32;
-        self.feature_by_slot.push(feature);
-        self.insert(feature, slot);
-        slot
-    }
-
-    #[inline(always)]
-    fn insert(&mut self, feature: u32, slot: u32) {
-        let mut place = self.home(feature);
-        loop {
-            let bucket = &mut self.buckets[place];
-            let entry = bucket.offered as usize;
-            bucket.offered += 1;
-            if entry < BUCKET_ENTRIES {
-                return (bucket.features[entry], bucket.slots[entry]) = (feature, slot);
-            }
-            place = (place + 1) % self.buckets.len();
+            self.rebuild(self.len() - 1);
+        } else {
+            insert_all(&mut self.buckets, features, first_slot as u32);
         }
     }
 
     /// The slots in use, in the order of their features.
     pub fn in_order(&self) -> Vec<u32> {
-        // Those that were added when the block was opened are in order, so only the rest are sorted.
+        // Those that the lap started with are in order, so only the rest are sorted.
         let features = &self.feature_by_slot;
         let sorted = 1 + features.windows(2).take_while(|pair| pair[0] <= pair[1]).count();
         let key = |slot: usize| u64::from(features[slot]) << 32 | slot as u64;
@@ -271,8 +275,9 @@ mod tests {
             let mut features = vec![0, 1, 7, 8, u32::MAX];
             features.extend((seed..seed + 4000).map(|n| crate::mix(n) as u32));
             slots.clear(expected);
-            for (slot, &feature) in (1..).zip(&features) {
-                assert_eq!((slots.find(feature), slots.add(feature)), (0, slot));
+            for some in features.chunks(3) {
+                assert!(some.iter().all(|&feature| slots.find(feature) == 0));
+                slots.add_all(some);
             }
             assert!(slots.buckets.iter().any(Bucket::has_overflowed));
             assert!(features.iter().map(|&feature| slots.find(feature)).eq(1..=4005));

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     IndexedRows, LANES, Mass, Normalizers, ScreenRule, ScreenState, WeightTable,
+    dispatch::Routine,
     hash::uniform_pair,
     mix, prefetch,
     rows::{Nonzeros, Rows},
@@ -168,9 +169,11 @@ struct Scored {
     largest: f32,
 }
 
-impl Tile<'_> {
+impl Routine for Tile<'_> {
+    type Output = Work;
+
     #[inline(always)]
-    pub(crate) fn run<S: Simd>(mut self) -> Work {
+    fn run<S: Simd>(mut self) -> Work {
         let rows = &self.rows.view();
         let mut work = Work::default();
         self.weights.prepare(self.rule.least_unit, self.key);
@@ -201,7 +204,9 @@ impl Tile<'_> {
         self.scratch.chosen = chosen;
         work
     }
+}
 
+impl Tile<'_> {
     /// Fills `chosen`, and returns `1/π` for each bucket.
     #[inline(always)]
     fn choose_rows<S: Simd>(

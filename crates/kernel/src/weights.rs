@@ -49,7 +49,7 @@ pub struct WeightTable {
     peaks: [Vec<[i16; LANES]>; 2],
     /// A bit for each slot whose row has changed since its peaks were worked out.
     changed: Vec<u64>,
-    /// The largest magnitude in the rows whose peaks were worked out since [`Self::prepare`] ran.
+    /// The largest magnitude in the rows that were inserted since [`Self::prepare`] last ran.
     largest_new_weight: i16,
     max_features: usize,
     /// The peaks of later features are kept at zero, so that screening passes over them.
@@ -123,17 +123,35 @@ impl WeightTable {
         self.slots.len() - 1
     }
 
-    /// Gives this row to a feature that has none. Returns false if there is no room.
+    /// Gives a row to each of `features`, which must have none. Returns false if there is no room.
     #[inline(always)]
-    pub fn insert(&mut self, feature: u32, row: &WeightRow) -> bool {
+    pub fn insert_all(&mut self, features: &[u32], rows: &[WeightRow]) -> bool {
+        assert_eq!(features.len(), rows.len());
+        let first = self.slots.len();
         match &mut self.slots {
-            Slots::Sparse(slots) if slots.len() > self.max_features => return false,
+            Slots::Sparse(_) if first - 1 + rows.len() > self.max_features => return false,
             Slots::Sparse(slots) => {
-                let slot = slots.add(feature) as usize;
-                cast_slice_mut(&mut self.rows)[slot] = *row;
-                self.set_peaks(slot, feature, row.peaks());
+                slots.add_all(features);
+                let new = cast_slice_mut(&mut self.rows)[first..].iter_mut().zip(rows);
+                let [ups, downs] =
+                    self.peaks.each_mut().map(|it| &mut it.as_flattened_mut()[first..]);
+                for ((to, row), (up, down)) in new.zip(ups.iter_mut().zip(downs.iter_mut())) {
+                    (*to, [*up, *down]) = (*row, row.peaks());
+                }
+                for peaks in [&mut ups[..rows.len()], &mut downs[..rows.len()]] {
+                    let largest = peaks.iter().fold(0, |largest, &peak| peak.max(largest));
+                    self.largest_new_weight = self.largest_new_weight.max(largest);
+                    let hinted = self.hinted_features;
+                    for (peak, &feature) in peaks.iter_mut().zip(features) {
+                        *peak *= i16::from(feature < hinted);
+                    }
+                }
             }
-            Slots::Full(_) => *self.row_in_slot_mut(feature + 1) = *row,
+            Slots::Full(_) => {
+                for (feature, row) in features.iter().zip(rows) {
+                    *self.row_in_slot_mut(feature + 1) = *row;
+                }
+            }
         }
         true
     }
@@ -167,7 +185,7 @@ impl WeightTable {
         for (slot, feature) in features.into_iter().enumerate().skip(1) {
             let row = self.rows()[slot];
             if magnitude(&row) > last_to_go {
-                self.insert(feature, &row);
+                self.insert_all(&[feature], &[row]);
             }
         }
     }
@@ -200,27 +218,33 @@ impl WeightTable {
         self.refresh_peaks();
     }
 
-    /// Returns the largest magnitude in the rows that had changed.
+    /// Returns the largest magnitude in the rows that were new or had changed.
     #[inline(always)]
     fn refresh_peaks(&mut self) -> i16 {
         if let Slots::Full(slots) = &mut self.slots {
             slots.note_written(&self.changed);
         }
+        let rows: &[WeightRow] = cast_slice(&self.rows);
+        let [ups, downs] = self.peaks.each_mut().map(|peaks| peaks.as_flattened_mut());
+        let mut largest = std::mem::take(&mut self.largest_new_weight);
         for word in 0..self.slots.len().div_ceil(64) {
             for bit in set_bits(std::mem::take(&mut self.changed[word])) {
                 let slot = word * 64 + bit;
-                self.set_peaks(slot, self.slots.feature(slot as u32), self.rows()[slot].peaks());
+                let [up, down] = rows[slot].peaks();
+                largest = largest.max(up).max(down);
+                let is_hinted = i16::from(self.slots.feature(slot as u32) < self.hinted_features);
+                [ups[slot], downs[slot]] = [up * is_hinted, down * is_hinted];
             }
         }
-        std::mem::take(&mut self.largest_new_weight)
+        largest
     }
 
-    #[inline(always)]
-    fn set_peaks(&mut self, slot: usize, feature: u32, [up, down]: [i16; 2]) {
-        self.largest_new_weight = self.largest_new_weight.max(up).max(down);
-        let is_hinted = i16::from(feature < self.hinted_features);
-        self.peaks[0].as_flattened_mut()[slot] = up * is_hinted;
-        self.peaks[1].as_flattened_mut()[slot] = down * is_hinted;
+    /// The slots of the rows that [`Self::iter`] gives, in whatever order is quickest.
+    pub(crate) fn slots_in_use(&self) -> Vec<u32> {
+        match &self.slots {
+            Slots::Sparse(slots) => Vec::from_iter(1..slots.len() as u32),
+            Slots::Full(slots) => slots.in_order(&self.changed),
+        }
     }
 
     #[inline(always)]
@@ -258,7 +282,8 @@ impl WeightTable {
         let found = self.slots.find(feature);
         match &mut self.slots {
             Slots::Sparse(slots) if found == 0 && slots.len() <= self.max_features => {
-                let slot = slots.add(feature);
+                let slot = slots.len() as u32;
+                slots.add_all(&[feature]);
                 cast_slice_mut(&mut self.rows)[slot as usize] = WeightRow::default();
                 slot
             }

@@ -8,19 +8,22 @@ use std::arch::x86_64::*;
 use bytemuck::{must_cast, must_cast_ref};
 
 use crate::{
-    LANES, Tile, WeightRow, Work,
+    LANES, WeightRow,
+    dispatch::Routine,
     simd::{Simd, Vector},
+    snapshot::GROUP_BYTES,
     terms::{Groups, prefetch_rows},
 };
 
 #[target_feature(enable = "avx2,fma,bmi1,bmi2,popcnt")]
-pub(crate) fn run_avx2(tile: Tile) -> Work {
-    tile.run::<[Avx2; 4]>()
+pub(crate) fn run_avx2<R: Routine>(routine: R) -> R::Output {
+    routine.run::<[Avx2; 4]>()
 }
 
-#[target_feature(enable = "avx512f,avx512bw,avx512vl,avx2,fma,bmi1,bmi2,popcnt")]
-pub(crate) fn run_avx512(tile: Tile) -> Work {
-    tile.run::<[Avx512; 2]>()
+#[target_feature(enable = "avx2,fma,bmi1,bmi2,popcnt")]
+#[target_feature(enable = "avx512f,avx512bw,avx512vl,avx512vbmi2,avx512bitalg")]
+pub(crate) fn run_avx512<R: Routine>(routine: R) -> R::Output {
+    routine.run::<[Avx512; 2]>()
 }
 
 /// Uses only SSE2, which every x86-64 processor has.
@@ -197,6 +200,17 @@ impl Simd for [Avx2; 4] {
     }
 }
 
+/// By lane, the lower and the upper half of a mask of that lane and those before it.
+const UP_TO_LANE: [[u16; LANES]; 2] = {
+    let (mut halves, mut lane) = ([[0; LANES]; 2], 0);
+    while lane < LANES {
+        let mask = u32::MAX >> (LANES - 1 - lane);
+        (halves[0][lane], halves[1][lane]) = (mask as u16, (mask >> 16) as u16);
+        lane += 1;
+    }
+    halves
+};
+
 #[derive(Clone, Copy)]
 #[repr(transparent)]
 struct Avx512(__m512);
@@ -254,6 +268,38 @@ impl Simd for [Avx512; 2] {
         }
         fn lanes_above(values: &[i16; LANES], limit: i16) -> u32 {
             _mm512_cmpgt_epi16_mask(must_cast(*values), _mm512_set1_epi16(limit))
+        }
+    }
+
+    intrinsics! {
+        fn find_runs(row: &WeightRow, weights: &mut [i16; LANES]) -> u32 {
+            let row: __m512i = must_cast(*row);
+            let before = _mm512_alignr_epi8::<14>(row, _mm512_alignr_epi64::<6>(row, _mm512_setzero_si512()));
+            let starts = _mm512_cmpneq_epi16_mask(row, before);
+            *weights = must_cast(_mm512_maskz_compress_epi16(starts, row));
+            starts
+        }
+        fn fill_runs(starts: u32, weights: &[i16; LANES]) -> WeightRow {
+            // Each lane counts the starts up to its own, in the lower and in the upper half of the mask.
+            let [low, high] = UP_TO_LANE;
+            let low = _mm512_and_si512(_mm512_set1_epi16(starts as i16), must_cast(low));
+            let high = _mm512_and_si512(_mm512_set1_epi16((starts >> 16) as i16), must_cast(high));
+            let counts = _mm512_add_epi16(_mm512_popcnt_epi16(low), _mm512_popcnt_epi16(high));
+            // A lane before the first start gets −1, which selects from the zeros.
+            let runs = _mm512_sub_epi16(counts, _mm512_set1_epi16(1));
+            must_cast(_mm512_permutex2var_epi16(must_cast(*weights), runs, _mm512_setzero_si512()))
+        }
+        fn drop_zeros(bytes: &[u8; GROUP_BYTES], kept: &mut [u8; GROUP_BYTES]) -> u64 {
+            let bytes: __m512i = must_cast(*bytes);
+            let nonzero = _mm512_test_epi8_mask(bytes, bytes);
+            *kept = must_cast(_mm512_maskz_compress_epi8(nonzero, bytes));
+            nonzero
+        }
+        fn restore_zeros(nonzero: u64, kept: &[u8]) -> [u8; GROUP_BYTES] {
+            // The mask of the load keeps it within `kept`.
+            let within = _bzhi_u64(u64::MAX, kept.len().min(GROUP_BYTES) as u32);
+            let kept = _mm512_maskz_loadu_epi8(within, kept.as_ptr().cast());
+            must_cast(_mm512_maskz_expand_epi8(nonzero, kept))
         }
     }
 
