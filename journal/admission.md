@@ -147,7 +147,7 @@ These three were made with the old constants, which affect only the ratio of the
 - With few classes and very many features, a block may use most of the features, and combining a split lap takes 472 bytes for each. The warm start
   in the first table needs 609 MiB, and peaks at 135.
 - With numbered features, unlike text, ingest still has every index on one node, at 40 bytes each. 30 million are refused on nodes of 1 GiB, though `plan` accepts them.
-- Validation reads the whole catalogue on one node, at up to 90 bytes a feature. Parquet's pages in held-out rows are measured only when they are read.
+- Parquet's pages in held-out rows are measured only when they are read.
 - `plan` does not count a parent, held-out rows or the parsed chunks, so admission may ask for more than it says.
 
 ## A long text crashed nodes
@@ -156,5 +156,7 @@ A reader was allowed eight times the length of a line, which is right for LIBSVM
 starts three terms, and each costs tens of bytes before the repeats are merged. Once those features were chosen by default, one line of 2 MB
 crashed nodes of 128 MiB. A lower limit on lines would have had to assume that every term is distinct, and would have refused ordinary documents. So the
 reader now asks the node's memory budget twice for a long row: before cutting it, by its length, and afterwards, by its distinct terms
-(`data/src/term_memory.rs`). A job whose row cannot fit is refused, and the row is never skipped as bad. The refusal names the memory for the request that
-failed, so a job may be refused once more at that memory. Admission counts the longest line of `--validation` in the same way.
+(`data/src/term_memory.rs`). A job whose row cannot fit is refused, and the row is never skipped as bad. Admission counts the longest line of `--validation` in the same way.
+
+At first the refusal named the request that had failed, and the job was then refused again for the same row's next request, or for a longer row. The node now reads
+the piece once more without cutting its texts, and advises the bound for its longest row. A still longer row in another piece can need a second raise.

@@ -314,7 +314,8 @@ impl<'a> Ingest<'a> {
             })?;
         let features = header.stats().shape.features;
         self.check_room(
-            header.memory_bytes() as u64 + page_bytes,
+            // The pages are briefly held twice, while they are joined.
+            header.memory_bytes() as u64 + 2 * page_bytes,
             &format!("the {features} features"),
         )?;
         let runs = self.scatter(parsed, shards, numbering)?;

@@ -56,8 +56,8 @@ pub use allowance::{Allowance, StoredBytes};
 pub use bad_rows::{BadRow, BadRows};
 pub use bounds::{Bounds, ExcessSearch};
 pub use catalogue::{
-    Catalogue, CatalogueHeader, FeatureMatcher, NO_MATCH, Pages, Renumbering, UnseenValues,
-    ValueCounts, catalogue_digest, data_hash,
+    Catalogue, CatalogueHeader, FeatureMatcher, NO_MATCH, PagedEncoder, Pages, Renumbering,
+    UnseenValues, ValueCounts, catalogue_digest, data_hash,
 };
 pub use cell::standard_label;
 pub use csr::CsrRows;

@@ -8,8 +8,10 @@ use crate::{
     Allowance, Piece, RawRow, ReadOptions, StoredBytes, Summary,
     bad_rows::{BadRowLog, ReadError},
     census::SummaryBuilder,
+    features::Featuriser,
     ingest::chunk::{Chunk, ChunkBuilder},
     read::{PieceReader, Purpose, RowSource},
+    term_memory::{DISTINCT_TERM_BYTES, FOUND_TERM_BYTES},
 };
 
 /// Reads one piece. Call [`next_chunk`](Self::next_chunk) until it has no more, and then
@@ -109,6 +111,18 @@ impl<'a> Parser<'a> {
             check(&self.row).map_err(|error| self.source.blame(error))?;
         }
         Ok(())
+    }
+
+    /// Reads the remaining rows without cutting their texts, and returns the most memory that the terms
+    /// of any one of them could take. It stops at a fault of the whole file.
+    pub fn most_term_bytes(mut self, options: &ReadOptions) -> u64 {
+        let mut longest = 0;
+        self.row.deferred_texts = Some(Vec::new());
+        while let Ok(true) | Err(ReadError::BadRow(_)) = self.source.next_row(&mut self.row) {
+            let texts = self.row.deferred_texts.iter().flatten();
+            longest = longest.max(texts.map(|(_, text)| text.len() as u64).sum());
+        }
+        Featuriser::most_terms(options, longest) * (FOUND_TERM_BYTES + DISTINCT_TERM_BYTES)
     }
 
     /// Reads on to the next row that is to be trained on. It is false at the end of the piece.

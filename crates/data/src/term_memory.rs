@@ -10,7 +10,7 @@ use crate::Allowance;
 /// capacity is twice their length.
 pub(crate) const FOUND_TERM_BYTES: u64 = 96;
 /// Each distinct term then takes this much more, in the dictionary of its chunk.
-const DISTINCT_TERM_BYTES: u64 = 160;
+pub(crate) const DISTINCT_TERM_BYTES: u64 = 160;
 /// A row whose terms take no more than this does not ask the allowance. A reader's fixed share of
 /// memory covers it.
 const SPARE_BYTES: u64 = 1 << 20;

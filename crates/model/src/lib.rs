@@ -16,6 +16,8 @@ mod predict;
 mod scorer;
 mod scoring;
 mod taxonomy;
+mod threads;
+mod validation;
 
 pub use block_weights::{BlockWeights, Weight};
 pub use compact::{CompactModel, Compaction, DEFAULT_PRUNE, compact};
@@ -37,3 +39,4 @@ pub use scoring::{
     score, squared_norm, streamed_squared_norm,
 };
 pub use taxonomy::{LevelAccuracy, Taxonomy};
+pub use validation::{LabelledRows, ScoringPass};

@@ -12,6 +12,7 @@ use rotamax_kernel::{fast_exp, ln, lowering_of_best_score};
 
 use crate::{
     BlockWeights, Folder, Partial, Provenance, Query, ScoreTable, Scorer, StoredBlock, TableSize,
+    threads::{rows_per_task, score_tables},
 };
 
 /// For the program itself, its threads and its readers.
@@ -41,7 +42,9 @@ impl LocalModel {
         let folder = Folder::open(path)?;
         let (blocks, features) =
             (&folder.manifest().class_blocks, folder.manifest().shape.features);
-        let held = OVERHEAD_BYTES + folder.catalogue().memory_bytes() as u64;
+        let catalogue = folder.catalogue();
+        let held =
+            OVERHEAD_BYTES + catalogue.memory_bytes() as u64 + catalogue.query_memory_bytes();
         let allowed = memory.unwrap_or_else(default_memory).0.saturating_sub(held);
 
         let fits =
@@ -79,13 +82,6 @@ impl LocalModel {
     /// Whether the weights are in memory, as they are after the first use if they fit.
     pub fn is_loaded(&self) -> bool {
         self.resident.get().is_some()
-    }
-
-    /// Like [`Scorer::score`], but on the calling thread alone if the model [is loaded](Self::is_loaded).
-    pub fn score_on_this_thread(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
-        let mut partials = vec![Partial::new(top); queries.len()];
-        self.each_group(|tables| tables.iter().for_each(|it| it.score(queries, &mut partials)))?;
-        Ok(partials)
     }
 
     /// Writes every class's score for each query into `table`, row by row.
@@ -163,13 +159,8 @@ impl Scorer for LocalModel {
     }
 
     fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
-        let (mut partials, rows) = (vec![Partial::new(top); queries.len()], rows_per_task(queries));
-        self.each_group(|tables| {
-            let tasks = queries.par_chunks(rows).zip(partials.par_chunks_mut(rows));
-            tasks.for_each(|(queries, partials)| {
-                tables.iter().for_each(|table| table.score(queries, partials));
-            });
-        })?;
+        let mut partials = vec![Partial::new(top); queries.len()];
+        self.each_group(|tables| score_tables(tables, queries, &mut partials))?;
         Ok(partials)
     }
 
@@ -216,11 +207,6 @@ pub fn default_memory() -> ByteSize {
     system.refresh_memory();
     let limit = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
     ByteSize(system.available_memory().min(limit) / 4 * 3)
-}
-
-/// Many rows to a task find a table's common features in the cache; two tasks to a thread even out.
-fn rows_per_task(queries: &[Query]) -> usize {
-    queries.len().div_ceil(2 * rayon::current_num_threads()).clamp(1, 2048)
 }
 
 /// Cuts the tables into runs of at most `limit` bytes.

@@ -1,12 +1,12 @@
 //! Turns a model's scores into the labels that a user gets. The command line, Python and the
 //! server all come through here, so they abstain on the same rows.
 
-use rayon::prelude::*;
 use rotamax_base::{Error, Result};
 
 use crate::{
-    Partial, Query, Scorer, row_bytes, score_all_classes,
+    Query, Scorer, row_bytes, score_all_classes,
     taxonomy::{Search, Taxonomy},
+    threads::map_in_pool,
 };
 
 /// An ancestor is first sought among this many of a row's best classes, and then among this many
@@ -61,7 +61,7 @@ pub fn predict<'a>(
 ) -> Result<Vec<Vec<Prediction<'a>>>> {
     let partials = score_all_classes(model, queries, top)?;
     let (labels, least) = (model.catalogue().labels(), abstention.min_probability);
-    let mut rows = map_rows(&partials, ROWS_PER_TASK, |partial| {
+    let mut rows = map_in_pool(&partials, ROWS_PER_TASK, |partial| {
         let mut row = Vec::from_iter(partial.best().iter().map(|&best| Prediction {
             label: Some(&labels[best.class as usize]),
             class: Some(best.class),
@@ -95,7 +95,7 @@ fn give_ancestors<'a>(
         let rows_at_once = model.batch_bytes().div_ceil(2 * row_bytes(0, top));
         for batch in std::mem::take(&mut undecided).chunks(rows_at_once) {
             let queries = Vec::from_iter(batch.iter().map(|&row| queries[row].clone()));
-            let found = map_rows(&score_all_classes(model, &queries, top)?, 1, |partial| {
+            let found = map_in_pool(&score_all_classes(model, &queries, top)?, 1, |partial| {
                 taxonomy.deepest_ancestor(labels, partial.probabilities(), least)
             });
             for (&row, search) in batch.iter().zip(found) {
@@ -111,16 +111,4 @@ fn give_ancestors<'a>(
         top = top.saturating_mul(SEARCH_GROWTH);
     }
     Ok(())
-}
-
-/// Maps in parallel, unless the work is small or the caller is outside a rayon pool.
-fn map_rows<T: Send>(
-    partials: &[Partial],
-    rows_per_task: usize,
-    map: impl Fn(&Partial) -> T + Sync + Send,
-) -> Vec<T> {
-    match rayon::current_thread_index() {
-        Some(_) => partials.par_iter().with_min_len(rows_per_task).map(map).collect(),
-        None => partials.iter().map(map).collect(),
-    }
 }

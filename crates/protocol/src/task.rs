@@ -41,10 +41,12 @@ pub struct Validate {
     pub schedule: Located,
     /// How the pieces are to be read.
     pub format: rotamax_data::Format,
-    /// The model's catalogue.
+    /// The model's catalogue: its header, and then its pages.
     pub catalogue: Vec<Located>,
-    /// The most memory that reading the catalogue takes.
-    pub catalogue_memory_bytes: u64,
+    /// The memory for all but the rows, the piece that they are read from and the weights.
+    pub fixed_bytes: u64,
+    /// The memory for the rows that are scored together.
+    pub batch_bytes: u64,
     /// What reading the pieces takes.
     pub reading: rotamax_data::ReadingNeeds,
     /// The model's class blocks, in order.

@@ -373,11 +373,7 @@ impl Scorer for Model {
 
     fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
         carry_on()?;
-        match (&self.0, rayon::current_thread_index()) {
-            // Outside a task's pool, rayon would start a global one, which does not survive a fork.
-            (Home::Folder(model), None) => model.score_on_this_thread(queries, top),
-            _ => self.scorer()?.score(queries, top),
-        }
+        self.scorer()?.score(queries, top)
     }
 
     fn squared_norm(&self) -> Result<f64> {

@@ -5,6 +5,7 @@ use std::{ops::Range, path::Path};
 use rotamax_algorithm::{Config, Layout, Normalizer, Normalizers, Schedule, Tally};
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_data::{Bounds, Dataset, Spill};
+use rotamax_model::default_memory;
 
 use crate::parent::Parent;
 
@@ -41,7 +42,7 @@ impl Budget {
         if memory_bytes.is_some() {
             rotamax_base::tame_allocator();
         }
-        let budget = Self { bytes: memory_bytes.unwrap_or_else(|| available_bytes() / 4 * 3) };
+        let budget = Self { bytes: memory_bytes.unwrap_or_else(|| default_memory().0) };
         budget.spare(PROCESS_BYTES + MIN_INGEST_BYTES).map(|_| budget)
     }
 
@@ -136,12 +137,4 @@ impl Budget {
             ))
         })
     }
-}
-
-/// What the machine has free, or the limit of the container that this runs in.
-fn available_bytes() -> u64 {
-    let mut system = sysinfo::System::new();
-    system.refresh_memory();
-    let limit = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
-    system.available_memory().min(limit)
 }

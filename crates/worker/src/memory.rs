@@ -6,7 +6,8 @@ use std::{
 };
 
 use rotamax_algorithm::Examples;
-use rotamax_base::{ByteSize, Digest, Error};
+use rotamax_base::{ByteSize, Digest, Error, Result};
+use rotamax_data::Allowance;
 use rotamax_protocol::{
     Failure,
     plan::{memory_for_task, seat_budget_bytes, task_budget_bytes},
@@ -84,7 +85,13 @@ impl Memory {
         residents.extract_if(.., |_, resident| Arc::strong_count(resident) == 1).next().is_some()
     }
 
-    fn shortage(&self, bytes: u64) -> Failure {
+    /// Whether a step that needs this much can ever run here.
+    pub fn can_hold(&self, bytes: u64) -> bool {
+        bytes <= self.budget_bytes
+    }
+
+    /// Says that a step needs this much, and how much memory a node must have for that.
+    pub fn shortage(&self, bytes: u64) -> Failure {
         let (need, budget) = (ByteSize(bytes), ByteSize(self.budget_bytes));
         let error = Error::no_room(format!(
             "one step needs {need} of memory, and a node has {budget} for all its work. That step \
@@ -123,5 +130,70 @@ impl Drop for Lease {
     fn drop(&mut self) {
         *self.memory.leased_bytes.lock().unwrap() -= self.bytes;
         self.memory.freed.notify_waiters();
+    }
+}
+
+/// One of the things that a step which reads rows needs memory for.
+#[derive(Clone, Copy)]
+pub(crate) enum Need {
+    /// What it holds from its start to its end.
+    Fixed,
+    /// The piece that it is reading, or a decompressor's window on it.
+    Piece,
+    /// Parquet's footer and pages.
+    Pages,
+    /// The terms of one long row.
+    Terms,
+    /// What it makes from the rows, or scores them with.
+    Work,
+}
+
+/// One lease for all the needs of a step that learns their sizes as it reads. It is shared with the
+/// reader, which may run on any thread.
+pub(crate) struct GrowingLease(Mutex<Needs>);
+
+struct Needs {
+    lease: Lease,
+    /// By [`Need`].
+    bytes: [u64; 5],
+    /// A reader's errors cannot say how much it wanted, so that is kept here.
+    shortage: Option<Failure>,
+}
+
+impl GrowingLease {
+    /// Sizes are read from the user's files, so they are limited to this before they are added up.
+    const MOST_BYTES: u64 = 1 << 40;
+
+    /// Starts with no needs.
+    pub fn new(lease: Lease) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(Needs { lease, bytes: [0; 5], shortage: None })))
+    }
+
+    /// The size that a need was last given, even if there was no room for it.
+    pub fn get(&self, need: Need) -> u64 {
+        self.0.lock().unwrap().bytes[need as usize]
+    }
+
+    /// Changes the size of one need. It fails if the lease cannot grow to hold them all.
+    pub fn set(&self, need: Need, bytes: u64) -> Result<()> {
+        let needs = &mut *self.0.lock().unwrap();
+        needs.bytes[need as usize] = bytes.min(Self::MOST_BYTES);
+        let grown = needs.lease.grow_to(needs.bytes.iter().sum());
+        grown.map_err(|failure| needs.shortage.insert(failure).error.clone())
+    }
+
+    /// The lack of memory that is behind the step's error, if that is what it was.
+    pub fn take_shortage(&self) -> Option<Failure> {
+        self.0.lock().unwrap().shortage.take()
+    }
+}
+
+impl Allowance for GrowingLease {
+    fn grow_to(&self, bytes: u64) -> Result<()> {
+        self.set(Need::Pages, bytes.max(self.get(Need::Pages)))
+    }
+
+    fn grow_terms_to(&self, bytes: u64) -> Result<()> {
+        self.set(Need::Terms, bytes.max(self.get(Need::Terms)))
     }
 }

@@ -1,52 +1,20 @@
 //! The first step of ingest: a piece becomes chunks and a summary, within the node's budgets.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use rotamax_base::{Error, Result};
-use rotamax_data::{Allowance, Chunk, ExcessSearch, Parser, StoredBytes, decompressor_bytes};
+use rotamax_data::{Chunk, ExcessSearch, Parser, StoredBytes, decompressor_bytes};
 use rotamax_protocol::{Failure, Object, Parse, Parsed, StoredChunk, StoredCopy, Ticket};
 
-use crate::{Node, ingest::unreadable, memory::Lease, store::Reader};
+use crate::{
+    Node,
+    ingest::unreadable,
+    memory::{GrowingLease, Lease, Need},
+    store::Reader,
+};
 
 /// A reader's own buffers.
 const READER_BYTES: u64 = 2 << 20;
-
-/// One lease for the reader and the parser, who each learn what they need as they go.
-struct Budget(Mutex<Shares>);
-
-struct Shares {
-    lease: Lease,
-    window_bytes: u64,
-    page_bytes: u64,
-    term_bytes: u64,
-    row_bytes: u64,
-    /// A reader's errors cannot say how much it wanted, so that is kept here.
-    shortage: Option<Failure>,
-}
-
-impl Budget {
-    fn change(&self, change: impl FnOnce(&mut Shares)) -> Result<()> {
-        let mut shares = self.0.lock().unwrap();
-        change(&mut shares);
-        let bytes = READER_BYTES
-            + shares.window_bytes
-            + shares.page_bytes
-            + shares.term_bytes
-            + shares.row_bytes;
-        let grown = shares.lease.grow_to(bytes);
-        grown.map_err(|failure| shares.shortage.insert(failure).error.clone())
-    }
-}
-
-impl Allowance for Budget {
-    fn grow_to(&self, bytes: u64) -> Result<()> {
-        self.change(|shares| shares.page_bytes = shares.page_bytes.max(bytes.min(1 << 40)))
-    }
-
-    fn grow_terms_to(&self, bytes: u64) -> Result<()> {
-        self.change(|shares| shares.term_bytes = shares.term_bytes.max(bytes.min(1 << 40)))
-    }
-}
 
 impl StoredBytes for Reader {
     fn bytes(&self) -> u64 {
@@ -63,7 +31,7 @@ struct Parsing {
     node: Arc<Node>,
     step: Parse,
     copy: Option<StoredCopy>,
-    budget: Arc<Budget>,
+    budget: Arc<GrowingLease>,
 }
 
 impl Node {
@@ -77,15 +45,7 @@ impl Node {
             let gone = || Error::not_found(format!("there is no copy of {:?}", upload.digest));
             self.store.find(upload.digest).ok_or_else(gone)
         });
-        let shares = Shares {
-            lease,
-            window_bytes: 0,
-            page_bytes: 0,
-            term_bytes: 0,
-            row_bytes: 0,
-            shortage: None,
-        };
-        let budget = Arc::new(Budget(Mutex::new(shares)));
+        let budget = GrowingLease::new(lease);
         let work = Arc::new(Parsing {
             node: self.clone(),
             step: step.clone(),
@@ -96,9 +56,8 @@ impl Node {
         let open = move || opening.open().map_err(|error| opening.explain(error));
         let mut parser = self.runtime.blocking(open).await?;
         if let Some(search) = &step.excess {
-            let search_bytes = 6 * search.object.bytes;
             work.budget
-                .change(|shares| shares.row_bytes += search_bytes)
+                .set(Need::Fixed, READER_BYTES + 6 * search.object.bytes)
                 .map_err(|it| work.explain(it))?;
             let search = self.fetch(search).await?;
             let find = move || {
@@ -157,10 +116,9 @@ impl Parsing {
                 (None, whole.map_or(0, decompressor_bytes))
             }
         };
-        self.budget.change(|shares| {
-            shares.window_bytes = window_bytes.min(1 << 40);
-            shares.row_bytes = 2 * piece.bytes.saturating_mul(20).min(*chunk_bytes);
-        })?;
+        self.budget.set(Need::Fixed, READER_BYTES)?;
+        self.budget.set(Need::Work, 2 * piece.bytes.saturating_mul(20).min(*chunk_bytes))?;
+        self.budget.set(Need::Piece, window_bytes)?;
         let parser = Parser::within(self.budget.clone(), piece, upload, options);
         let parser = if self.copy.is_some() { parser } else { parser.map_err(unreadable) };
         Ok(parser?.with_longest_line(*chunk_bytes as usize))
@@ -172,13 +130,28 @@ impl Parsing {
             return Ok(None);
         };
         let bytes = chunk.bytes.len() + chunk.term_list.len() + parser.memory_bytes();
-        self.budget.change(|shares| shares.row_bytes = bytes as u64)?;
+        self.budget.set(Need::Work, bytes as u64)?;
         Ok(Some(chunk))
     }
 
+    /// A long text asks for its memory in several steps, and a longer one may follow. So if one can
+    /// never fit on this node, the refusal names an upper bound for the whole piece.
+    fn advice_for_long_texts(&self, shortage: &Failure) -> Option<Error> {
+        let (memory, wanted_bytes) = (&self.node.memory, shortage.memory_bytes?);
+        let asked_bytes = self.budget.get(Need::Terms);
+        if asked_bytes == 0 || memory.can_hold(wanted_bytes) {
+            return None;
+        }
+        self.budget.set(Need::Terms, 0).ok()?;
+        let term_bytes = self.open().ok()?.most_term_bytes(&self.step.options).max(asked_bytes);
+        // The extra eighth is for chunks, which are larger on a larger node.
+        Some(memory.shortage(wanted_bytes - asked_bytes + term_bytes + term_bytes / 8).error)
+    }
+
     fn explain(&self, error: Error) -> Failure {
-        if let Some(shortage) = self.budget.0.lock().unwrap().shortage.take() {
-            return Failure { error: shortage.error.at(&self.step.piece.name), ..shortage };
+        if let Some(shortage) = self.budget.take_shortage() {
+            let error = self.advice_for_long_texts(&shortage).unwrap_or(shortage.error);
+            return Failure { error: error.at(&self.step.piece.name), ..shortage };
         }
         match self.copy {
             // A damaged copy must not be taken for a fault in the user's file.

@@ -146,15 +146,6 @@ impl Node {
         self.fetch_into(from, Buffer::zeroed(from.object.bytes as usize)).await
     }
 
-    /// Reads whole objects into one buffer, end to end.
-    pub(crate) async fn fetch_joined(&self, parts: &[Located]) -> Result<Vec<u8>, Failure> {
-        let mut joined = Vec::with_capacity(parts.iter().map(|it| it.object.bytes as usize).sum());
-        for part in parts {
-            joined.extend_from_slice(&self.fetch(part).await?);
-        }
-        Ok(joined)
-    }
-
     /// Copies an object to this disk a piece at a time, so it needs no memory to speak of.
     pub(crate) async fn copy_here(
         &self,

@@ -221,6 +221,35 @@ fn a_long_validation_line_is_scored_or_is_refused_before_training() {
 }
 
 #[test]
+fn validation_needs_no_node_to_hold_the_vocabulary() {
+    let cluster = Cluster::start(TINY, 3, "--memory 80MiB");
+    let row = |index: u64| {
+        let words = (0..40).map(|word| format!(" w{:030}", (40 * index + word) * 7919 % 400_009));
+        format!(
+            "{},kind{}{},{}\n",
+            index % 3000,
+            index % 150,
+            String::from_iter(words),
+            index % 999
+        )
+    };
+    for (name, rows) in [("train.csv", 0..21_000), ("test.csv", 18_000..24_000)] {
+        fs::write(
+            cluster.path(name),
+            "label,title,price\n".to_owned() + &String::from_iter(rows.map(row)),
+        )
+        .unwrap();
+    }
+    let job = "train.csv --text-column title --number-column price --ngrams 1 --epochs 1 \
+               --block-width 8 --validation test.csv";
+    let expected = cluster.json(&format!("train {job} --no-save"));
+    assert!(expected["features"].as_u64() > Some(400_000));
+    cluster.json(&format!("submit {job} --wait"));
+    let scored = cluster.status_when(1, |status| status["validation"] != "pending");
+    assert_eq!(scored["validation"]["done"], expected["epochs"][0]["validation"], "{scored:#}");
+}
+
+#[test]
 fn a_long_text_is_read_or_is_refused_and_crashes_no_node() {
     let cluster = Cluster::start(TINY, 2, "--memory 96MiB");
     let write = |name: &str, words: u64| {
@@ -242,4 +271,19 @@ fn a_long_text_is_read_or_is_refused_and_crashes_no_node() {
         let refusal = cluster.error(3, &format!("submit {files} {options} --wait"));
         assert!(refusal.contains("would fit"), "{refusal}");
     }
+}
+
+#[test]
+fn the_memory_that_the_refusal_of_a_long_text_advises_is_enough() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    let word = |index: u64| format!(" {:07x}", index.wrapping_mul(0x9e37_79b9) % (1 << 28));
+    let [long, longer] = [60_000, 90_000].map(|words| String::from_iter((0..words).map(word)));
+    let short = "cup,red cup\npan,blue pan\n".repeat(50);
+    let table = format!("label,text\n{short}cup,{long}\npan,{longer}\n");
+    fs::write(cluster.path("long.csv"), table).unwrap();
+    // The features are chosen from the data, so a second reading makes more terms than the first.
+    let refusal = cluster.error(3, "submit long.csv --epochs 1 --wait");
+    let advice = size_after(&refusal, "with --memory ").expect(&refusal);
+    cluster.restart_empty(&format!("--nodes 2 --memory {advice}"));
+    cluster.json("submit long.csv --epochs 1 --wait");
 }

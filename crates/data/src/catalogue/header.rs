@@ -26,9 +26,8 @@ pub(super) const VERSION: FormatVersion =
 const PAGE_FEATURES: u32 = 1 << 16;
 const MOST_PAGES: u32 = 256;
 
-/// The memory that a feature takes beside its name: where the name starts, its key, its run, and
-/// its place in the table of keys.
-const FEATURE_BYTES: usize = 8 + 8 + 4 + 40;
+/// The memory that a feature takes beside its name: where the name starts, its key and its run.
+const FEATURE_BYTES: usize = 8 + 8 + 4;
 /// The same for a label, or for the name of a matrix's column.
 const LABEL_BYTES: usize = 128;
 
@@ -133,8 +132,9 @@ impl CatalogueHeader {
         self.contents.groups.is_some()
     }
 
-    /// The key of the feature that has this name, and is at this offset in a run of `group`.
-    pub(super) fn key_of(&self, group: u16, offset: u32, name: &[u8]) -> u64 {
+    /// The key of the feature that has this name, and is at this offset in the run with this number.
+    pub(super) fn key_of(&self, run: usize, offset: u32, name: &[u8]) -> u64 {
+        let group = self.contents.runs[run].group;
         match &self.contents.groups {
             Some(groups) if groups.bins(group) > 0 => groups.bin_key(group, offset),
             Some(groups) => groups.term_key(group, name),
@@ -260,12 +260,12 @@ pub(super) struct PageReader {
 }
 
 impl PageReader {
-    /// Calls `visit` with each feature's group, its offset in its run, and its name.
+    /// Calls `visit` with the number of each feature's run, its offset in that run, and its name.
     pub fn read(
         &mut self,
         header: &CatalogueHeader,
         mut page: &[u8],
-        mut visit: impl FnMut(u16, u32, &[u8]),
+        mut visit: impl FnMut(usize, u32, &[u8]),
     ) -> Result<()> {
         while !page.is_empty() {
             let run = header.contents.runs.get(self.run).ok_or_else(damaged)?;
@@ -273,7 +273,7 @@ impl PageReader {
                 *self = Self { run: self.run + 1, offset: 0 };
                 continue;
             }
-            visit(run.group, self.offset, take_name(&mut page)?);
+            visit(self.run, self.offset, take_name(&mut page)?);
             self.offset += 1;
         }
         Ok(())

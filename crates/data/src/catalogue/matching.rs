@@ -98,8 +98,8 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
     pub fn add_child_page(&mut self, page: &[u8]) -> Result<()> {
         let Self { child, child_keys: keys, child_features, .. } = self;
         let child = (*child).borrow();
-        self.child_pages.read(child, page, |group, offset, name| {
-            let (feature, key) = (keys.len() as u32, child.key_of(group, offset, name));
+        self.child_pages.read(child, page, |run, offset, name| {
+            let (feature, key) = (keys.len() as u32, child.key_of(run, offset, name));
             keys.push(key);
             child_features.insert_unique(hash(key), feature, |&other| hash(keys[other as usize]));
         })
@@ -133,7 +133,8 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
                 feature_of(u64::from(*self.child_indices.find(hash(names.get(index)), has_name)?))
             }
         };
-        self.parent_pages.read(parent, page, |group, offset, name| {
+        self.parent_pages.read(parent, page, |run, offset, name| {
+            let group = parent.contents.runs[run].group;
             self.matches.push(counterpart(group, offset, name).unwrap_or(NO_MATCH));
         })
     }

@@ -3,6 +3,7 @@
 mod header;
 mod matching;
 mod old_versions;
+mod paged;
 mod query;
 mod unseen;
 
@@ -19,6 +20,7 @@ use self::header::{MARK, VERSION, damaged};
 pub use self::{
     header::{CatalogueHeader, Pages, catalogue_digest},
     matching::{FeatureMatcher, NO_MATCH, Renumbering},
+    paged::PagedEncoder,
     unseen::{UnseenValues, ValueCounts},
 };
 use crate::{
@@ -72,24 +74,32 @@ impl Catalogue {
             run_of.extend(repeat_n(place, run.features as usize));
             for offset in 0..run.features {
                 name_starts.push(pages.len() - rest.len());
-                keys.push(header.key_of(run.group, offset, take_name(&mut rest)?));
+                keys.push(header.key_of(place as usize, offset, take_name(&mut rest)?));
             }
         }
         if !rest.is_empty() {
             return Err(damaged());
         }
         name_starts.push(pages.len());
-        Ok(Self {
-            class_by_label: header.class_by_label(),
-            featuriser: Featuriser::new(&header.options),
+        Ok(Self { pages, name_starts, keys, run_of, ..Self::without_pages(header) })
+    }
+
+    /// It can read rows and find their classes, but it knows none of their keys.
+    fn without_pages(header: CatalogueHeader) -> Self {
+        let (pages, name_starts, keys, run_of, feature_by_key, index_by_name) = Default::default();
+        let (class_by_label, featuriser) =
+            (header.class_by_label(), Featuriser::new(&header.options));
+        Self {
             header,
             pages,
             name_starts,
             keys,
             run_of,
-            feature_by_key: OnceLock::new(),
-            index_by_name: OnceLock::new(),
-        })
+            featuriser,
+            class_by_label,
+            feature_by_key,
+            index_by_name,
+        }
     }
 
     /// The stored form: the header, and then the pages.
@@ -302,20 +312,14 @@ impl Catalogue {
         Some((0..).zip(&self.keys).map(of_feature).collect())
     }
 
-    /// About how much memory it takes, once it has been used for queries.
+    /// About how much memory it takes, until it is used for queries.
     pub fn memory_bytes(&self) -> usize {
         self.header.memory_bytes() + self.pages.len()
     }
 
-    /// The most memory that [`Self::from_bytes`] takes, with the stored bytes themselves, for a
-    /// catalogue of this shape and stored size.
-    pub fn most_memory_bytes(shape: Shape, stored_bytes: u64) -> u64 {
-        let (features, classes) = (u64::from(shape.features), u64::from(shape.classes));
-        2 * stored_bytes
-            + 24 * features
-            + KeyMap::most_memory_bytes(features)
-            + 192 * classes
-            + 4096
+    /// The most memory that the first query adds, for the table of keys.
+    pub fn query_memory_bytes(&self) -> u64 {
+        KeyMap::most_memory_bytes(self.shape().features.into())
     }
 
     /// Fails only if a text model is given numbers, or the reverse.
@@ -325,18 +329,29 @@ impl Catalogue {
                 if self.is_text() { ("text", "numbers") } else { ("numbers", "text") };
             return Err(Error::bad_input(format!("the model reads {model}, but was given {row}")));
         }
-        let mut numbered = NumberedRow::with_capacity(row.keys.len());
-        for (&key, &value) in row.keys.iter().zip(&row.values) {
-            if let Some(feature) = self.feature_of(key) {
-                let FeatureRun { group, factor, .. } = *self.run(feature);
+        let find = |key| self.feature_of(key).map(|feature| (feature, self.run(feature)));
+        let NumberedRow { features, values, .. } = self.number(&row.keys, &row.values, find);
+        let (class, counts) = (self.class_of(&row.label), self.count_values(row));
+        Ok(EncodedRow { class, weight: row.weight, features, values, counts })
+    }
+
+    /// Turns a row's keys into features. `find` gives a key's feature and its run, if it has one.
+    #[inline]
+    fn number<'a>(
+        &self,
+        keys: &[u64],
+        values: &[f32],
+        find: impl Fn(u64) -> Option<(u32, &'a FeatureRun)>,
+    ) -> NumberedRow {
+        let mut numbered = NumberedRow::with_capacity(keys.len());
+        for (&key, &value) in keys.iter().zip(values) {
+            if let Some((feature, &FeatureRun { group, factor, .. })) = find(key) {
                 let damping = self.groups().map_or(1.0, |groups| groups.damping(group, || key));
                 numbered.push(feature, group, value * factor * damping);
             }
         }
         self.groups().inspect(|groups| groups.weigh(&mut numbered));
-        let NumberedRow { features, values, .. } = numbered;
-        let (class, counts) = (self.class_of(&row.label), self.count_values(row));
-        Ok(EncodedRow { class, weight: row.weight, features, values, counts })
+        numbered
     }
 }
 

@@ -12,6 +12,10 @@ use serde::{Deserialize, Serialize};
 use super::{Featuriser, Kind};
 use crate::{CharNgrams, RawRow, ReadOptions, TextFeatures, row::TextSize};
 
+/// The choice that makes the most terms. Every other one has a part of them.
+pub(super) const RICHEST: TextFeatures =
+    TextFeatures { ngrams: 2, char_ngrams: Some(CharNgrams::new(2, 4)) };
+
 /// In data with more rows or words than these, nearly every word has been seen before, so runs of
 /// characters add little for the time that they take.
 const LARGE_ROWS: u64 = 1_000_000;
@@ -34,7 +38,7 @@ impl TextSize {
         let Self { texts, words, characters } = self;
         let has_fewer_words_than = |count: u64| words < texts.saturating_mul(count);
         let is_large = rows > LARGE_ROWS || words > LARGE_WORDS;
-        let runs = Some(if is_large { CharNgrams::new(3, 3) } else { CharNgrams::new(2, 4) });
+        let runs = if is_large { Some(CharNgrams::new(3, 3)) } else { RICHEST.char_ngrams };
         let is_ideographic = characters < words.saturating_mul(2);
         let has_small_classes = rows < classes.saturating_mul(FEWEST_ROWS_TO_LEARN_WORDS);
         let (ngrams, char_ngrams) = if characters > words.saturating_mul(LONGEST_WORD) {
@@ -42,11 +46,11 @@ impl TextSize {
         } else if (is_ideographic && !has_fewer_words_than(MOST_WORDS_OF_A_PHRASE))
             || (is_large && !has_fewer_words_than(FEWEST_WORDS_OF_A_SENTENCE))
         {
-            (2, None)
+            (RICHEST.ngrams, None)
         } else if !is_large && has_small_classes && has_fewer_words_than(FEWEST_WORDS_TO_LEARN) {
             (0, runs)
         } else {
-            (2, runs)
+            (RICHEST.ngrams, runs)
         };
         TextFeatures { ngrams, char_ngrams }
     }

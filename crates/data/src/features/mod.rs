@@ -45,8 +45,7 @@ pub(crate) enum Kind {
 
 impl Kind {
     /// The kinds of features that are made from a text column.
-    fn of_text(options: &ReadOptions, column: &str) -> Vec<Self> {
-        let features = options.features_of(column).unwrap_or(TextFeatures::PROVISIONAL);
+    fn of_text(features: TextFeatures) -> Vec<Self> {
         let words = (features.ngrams > 0).then_some(Self::Words(features.ngrams));
         words.into_iter().chain(features.char_ngrams.map(Self::Characters)).collect()
     }
@@ -172,7 +171,8 @@ impl Featuriser {
             let mut names = names.clone();
             names.sort_unstable();
             for name in names {
-                let kinds = kind.map_or_else(|| Kind::of_text(options, &name), |kind| vec![kind]);
+                let features = options.features_of(&name).unwrap_or(TextFeatures::PROVISIONAL);
+                let kinds = kind.map_or_else(|| Kind::of_text(features), |kind| vec![kind]);
                 let is_only_text = kind.is_none() && texts.len() == 1;
                 let column = if is_only_text { String::new() } else { name.clone() };
                 let first = groups.len();
@@ -200,10 +200,8 @@ impl Featuriser {
     /// About the most times that terms can occur in a line of so many bytes. For a column whose
     /// features are still to be chosen, it takes the choice that makes the most.
     pub fn most_terms(options: &ReadOptions, line_bytes: u64) -> u64 {
-        let of_column = |name: &String| match options.features_of(name) {
-            Some(_) => Kind::of_text(options, name),
-            None => vec![Kind::Words(2), Kind::Characters(CharNgrams::new(2, 4))],
-        };
+        let of_column =
+            |name: &String| Kind::of_text(options.features_of(name).unwrap_or(choice::RICHEST));
         let terms = |kinds: Vec<Kind>| kinds.iter().map(|kind| kind.most_terms(line_bytes)).sum();
         options.text_names().iter().map(of_column).map(terms).max().unwrap_or(0)
     }

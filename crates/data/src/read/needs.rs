@@ -67,12 +67,11 @@ impl ReadingNeeds {
         MEMORY_PER_LINE_BYTE * self.longest_line_bytes() as u64
     }
 
-    /// The memory for parsing the longest line, for cutting it into terms, and for a decompressor.
+    /// The memory for cutting the longest line into terms, and for a decompressor.
     /// A decompressor is always counted, because a client compresses plain text before it sends it.
-    pub fn memory_bytes(self, options: &ReadOptions) -> u64 {
+    pub fn piece_memory_bytes(self, options: &ReadOptions) -> u64 {
         let text_bytes = self.longest_text_bytes.min(LONGEST_LINE_BYTES as u64);
         FOUND_TERM_BYTES * Featuriser::most_terms(options, text_bytes)
-            + self.line_memory_bytes()
             + self.decompressor_bytes.clamp(1 << 20, 1 << 40)
     }
 }

@@ -73,7 +73,7 @@ impl<'a> RowReader<'a> {
 
     /// Reads a piece that a client has uploaded, and never touches the piece's path. It refuses a
     /// line of more than `longest_line` bytes.
-    pub fn of_upload(
+    pub(crate) fn of_upload(
         piece: &Piece,
         upload: Arc<dyn StoredBytes>,
         format: Format,

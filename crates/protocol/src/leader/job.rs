@@ -146,7 +146,7 @@ impl Job {
             Arc::new(Layout::worst_case(config, shape, self.measured().scaled_columns, &parent))
         });
         let mut steps = StepMemory::new(&layout, self.measured());
-        steps = steps.with_validation(&layout, &self.submission);
+        steps = steps.with_validation(&layout, self.measured(), &self.submission);
         steps = self
             .parent
             .iter()

@@ -11,8 +11,6 @@ use crate::{ClusterView, JobView, Located, ModelView, NodeView, READ_LEASE, Span
 const MAX_LISTED_EPOCHS: usize = 16_000;
 /// For the same reason, older jobs than this many are listed without their longer texts.
 const MAX_JOBS_LISTED_IN_FULL: usize = 250;
-/// The list of jobs has the options and sources of only this many, the newest.
-const MAX_DESCRIBED_JOBS: usize = 500;
 
 impl Job {
     pub fn view(&self) -> JobView {
@@ -113,9 +111,6 @@ impl Leader {
             for job in &mut jobs {
                 job.epochs.drain(..job.epochs.len().saturating_sub(share));
             }
-        }
-        for job in jobs.iter_mut().rev().skip(MAX_DESCRIBED_JOBS) {
-            (job.options, job.sources) = Default::default();
         }
         jobs.iter_mut().for_each(|job| job.first_bad_rows = Vec::new());
         let older = jobs.len().saturating_sub(MAX_JOBS_LISTED_IN_FULL);

@@ -17,8 +17,7 @@ pub use footprint::{
 };
 pub use placement::{Candidate, Placement, Problem, SlicePlan};
 pub use steps::{
-    PAGES_AT_ONCE, StepMemory, VALIDATION_BATCH_BYTES, VALIDATION_CLASS_BYTES,
-    VALIDATION_GROUP_BYTES, VALIDATION_TABLE_BYTES, check_step_fits,
+    PAGES_AT_ONCE, StepMemory, VALIDATION_GROUP_BYTES, VALIDATION_TABLE_BYTES, check_step_fits,
 };
 pub(crate) use {
     cost::group_count,

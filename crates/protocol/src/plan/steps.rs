@@ -6,7 +6,7 @@
 
 use rotamax_algorithm::{Layout, Shape};
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_data::{Catalogue, CatalogueHeader, FeatureMatcher, Pages};
+use rotamax_data::{CatalogueHeader, FeatureMatcher, Pages};
 use rotamax_model::{Inheritance, TableSize};
 
 use super::{Measured, footprint::memory_for_task};
@@ -15,15 +15,17 @@ use crate::{Submission, record::ParentRecord};
 /// A warm start fetches this many pages of the catalogues together.
 pub const PAGES_AT_ONCE: usize = 2;
 
-/// Validation scores this many bytes of rows at a time, and fetches the whole model for each batch.
-pub const VALIDATION_BATCH_BYTES: u64 = 3 << 20;
+/// Validation scores at least this many bytes of rows at a time. It fetches the whole model for each
+/// batch, so it takes up to one part in [`VALIDATION_BATCH_SHARE`] of a node's memory more.
+const VALIDATION_BATCH_BYTES: u64 = 3 << 20;
+const VALIDATION_BATCH_SHARE: u64 = 16;
 /// It fetches class blocks together, which is faster, until they take this many stored bytes.
 pub const VALIDATION_GROUP_BYTES: u64 = 256 << 10;
 /// It puts several blocks in one scoring table only if that takes at most this much more memory
 /// than an empty table.
 pub const VALIDATION_TABLE_BYTES: u64 = 2 << 20;
 /// What an evaluation keeps for each class, besides its label.
-pub const VALIDATION_CLASS_BYTES: u64 = 128;
+const VALIDATION_CLASS_BYTES: u64 = 128;
 
 /// The tables that a schedule is made from, the schedule itself and its stored form.
 const SCHEDULING_CLASS_BYTES: u64 = 192;
@@ -34,8 +36,9 @@ const SCHEDULING_COLUMN_BYTES: u64 = 64;
 /// does not have.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StepMemory {
-    /// Reading the job's catalogue. It is part of the steps that need the catalogue.
-    pub catalogue_bytes: u64,
+    /// What scoring the held-out rows holds throughout: the header and one page of the catalogue, the
+    /// figures for each class, and one line of input.
+    pub validation_fixed_bytes: u64,
     /// Reading the headers of the job's catalogue and its parent's. It is part of the next two.
     pub headers_bytes: u64,
     /// Making the schedule.
@@ -50,7 +53,6 @@ impl StepMemory {
     /// For a job with no parent and no held-out rows.
     pub fn new(layout: &Layout, measured: Measured) -> Self {
         Self {
-            catalogue_bytes: Catalogue::most_memory_bytes(layout.shape, measured.catalogue_bytes),
             scheduling_bytes: schedule_bytes(layout.shape, layout.class_blocks().into())
                 + u64::from(measured.scaled_columns) * SCHEDULING_COLUMN_BYTES,
             ..Self::default()
@@ -67,10 +69,7 @@ impl StepMemory {
                     parent.shape.classes,
                     parent_parts.next().unwrap_or(0),
                 );
-        // The job's own pages are not made yet. One may have far longer names than the others.
-        let names_bytes = measured.catalogue_bytes.saturating_sub(measured.header_bytes);
-        let mean_page_bytes = names_bytes / u64::from(Pages::new(shape.features).count().max(1));
-        let page_bytes = parent_parts.fold(names_bytes.min(8 * mean_page_bytes), u64::max);
+        let page_bytes = parent_parts.fold(most_page_bytes(shape, measured), u64::max);
         let matching_bytes = headers_bytes
             + FeatureMatcher::most_memory_bytes(shape, parent.shape)
             + PAGES_AT_ONCE as u64 * page_bytes;
@@ -91,7 +90,12 @@ impl StepMemory {
 
     /// Adds the scoring of the submission's held-out rows, if it has any.
     #[must_use]
-    pub fn with_validation(self, layout: &Layout, submission: &Submission) -> Self {
+    pub fn with_validation(
+        self,
+        layout: &Layout,
+        measured: Measured,
+        submission: &Submission,
+    ) -> Self {
         let pieces = submission.validation.iter().map(|(_, upload)| upload.bytes);
         let Some(piece_bytes) = pieces.max() else { return self };
         let (features, classes) = (layout.shape.features, u64::from(layout.block_width));
@@ -102,14 +106,31 @@ impl StepMemory {
             let alone_bytes = table_bytes(TableSize { classes, rows, nonzeros: rows * classes });
             block.max_stored_bytes.max(VALIDATION_GROUP_BYTES) + alone_bytes.max(shared_bytes)
         });
-        let scoring_bytes = self.catalogue_bytes
-            + u64::from(layout.shape.classes) * VALIDATION_CLASS_BYTES
+        let (shape, needs) = (layout.shape, submission.validation_needs);
+        // An evaluation has its own copy of the labels, which are in the header.
+        let validation_fixed_bytes =
+            CatalogueHeader::most_memory_bytes(shape.classes, measured.header_bytes)
+                + most_page_bytes(shape, measured)
+                + u64::from(shape.classes) * VALIDATION_CLASS_BYTES
+                + measured.header_bytes
+                + needs.line_memory_bytes();
+        let scoring_bytes = validation_fixed_bytes
             + VALIDATION_BATCH_BYTES
             + piece_bytes
-            + submission.validation_needs.memory_bytes(&submission.options)
+            + needs.piece_memory_bytes(&submission.options)
             + weight_bytes.max().unwrap_or(0);
         let reading_schedule = schedule_bytes(layout.shape, layout.class_blocks().into());
-        Self { validating_bytes: scoring_bytes.max(reading_schedule), ..self }
+        Self {
+            validation_fixed_bytes,
+            validating_bytes: scoring_bytes.max(reading_schedule),
+            ..self
+        }
+    }
+
+    /// The memory for one batch of held-out rows, on a node that has this much for its tasks.
+    pub fn validation_batch_bytes(&self, task_bytes: u64) -> u64 {
+        let spare_bytes = task_bytes.saturating_sub(self.validating_bytes);
+        VALIDATION_BATCH_BYTES + spare_bytes.min(task_bytes / VALIDATION_BATCH_SHARE)
     }
 
     /// Refuses a job if the largest node, which has this much for its tasks, cannot run every step.
@@ -123,6 +144,12 @@ impl StepMemory {
         let (step, bytes) = steps.into_iter().max_by_key(|step| step.1).expect("there are steps");
         check_step_fits(step, bytes, largest_task_bytes)
     }
+}
+
+/// A job is admitted before its pages are made. One may have far longer names than the others.
+fn most_page_bytes(shape: Shape, measured: Measured) -> u64 {
+    let names_bytes = measured.catalogue_bytes.saturating_sub(measured.header_bytes);
+    names_bytes.min(8 * (names_bytes / u64::from(Pages::new(shape.features).count().max(1))))
 }
 
 fn schedule_bytes(shape: Shape, class_blocks: u64) -> u64 {

@@ -12,7 +12,6 @@ use rotamax_protocol::{JobId, Source};
 use super::{
     Sweep,
     grid::{Grid, Trial},
-    held_out::HeldOut,
     options_for_all_rows,
     results::{Report, Results},
 };
@@ -124,7 +123,7 @@ impl Jobs<'_> {
         let model = self.cluster.open_model(ModelName { job: first, epoch: None })?;
         let start = trials.len();
         trials.extend(grid.trials(model.catalogue())?);
-        let held_out = HeldOut::read(&sweep.held_out, model.catalogue())?;
+        let held_out = sweep.held_out.read(model.catalogue())?;
         drop(model);
 
         let parallel = sweep.parallel.map_or(USUAL_TRIALS_AT_ONCE, NonZero::get);

@@ -13,13 +13,12 @@ use std::{
 
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_data::Dataset;
-use rotamax_model::{Folder, LocalModel, ModelWriter, Parts, default_memory};
+use rotamax_model::{Folder, LabelledRows, LocalModel, ModelWriter, Parts, default_memory};
 use rotamax_train::{Event, Machine, Options, Source, read_data, train};
 
 use super::{
     Sweep,
     grid::Trial,
-    held_out::HeldOut,
     options_for_all_rows,
     results::{Report, Results},
 };
@@ -51,7 +50,7 @@ pub fn run(sweep: &Sweep, machine: Machine) -> Result<Report> {
         let first = trials.len();
         trials.extend(grid.trials(data.catalogue())?);
         let runner = Runner {
-            held_out: HeldOut::read(&sweep.held_out, data.catalogue())?,
+            held_out: sweep.held_out.read(data.catalogue())?,
             results: Mutex::new(results),
             has_failed: AtomicBool::new(false),
             options,
@@ -94,7 +93,7 @@ fn share_machine(machine: Machine, parallel: Option<NonZero<usize>>) -> (usize, 
 struct Runner<'a> {
     data: Arc<Dataset>,
     options: Options,
-    held_out: HeldOut,
+    held_out: LabelledRows,
     /// Holds a folder for each model that is being trained, and for the best one so far.
     scratch: &'a Path,
     results: Mutex<Results>,

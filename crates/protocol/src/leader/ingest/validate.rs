@@ -8,7 +8,7 @@ use crate::{
     Object, Submission, Validate, Validation,
     leader::{cluster::Cluster, history::Committed},
     limits::printable,
-    plan::{StepMemory, VALIDATION_BATCH_BYTES},
+    plan::StepMemory,
     record::DataRecord,
 };
 
@@ -65,17 +65,17 @@ impl Validating {
         if !inputs().chain(blocks()).all(|object| cluster.has(object)) {
             return Ok(None);
         }
+        let batch_bytes = self.memory.validation_batch_bytes(cluster.largest_task_bytes);
         // Weights are usually far under their bound, so the step asks for more when it has seen them.
-        let memory_bytes = self.memory.catalogue_bytes
-            + VALIDATION_BATCH_BYTES
-            + submission.validation_needs.memory_bytes(&submission.options);
+        let memory_bytes = self.memory.validation_fixed_bytes + batch_bytes;
         let Some(on) = self.steps.pick_any(cluster, memory_bytes) else {
             return Ok(None);
         };
         let mut locate = |object: &Object| cluster.locate(*object);
         let step = Validate {
             schedule: locate(&schedule),
-            catalogue_memory_bytes: self.memory.catalogue_bytes,
+            fixed_bytes: self.memory.validation_fixed_bytes,
+            batch_bytes,
             reading: submission.validation_needs,
             format: submission.options.format,
             catalogue: data.catalogue.iter().map(&mut locate).collect(),

@@ -1,0 +1,131 @@
+//! Gives rows a model's feature numbers with only one page of its catalogue in memory at a time.
+
+use std::{mem, sync::Arc};
+
+use foldhash::HashMap;
+use rotamax_base::Result;
+
+use super::{Catalogue, CatalogueHeader, header::PageReader};
+use crate::{
+    Allowance, EncodedRow, Format, Piece, RawRow, RowReader, StoredBytes, features::NumberedRow,
+};
+
+/// The memory for each non-zero of a batch: its key and its value.
+const NONZERO_BYTES: usize = 12;
+/// The same for each distinct key. A hash table that is growing has up to 24/7 slots of 17 bytes for it.
+const KEY_BYTES: usize = 60;
+/// A text's keys can take many times its length. So that a batch is never far over its size, each read
+/// is of this small a part of the room that is left, or of [`LEAST_READ_BYTES`].
+const READ_SHARE: usize = 32;
+const LEAST_READ_BYTES: usize = 2 << 10;
+/// Stands for the feature of a key that is on none of the pages so far.
+const NOT_FOUND: u32 = u32::MAX;
+
+/// Encodes a batch of rows as [`Catalogue::encode`] would, except that it counts no unseen values. Its
+/// memory grows with the batch, and not with the number of the model's terms.
+///
+/// For each batch, call [`fill`](Self::fill), give it every page in order, and then call
+/// [`take_rows`](Self::take_rows).
+pub struct PagedEncoder {
+    /// It has no pages.
+    catalogue: Arc<Catalogue>,
+    batch: Batch,
+}
+
+#[derive(Default)]
+struct Batch {
+    /// Each row's label, and the rest of it with its keys in place of its features.
+    rows: Vec<(String, EncodedRow, Vec<u64>)>,
+    row_bytes: usize,
+    /// For each key of the rows, its feature and the number of that feature's run.
+    features: HashMap<u64, (u32, u32)>,
+    pages: PageReader,
+    next_feature: u32,
+}
+
+impl PagedEncoder {
+    /// For the catalogue that has this header.
+    pub fn new(header: CatalogueHeader) -> Self {
+        Self { catalogue: Arc::new(Catalogue::without_pages(header)), batch: Batch::default() }
+    }
+
+    /// A reader, for [`fill`](Self::fill), of a piece that a client has uploaded. It never touches the
+    /// piece's path, and refuses a line of more than `longest_line` bytes.
+    pub fn open(
+        &self,
+        piece: &Piece,
+        upload: Arc<dyn StoredBytes>,
+        format: Format,
+        allowance: Arc<dyn Allowance>,
+        longest_line: usize,
+    ) -> Result<RowReader<'static>> {
+        RowReader::of_upload(piece, upload, format, self.catalogue.clone(), allowance, longest_line)
+    }
+
+    /// Adds rows to the batch until it takes `bytes`, with `answer_bytes` more for each row. It is false
+    /// if the reader's rows end before that.
+    pub fn fill(
+        &mut self,
+        reader: &mut RowReader,
+        bytes: usize,
+        answer_bytes: usize,
+    ) -> Result<bool> {
+        let batch = &mut self.batch;
+        let size =
+            |label: &str, keys: &[u64]| answer_bytes + label.len() + NONZERO_BYTES * keys.len();
+        let keep = |raw: &RawRow, row: EncodedRow| {
+            let row = EncodedRow {
+                class: row.class,
+                values: raw.values.clone(),
+                weight: row.weight,
+                ..EncodedRow::default()
+            };
+            ((raw.label.clone(), row, raw.keys.clone()), size(&raw.label, &raw.keys))
+        };
+        while let room @ 1.. =
+            bytes.saturating_sub(batch.row_bytes + KEY_BYTES * batch.features.len())
+        {
+            let first = batch.rows.len();
+            batch.rows.extend(reader.next_rows(LEAST_READ_BYTES.max(room / READ_SHARE), keep)?);
+            if batch.rows.len() == first {
+                return Ok(false);
+            }
+            for (label, _, keys) in &batch.rows[first..] {
+                batch.row_bytes += size(label, keys);
+                batch.features.extend(keys.iter().map(|&key| (key, (NOT_FOUND, 0))));
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether the batch has no rows.
+    pub fn is_empty(&self) -> bool {
+        self.batch.rows.is_empty()
+    }
+
+    /// Looks for the batch's keys on the next page.
+    pub fn add_page(&mut self, page: &[u8]) -> Result<()> {
+        let (header, Batch { features, pages, next_feature, .. }) =
+            (self.catalogue.header(), &mut self.batch);
+        pages.read(header, page, |run, offset, name| {
+            if let Some(found) = features.get_mut(&header.key_of(run, offset, name)) {
+                *found = (*next_feature, run as u32);
+            }
+            *next_feature += 1;
+        })
+    }
+
+    /// The batch's rows, each after its label. The next batch starts empty.
+    pub fn take_rows(&mut self) -> impl Iterator<Item = (String, EncodedRow)> {
+        let Batch { rows, features, .. } = mem::take(&mut self.batch);
+        let (catalogue, runs) = (&self.catalogue, &self.catalogue.header().contents.runs);
+        rows.into_iter().map(move |(label, row, keys)| {
+            let find = |key| {
+                let (feature, run) = features[&key];
+                (feature != NOT_FOUND).then(|| (feature, &runs[run as usize]))
+            };
+            let NumberedRow { features, values, .. } = catalogue.number(&keys, &row.values, find);
+            (label, EncodedRow { features, values, ..row })
+        })
+    }
+}

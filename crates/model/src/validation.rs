@@ -1,0 +1,133 @@
+//! Held-out rows that are kept in memory, and scored on a model as its class blocks pass by.
+
+use std::sync::Arc;
+
+use rotamax_algorithm::ClassBlock;
+use rotamax_base::{Error, Result};
+use rotamax_data::{EncodedRow, RowReader};
+
+use crate::{
+    Answer, BlockSummary, EVALUATED_TOP, Evaluation, Metrics, Partial, Query, ScoreTable, Scorer,
+    TableSize, row_bytes,
+    threads::{map_in_pool, score_tables},
+};
+
+/// Rows are read this many bytes at a time, because they take more memory until they are kept.
+const READ_BYTES: usize = 4 << 20;
+
+/// Rows with their labels, in one model's numbers.
+#[derive(Default)]
+pub struct LabelledRows {
+    labels: Vec<String>,
+    queries: Vec<Query>,
+    bad_rows: u64,
+}
+
+impl LabelledRows {
+    /// Reads all the rows. It fails if none of them has a label that the model knows.
+    pub fn read(reader: RowReader) -> Result<Self> {
+        let (mut batches, mut rows) = (crate::Batches::new(reader).labelled(), Self::default());
+        while let Some(batch) = batches.next_batch(READ_BYTES, EVALUATED_TOP)? {
+            rows.labels.extend(batch.labels);
+            rows.queries.extend(batch.queries);
+        }
+        if rows.queries.iter().all(|query| query.class.is_none()) {
+            return Err(Error::bad_input(format!(
+                "--validation: none of the {} held-out rows has a label of the training rows; give \
+                 rows that do",
+                rows.queries.len()
+            )));
+        }
+        Ok(Self { bad_rows: batches.bad_rows(), ..rows })
+    }
+
+    /// How many rows could not be read, and were left out.
+    pub fn bad_rows(&self) -> u64 {
+        self.bad_rows
+    }
+
+    /// About how much memory they take, together with their answers.
+    pub fn memory_bytes(&self) -> usize {
+        self.queries.iter().map(|query| row_bytes(query.nonzeros.len(), EVALUATED_TOP)).sum()
+    }
+
+    /// What `rotamax evaluate` would say of these rows, except that `objective` has no penalty.
+    pub fn evaluate(&self, model: &dyn Scorer) -> Result<Metrics> {
+        let batches = self.memory_bytes().div_ceil(model.batch_bytes());
+        let (mut evaluation, mut first) = (Evaluation::default(), 0);
+        let top = EVALUATED_TOP.min(model.catalogue().shape().classes);
+        for queries in self.queries.chunks(self.queries.len().div_ceil(batches)) {
+            self.add_answers(first, model.score(queries, top)?, &mut evaluation);
+            first += queries.len();
+        }
+        evaluation.finish(0.0)
+    }
+
+    /// `partials` are the whole answers to the rows from number `first` on.
+    fn add_answers(&self, first: usize, partials: Vec<Partial>, evaluation: &mut Evaluation) {
+        for (row, partial) in (first..).zip(partials) {
+            let (label, class) = (self.labels[row].clone(), self.queries[row].class);
+            evaluation.add(Answer { label, class, partial });
+        }
+    }
+}
+
+impl FromIterator<(String, EncodedRow)> for LabelledRows {
+    fn from_iter<I: IntoIterator<Item = (String, EncodedRow)>>(rows: I) -> Self {
+        let (labels, queries) = rows.into_iter().map(|(label, row)| (label, row.into())).unzip();
+        Self { labels, queries, bad_rows: 0 }
+    }
+}
+
+/// Scores rows on a model that is never in memory whole. Give it every class block in order, a few at a
+/// time, and then call [`finish`](Self::finish). It uses the current rayon pool, if there is one.
+pub struct ScoringPass {
+    rows: Arc<LabelledRows>,
+    partials: Vec<Partial>,
+    shared_table_bytes: u64,
+    squared_norm: f64,
+}
+
+impl ScoringPass {
+    /// Blocks share a [`ScoreTable`], which is faster, while that takes at most `shared_table_bytes` more
+    /// memory than an empty one.
+    pub fn new(rows: Arc<LabelledRows>, shared_table_bytes: u64) -> Self {
+        let partials = vec![Partial::new(EVALUATED_TOP); rows.queries.len()];
+        Self { rows, partials, shared_table_bytes, squared_norm: 0.0 }
+    }
+
+    /// Scores the next blocks. Before each table is made, `reserve` is told the memory that it takes.
+    pub fn add(
+        &mut self,
+        blocks: &[Arc<ClassBlock>],
+        reserve: impl Fn(u64) -> Result<()>,
+    ) -> Result<()> {
+        let mut sizes = Vec::new();
+        for (block, summary) in
+            blocks.iter().zip(map_in_pool(blocks, 1, |it| BlockSummary::of(&**it)))
+        {
+            let BlockSummary { rows, nonzeros, squared_norm } = summary?;
+            self.squared_norm += squared_norm;
+            sizes.push(TableSize {
+                classes: block.classes().len() as u64,
+                rows: rows.into(),
+                nonzeros,
+            });
+        }
+        let features = blocks.first().map_or(0, |block| block.features());
+        let bytes = |size: TableSize| size.table_bytes(features) + size.building_bytes();
+        let most_bytes = bytes(TableSize::default()) + self.shared_table_bytes;
+        for (run, size) in TableSize::group(sizes, |size| bytes(size) <= most_bytes) {
+            reserve(bytes(size))?;
+            let table = ScoreTable::new(blocks[run].iter().map(|block| &**block))?;
+            score_tables(&[table], &self.rows.queries, &mut self.partials);
+        }
+        Ok(())
+    }
+
+    /// Adds each row's answer to `evaluation`, and returns the model's [`Scorer::squared_norm`].
+    pub fn finish(self, evaluation: &mut Evaluation) -> f64 {
+        self.rows.add_answers(0, self.partials, evaluation);
+        self.squared_norm
+    }
+}
