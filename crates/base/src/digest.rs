@@ -1,13 +1,30 @@
 //! BLAKE3 hashes: hexadecimal for people, 32 bytes for machines.
 
-use std::{fmt, str::FromStr};
+use std::{cmp::Ordering, fmt, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Error;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Digest(pub [u8; 32]);
+
+/// The order of the bytes. The first eight nearly always decide it, and comparing them as one number
+/// saves a call to `memcmp` at every step of a search.
+impl Ord for Digest {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let head = |it: &Self| u64::from_be_bytes(*it.0.first_chunk().expect("it has 32 bytes"));
+        head(self).cmp(&head(other)).then_with(|| self.0.cmp(&other.0))
+    }
+}
+
+impl PartialOrd for Digest {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl Digest {
     pub fn of(bytes: &[u8]) -> Self {

@@ -15,7 +15,7 @@ pub(crate) struct RangeReader {
     ranges: VecDeque<(Digest, Range<u64>)>,
     bytes_left: u64,
     /// The object that was read last, which is kept open.
-    open: Option<(Digest, Reader)>,
+    open: Option<Reader>,
 }
 
 impl RangeReader {
@@ -35,13 +35,14 @@ impl RangeReader {
         while !into.is_empty() {
             let (digest, range) = self.ranges.front_mut().expect("there are bytes left");
             let reader = match self.open.take() {
-                Some((open, reader)) if open == *digest => reader,
-                _ => self.store.reader(*digest)?,
+                Some(last) if last.object().digest == *digest => last,
+                Some(last) => last.move_to(*digest)?,
+                None => self.store.reader(*digest)?,
             };
             let length = (range.end - range.start).min(into.len() as u64);
             let part = into.split_off_mut(..length as usize).expect("it is long enough");
             reader.read_at(range.start, part)?;
-            self.open = Some((*digest, reader));
+            self.open = Some(reader);
             range.start += length;
             self.bytes_left -= length;
             if range.is_empty() {

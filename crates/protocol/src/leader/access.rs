@@ -196,7 +196,7 @@ impl Leader {
     /// Records the uploads that were abandoned or have timed out. Their copies are removed next.
     pub(super) fn end_unfinished_uploads(&mut self) {
         let cluster = &mut self.cluster;
-        let copies = cluster.copies.values().flatten().map(|(_, copy)| copy);
+        let copies = cluster.replicas.copies();
         for (owner, bytes) in cluster.uploads.review(copies, cluster.now) {
             let detail = format!("{} of files were never submitted", ByteSize(bytes));
             // An event is written beside a change. Uploads have no record, so this one stands in.

@@ -12,6 +12,7 @@ use super::{
     health::oversized_task,
     log::Log,
     members::Member,
+    replicas::Replicas,
     tickets::{Claim, Fault, Post, Tickets},
     uploads::Uploads,
 };
@@ -34,7 +35,7 @@ pub(super) struct Cluster {
     pub largest_task_bytes: u64,
     /// Of those that the jobs at work are saving.
     pub largest_object_bytes: u64,
-    pub copies: BTreeMap<Digest, Vec<(NodeName, StoredCopy)>>,
+    pub replicas: Replicas,
     /// Copies being made, by object and receiver.
     pub copying: BTreeMap<Digest, BTreeMap<NodeName, Claim>>,
     /// Since when each wanted object has had too few copies.
@@ -62,7 +63,7 @@ impl Cluster {
             circle: Vec::new(),
             largest_task_bytes: 0,
             largest_object_bytes: 0,
-            copies: BTreeMap::new(),
+            replicas: Replicas::default(),
             copying: BTreeMap::new(),
             short_since: BTreeMap::new(),
             copies_lost: 0,
@@ -218,6 +219,7 @@ impl Cluster {
 
     pub fn mark_up(&mut self, node: &NodeName) {
         self.member_mut(node).up = true;
+        self.replicas.mark_up(node, &self.members[node].spec.host);
         self.announce_return(node);
         if let Err(place) = self.place_in_circle(node) {
             self.circle.insert(place, node.clone());
@@ -239,10 +241,7 @@ impl Cluster {
         self.tickets.fail_session(session);
         self.copies_lost += 1;
         self.circle.retain(|other| other != node);
-        self.copies.retain(|_, copies| {
-            copies.retain(|(holder, _)| holder != node);
-            !copies.is_empty()
-        });
+        self.replicas.forget(node);
         for member in self.members.values_mut() {
             member.quarrels.remove(node);
         }
@@ -252,23 +251,18 @@ impl Cluster {
         self.measure_memory();
     }
 
-    pub fn add_copy(&mut self, node: &NodeName, copy: StoredCopy) {
-        self.uploads.note_copy(&copy, self.now);
-        self.member_mut(node).stored_bytes += copy.object.file_bytes();
-        self.copies.entry(copy.object.digest).or_default().push((node.clone(), copy));
+    pub fn add_copies(&mut self, node: &NodeName, copies: Vec<StoredCopy>) {
+        copies.iter().for_each(|copy| self.uploads.note_copy(copy, self.now));
+        let bytes: u64 = copies.iter().map(|copy| copy.object.file_bytes()).sum();
+        self.member_mut(node).stored_bytes += bytes;
+        self.replicas.add(node, copies);
     }
 
-    pub fn drop_copy(&mut self, node: &NodeName, copy: &StoredCopy) {
-        let Some(copies) = self.copies.get_mut(&copy.object.digest) else { return };
-        let is_it =
-            |(holder, held): &(NodeName, StoredCopy)| holder == node && held.number == copy.number;
-        let Some(place) = copies.iter().position(is_it) else { return };
-        copies.remove(place);
+    pub fn drop_copies(&mut self, node: &NodeName, copies: &[StoredCopy]) {
+        let known = copies.iter().filter(|copy| self.replicas.remove(node, copy));
+        let bytes: u64 = known.map(|copy| copy.object.file_bytes()).sum();
+        self.member_mut(node).stored_bytes -= bytes;
         self.copies_lost += 1;
-        if copies.is_empty() {
-            self.copies.remove(&copy.object.digest);
-        }
-        self.member_mut(node).stored_bytes -= copy.object.file_bytes();
     }
 
     /// Learns from a fault which node to work round, and returns it. One broken conversation is

@@ -7,7 +7,11 @@ use std::{
 
 use rotamax_base::Sabotage;
 
-use super::{cluster::Cluster, members::Member};
+use super::{
+    cluster::Cluster,
+    members::Member,
+    replicas::{Replica, fsynced_hosts},
+};
 use crate::{Destination, Durability, Located, NodeName, Object, Span, Task};
 
 /// How many holders a reader is told of, and how many spare candidates a writer.
@@ -17,11 +21,15 @@ const MAX_SPILL_CANDIDATES: usize = 256;
 /// How many nodes may be copying an object from each of its holders.
 const FAN_OUT: usize = 6;
 
+/// Whether these copies of an object are fsynced on `wanted` machines.
+pub(super) fn are_enough(replicas: &[Replica], wanted: u8) -> bool {
+    fsynced_hosts(replicas) >= if Sabotage::OneCopy.is_on() { 1 } else { wanted.into() }
+}
+
 impl Cluster {
     /// The nodes that are up and have it. One may be named twice.
     pub fn holders(&self, object: &Object) -> impl Iterator<Item = &NodeName> {
-        let copies = self.copies.get(&object.digest).into_iter().flatten();
-        copies.map(|(holder, _)| holder).filter(|holder| self.is_up(holder))
+        self.replicas.of(&object.digest).iter().map(|replica| &replica.node)
     }
 
     pub fn has(&self, object: &Object) -> bool {
@@ -46,20 +54,27 @@ impl Cluster {
 
     /// The machines that have it fsynced, as their present incarnations have said.
     pub fn saved_on(&self, object: &Object) -> BTreeSet<&str> {
-        let copies = self.copies.get(&object.digest).into_iter().flatten();
-        copies
-            .filter(|(holder, copy)| copy.durability == Durability::Fsynced && self.is_up(holder))
-            .map(|(holder, _)| self.members[holder].spec.host.as_str())
-            .collect()
+        let fsynced = self.replicas.of(&object.digest).iter().filter(|it| it.is_fsynced());
+        fsynced.map(|replica| &*replica.host).collect()
     }
 
     pub fn is_saved(&self, object: &Object, replicas: u8) -> bool {
-        let replicas = if Sabotage::OneCopy.is_on() { 1 } else { replicas };
-        self.saved_on(object).len() >= usize::from(replicas)
+        are_enough(self.replicas.of(&object.digest), replicas)
     }
 
     pub fn locate(&mut self, object: Object) -> Located {
         let turn = self.next_turn();
+        self.locate_in_turn(object, turn)
+    }
+
+    /// For the small objects that one task reads. Those that were saved together get the same first
+    /// holder, so that they are read in one request.
+    pub fn locate_together(&mut self, objects: impl Iterator<Item = Object>) -> Vec<Located> {
+        let turn = rotamax_kernel::mix(self.next_turn() as u64) as usize;
+        objects.map(|object| self.locate_in_turn(object, turn)).collect()
+    }
+
+    fn locate_in_turn(&self, object: Object, turn: usize) -> Located {
         let mut holders: Vec<&Member> =
             self.holders(&object).map(|name| &self.members[name]).collect();
         holders.dedup_by_key(|member| member.name());
@@ -208,8 +223,8 @@ impl Cluster {
     /// new holder serves the next few, so that a thousand nodes do not all ask the same two.
     pub fn spread(&mut self, object: Object, node: &NodeName) -> bool {
         // A suspect's disk may never take it, so it reads from the holders instead.
-        let copies = self.copies.get(&object.digest).map_or(&[][..], Vec::as_slice);
-        if copies.iter().any(|(holder, _)| holder == node) || self.is_benched(&self.members[node]) {
+        let copies = self.replicas.of(&object.digest);
+        if copies.iter().any(|it| it.node == *node) || self.is_benched(&self.members[node]) {
             return true;
         }
         let copying = self.copying.get(&object.digest);

@@ -17,6 +17,7 @@ mod members;
 mod pace;
 mod questions;
 mod queue;
+mod replicas;
 mod restore;
 mod retries;
 mod room;
@@ -149,9 +150,9 @@ impl Leader {
     }
 
     pub fn attendance(&self) -> Attendance {
-        let Cluster { circle, members, short_since, copies, .. } = &self.cluster;
+        let Cluster { circle, members, short_since, replicas, .. } = &self.cluster;
         let (up, known) = (circle.len(), members.len());
-        let is_missing = |digest| !copies.contains_key(digest);
+        let is_missing = |digest| replicas.of(digest).is_empty();
         let needs_the_rest = 2 * up <= known && short_since.keys().any(is_missing);
         let is_stalled = up < known
             && self.trainings().all(|training| !training.is_placed())
@@ -274,10 +275,10 @@ impl Leader {
         let mut wanted = Wanted::default();
         self.for_each_job(|job, cluster| job.review(cluster, &mut wanted));
         self.end_unfinished_uploads();
-        self.cluster.keep_up(&wanted);
+        let objects = self.cluster.keep_up(wanted);
         let (now, timeouts) = (self.cluster.now, self.cluster.timeouts);
         self.next_review =
-            now + (timeouts.beat() / 2).max(Duration::from_micros(20 * wanted.len() as u64));
+            now + (timeouts.beat() / 2).max(Duration::from_micros(20 * objects as u64));
 
         let gone = |member: &&Member| {
             member.session.is_none() && now >= member.down_since + timeouts.forget
@@ -363,11 +364,9 @@ impl Leader {
                 let fenced = cluster.release_held_back(&node);
                 return fenced.into_iter().for_each(|ticket| self.reject(&node, ticket));
             }
-            Report::Stored(copies) => {
-                return copies.into_iter().for_each(|copy| cluster.add_copy(&node, copy));
-            }
+            Report::Stored(copies) => return cluster.add_copies(&node, copies),
             Report::InventoryDone => return cluster.mark_up(&node),
-            Report::Lost(copy) => return cluster.drop_copy(&node, &copy),
+            Report::Lost(copy) => return cluster.drop_copies(&node, &[copy]),
             Report::Finished(ticket, result) => (ticket, result),
         };
         if let Err(failure) = &result {

@@ -225,7 +225,7 @@ impl Leader {
             return Ok(Answer::UploadsMissing(missing));
         }
         let is_misstated = |object: &Object| {
-            self.cluster.copies[&object.digest].iter().any(|(_, copy)| copy.object != *object)
+            self.cluster.replicas.of(&object.digest).iter().any(|it| it.copy.object != *object)
         };
         if let Some((piece, _)) = submission.pieces().find(|(_, object)| is_misstated(object)) {
             return Err(Error::bad_input("its size is not that of the upload").at(&piece.name));

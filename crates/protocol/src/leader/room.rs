@@ -147,7 +147,7 @@ impl Leader {
             Pin::Upload(key) => self.cluster.uploads.is_pinned(key, self.cluster.now),
             _ => false,
         };
-        let copies = self.cluster.copies.values().flatten().map(|(_, copy)| copy);
+        let copies = self.cluster.replicas.copies();
         let uploaded: u64 = copies.filter(is_upload).map(|copy| copy.object.file_bytes()).sum();
         let stored: u64 = self.cluster.up().map(|member| member.stored_bytes).sum();
         let needed = bytes.saturating_mul(replicas.into()).saturating_add(uploaded);

@@ -6,9 +6,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use rotamax_base::Digest;
-
-use super::{Action, cluster::Cluster, members::Member};
+use super::{Action, cluster::Cluster, copies::are_enough, members::Member, replicas::Replica};
 use crate::{Durability, NodeName, Object, Order, Pin, StoredCopy};
 
 const MAX_REPAIRS_PER_NODE: usize = 4;
@@ -39,23 +37,38 @@ impl Want {
     }
 }
 
+/// What the jobs want of their objects. An object may be named several times.
 #[derive(Default)]
-pub(super) struct Wanted(BTreeMap<Digest, (Object, Want)>);
+pub(super) struct Wanted(Vec<(Object, Want)>);
 
 impl Wanted {
     pub fn add<'a>(&mut self, objects: impl IntoIterator<Item = &'a Object>, want: Want) {
-        for &object in objects {
-            let (_, sum) = self.0.entry(object.digest).or_insert((object, want));
-            sum.replicas = sum.replicas.max(want.replicas);
-            sum.keep_scratch |= want.keep_scratch;
-            sum.urgent |= want.urgent;
-            sum.keep_spare |= want.keep_spare;
-        }
+        self.0.extend(objects.into_iter().map(|&object| (object, want)));
     }
 
-    pub fn len(&self) -> usize {
-        self.0.len()
+    /// Each object once, in the order of their digests, with all that is wanted of it.
+    fn merged(mut self) -> Vec<(Object, Want)> {
+        self.0.sort_by_key(|(object, _)| object.digest);
+        self.0.dedup_by(|(object, want), (first, sum)| {
+            let is_same = object.digest == first.digest;
+            if is_same {
+                sum.replicas = sum.replicas.max(want.replicas);
+                sum.keep_scratch |= want.keep_scratch;
+                sum.urgent |= want.urgent;
+                sum.keep_spare |= want.keep_spare;
+            }
+            is_same
+        });
+        self.0
     }
+}
+
+/// How the copies that exist differ from those that are wanted.
+#[derive(Default)]
+struct Difference {
+    /// The objects that have too few.
+    short: Vec<(Object, Want)>,
+    surplus: BTreeMap<NodeName, Vec<StoredCopy>>,
 }
 
 impl Cluster {
@@ -76,17 +89,44 @@ impl Cluster {
         faults.iter().for_each(|fault| drop(self.blame(fault)));
     }
 
-    pub fn keep_up(&mut self, wanted: &Wanted) {
+    /// Starts repairs and removals. Returns how many different objects are wanted.
+    pub fn keep_up(&mut self, wanted: Wanted) -> usize {
         self.collect_copies(true);
-        self.repair(wanted);
-        self.relieve(wanted);
-        self.remove_unwanted(wanted);
+        self.release_retired();
+        let wanted = wanted.merged();
+        let Difference { short, surplus } = self.compare_with(&wanted);
+        self.repair(short);
+        self.relieve(&wanted);
+        self.remove(surplus);
+        wanted.len()
     }
 
-    fn repair(&mut self, wanted: &Wanted) {
-        let mut short: Vec<(Object, Want)> = (wanted.0.values().copied())
-            .filter(|(object, want)| want.replicas > 0 && !self.is_saved(object, want.replicas))
-            .collect();
+    /// Walks both lists side by side, since both are in the order of their digests.
+    fn compare_with(&self, wanted: &[(Object, Want)]) -> Difference {
+        let (mut difference, mut stored) =
+            (Difference::default(), self.replicas.by_object().peekable());
+        let mut note_surplus = |replicas, want| {
+            for Replica { node, copy, .. } in self.surplus(replicas, want) {
+                difference.surplus.entry(node.clone()).or_default().push(*copy);
+            }
+        };
+        for &(object, want) in wanted {
+            while let Some((_, replicas)) = stored.next_if(|(digest, _)| **digest < object.digest) {
+                note_surplus(replicas, None);
+            }
+            let found = stored.next_if(|(digest, _)| **digest == object.digest);
+            let replicas = found.map_or(&[][..], |(_, replicas)| replicas);
+            match want.replicas {
+                0 => {}
+                count if !are_enough(replicas, count) => difference.short.push((object, want)),
+                _ => note_surplus(replicas, Some(want)),
+            }
+        }
+        stored.for_each(|(_, replicas)| note_surplus(replicas, None));
+        difference
+    }
+
+    fn repair(&mut self, mut short: Vec<(Object, Want)>) {
         let since = |object: &Object| *self.short_since.get(&object.digest).unwrap_or(&self.now);
         self.short_since = short.iter().map(|(object, _)| (object.digest, since(object))).collect();
 
@@ -123,7 +163,7 @@ impl Cluster {
     /// Copies pile up on the other nodes while one is away. Room on that one alone is of no use to
     /// an object that needs two machines, so crowded nodes pass it some of theirs: it is sent a
     /// further copy, and theirs is then the one that is surplus.
-    fn relieve(&mut self, wanted: &Wanted) {
+    fn relieve(&mut self, wanted: &[(Object, Want)]) {
         if !self.up().any(|member| self.is_crowded(member)) {
             return;
         }
@@ -132,7 +172,7 @@ impl Cluster {
         let mut moving: Vec<NodeName> =
             self.copying.values().flat_map(BTreeMap::keys).cloned().collect();
         let mut moves = Vec::new();
-        for &(object, Want { replicas, .. }) in wanted.0.values() {
+        for &(object, Want { replicas, .. }) in wanted {
             let is_burden = self.holders(&object).any(|node| self.is_crowded(&self.members[node]));
             if !is_burden || self.copying.contains_key(&object.digest) {
                 continue;
@@ -155,64 +195,46 @@ impl Cluster {
         }
     }
 
-    fn remove_unwanted(&mut self, wanted: &Wanted) {
-        self.release_retired();
-        let mut doomed: BTreeMap<NodeName, Vec<StoredCopy>> = BTreeMap::new();
-        for (digest, copies) in &self.copies {
-            let want = wanted.0.get(digest).map(|&(_, want)| want);
-            for (node, copy) in self.surplus(copies, want) {
-                doomed.entry(node.clone()).or_default().push(*copy);
-            }
-        }
-        for (node, copies) in doomed {
+    fn remove(&mut self, surplus: BTreeMap<NodeName, Vec<StoredCopy>>) {
+        for (node, copies) in surplus {
             // From here on they count for nothing, whenever the node gets to remove them.
-            copies.iter().for_each(|copy| self.drop_copy(&node, copy));
+            self.drop_copies(&node, &copies);
             let session = self.members[&node].session.expect("only nodes in session have copies");
             let order = Order::Remove(copies.iter().map(|copy| copy.number).collect());
             self.log.once_confirmed(Action::Order(session, order));
         }
     }
 
-    fn surplus<'a>(
-        &self,
-        copies: &'a [(NodeName, StoredCopy)],
-        want: Option<Want>,
-    ) -> Vec<&'a (NodeName, StoredCopy)> {
-        let mut surplus: Vec<_> = copies.iter().filter(|(node, _)| self.is_up(node)).collect();
+    /// The copies of one object that can go. If it is wanted, it must have enough of them.
+    fn surplus<'a>(&self, copies: &'a [Replica], want: Option<Want>) -> Vec<&'a Replica> {
+        let kept = want.map_or(0, |it| usize::from(it.replicas) + usize::from(it.keep_spare));
+        if copies.len() <= kept {
+            return Vec::new();
+        }
+        let mut surplus = Vec::from_iter(copies);
         if let Some(want) = want {
-            let replicas = usize::from(want.replicas) + usize::from(want.keep_spare);
-            if want.replicas == 0
-                || surplus.len() <= replicas
-                || !self.is_saved(&copies[0].1.object, want.replicas)
-            {
-                return Vec::new();
-            }
             // Of several copies on one node the newest stays. An older one may have been damaged
             // without anyone noticing, perhaps along with the object that has just been made again.
-            let seniority = |node: &NodeName| copies.iter().position(|(holder, _)| holder == node);
             surplus.reverse();
-            surplus.sort_by_cached_key(|(node, _)| seniority(node));
-            // The oldest holders stay, and so does one in a second zone, unless their disks are crowded.
-            let zone = |node: &NodeName| &self.members[node].spec.zone;
-            let durable = |copy: &StoredCopy| copy.durability == Durability::Fsynced;
-            let crowded = |node: &NodeName| self.is_crowded(&self.members[node]);
-            // But of two on one disk the newer stays: the older may have been replaced for being damaged.
-            let is_replaced = |(node, copy): &(NodeName, StoredCopy)| {
-                let later =
-                    copies.iter().skip_while(|it| (&it.0, it.1.number) != (node, copy.number));
-                later.skip(1).any(|(other, newer)| other == node && durable(newer))
+            surplus.sort_by_cached_key(|it| copies.iter().position(|other| other.node == it.node));
+            let is_replaced = |it: &Replica| {
+                let later = copies.iter().skip_while(|other| !std::ptr::eq(*other, it)).skip(1);
+                later.filter(|newer| newer.is_fsynced()).any(|newer| newer.node == it.node)
             };
-            surplus.sort_by_key(|it| (!durable(&it.1), is_replaced(it), crowded(&it.0)));
-            let first_zone = zone(&surplus[0].0);
+            // The oldest holders stay, and so does one in a second zone, unless their disks are crowded.
+            let zone = |it: &Replica| &self.members[&it.node].spec.zone;
+            let is_crowded = |it: &Replica| self.is_crowded(&self.members[&it.node]);
+            surplus.sort_by_key(|it| (!it.is_fsynced(), is_replaced(it), is_crowded(it)));
+            let first_zone = zone(surplus[0]);
             surplus[1..]
-                .sort_by_key(|it| (is_replaced(it), crowded(&it.0), zone(&it.0) == first_zone));
+                .sort_by_key(|it| (is_replaced(it), is_crowded(it), zone(it) == first_zone));
             let mut hosts = BTreeSet::new();
-            surplus.retain(|(node, copy)| match durable(copy) {
-                true => hosts.len() == replicas || !hosts.insert(&self.members[node].spec.host),
+            surplus.retain(|it| match it.is_fsynced() {
+                true => hosts.len() == kept || !hosts.insert(&it.host),
                 false => !want.keep_scratch,
             });
         }
-        surplus.retain(|(_, copy)| match copy.pin {
+        surplus.retain(|it| match it.copy.pin {
             Pin::None => true,
             Pin::Ticket(ticket) => !self.tickets.is_live(ticket),
             Pin::Upload(upload) => !self.uploads.is_pinned(upload, self.now),

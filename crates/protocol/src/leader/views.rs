@@ -136,7 +136,7 @@ impl Leader {
             meters: member.meters.map(|(meters, _)| meters).unwrap_or_default(),
         });
         let unavailable =
-            cluster.short_since.keys().filter(|digest| !cluster.copies.contains_key(digest));
+            cluster.short_since.keys().filter(|digest| cluster.replicas.of(digest).is_empty());
         ClusterView {
             leader: self.name.clone(),
             term: self.term,

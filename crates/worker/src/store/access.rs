@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use rotamax_base::{Error, Hasher, Result, Sabotage};
+use rotamax_base::{Digest, Error, Hasher, Result, Sabotage};
 use rotamax_host::{NewFile, OpenFile, PIECE_BYTES};
 use rotamax_protocol::{Durability, Object, Pin, StoredCopy};
 
@@ -21,6 +21,15 @@ impl Reader {
     pub(super) fn open(store: &Arc<ObjectStore>, file: CopyFile) -> Result<Self> {
         let opened = store.disk.open(&file.name())?;
         Ok(Self { store: store.clone(), file, opened, position: 0 })
+    }
+
+    /// Does what [`ObjectStore::reader`] does, but opens no file if that copy is in the same pack.
+    pub fn move_to(self, digest: Digest) -> Result<Self> {
+        let found = self.store.inventory().find(digest);
+        match found.filter(|file| file.pack.is_some() && file.pack == self.file.pack) {
+            Some(file) => Ok(Self { file, position: 0, ..self }),
+            None => self.store.reader(digest),
+        }
     }
 
     pub fn object(&self) -> Object {

@@ -440,7 +440,7 @@ impl EpochDriver {
                 None if inputs.blocks.is_empty() => StageInput::Initial,
                 None => {
                     let objects = group.laps().iter().filter_map(start_block);
-                    StageInput::Stored(objects.map(|object| cluster.locate(object)).collect())
+                    StageInput::Stored(cluster.locate_together(objects))
                 }
             };
             let laps = group.tiles_of(stage, cut);
