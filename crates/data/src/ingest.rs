@@ -84,7 +84,8 @@ struct Block {
 
 enum Place {
     Memory(Arc<ExampleBlock>),
-    Shelf(Item),
+    /// With its offset in the scratch file.
+    Shelf(u64),
 }
 
 impl std::fmt::Debug for Dataset {
@@ -114,11 +115,12 @@ impl Dataset {
 
     /// Shared if it is in memory, and otherwise read from disk afresh.
     pub fn block(&self, example_block: u32) -> Result<Arc<ExampleBlock>> {
-        match &self.blocks[example_block as usize].place {
+        let Block { place, bytes, .. } = &self.blocks[example_block as usize];
+        match place {
             Place::Memory(block) => Ok(block.clone()),
-            Place::Shelf(item) => {
-                let mut buffer = Buffer::zeroed(item.len());
-                self.shelf.read(item, 0, &mut buffer)?;
+            Place::Shelf(offset) => {
+                let mut buffer = Buffer::zeroed(*bytes);
+                self.shelf.read_at(*offset, &mut buffer)?;
                 ExampleBlock::from_buffer(buffer).map(Arc::new)
             }
         }

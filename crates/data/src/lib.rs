@@ -79,6 +79,7 @@ pub use read::needs::ReadingNeeds;
 pub use read::sniff::decompressor_bytes;
 pub use row::{EncodedRow, RawRow, RowId};
 pub use row_reader::{QueryOptions, RowReader};
+pub use shelf::Shelf;
 pub use shuffle::{Run, Scatterer, assemble, assemble_page};
 pub use summary::{FeatureChoice, Summary};
 pub use warnings::ReadReport;

@@ -19,7 +19,7 @@ use rotamax_algorithm::{
     Normalizers, Schedule, Tally, Work,
 };
 use rotamax_base::Result;
-use rotamax_data::Dataset;
+use rotamax_data::{Dataset, Shelf};
 use rotamax_model::NormalizerReader;
 
 use crate::{
@@ -78,15 +78,15 @@ impl<'a> Engine<'a> {
         (plan, kernel): (Plan, Kernel),
         scratch: &Path,
     ) -> Result<Self> {
-        let spill = (!plan.rows_resident).then_some(scratch);
+        let spill = || Shelf::new(if plan.rows_resident { u64::MAX } else { 0 }, scratch);
         let runner =
             |_| (LapRunner::new(schedule.clone()).with_kernel(kernel), MassList::default());
         Ok(Self {
             schedule,
             data,
             store: Store::new(schedule.layout(), plan.resident_weight_bytes, scratch),
-            normalizers: Table::new(data, spill)?,
-            tallies: Table::new(data, spill)?,
+            normalizers: Table::new(data, spill())?,
+            tallies: Table::new(data, spill())?,
             loaded: None,
             runners: (0..plan.workers).map(runner).map(Mutex::new).collect(),
             combiner_permits: (0..plan.combiners).map(|_| Mutex::default()).collect(),

@@ -1,20 +1,11 @@
 //! Class blocks that no thread is training: in memory while there is room, and then on disk.
 
-use std::{
-    fs::File,
-    os::unix::fs::FileExt,
-    path::{Path, PathBuf},
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-};
+use std::{path::Path, sync::Arc};
 
 use parking_lot::Mutex;
 use rotamax_algorithm::{ClassBlock, Layout};
-use rotamax_base::{Buffer, Error, Result};
-
-use crate::at;
+use rotamax_base::{Buffer, Result};
+use rotamax_data::Shelf;
 
 /// A place for one class block.
 #[derive(Clone, Copy, Debug)]
@@ -28,10 +19,7 @@ pub(crate) enum Slot {
 pub(crate) struct Store {
     /// By class block: the finished block's place, and then each part's.
     places: Vec<Vec<Place>>,
-    memory_left_bytes: AtomicU64,
-    folder: PathBuf,
-    /// A sparse, nameless file with room for every slot. It is made when it is first needed.
-    file: OnceLock<Result<File>>,
+    spill: Shelf,
 }
 
 struct Place {
@@ -52,32 +40,23 @@ enum Contents {
 
 impl Store {
     pub fn new(layout: &Layout, memory_bytes: u64, folder: &Path) -> Self {
-        let mut end = 0;
+        let spill = Shelf::new(memory_bytes, folder);
         let places = (0..layout.class_blocks()).map(|class_block| {
-            let place = |_| {
-                let offset = end;
-                end += layout.max_transfer_bytes(class_block).next_multiple_of(4096);
-                Place { offset, contents: Mutex::default() }
-            };
+            let bytes = layout.max_transfer_bytes(class_block).next_multiple_of(4096);
+            let place = |_| Place { offset: spill.reserve(bytes), contents: Mutex::default() };
             (0..=layout.block(class_block).parts).map(place).collect()
         });
-        Self {
-            places: places.collect(),
-            memory_left_bytes: memory_bytes.into(),
-            folder: folder.to_owned(),
-            file: OnceLock::new(),
-        }
+        Self { places: places.collect(), spill }
     }
 
     /// Replaces whatever the slot holds.
     pub fn put(&self, slot: Slot, block: ClassBlock) -> Result<()> {
         let (place, bytes) = (self.place(slot), block.as_bytes().len());
         self.empty(place);
-        let reserve = |left: u64| left.checked_sub(bytes as u64);
-        let contents = if self.memory_left_bytes.fetch_update(Relaxed, Relaxed, reserve).is_ok() {
+        let contents = if self.spill.take_memory(bytes) {
             Contents::InMemory(Arc::new(block))
         } else {
-            self.file()?.write_all_at(block.as_bytes(), place.offset).map_err(at(&self.folder))?;
+            self.spill.write_at(place.offset, block.as_bytes())?;
             Contents::InFile { bytes }
         };
         *place.contents.lock() = contents;
@@ -93,7 +72,7 @@ impl Store {
             Contents::InMemory(block) => Ok(block),
             Contents::InFile { bytes } => {
                 let mut buffer = Buffer::zeroed(bytes);
-                self.file()?.read_exact_at(&mut buffer, place.offset).map_err(at(&self.folder))?;
+                self.spill.read_at(place.offset, &mut buffer)?;
                 ClassBlock::from_buffer(buffer).map(Arc::new)
             }
         }
@@ -116,7 +95,7 @@ impl Store {
 
     fn empty(&self, place: &Place) {
         if let Contents::InMemory(block) = std::mem::take(&mut *place.contents.lock()) {
-            self.memory_left_bytes.fetch_add(block.as_bytes().len() as u64, Relaxed);
+            self.spill.return_memory(block.as_bytes().len());
         }
     }
 
@@ -127,10 +106,5 @@ impl Store {
                 &self.places[class_block as usize][1 + part as usize]
             }
         }
-    }
-
-    fn file(&self) -> Result<&File> {
-        let create = || tempfile::tempfile_in(&self.folder).map_err(at(&self.folder));
-        self.file.get_or_init(create).as_ref().map_err(Error::clone)
     }
 }

@@ -1,57 +1,40 @@
 //! One value for each training row, read and written an example block at a time.
 
-use std::{
-    fs::File,
-    os::unix::fs::FileExt,
-    path::{Path, PathBuf},
-};
-
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use parking_lot::Mutex;
 use rotamax_base::Result;
-use rotamax_data::Dataset;
-
-use crate::at;
+use rotamax_data::{Dataset, Shelf};
 
 /// It starts as all zero bits.
 pub(crate) struct Table<T> {
-    blocks: Vec<Block<T>>,
-    /// A scratch file and its folder, if the values do not fit in memory.
-    spill: Option<(File, PathBuf)>,
+    blocks: Vec<Mutex<Block<T>>>,
+    spill: Shelf,
 }
 
-struct Block<T> {
-    rows: usize,
-    offset: u64,
-    /// Empty if the values are in the file, where it still guards them.
-    values: Mutex<Vec<T>>,
+enum Block<T> {
+    InMemory(Vec<T>),
+    InFile { offset: u64, rows: usize },
 }
 
 impl<T: Pod> Table<T> {
-    pub fn new(data: &Dataset, spill_folder: Option<&Path>) -> Result<Self> {
-        let mut end = 0;
-        let blocks = (0..data.catalogue().shape().example_blocks).map(|index| {
-            let (rows, offset) = (data.block_rows(index), end);
-            end += (rows * size_of::<T>()) as u64;
-            let values = vec![T::zeroed(); if spill_folder.is_none() { rows } else { 0 }];
-            Block { rows, offset, values: Mutex::new(values) }
-        });
-        let blocks = blocks.collect();
-        let create = |folder: &Path| -> Result<_> {
-            let file = tempfile::tempfile_in(folder).map_err(at(folder))?;
-            file.set_len(end).map_err(at(folder))?;
-            Ok((file, folder.to_owned()))
+    pub fn new(data: &Dataset, spill: Shelf) -> Result<Self> {
+        let block = |index| {
+            let rows = data.block_rows(index);
+            let zeros = vec![T::zeroed(); rows];
+            Ok(Mutex::new(match spill.take_memory(size_of_val(&zeros[..])) {
+                true => Block::InMemory(zeros),
+                false => Block::InFile { offset: spill.put_on_disk(cast_slice(&zeros))?, rows },
+            }))
         };
-        Ok(Self { blocks, spill: spill_folder.map(create).transpose()? })
+        let blocks = (0..data.catalogue().shape().example_blocks).map(block);
+        Ok(Self { blocks: blocks.collect::<Result<_>>()?, spill })
     }
 
     pub fn read(&self, example_block: u32) -> Result<Vec<T>> {
-        let block = &self.blocks[example_block as usize];
-        let resident = block.values.lock();
-        let Some((file, folder)) = &self.spill else { return Ok(resident.clone()) };
-        let mut values = vec![T::zeroed(); block.rows];
-        file.read_exact_at(cast_slice_mut(&mut values), block.offset).map_err(at(folder))?;
-        Ok(values)
+        match *self.blocks[example_block as usize].lock() {
+            Block::InMemory(ref values) => Ok(values.clone()),
+            Block::InFile { offset, rows } => self.load(offset, rows),
+        }
     }
 
     pub fn write(&self, example_block: u32, values: &[T]) -> Result<()> {
@@ -59,13 +42,18 @@ impl<T: Pod> Table<T> {
     }
 
     pub fn update<R>(&self, example_block: u32, change: impl FnOnce(&mut [T]) -> R) -> Result<R> {
-        let block = &self.blocks[example_block as usize];
-        let mut resident = block.values.lock();
-        let Some((file, folder)) = &self.spill else { return Ok(change(&mut resident)) };
-        let mut values = vec![T::zeroed(); block.rows];
-        file.read_exact_at(cast_slice_mut(&mut values), block.offset).map_err(at(folder))?;
-        let result = change(&mut values);
-        file.write_all_at(cast_slice(&values), block.offset).map_err(at(folder))?;
-        Ok(result)
+        match *self.blocks[example_block as usize].lock() {
+            Block::InMemory(ref mut values) => Ok(change(values)),
+            Block::InFile { offset, rows } => {
+                let mut values = self.load(offset, rows)?;
+                let result = change(&mut values);
+                self.spill.write_at(offset, cast_slice(&values)).map(|()| result)
+            }
+        }
+    }
+
+    fn load(&self, offset: u64, rows: usize) -> Result<Vec<T>> {
+        let mut values = vec![T::zeroed(); rows];
+        self.spill.read_at(offset, cast_slice_mut(&mut values)).map(|()| values)
     }
 }
