@@ -19,8 +19,11 @@ use super::{
 use crate::{NodeName, Order, StoredCopy, Task, Term, Ticket, Timeouts, plan::task_budget_bytes};
 
 const LATE_AFTER_BEATS: u32 = 3;
+const NODES_FOR_A_FULL_TIME_LEADER: usize = 100;
 
 pub(super) struct Cluster {
+    /// The node that the leader runs on.
+    pub leader: NodeName,
     pub now: Duration,
     /// The time since 1970 at which `now` was zero.
     pub unix_time_at_zero: Duration,
@@ -53,8 +56,9 @@ pub(super) struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(term: Term, timeouts: Timeouts, now: Duration) -> Self {
+    pub fn new(leader: NodeName, term: Term, timeouts: Timeouts, now: Duration) -> Self {
         Self {
+            leader,
             now,
             unix_time_at_zero: Duration::ZERO,
             timeouts,
@@ -87,6 +91,12 @@ impl Cluster {
 
     pub fn is_up(&self, node: &NodeName) -> bool {
         self.members.get(node).is_some_and(|member| member.up)
+    }
+
+    /// Whether this node leads so large a cluster that it gets work only if no other node can do it.
+    /// It is busy enough to hold a job back, and its state has outgrown the memory that tasks leave.
+    pub fn is_full_time_leader(&self, node: &NodeName) -> bool {
+        self.circle.len() >= NODES_FOR_A_FULL_TIME_LEADER && *node == self.leader
     }
 
     /// Whole seconds since 1970, by this leader's clock.

@@ -83,7 +83,6 @@ pub struct Attendance {
 }
 
 pub struct Leader {
-    name: NodeName,
     term: Term,
     elected_at: Duration,
     last_join: Duration,
@@ -116,12 +115,11 @@ impl Leader {
         random: u64,
     ) -> Result<Self> {
         let mut leader = Self {
-            name,
             term,
             elected_at: now,
             last_join: now,
             record: ClusterRecord { id: random, next_job: 1, deleted: Default::default() },
-            cluster: Cluster::new(term, timeouts, now),
+            cluster: Cluster::new(name, term, timeouts, now),
             sessions: BTreeMap::new(),
             jobs: BTreeMap::new(),
             users: Arc::default(),

@@ -19,10 +19,6 @@ use crate::{
     plan::{Needs, Verdict, admit},
 };
 
-/// From this many nodes up, the leader is given a slice only if the job cannot run otherwise. It is
-/// busy enough to hold a job back, and its own memory has outgrown what a slice leaves.
-const NODES_FOR_A_FULL_TIME_LEADER: usize = 100;
-
 struct Share {
     job: JobId,
     /// The fewest nodes that can hold its data, and the most that would make it faster.
@@ -182,10 +178,10 @@ impl Leader {
     fn free_nodes(&self) -> (Vec<NodeName>, Vec<NodeName>) {
         let cluster = &self.cluster;
         let busy: BTreeSet<&NodeName> = self.trainings().flat_map(Training::nodes).collect();
-        let spared = (cluster.circle.len() >= NODES_FOR_A_FULL_TIME_LEADER).then_some(&self.name);
         let free = cluster.up().map(|member| member.name()).filter(|name| !busy.contains(name));
-        free.cloned()
-            .partition(|it| Some(it) != spared && !cluster.is_benched(&cluster.members[it]))
+        free.cloned().partition(|it| {
+            !cluster.is_full_time_leader(it) && !cluster.is_benched(&cluster.members[it])
+        })
     }
 
     pub(super) fn trainings(&self) -> impl Iterator<Item = &Training> {

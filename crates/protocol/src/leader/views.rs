@@ -138,7 +138,7 @@ impl Leader {
         let unavailable =
             cluster.short_since.keys().filter(|digest| cluster.replicas.of(digest).is_empty());
         ClusterView {
-            leader: self.name.clone(),
+            leader: cluster.leader.clone(),
             term: self.term,
             nodes: nodes.collect(),
             copies_to_repair: cluster.short_since.len() as u64,

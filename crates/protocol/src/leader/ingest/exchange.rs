@@ -20,6 +20,7 @@ pub(super) const MAX_READING_NODES: usize = 128;
 /// The nodes that may run steps which read from every node: those with the most memory.
 pub(super) fn reading_nodes(cluster: &Cluster) -> Vec<NodeName> {
     let mut nodes = cluster.circle.clone();
+    nodes.retain(|node| !cluster.is_full_time_leader(node));
     nodes.sort_by_key(|node| Reverse(cluster.members[node].spec.memory_bytes));
     nodes.truncate(MAX_READING_NODES);
     nodes

@@ -150,11 +150,13 @@ impl StepScheduler {
         let bytes = self.grant_bytes(cluster, memory_bytes);
         let mut nodes = Vec::from_iter(nodes.into_iter().map(|node| &cluster.members[node]));
         nodes.retain(|member| task_budget_bytes(member.spec.memory_bytes) >= bytes);
-        let any_sound = nodes.iter().any(|member| !cluster.is_benched(member));
+        let is_spared =
+            |it: &Member| cluster.is_benched(it) || cluster.is_full_time_leader(it.name());
+        let any_sound = nodes.iter().any(|member| !is_spared(member));
         let free = nodes.into_iter().filter(|member| {
             member.ingest_tasks <= member.spec.threads
                 && member.free_memory_bytes() >= bytes
-                && !(any_sound && cluster.is_benched(member))
+                && !(any_sound && is_spared(member))
         });
         // The tie is broken differently each time, so that a retry goes elsewhere.
         let load = |member: &&Member| {
