@@ -5,6 +5,7 @@ Every command takes the same --dir, which is a folder on the machine's own disk.
 
 import argparse
 import json
+import math
 import os
 import random
 import re
@@ -16,18 +17,22 @@ import subprocess
 import sys
 import time
 import zipfile
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from itertools import pairwise
 from pathlib import Path
 
+import faults
 import workloads
-from job import Rotamax
+from program import Rotamax, Watch
 
 ETCD_MEMBERS = 3
 ETCD_PORT = 2379
 FIRST_NODE_PORT = 7470
 RESTART_SECONDS = 1
+POLL_SECONDS = 0.25
+STOP_SECONDS = 10
 # The share of a machine's memory that its nodes get by default.
 MEMORY_SHARE = 0.85
 TICKS = os.sysconf("SC_CLK_TCK")
@@ -45,25 +50,30 @@ def credentials(args: argparse.Namespace) -> None:
 
 
 def parts(args: argparse.Namespace) -> None:
-    """Makes this machine's share of a workload's text. Machine 0 also makes the test file."""
+    """Makes this machine's share of a workload's text. Machine 0 also makes the test file.
+
+    Several numbers after --index make one machine stand in for others that did not start.
+    """
     began, data = time.monotonic(), args.workload.folder(args.dir, args.machines)
     shutil.rmtree(data, ignore_errors=True)
     (data / "train").mkdir(parents=True)
-    mine = range(args.index, args.workload.parts(args.machines), args.machines)
+    count = args.workload.parts(args.machines)
+    mine = [part for index in args.index for part in range(index, count, args.machines)]
     if args.workload.synth_options:
-        synth = f"rotamax synth {args.workload.synth_options} --rows {args.workload.rows}".split()
-        synth += ["--parts", str(args.workload.parts(args.machines)), "--out", data]
-        shares = [[f"--part={part}"] for part in mine] + [["--test-only"]] * (args.index == 0)
+        synth = [*args.workload.synth_arguments(), "--parts", count, "--out", data]
+        shares = [[f"--part={part}"] for part in mine] + [["--test-only"]] * (0 in args.index)
         with ThreadPoolExecutor(os.cpu_count()) as pool:
-            list(pool.map(subprocess.check_output, [synth + share for share in shares]))
+            list(pool.map(lambda share: Rotamax().call(*synth, *share), shares))
     elif args.archive:
-        names = [f"train/part-{part:02}.tsv" for part in mine] + ["test.tsv"] * (args.index == 0)
+        names = [f"train/part-{part:02}.tsv" for part in mine] + ["test.tsv"] * (0 in args.index)
         with zipfile.ZipFile(args.archive) as archive:
             archive.extractall(data, names)
     else:
         sys.exit(f"{args.workload.name} needs --archive; README.md says how to make it")
     # Otherwise the job would share the disk with the writing of its own input.
-    os.sync()
+    for part in data.glob("train/*"):
+        with part.open() as file:
+            os.fsync(file)
     size, free = sum(f.stat().st_size for f in data.glob("train/*")), shutil.disk_usage(data).free
     print(f"{size / 1e9:.2f} GB in {time.monotonic() - began:.0f} s; {free / 1e9:.0f} GB free")
 
@@ -87,6 +97,8 @@ def commands(args: argparse.Namespace) -> dict[str, tuple[list[object], int | No
         name, port = f"{host}-{number}", FIRST_NODE_PORT + number
         node = ["node", "--dir", args.dir / "nodes" / name, *shared, "--name", name, "--host", host]
         node += ["--advertise", f"{host}:{port}", "--listen", f"{args.listen}:{port}"]
+        if args.bad_day and bad_day_role(args.index) == "slow link":
+            node += ["--link-rate", faults.SLOW_LINK_RATE]
         node += ["--data-root", args.dir / "data", "--memory", memory, "--disk", disk]
         found[name] = ([*node, "--threads", threads, *shlex.split(args.node_options)], memory)
     return found
@@ -106,8 +118,13 @@ def run(args: argparse.Namespace) -> None:
         shutil.rmtree(args.dir / folder, ignore_errors=True)
         (args.dir / folder).mkdir(parents=True)
     shutil.rmtree((args.etcd_dir or args.dir) / "etcd", ignore_errors=True)
-    (args.dir / "runner.pid").write_text(str(os.getpid()))
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    if args.bad_day and bad_day_role(args.index) == "cut off":
+        os.setgid(faults.CUT_OFF_GROUP)
+    with stoppable(args.dir / "runner.pid"):
+        supervise(args)
+
+
+def supervise(args: argparse.Namespace) -> None:
     wanted, running = commands(args), {}
     try:
         with (args.dir / "usage.jsonl").open("w", buffering=1) as usage:
@@ -115,13 +132,16 @@ def run(args: argparse.Namespace) -> None:
                 for name, (command, memory) in wanted.items():
                     if name not in running or running[name].poll() is not None:
                         running[name] = start(command, memory, args.logs / f"{name}.log")
-                        (args.dir / "pids" / name).write_text(str(running[name].pid))
+                        # It is renamed into place, because a fault may read it at any moment.
+                        (args.dir / "new.pid").write_text(str(running[name].pid))
+                        (args.dir / "new.pid").rename(args.dir / "pids" / name)
                 print(json.dumps(measure(args.dir, running)), file=usage)
                 time.sleep(RESTART_SECONDS)
     finally:
         for process in running.values():
             with suppress(ProcessLookupError):
                 os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
 
 
 def start(command: list[object], memory_bytes: int | None, log: Path) -> subprocess.Popen:
@@ -219,64 +239,103 @@ def report(args: argparse.Namespace) -> None:
     print("; ".join(figures))
 
 
-def send(args: argparse.Namespace, number: signal.Signals, names: list[str] | None = None) -> None:
-    """Signals these nodes, or all of this machine's."""
-    for name in names or node_names(args):
-        with suppress(ProcessLookupError, ValueError):
-            os.kill(int((args.dir / "pids" / name).read_text()), number)
-
-
 def node_names(args: argparse.Namespace) -> list[str]:
     return sorted(file.name for file in (args.dir / "pids").iterdir() if file.name != "etcd")
 
 
+def pids(args: argparse.Namespace, names: list[str] | None = None) -> list[int]:
+    """The processes of these nodes, or of all this machine's."""
+    return [int((args.dir / "pids" / name).read_text()) for name in names or node_names(args)]
+
+
+def log(event: str) -> None:
+    print(f"{time.time():.1f} {event}", flush=True)
+
+
+def watch(args: argparse.Namespace) -> Watch:
+    return Watch(Rotamax(args.cluster), POLL_SECONDS)
+
+
 def slow(args: argparse.Namespace) -> None:
     """Leaves this machine's nodes one part in --factor of their time, for --seconds."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
-    end, turn_seconds = time.monotonic() + args.seconds, 0.01
-    try:
-        while time.monotonic() < end:
-            send(args, signal.SIGSTOP)
-            time.sleep(turn_seconds * (args.factor - 1))
-            send(args, signal.SIGCONT)
-            time.sleep(turn_seconds)
-    finally:
-        send(args, signal.SIGCONT)
+    with stoppable(args.dir / "faults.pid"), faults.slowed(pids(args), args.factor):
+        time.sleep(args.seconds)
 
 
 def harass(args: argparse.Namespace) -> None:
     """Kills or pauses a random node of this machine now and then. `run` restarts a killed one."""
     draws, end = random.Random(args.seed), time.monotonic() + args.seconds
-    while (gap := draws.expovariate(1 / args.mean_gap_seconds)) < end - time.monotonic():
-        time.sleep(gap)
-        victim, is_killed = [draws.choice(node_names(args))], draws.random() < 0.5
-        print(f"{time.time():.1f} {'killed' if is_killed else 'paused'} {victim[0]}", flush=True)
-        send(args, signal.SIGKILL if is_killed else signal.SIGSTOP, victim)
-        if not is_killed:
-            time.sleep(args.pause_seconds)
-            send(args, signal.SIGCONT, victim)
+    with stoppable(args.dir / "faults.pid"):
+        while (gap := draws.expovariate(1 / args.mean_gap_seconds)) < end - time.monotonic():
+            time.sleep(gap)
+            victim, is_killed = draws.choice(node_names(args)), draws.random() < 0.5
+            log(f"{'killed' if is_killed else 'paused'} {victim}")
+            if is_killed:
+                faults.send(pids(args, [victim]), signal.SIGKILL)
+            else:
+                faults.pause(pids(args, [victim]), args.pause_seconds)
 
 
-def lose(args: argparse.Namespace) -> None:
-    """Once a job is training, freezes this machine's nodes for good and deletes their folders.
+def destroy(args: argparse.Namespace) -> None:
+    """Freezes this machine's nodes for good and deletes their folders.
 
     Their connections stay open and fall silent, as those of a machine that has lost its power do.
     """
-    cluster = Rotamax(args.cluster)
-    while not any(job["state"] == "training" for job in cluster.ask("jobs").get("jobs", [])):
-        time.sleep(0.25)
-    time.sleep(args.after_seconds)
-    send(args, signal.SIGSTOP)
-    print(f"{time.time():.1f} lost {' '.join(node_names(args))}", flush=True)
+    faults.send(pids(args), signal.SIGSTOP)
+    log(f"lost {' '.join(node_names(args))}")
     shutil.rmtree(args.dir / "nodes")
 
 
+def lose(args: argparse.Namespace) -> None:
+    """Loses this machine's nodes and their disks, once a job is training."""
+    if watch(args).until(0):
+        time.sleep(args.after_seconds)
+        destroy(args)
+
+
+def bad_day(args: argparse.Namespace) -> None:
+    """Injects this machine's faults of a bad day into the next job. Most machines have none."""
+    job, role = watch(args), bad_day_role(args.index)
+    if role == "slow":
+        with faults.slowed(pids(args)):
+            job.until(math.inf)
+    elif role == "lost" and job.until_share(faults.LOSS.share):
+        destroy(args)
+    elif role == "paused" and job.until_share(faults.PAUSE.share):
+        log("paused")
+        faults.pause(pids(args), faults.PAUSE.seconds)
+    elif role == "cut off" and not args.no_partition and job.until_share(faults.PARTITION.share):
+        with faults.cut_off():
+            log("cut off")
+            time.sleep(faults.PARTITION.seconds)
+
+
+def bad_day_role(index: int) -> str | None:
+    """What happens to a machine on a bad day. Those that run etcd are spared."""
+    roles = [None] * ETCD_MEMBERS + ["slow link"] + ["slow"] * faults.SLOW_NODES
+    roles += ["lost"] * faults.LOSS.nodes + ["paused"] * faults.PAUSE.nodes
+    roles += ["cut off"] * faults.PARTITION.nodes
+    return roles[index] if index < len(roles) else None
+
+
+@contextmanager
+def stoppable(pid_file: Path) -> Iterator[None]:
+    """Lets `stop` find this process."""
+    pid_file.write_text(str(os.getpid()))
+    try:
+        yield
+    finally:
+        pid_file.unlink(missing_ok=True)
+
+
 def stop(args: argparse.Namespace) -> None:
-    """Ends `run`, and so its processes."""
-    with suppress(ProcessLookupError, FileNotFoundError):
-        os.kill(int((args.dir / "runner.pid").read_text()), signal.SIGTERM)
-        (args.dir / "runner.pid").unlink()
-        time.sleep(2 * RESTART_SECONDS)
+    """Ends `slow` or `harass`, and then `run` with its processes."""
+    for name in ["faults.pid"] + ["runner.pid"] * (not args.only_faults):
+        with suppress(ProcessLookupError, FileNotFoundError):
+            os.kill(int((args.dir / name).read_text()), signal.SIGTERM)
+            deadline = time.monotonic() + STOP_SECONDS
+            while (args.dir / name).exists() and time.monotonic() < deadline:
+                time.sleep(0.05)
 
 
 def main() -> None:
@@ -284,20 +343,21 @@ def main() -> None:
     subparsers = parser.add_subparsers(required=True)
 
     def command(function, *options: tuple[str, dict]) -> None:
-        name, text = function.__name__, function.__doc__
+        name, text = function.__name__.replace("_", "-"), function.__doc__
         subparser = subparsers.add_parser(name, help=text.splitlines()[0], description=text)
-        subparser.set_defaults(function=function)
+        subparser.set_defaults(function=function, only_faults=False)
         for name, settings in [("--dir", dict(type=Path, required=True)), *options]:
             subparser.add_argument(name, **settings)
 
     hosts = ("--hosts", dict(required=True, help="the machines' names, with {} for the number"))
     index = ("--index", dict(type=int, required=True, help="this machine's number, from 0"))
     logs = ("--logs", dict(type=Path, required=True, help="a folder for the processes' logs"))
+    cluster = ("--cluster", dict(type=Path, required=True, help="the connection file"))
     seconds = ("--seconds", dict(type=float, required=True))
     command(credentials, hosts)
     command(
         parts,
-        index,
+        ("--index", dict(index[1], nargs="+")),
         ("--workload", dict(type=workloads.parse, required=True, metavar="NAME[:ROWS]")),
         ("--machines", dict(type=int, required=True)),
         ("--archive", dict(type=Path, help="the zip file of `kernel`")),
@@ -312,6 +372,7 @@ def main() -> None:
         ("--memory-mib", dict(type=int, help="of each node [default: its share of the memory]")),
         ("--listen", dict(default="0.0.0.0", help="the address to listen on")),
         ("--node-options", dict(default="", help="further options for `rotamax node`")),
+        ("--bad-day", dict(action="store_true", help="prepare the slow link and the partition")),
     )
     command(
         report,
@@ -319,7 +380,7 @@ def main() -> None:
         ("--since", dict(type=float, default=0, help="a Unix time")),
         ("--every", dict(type=int, help="also print a line for each so many seconds")),
     )
-    command(slow, seconds, ("--factor", dict(type=float, default=3)))
+    command(slow, seconds, ("--factor", dict(type=float, default=faults.SLOW_FACTOR)))
     command(
         harass,
         seconds,
@@ -329,11 +390,18 @@ def main() -> None:
     )
     command(
         lose,
-        ("--cluster", dict(type=Path, required=True, help="the connection file")),
+        cluster,
         ("--after-seconds", dict(type=float, default=1, help="from the start of training")),
     )
-    command(stop)
+    command(
+        bad_day,
+        *(index, cluster),
+        ("--no-partition", dict(action="store_true", help="the launcher will make it")),
+    )
+    command(stop, ("--only-faults", dict(action="store_true", help="leave the nodes running")))
     args = parser.parse_args()
+    # Unwind, so that no node is left running or paused.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     args.function(args)
 
 

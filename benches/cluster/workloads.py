@@ -1,11 +1,14 @@
 """The jobs that are timed on a cluster: where their data comes from, and their options."""
 
 import argparse
+import shlex
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-# Made-up data is cut into this many parts for each machine.
+# Made-up data is cut into this many parts for each machine, so that its cores can make them side
+# by side. A cluster of more machines than the second number has small ones, which get one part.
 PARTS_ON_A_MACHINE = 8
+MOST_LARGE_MACHINES = 128
 KERNEL_PARTS = 64
 
 
@@ -25,7 +28,13 @@ class Workload:
 
     def parts(self, machines: int) -> int:
         """How many files the training rows are in, on all machines together."""
-        return PARTS_ON_A_MACHINE * machines if self.synth_options else KERNEL_PARTS
+        if not self.synth_options:
+            return KERNEL_PARTS
+        return machines * (PARTS_ON_A_MACHINE if machines <= MOST_LARGE_MACHINES else 1)
+
+    def synth_arguments(self) -> list[object]:
+        """The command that makes the data, but for where it goes and how it is cut."""
+        return ["synth", *shlex.split(self.synth_options), "--rows", self.rows]
 
     def folder(self, root: Path, machines: int) -> Path:
         """Where a machine keeps its share of the data, when that many machines have a share."""
@@ -44,6 +53,8 @@ WORKLOADS = {
         Workload("kernel", None, None, "--ngrams 2 --epochs 10"),
         Workload("full", 400_000_000, "--features 3000000 --classes 80000 --nnz 60", "--epochs 10"),
         Workload("fleet", 20_000_000, "--features 100000 --classes 80000", "--epochs 3"),
+        Workload("small", 4_000_000, "--features 50000 --classes 8000", "--epochs 6"),
+        Workload("many", 4_000_000, "--features 100000 --classes 80000", "--epochs 10"),
     )
 }
 
