@@ -82,7 +82,7 @@ impl Kernel {
         self.dispatch(Restore { table, bytes, rows, features }).is_some()
     }
 
-    fn dispatch<R: Routine>(self, routine: R) -> R::Output {
+    pub(crate) fn dispatch<R: Routine>(self, routine: R) -> R::Output {
         match self.0 {
             Instructions::Portable => routine.run::<Portable>(),
             #[cfg(target_arch = "x86_64")]

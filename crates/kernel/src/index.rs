@@ -7,6 +7,12 @@ use crate::prefetch;
 /// The most rows that an example block can have, since the index numbers them in 16 bits.
 pub const MAX_ROWS: usize = 1 << 16;
 
+/// The index is built from about this many entries at a time, whose memory is prefetched together.
+pub(crate) const BATCH_ENTRIES: usize = 256;
+
+/// A list is read this many rows at a time, which may run on into the next list.
+pub(crate) const LIST_CHUNK: usize = 4;
+
 /// Says which of 32 consecutive features have a list, and how many earlier features have one.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
 #[repr(C)]
@@ -37,6 +43,7 @@ pub(crate) struct IndexArrays {
 }
 
 /// One non-zero, as the index is built from it.
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Entry {
     pub row: u16,
     pub feature: u32,
@@ -48,18 +55,22 @@ pub(crate) struct Entry {
 pub(crate) trait Entries {
     /// How many there are at most.
     fn count(&self) -> usize;
-    fn for_each(&self, visit: impl FnMut(Entry));
+    /// Gives them in batches of under twice [`BATCH_ENTRIES`].
+    fn for_each_batch(&self, visit: impl FnMut(&[Entry]));
 }
 
 impl IndexArrays {
+    #[inline(always)]
     pub fn new(features: u32, entries: &impl Entries) -> Self {
         let mut directory = vec![DirectoryEntry::default(); features.div_ceil(32) as usize];
         if (features as usize) < entries.count() / 4 {
             // Most features are present, so giving each a list saves a pass over the entries.
             directory.iter_mut().for_each(|entry| entry.present = u32::MAX);
         } else {
-            entries.for_each(|Entry { feature, .. }| {
-                directory[feature as usize / 32].present |= 1 << (feature % 32);
+            entries.for_each_batch(|batch| {
+                for Entry { feature, .. } in batch {
+                    directory[*feature as usize / 32].present |= 1 << (feature % 32);
+                }
             });
         }
         let mut lists = 0;
@@ -75,12 +86,14 @@ impl IndexArrays {
     }
 
     /// A counting sort of the entries by `list_of` their feature.
+    #[inline(always)]
     fn with_lists(count: u32, entries: &impl Entries, list_of: impl Fn(u32) -> usize) -> Self {
         let mut totals = vec![(0_u32, 0.0_f32); count as usize];
-        for_each_in_batches(entries, &list_of, &mut totals, |(count, sum), entry| {
+        for_each_with_slot(entries, &list_of, &mut totals, |(count, sum), entry| {
             (*count, *sum) = (*count + 1, *sum + entry.relative_value);
         });
-        let length = totals.iter().map(|&(count, _)| count as usize + 1).sum();
+        let length =
+            totals.iter().map(|&(count, _)| count as usize + 1).sum::<usize>() + LIST_CHUNK;
         let (mut starts, mut lists) = (Vec::with_capacity(totals.len() + 1), vec![0; length]);
         // While the rows are filled in, `starts[n + 1]` is the next free place in list n.
         let mut start = 0;
@@ -90,7 +103,7 @@ impl IndexArrays {
             starts.push(start + 1);
             start += count + 1;
         }
-        for_each_in_batches(entries, &list_of, &mut starts[1..], |free, entry| {
+        for_each_with_slot(entries, &list_of, &mut starts[1..], |free, entry| {
             lists[*free as usize] = entry.row;
             *free += 1;
         });
@@ -100,34 +113,34 @@ impl IndexArrays {
     /// The most memory that the indexes of both signs take together.
     pub fn max_bytes(features: u32, nonzeros: u64) -> u64 {
         let features = u64::from(features).next_multiple_of(32);
-        features / 2 + 8 + (nonzeros + 64).min(2 * features) * 6 + nonzeros * 2
+        features / 2
+            + 8
+            + 4 * LIST_CHUNK as u64
+            + (nonzeros + 64).min(2 * features) * 6
+            + nonzeros * 2
     }
 }
 
 /// Calls `visit` with each entry, in order, and the slot of its list. With many features the slots
 /// are not in the cache, so a batch of them is fetched before any is visited.
 #[inline(always)]
-fn for_each_in_batches<T>(
+fn for_each_with_slot<T>(
     entries: &impl Entries,
     list_of: impl Fn(u32) -> usize,
     slots: &mut [T],
     mut visit: impl FnMut(&mut T, Entry),
 ) {
-    const BATCH: usize = 256;
-    const CACHED_BYTES: usize = 1 << 20;
-    if size_of_val(slots) <= CACHED_BYTES {
-        return entries.for_each(|entry| visit(&mut slots[list_of(entry.feature)], entry));
-    }
-    let mut batch = Vec::with_capacity(BATCH);
-    entries.for_each(|entry| {
-        let list = list_of(entry.feature);
-        prefetch(slots.as_ptr().wrapping_add(list), 1);
-        batch.push((list, entry));
-        if batch.len() == BATCH {
-            batch.drain(..).for_each(|(list, entry)| visit(&mut slots[list], entry));
-        }
-    });
-    batch.into_iter().for_each(|(list, entry)| visit(&mut slots[list], entry));
+    let mut lists = [0; 2 * BATCH_ENTRIES];
+    entries.for_each_batch(
+        #[inline(always)]
+        |batch| {
+            for (list, entry) in lists.iter_mut().zip(batch) {
+                *list = list_of(entry.feature);
+                prefetch(slots.as_ptr().wrapping_add(*list), 1);
+            }
+            lists.iter().zip(batch).for_each(|(&list, &entry)| visit(&mut slots[list], entry));
+        },
+    );
 }
 
 /// The number of the feature's list, and whether it has one at all.
@@ -149,7 +162,7 @@ impl<'a> InvertedIndex<'a> {
         if self.is_full() { (feature as usize, true) } else { find(self.directory, feature) }
     }
 
-    /// Prefetches what [`Self::find`] or, in a full index, [`Self::prefetch_list`] reads first.
+    /// Prefetches what [`Self::find`] or, in a full index, [`Self::locate`] reads first.
     #[inline(always)]
     pub fn prefetch_feature(&self, feature: u32) {
         match self.is_full() {
@@ -169,17 +182,20 @@ impl<'a> InvertedIndex<'a> {
         prefetch(self.starts.as_ptr().wrapping_add(list), 1);
     }
 
+    /// Where a list is in [`Self::lists`]. Its first cache lines are prefetched.
     #[inline(always)]
-    pub fn prefetch_list(&self, list: usize) {
-        let first = self.lists.as_ptr().wrapping_add(self.starts[list] as usize);
-        prefetch(first, 1);
-        prefetch(first.wrapping_add(15), 1);
+    pub fn locate(&self, list: usize) -> [u32; 2] {
+        let [start, end] = [self.starts[list], self.starts[list + 1]];
+        for place in [start, (end + LIST_CHUNK as u32 - 2).min(start + 32)] {
+            prefetch(self.lists.as_ptr().wrapping_add(place as usize), 1);
+        }
+        [start, end]
     }
 
-    /// A list's typical relative value, and its rows.
+    /// The typical relative value of the list that starts here, and its rows and all that follows them.
     #[inline(always)]
-    pub fn list(&self, list: usize) -> (f32, &'a [u16]) {
-        let list = &self.lists[self.starts[list] as usize..self.starts[list + 1] as usize];
+    pub fn list_at(&self, start: u32) -> (f32, &'a [u16]) {
+        let list = &self.lists[start as usize..];
         (f32::from_bits(u32::from(list[0]) << 16), &list[1..])
     }
 }

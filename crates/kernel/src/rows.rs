@@ -1,15 +1,16 @@
 //! An example block in the form that a tile reads.
 
-use bytemuck::{Pod, Zeroable, bytes_of, cast_slice};
+use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, cast_slice_mut};
 use rotamax_base::Buffer;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    HeldOutSums, LANES, MAX_ROWS, Normalizer,
-    index::{Entries, Entry, IndexArrays, InvertedIndex},
+    HeldOutSums, Kernel, LANES, MAX_ROWS, Normalizer,
+    dispatch::Routine,
+    index::{BATCH_ENTRIES, Entries, Entry, IndexArrays, InvertedIndex},
     prefetch,
-    screen::screening_key,
-    simd::ROUNDER,
+    screen::{Keys, highest_key, screening_key},
+    simd::{ROUNDER, Simd},
 };
 
 /// In training, a value is a signed integer of at most this many bits, times a unit that each row
@@ -24,7 +25,7 @@ pub enum NonzeroFormat {
         /// How many bits the feature number takes.
         feature_bits: u32,
     },
-    /// Two words: the feature number and the value.
+    /// A row has all its feature numbers, in 32 bits each, and then all its values, in 16.
     Wide,
 }
 
@@ -46,8 +47,9 @@ impl NonzeroFormat {
         }
     }
 
-    fn words(self) -> usize {
-        if self == Self::Wide { 2 } else { 1 }
+    /// How many 32-bit words so many rows take at most, if they have so many non-zeros in all.
+    fn words(self, rows: u64, nonzeros: u64) -> u64 {
+        if self == Self::Wide { nonzeros + (nonzeros + rows) / 2 } else { nonzeros }
     }
 }
 
@@ -89,7 +91,7 @@ impl Target {
     }
 }
 
-/// Packed non-zeros are unpacked this many at a time.
+/// Non-zeros are unpacked this many at a time.
 pub(crate) const UNPACKED_AT_ONCE: usize = 16;
 
 /// Zeros after a block's last non-zero, so that any row can be read in whole chunks.
@@ -113,27 +115,52 @@ impl<'a> Nonzeros<'a> {
 
     #[inline(always)]
     pub fn len(self) -> usize {
-        if self.format == NonzeroFormat::Wide { self.words.len() / 2 } else { self.words.len() }
+        if self.format == NonzeroFormat::Wide { self.words.len() * 2 / 3 } else { self.words.len() }
     }
 
     /// Writes the features and the values to the start of two lists, which need room for
     /// [`UNPACKED_AT_ONCE`] more.
     #[inline(always)]
     pub fn unpack(self, features: &mut [u32], values: &mut [i16]) {
-        let NonzeroFormat::Packed { feature_bits } = self.format else {
-            return (0..self.len()).for_each(|i| (features[i], values[i]) = self.get(i));
-        };
         // Whole chunks make short vector code. They may run on into the next row.
-        for start in (0..self.words.len()).step_by(UNPACKED_AT_ONCE) {
+        for start in (0..self.len()).step_by(UNPACKED_AT_ONCE) {
             let words: [u32; UNPACKED_AT_ONCE] =
                 *self.padded[start..].first_chunk().expect("it is padded");
             let (mut some_features, mut some_values) = (words, [0; UNPACKED_AT_ONCE]);
-            for i in 0..UNPACKED_AT_ONCE {
-                some_features[i] &= (1 << feature_bits) - 1;
-                some_values[i] = (words[i] as i32 >> feature_bits) as i16;
+            if let NonzeroFormat::Packed { feature_bits } = self.format {
+                for i in 0..UNPACKED_AT_ONCE {
+                    some_features[i] &= (1 << feature_bits) - 1;
+                    some_values[i] = (words[i] as i32 >> feature_bits) as i16;
+                }
+            } else {
+                some_values = *self.wide_values()[start..].first_chunk().expect("it is padded");
             }
             features[start..][..UNPACKED_AT_ONCE].copy_from_slice(&some_features);
             values[start..][..UNPACKED_AT_ONCE].copy_from_slice(&some_values);
+        }
+    }
+
+    #[inline(always)]
+    fn wide_values(self) -> &'a [i16] {
+        cast_slice(&self.padded[self.len()..])
+    }
+
+    /// Prefetches what [`Self::unpack`] reads, unless the row is very long.
+    #[inline(always)]
+    fn prefetch(self) {
+        const LINE_WORDS: usize = 16;
+        let unpacked = self.len().clamp(1, 256).next_multiple_of(UNPACKED_AT_ONCE);
+        let last = match self.format {
+            NonzeroFormat::Packed { .. } => unpacked - 1,
+            NonzeroFormat::Wide => (self.len().min(256) + unpacked / 2).max(unpacked) - 1,
+        };
+        // Most rows lie in up to three cache lines, and for them the loop's length is predictable.
+        let first = self.words.as_ptr();
+        for word in [0, last / 2, last] {
+            prefetch(first.wrapping_add(word), 1);
+        }
+        if last > 2 * LINE_WORDS {
+            prefetch(first.wrapping_add(LINE_WORDS), last - LINE_WORDS);
         }
     }
 
@@ -145,7 +172,7 @@ impl<'a> Nonzeros<'a> {
                 let word = self.words[i];
                 (word & ((1 << feature_bits) - 1), (word as i32 >> feature_bits) as i16)
             }
-            NonzeroFormat::Wide => (self.words[2 * i], self.words[2 * i + 1] as i16),
+            NonzeroFormat::Wide => (self.words[i], self.wide_values()[i]),
         }
     }
 }
@@ -225,7 +252,7 @@ impl IndexedRows {
     ) -> u64 {
         (size_of::<Header>() + 64 * ARRAYS + 4 * PADDING_WORDS) as u64
             + (rows + 1) * (size_of::<RowHead>() as u64 + 3)
-            + nonzeros * 4 * format.words() as u64
+            + 4 * format.words(rows, nonzeros)
             + (u64::from(class_blocks) + 1) * 4
             + if hinted_features > 0 {
                 IndexArrays::max_bytes(hinted_features, nonzeros)
@@ -327,9 +354,7 @@ impl<'a> Rows<'a> {
 
     #[inline(always)]
     pub(crate) fn prefetch_nonzeros(&self, row: usize) {
-        let words = self.nonzeros(row).words;
-        // Rows are read in whole chunks, and need not start on a cache line.
-        prefetch(words.as_ptr(), words.len().clamp(1, 256) + UNPACKED_AT_ONCE);
+        self.nonzeros(row).prefetch();
     }
 
     #[inline(always)]
@@ -340,6 +365,12 @@ impl<'a> Rows<'a> {
     #[inline(always)]
     pub(crate) fn typical_value(&self) -> f32 {
         self.typical_value
+    }
+
+    /// Prefetches what [`Self::own_rows`] reads first.
+    #[inline(always)]
+    pub(crate) fn prefetch_own_rows(&self, class_block: u32) {
+        prefetch(self.block_starts.as_ptr().wrapping_add(class_block as usize), 1);
     }
 
     /// The rows whose true class is in this class block.
@@ -357,6 +388,7 @@ pub struct IndexedRowsBuilder {
     words: Vec<u32>,
     /// The root mean square of each row's values.
     sizes: Vec<f32>,
+    nonzeros: usize,
     has_negative_values: bool,
 }
 
@@ -367,8 +399,11 @@ impl IndexedRowsBuilder {
         Self {
             format,
             heads: Vec::with_capacity(rows + 1),
-            words: Vec::with_capacity(nonzeros * format.words() + PADDING_WORDS),
+            words: Vec::with_capacity(
+                format.words(rows as u64, nonzeros as u64) as usize + PADDING_WORDS,
+            ),
             sizes: Vec::with_capacity(rows),
+            nonzeros: 0,
             has_negative_values: false,
         }
     }
@@ -383,16 +418,20 @@ impl IndexedRowsBuilder {
         let steps = ((1 << (self.format.value_bits() - 1)) - 1) as f32;
         let value_unit = (f32::from_bits(largest) / steps).max(1e-36);
         let per_unit = 1.0 / value_unit;
-        let nonzeros = features.iter().zip(values).map(|(&feature, value)| {
-            // After this addition, the low bits hold the nearest integer.
-            (feature, (value * per_unit + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits()))
-        });
-        match self.format {
-            NonzeroFormat::Packed { feature_bits } => {
-                self.words.extend(nonzeros.map(|(feature, value)| value << feature_bits | feature));
-            }
-            NonzeroFormat::Wide => self.words.extend(nonzeros.flat_map(<[u32; 2]>::from)),
+        // After this addition, the low bits hold the nearest integer.
+        let rounded =
+            |value: &f32| (value * per_unit + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits());
+        if let NonzeroFormat::Packed { feature_bits } = self.format {
+            let pack = |(feature, value)| rounded(value) << feature_bits | feature;
+            self.words.extend(features.iter().zip(values).map(pack));
+        } else {
+            self.words.extend_from_slice(features);
+            let first = self.words.len();
+            self.words.resize(first + values.len().div_ceil(2), 0);
+            let halves: &mut [i16] = cast_slice_mut(&mut self.words[first..]);
+            halves.iter_mut().zip(values).for_each(|(half, value)| *half = rounded(value) as i16);
         }
+        self.nonzeros += features.len();
         self.has_negative_values |= values.iter().fold(false, |any, &value| any | (value < 0.0));
         self.sizes.push((squared_norm / values.len().max(1) as f32).sqrt().clamp(1e-30, 1e30));
         self.heads.push(RowHead { start, target, value_unit, squared_norm });
@@ -411,7 +450,7 @@ impl IndexedRowsBuilder {
             [(1.0, true), (-1.0, self.has_negative_values)].map(|(sign, occurs)| {
                 let entries = OfOneSign { rows: &self, sign, features: hinted_features };
                 if hinted_features > 0 && occurs {
-                    IndexArrays::new(hinted_features, &entries)
+                    Kernel::fastest().dispatch(entries)
                 } else {
                     IndexArrays::default()
                 }
@@ -468,24 +507,41 @@ struct OfOneSign<'a> {
     features: u32,
 }
 
+impl Routine for OfOneSign<'_> {
+    type Output = IndexArrays;
+
+    #[inline(always)]
+    fn run<S: Simd>(self) -> IndexArrays {
+        IndexArrays::new(self.features, &self)
+    }
+}
+
 impl Entries for OfOneSign<'_> {
     fn count(&self) -> usize {
-        self.rows.words.len() / self.rows.format.words()
+        self.rows.nonzeros
     }
 
     #[inline(always)]
-    fn for_each(&self, mut visit: impl FnMut(Entry)) {
-        for (row, size) in self.rows.sizes.iter().enumerate() {
-            let factor = self.sign * self.rows.heads[row].value_unit / size;
-            let nonzeros =
-                Nonzeros::of_row(self.rows.format, &self.rows.heads, &self.rows.words, row);
-            for (feature, value) in (0..nonzeros.len()).map(|i| nonzeros.get(i)) {
-                let value = f32::from(value) * factor;
-                if value > 0.0 && feature < self.features {
-                    visit(Entry { row: row as u16, feature, relative_value: value });
+    fn for_each_batch(&self, mut visit: impl FnMut(&[Entry])) {
+        let (mut batch, mut count) = ([Entry::default(); 2 * BATCH_ENTRIES], 0);
+        let IndexedRowsBuilder { format, heads, words, sizes, .. } = self.rows;
+        for (row, size) in sizes.iter().enumerate() {
+            let factor = self.sign * heads[row].value_unit / size;
+            let nonzeros = Nonzeros::of_row(*format, heads, words, row);
+            for start in (0..nonzeros.len()).step_by(BATCH_ENTRIES) {
+                // The processor could not predict a branch on whether an entry is wanted.
+                for i in start..nonzeros.len().min(start + BATCH_ENTRIES) {
+                    let (feature, value) = nonzeros.get(i);
+                    let relative_value = f32::from(value) * factor;
+                    batch[count] = Entry { row: row as u16, feature, relative_value };
+                    count += usize::from((relative_value > 0.0) & (feature < self.features));
+                }
+                if count >= BATCH_ENTRIES {
+                    visit(&batch[..std::mem::take(&mut count)]);
                 }
             }
         }
+        visit(&batch[..count]);
     }
 }
 
@@ -494,9 +550,12 @@ impl Entries for OfOneSign<'_> {
 pub struct Normalizers {
     values: Vec<Normalizer>,
     /// Each row's [`screening_key`], padded to whole vectors.
-    keys: Vec<[u16; LANES]>,
+    keys: Vec<Keys>,
+    /// For each of those vectors, the [`highest_key`], padded likewise.
+    highest_keys: Vec<Keys>,
     held_out: HeldOutSums,
-    held_out_rows: Vec<u16>,
+    /// Each with its key.
+    held_out_rows: Vec<(u16, u16)>,
 }
 
 impl Normalizers {
@@ -508,16 +567,20 @@ impl Normalizers {
         let rows = rows.as_ref().view();
         assert_eq!(rows.len(), values.len(), "normalizers of another example block");
         let (mut held_out, mut held_out_rows) = (HeldOutSums::default(), Vec::new());
-        let mut keys = vec![[0; LANES]; values.len().div_ceil(LANES)];
-        for (row, key) in keys.as_flattened_mut()[..values.len()].iter_mut().enumerate() {
+        let mut keys = vec![Keys::zeroed(); values.len().div_ceil(LANES)];
+        for (row, key) in cast_slice_mut(&mut keys)[..values.len()].iter_mut().enumerate() {
             let target = rows.heads[row].target;
             *key = screening_key(rows.relative_sizes[row], values[row], target.weight);
             if target.is_held_out() {
-                held_out_rows.push(row as u16);
+                held_out_rows.push((row as u16, *key));
                 held_out.add_row(values[row], target.weight);
             }
         }
-        Self { values, keys, held_out, held_out_rows }
+        let mut highest_keys = vec![Keys::zeroed(); keys.len().div_ceil(LANES)];
+        for (highest, run) in cast_slice_mut(&mut highest_keys).iter_mut().zip(&keys) {
+            *highest = highest_key(run);
+        }
+        Self { values, keys, highest_keys, held_out, held_out_rows }
     }
 
     /// What the last epoch measured on this example block's held-out rows.
@@ -525,8 +588,15 @@ impl Normalizers {
         &self.held_out
     }
 
+    /// Prefetches what screening reads in every tile.
     #[inline(always)]
-    pub(crate) fn held_out_rows(&self) -> &[u16] {
+    pub(crate) fn prefetch_summary(&self) {
+        prefetch(self.held_out_rows.as_ptr(), self.held_out_rows.len());
+        prefetch(self.highest_keys.as_ptr(), self.highest_keys.len());
+    }
+
+    #[inline(always)]
+    pub(crate) fn held_out_rows(&self) -> &[(u16, u16)] {
         &self.held_out_rows
     }
 
@@ -537,7 +607,12 @@ impl Normalizers {
     }
 
     #[inline(always)]
-    pub(crate) fn keys(&self) -> &[[u16; LANES]] {
+    pub(crate) fn keys(&self) -> &[Keys] {
         &self.keys
+    }
+
+    #[inline(always)]
+    pub(crate) fn highest_keys(&self) -> &[Keys] {
+        &self.highest_keys
     }
 }

@@ -15,18 +15,18 @@
 //! A poor hint therefore costs time and not accuracy: the measured mass of its bucket is high, and
 //! more rows are scored. Rows whose true class is in the block are always scored.
 
-use std::array::from_fn;
+use std::{array::from_fn, hint::select_unpredictable};
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::{Pod, Zeroable, must_cast_ref};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     LANES, MAX_ROWS, Normalizer, Normalizers, WeightTable, Work,
     elementary::fast_ln,
-    prefetch,
+    index::LIST_CHUNK,
+    nonzero_lanes, prefetch,
     rows::Rows,
-    set_bits,
-    simd::{Simd, Vector},
+    simd::{Simd, Vector, list_set_bits},
 };
 
 const BUCKETS: usize = LANES;
@@ -55,9 +55,6 @@ const LARGE_RELATIVE_VALUE: f32 = 1.25;
 
 /// A held-out row is always scored where one other row in this many would be.
 const LARGEST_CERTAIN_BOOST: f32 = 32.0;
-
-/// How many lists ahead the index is prefetched.
-const LIST_LOOKAHEAD: usize = 12;
 
 /// The settings of screening, which are the same for all of a job's tiles.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -181,6 +178,17 @@ pub(crate) fn screening_key(relative_size: u8, normalizer: Normalizer, weight: f
     u16::from_be_bytes([relative_size, level as u8])
 }
 
+/// The [`screening_key`]s of a run, or the highest keys of a section's runs, in one cache line.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub(crate) struct Keys(pub [u16; LANES]);
+
+/// A key that gives at least as high a level as any of `keys`, whatever the hint.
+pub(crate) fn highest_key(Keys(keys): &Keys) -> u16 {
+    let highest = |bits: u16| keys.iter().fold(0, |highest, key| highest.max(key & bits));
+    highest(0xff00) | highest(0xff)
+}
+
 /// A row that is to be scored.
 #[derive(Clone, Copy)]
 pub(crate) struct Choice {
@@ -188,30 +196,106 @@ pub(crate) struct Choice {
     pub bucket: u8,
 }
 
+/// A list in the inverted index, on its way to being added to the hints.
+#[derive(Clone, Copy, Default)]
+struct List {
+    /// At first its feature, then its number, and then where it starts.
+    place: u32,
+    end: u32,
+    /// The block's peak weight for its feature.
+    peak: i16,
+}
+
+/// A *run* is 32 consecutive rows, and a *section* is 32 consecutive runs.
+const RUNS: usize = MAX_ROWS / LANES;
+const SECTIONS: usize = RUNS / LANES;
+
+/// Every row's hint. They are all zero between tiles.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct Hints {
+    by_row: [u16; MAX_ROWS],
+    /// No row of the run has a higher hint.
+    highest_by_run: [u16; RUNS],
+}
+
+impl Hints {
+    /// Adds `steps` to the first `count` of `rows`. Most lists are short, and take no branch that
+    /// depends on their length, because the rest of their chunk gets zero added.
+    #[inline(always)]
+    fn add(&mut self, rows: &[u16], count: usize, steps: u16) {
+        let mut add = |row: u16, steps| {
+            let hint = self.by_row[usize::from(row)].wrapping_add(steps);
+            self.by_row[usize::from(row)] = hint;
+            let highest = &mut self.highest_by_run[usize::from(row) / LANES];
+            *highest = hint.max(*highest);
+        };
+        let whole = count.saturating_sub(1) / LIST_CHUNK * LIST_CHUNK;
+        for chunk in rows[..whole].as_chunks::<LIST_CHUNK>().0 {
+            chunk.iter().for_each(|&row| add(row, steps));
+        }
+        for (i, &row) in rows[whole..][..LIST_CHUNK].iter().enumerate() {
+            add(row, select_unpredictable(whole + i < count, steps, 0));
+        }
+    }
+
+    /// Clears the runs that have a hint. `positions` is working memory.
+    #[inline(always)]
+    fn clear<S: Simd>(&mut self, positions: &mut [u16]) {
+        let mut count = 0;
+        for (section, highest) in self.highest_by_run.as_chunks_mut().0.iter_mut().enumerate() {
+            let hinted = nonzero_lanes(must_cast_ref::<[u16; LANES], _>(highest));
+            count += list_set_bits::<S>(hinted, section, &mut positions[count..]);
+            *highest = [0; LANES];
+        }
+        let by_run = self.by_row.as_chunks_mut().0;
+        positions[..count].iter().for_each(|&run| by_run[usize::from(run) % RUNS] = [0; LANES]);
+    }
+}
+
+/// The rows that are chosen whatever the draw. There are none between tiles.
+struct Marks {
+    rows_by_run: [u32; RUNS],
+    runs_by_section: [u32; SECTIONS],
+}
+
+impl Marks {
+    #[inline(always)]
+    fn mark_if(&mut self, condition: bool, row: u16) {
+        let (row, run) = (usize::from(row), usize::from(row) / LANES);
+        self.rows_by_run[run] |= u32::from(condition) << (row % LANES);
+        self.runs_by_section[run / LANES] |= u32::from(condition) << (run % LANES);
+    }
+}
+
 /// One thread's working memory for screening.
 pub(crate) struct Screen {
-    /// By row. They are all zero between tiles.
-    hints: Box<[u16; MAX_ROWS]>,
-    /// A bit for each row that is chosen. They are all zero between tiles.
-    marks: Vec<u64>,
-    /// The rows that are chosen, and room for a few more.
-    rows: Vec<u16>,
-    /// The lists to walk, each with the block's peak weight for its feature.
-    lists: Vec<(u32, i16)>,
+    hints: Box<Hints>,
+    marks: Marks,
+    /// By run, the level that a row must exceed to be chosen.
+    limits: [[i16; LANES]; SECTIONS],
+    /// Lists of runs, and of rows or slots. Each has room for a few more.
+    runs: Vec<u16>,
+    positions: Vec<u16>,
+    lists: Vec<List>,
 }
 
 impl Screen {
     pub fn new() -> Self {
-        let hints = vec![0; MAX_ROWS].try_into().expect("the length is right");
         Self {
-            hints,
-            marks: vec![0; MAX_ROWS / 64],
-            rows: vec![0; MAX_ROWS + 64],
+            hints: bytemuck::zeroed_box(),
+            marks: Marks { rows_by_run: [0; RUNS], runs_by_section: [0; SECTIONS] },
+            limits: [[0; LANES]; SECTIONS],
+            runs: vec![0; RUNS + LANES],
+            positions: vec![0; MAX_ROWS + LANES],
             lists: Vec::new(),
         }
     }
 
     /// Step 1: works out every row's hint.
+    ///
+    /// Finding a list takes three dependent reads from main memory. So each pass over the lists makes
+    /// one of them, and prefetches the next.
     #[inline(always)]
     pub fn add_hints<S: Simd>(
         &mut self,
@@ -228,38 +312,40 @@ impl Screen {
                 continue;
             }
             self.lists.clear();
-            for (chunk, peaks) in weights.peaks(sign).iter().enumerate() {
-                for lane in set_bits(S::lanes_above(peaks, least_peak)) {
-                    let feature = weights.slots().feature((chunk * LANES + lane) as u32);
-                    index.prefetch_feature(feature);
-                    self.lists.push((feature, peaks[lane]));
+            let features = weights.slots().feature_by_slot().chunks(MAX_ROWS);
+            for (peaks, features) in weights.peaks(sign).chunks(MAX_ROWS / LANES).zip(features) {
+                let mut count = 0;
+                for (chunk, peaks) in peaks.iter().enumerate() {
+                    let strong = S::lanes_above(peaks, least_peak);
+                    count += list_set_bits::<S>(strong, chunk, &mut self.positions[count..]);
                 }
+                self.lists.extend(self.positions[..count].iter().map(|&slot| {
+                    let place = features[usize::from(slot)];
+                    index.prefetch_feature(place);
+                    List { place, end: 0, peak: peaks.as_flattened()[usize::from(slot)] }
+                }));
             }
             work.lists += self.lists.len() as u64;
-            // Replace each feature by the number of its list, and keep only those that have one.
-            let mut found = 0;
-            for i in 0..self.lists.len() {
-                let (feature, peak) = self.lists[i];
-                let (list, exists) = index.find(feature);
-                index.prefetch_start(list);
-                self.lists[found] = (list as u32, peak);
+            let (lists, mut found) = (&mut self.lists[..], 0);
+            for i in 0..lists.len() {
+                let (list, exists) = index.find(lists[i].place);
+                index.prefetch_start(select_unpredictable(exists, list, 0));
+                lists[found] = List { place: list as u32, ..lists[i] };
                 found += usize::from(exists);
             }
-            let lists = &self.lists[..found];
-            for (i, &(list, peak)) in lists.iter().enumerate() {
-                if let Some(&(later, _)) = lists.get(i + LIST_LOOKAHEAD) {
-                    index.prefetch_list(later as usize);
-                }
-                let (relative_value, list) = index.list(list as usize);
+            for list in &mut lists[..found] {
+                [list.place, list.end] = index.locate(list.place as usize);
+            }
+            for &List { place, end, peak } in &lists[..found] {
+                let (relative_value, rows) = index.list_at(place);
                 let term = f32::from(peak) * typical_term * relative_value;
-                if term > state.threshold {
-                    // Small terms mostly come from different classes, and large ones from the class
-                    // that the row resembles. So large terms count for more than their size.
-                    let term = term * 1.3 * term / (term + 0.3);
-                    let steps = Vector::min(term * HINT_STEPS, 1023.0) as u16;
-                    add_to_rows(&mut self.hints, list, steps);
-                    work.list_entries += list.len() as u64;
-                }
+                let count = select_unpredictable(term > state.threshold, end - place - 1, 0);
+                // Small terms mostly come from different classes, and large ones from the class
+                // that the row resembles. So large terms count for more than their size.
+                let term = term * 1.3 * term / (term + 0.3);
+                let steps = Vector::min(term * HINT_STEPS, 1023.0) as u16;
+                self.hints.add(rows, count as usize, steps);
+                work.list_entries += u64::from(count);
             }
         }
     }
@@ -278,52 +364,101 @@ impl Screen {
         (mut draw, step): (u32, f32),
         chosen: &mut Vec<Choice>,
     ) -> [f32; BUCKETS] {
-        for &row in own_rows {
-            self.marks[usize::from(row) / 64] |= 1 << (row % 64);
-        }
         let probabilities = state.probabilities::<S>(rule, step);
         let offset =
             (LEVEL_ORIGIN - BUCKET_OF_FULL_MASS - log_sum_exp::<S>(intercepts)) * LEVEL_STEPS;
         let level_of_bucket_zero = offset.clamp(-10_000.0, 10_000.0) as i16;
-        // By the number of buckets that a draw selects: the level that a row must exceed.
-        let limits: [i16; BUCKETS + 1] = from_fn(|selected| match BUCKETS - selected {
-            0 => i16::MIN,
-            BUCKETS => i16::MAX,
-            first => level_of_bucket_zero + first as i16 * LEVEL_STEPS as i16 - 1,
-        });
-
-        let (keys, all_rows) = (normalizers.keys(), normalizers.values().len());
-        let marks: &mut [u32] = bytemuck::cast_slice_mut(&mut self.marks);
-        for ((hints, marks), keys) in self.hints.as_chunks::<LANES>().0.iter().zip(marks).zip(keys)
-        {
-            prefetch(std::ptr::from_ref(keys).wrapping_add(32), 1);
-            let mut levels = [0; LANES];
-            for lane in 0..LANES {
-                levels[lane] = level(hints[lane], keys[lane]);
-            }
-            // Steps of the golden ratio spread the draws evenly.
-            draw = draw.wrapping_add(0x9e37_79b9);
-            let uniform = ((u64::from(draw) * CERTAIN as u64) >> 32) as i16;
-            let limit = limits[S::lanes_above(&probabilities, uniform).count_ones() as usize];
-            *marks |= S::lanes_above(&levels, limit);
-        }
-        let (hints, keys) = (&mut *self.hints, keys.as_flattened());
-        let bucket_of = |row: u16| {
-            let level = level(hints[usize::from(row)], keys[usize::from(row)]);
+        let Hints { by_row: hints, highest_by_run } = &*self.hints;
+        let bucket_of = |row: u16, key: u16| {
+            let level = level(hints[usize::from(row)], key);
             ((level - level_of_bucket_zero) / LEVEL_STEPS as i16).clamp(0, BUCKETS as i16 - 1) as u8
         };
         let boosts = probabilities.map(|probability| CERTAIN / f32::from(probability));
-        for &row in normalizers.held_out_rows() {
-            let is_certain = held_out_boost(boosts[usize::from(bucket_of(row))]) == 1.0;
-            self.marks[usize::from(row) / 64] |= u64::from(is_certain) << (row % 64);
+        for &(row, key) in normalizers.held_out_rows() {
+            let is_certain = held_out_boost(boosts[usize::from(bucket_of(row, key))]) == 1.0;
+            self.marks.mark_if(is_certain, row);
         }
-        let count = take_set_bits(&mut self.marks[..all_rows.div_ceil(64)], &mut self.rows);
+        own_rows.iter().for_each(|&row| self.marks.mark_if(true, row));
+
+        // The keys are in main memory. In most runs, not even a row with the highest hint and the
+        // highest key would be chosen, so their keys need not be read.
+        let (keys, mut count) = (normalizers.keys(), 0);
+        let highest = highest_by_run.as_chunks().0.iter().zip(normalizers.highest_keys());
+        for (section, (hints, keys)) in highest.enumerate() {
+            let limits = draw_limits(&mut draw, &probabilities, level_of_bucket_zero);
+            let mut excess = levels(hints, keys);
+            excess
+                .iter_mut()
+                .zip(limits)
+                .for_each(|(level, limit)| *level = level.saturating_sub(limit));
+            let marked = std::mem::take(&mut self.marks.runs_by_section[section]);
+            let runs = S::lanes_above(&excess, 0) | marked;
+            count += list_set_bits::<S>(runs, section, &mut self.runs[count..]);
+            self.limits[section] = limits;
+        }
+        let runs =
+            &self.runs[..self.runs[..count].partition_point(|&run| usize::from(run) < keys.len())];
+        runs.iter().for_each(|&run| prefetch(keys.as_ptr().wrapping_add(run.into()), 1));
+        let mut count = 0;
+        for run in runs.iter().map(|&run| usize::from(run) % RUNS) {
+            let levels = levels(&hints.as_chunks().0[run], &keys[run]);
+            let drawn = S::lanes_above(&levels, self.limits.as_flattened()[run]);
+            let rows = drawn | std::mem::take(&mut self.marks.rows_by_run[run]);
+            count += list_set_bits::<S>(rows, run, &mut self.positions[count..]);
+        }
+
         // The last run may reach past the last row.
-        let count = self.rows[..count].partition_point(|&row| usize::from(row) < all_rows);
-        chosen.extend(self.rows[..count].iter().map(|&row| Choice { row, bucket: bucket_of(row) }));
-        hints[..all_rows].fill(0);
+        let all_rows = normalizers.values().len();
+        let count = self.positions[..count].partition_point(|&row| usize::from(row) < all_rows);
+        chosen.extend(self.positions[..count].iter().map(|&row| {
+            let key = keys[usize::from(row) / LANES].0[usize::from(row) % LANES];
+            Choice { row, bucket: bucket_of(row, key) }
+        }));
+        self.hints.clear::<S>(&mut self.runs);
         boosts
     }
+}
+
+/// Makes the next 32 draws. Returns for each the level that a row must exceed to be in a bucket
+/// whose probability is above the draw.
+#[inline(always)]
+fn draw_limits(
+    draw: &mut u32,
+    probabilities: &[i16; BUCKETS],
+    level_of_bucket_zero: i16,
+) -> [i16; LANES] {
+    let mut uniforms = [0; LANES];
+    // Steps of the golden ratio spread the draws evenly.
+    let draw_after = |steps: usize| draw.wrapping_add(0x9e37_79b9_u32.wrapping_mul(steps as u32));
+    for (lane, uniform) in uniforms.iter_mut().enumerate() {
+        // This is `draw · CERTAIN / 2^32` in 32 bits, since `CERTAIN` is `2^15 − 1`.
+        let draw = draw_after(lane + 1);
+        *uniform = ((draw >> 17) - u32::from((draw << 15) < draw)) as i16;
+    }
+    *draw = draw_after(LANES);
+    let mut missed_buckets = [0; LANES];
+    for &probability in probabilities {
+        for lane in 0..LANES {
+            missed_buckets[lane] += i16::from(probability <= uniforms[lane]);
+        }
+    }
+    let mut limits = [0; LANES];
+    for (limit, missed) in limits.iter_mut().zip(missed_buckets) {
+        *limit = level_of_bucket_zero + missed * LEVEL_STEPS as i16 - 1;
+        *limit = if missed == 0 { i16::MIN } else { *limit };
+        *limit = if missed == BUCKETS as i16 { i16::MAX } else { *limit };
+    }
+    limits
+}
+
+/// The [`level`] of each lane.
+#[inline(always)]
+fn levels(hints: &[u16; LANES], Keys(keys): &Keys) -> [i16; LANES] {
+    let mut levels = [0; LANES];
+    for lane in 0..LANES {
+        levels[lane] = level(hints[lane], keys[lane]);
+    }
+    levels
 }
 
 /// A held-out row's `1/π`, in a bucket where other rows have this one. It is scored for certain if
@@ -338,43 +473,6 @@ pub(crate) fn held_out_boost(boost: f32) -> f32 {
 fn level(hint: u16, key: u16) -> i16 {
     let hint = (u32::from(hint) * u32::from(key & 0xff00)) >> 16;
     ((hint as u16).min(0x3fff) + (key & 0xff)) as i16
-}
-
-/// Clears `words`, writes the positions of the bits that were set to `positions`, and returns how
-/// many there were. A few more entries of `positions` are overwritten.
-#[inline(always)]
-fn take_set_bits(words: &mut [u64], positions: &mut [u16]) -> usize {
-    let mut count = 0;
-    for (number, word) in words.iter_mut().enumerate() {
-        let mut bits = std::mem::take(word);
-        let end = count + bits.count_ones() as usize;
-        // Writing four at a time, needed or not, makes the number of rounds easy to predict.
-        loop {
-            for position in &mut positions[count..count + 4] {
-                *position = (number * 64 + bits.trailing_zeros() as usize) as u16;
-                bits &= bits.wrapping_sub(1);
-            }
-            count += 4;
-            if bits == 0 {
-                break;
-            }
-        }
-        count = end;
-    }
-    count
-}
-
-#[inline(always)]
-fn add_to_rows(hints: &mut [u16; MAX_ROWS], rows: &[u16], steps: u16) {
-    let (chunks, rest) = rows.as_chunks::<8>();
-    for &chunk in chunks {
-        for row in chunk {
-            hints[usize::from(row)] = hints[usize::from(row)].wrapping_add(steps);
-        }
-    }
-    for &row in rest {
-        hints[usize::from(row)] = hints[usize::from(row)].wrapping_add(steps);
-    }
 }
 
 #[inline(always)]

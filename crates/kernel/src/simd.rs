@@ -66,6 +66,27 @@ pub(crate) trait Simd: Vector {
     /// A mask with a bit for each of `values` that is greater than `limit`.
     fn lanes_above(values: &[i16; LANES], limit: i16) -> u32;
 
+    /// A mask with a bit for each of `values` that equals `wanted`.
+    #[inline(always)]
+    fn lanes_equal(values: &[u32; 8], wanted: u32) -> u32 {
+        (0..8).fold(0, |mask, lane| mask | u32::from(values[lane] == wanted) << lane)
+    }
+
+    /// Writes `first + lane` for each lane in `mask` to the start of `list`, and may overwrite the rest.
+    #[inline(always)]
+    fn list_lanes(mut mask: u32, first: u16, list: &mut [u16; LANES]) {
+        // Writing four at a time, needed or not, makes the number of rounds easy to predict.
+        for four in list.as_chunks_mut::<4>().0 {
+            for entry in four {
+                *entry = first.wrapping_add(mask.trailing_zeros() as u16);
+                mask &= mask.wrapping_sub(1);
+            }
+            if mask == 0 {
+                break;
+            }
+        }
+    }
+
     /// Returns a mask of the lanes that differ from the lane before, or from zero for the first lane.
     /// Their weights are written to the start of `weights`, and the rest of it may be overwritten.
     #[inline(always)]
@@ -235,15 +256,6 @@ pub fn nonzero_lanes(values: &[i16; LANES]) -> u32 {
     (0..LANES).fold(0, |mask, lane| mask | u32::from(values[lane] != 0) << lane)
 }
 
-/// A mask with a bit for each of `values` that equals `wanted`.
-#[inline(always)]
-pub(crate) fn equal_lanes(values: &[u32; 8], wanted: u32) -> u32 {
-    #[cfg(target_arch = "x86_64")]
-    return crate::x86::equal_lanes(values, wanted);
-    #[cfg(not(target_arch = "x86_64"))]
-    (0..8).fold(0, |mask, lane| mask | u32::from(values[lane] == wanted) << lane)
-}
-
 /// The largest of `values` and the negated smallest, neither less than zero.
 #[inline(always)]
 pub(crate) fn peaks(values: &[i16; LANES]) -> [i16; 2] {
@@ -262,6 +274,16 @@ pub fn set_bits(mask: impl Into<u64>) -> impl Iterator<Item = usize> {
         mask &= mask.wrapping_sub(1);
         position
     })
+}
+
+/// Writes the positions of the bits that are set in word `number` of a bitmap to the start of
+/// `positions`, and returns how many there are. Up to 32 entries are overwritten. Unlike a loop over
+/// [`set_bits`], it has no branch that the processor could mispredict.
+#[inline(always)]
+pub(crate) fn list_set_bits<S: Simd>(word: u32, number: usize, positions: &mut [u16]) -> usize {
+    let positions = positions.first_chunk_mut().expect("there is room for a word");
+    S::list_lanes(word, (number * LANES) as u16, positions);
+    word.count_ones() as usize
 }
 
 /// Asks for the `count` elements from `first` on to be brought into the cache.

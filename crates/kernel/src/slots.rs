@@ -4,7 +4,7 @@
 
 use bytemuck::{Pod, Zeroable, must_cast_ref};
 
-use crate::{prefetch, set_bits, simd::equal_lanes};
+use crate::{prefetch, set_bits, simd::Simd};
 
 /// How many features a [`Bucket`] has room for.
 const BUCKET_ENTRIES: usize = 7;
@@ -19,25 +19,36 @@ const MOST_LOAD: usize = 4;
 #[repr(C, align(64))]
 struct Bucket {
     features: [u32; BUCKET_ENTRIES],
-    /// How many features were offered to this bucket. Those that found it full are in later ones.
-    offered: u32,
-    /// The slot of each feature. The unused entries, and always the last, are zero.
+    /// How many entries are in use.
+    used: u32,
+    /// The slot of each feature, and zero in unused entries. The last entry is the answer for all other
+    /// features, which is zero or [`OVERFLOWED`].
     slots: [u32; BUCKET_ENTRIES + 1],
 }
 
+/// In place of a slot, says that the feature may be in the next bucket.
+const OVERFLOWED: u32 = u32::MAX;
+
 impl Bucket {
-    /// The feature's slot, or 0 if this bucket does not have it.
     #[inline(always)]
-    fn find(&self, feature: u32) -> u32 {
+    fn find<S: Simd>(&self, feature: u32) -> u32 {
         let [features, _]: &[[u32; 8]; 2] = must_cast_ref(self);
-        let matches = equal_lanes(features, feature) | 1 << BUCKET_ENTRIES;
+        let matches = S::lanes_equal(features, feature) | 1 << BUCKET_ENTRIES;
         self.slots[matches.trailing_zeros() as usize]
     }
+}
 
-    #[inline(always)]
-    fn has_overflowed(&self) -> bool {
-        self.offered as usize > BUCKET_ENTRIES
+/// The feature's slot, or 0 if it has none.
+#[inline(always)]
+fn find<S: Simd>(buckets: &[Bucket], feature: u32) -> u32 {
+    let mut place = home(buckets, feature);
+    let mut slot = buckets[place].find::<S>(feature);
+    while slot == OVERFLOWED {
+        std::hint::cold_path();
+        place = if place + 1 == buckets.len() { 0 } else { place + 1 };
+        slot = buckets[place].find::<S>(feature);
     }
+    slot
 }
 
 /// The first bucket in which to look for a feature (Fibonacci hashing).
@@ -53,12 +64,13 @@ fn insert_all(buckets: &mut [Bucket], features: &[u32], first_slot: u32) {
         let mut place = home(buckets, feature);
         loop {
             let bucket = &mut buckets[place];
-            let entry = bucket.offered as usize;
-            bucket.offered += 1;
+            let entry = bucket.used as usize;
             if entry < BUCKET_ENTRIES {
                 (bucket.features[entry], bucket.slots[entry]) = (feature, slot);
+                bucket.used += 1;
                 break;
             }
+            bucket.slots[BUCKET_ENTRIES] = OVERFLOWED;
             place = (place + 1) % buckets.len();
         }
     }
@@ -116,29 +128,6 @@ impl SparseSlots {
     #[inline(always)]
     pub fn len(&self) -> usize {
         self.feature_by_slot.len()
-    }
-
-    /// The feature's slot, or 0 if it has none.
-    #[inline(always)]
-    pub fn find(&self, feature: u32) -> u32 {
-        let mut place = home(&self.buckets, feature);
-        loop {
-            let bucket = &self.buckets[place];
-            let slot = bucket.find(feature);
-            if !bucket.has_overflowed() || slot != 0 {
-                return slot;
-            }
-            place = (place + 1) % self.buckets.len();
-        }
-    }
-
-    /// Replaces each feature by its slot.
-    #[inline(always)]
-    fn find_all(&self, features: &mut [u32]) {
-        for &feature in &*features {
-            prefetch(self.buckets.as_ptr().wrapping_add(home(&self.buckets, feature)), 1);
-        }
-        features.iter_mut().for_each(|feature| *feature = self.find(*feature));
     }
 
     #[inline(always)]
@@ -237,19 +226,43 @@ impl Slots {
 
     /// The feature's slot, or 0 if it has none.
     #[inline(always)]
-    pub fn find(&self, feature: u32) -> u32 {
+    pub fn find<S: Simd>(&self, feature: u32) -> u32 {
         match self {
-            Self::Sparse(slots) => slots.find(feature),
+            Self::Sparse(slots) => find::<S>(&slots.buckets, feature),
             Self::Full(_) => feature + 1,
         }
     }
 
     /// Replaces each feature by its slot.
     #[inline(always)]
-    pub fn find_all(&self, features: &mut [u32]) {
+    pub fn find_all<S: Simd>(&self, features: &mut [u32]) {
         match self {
-            Self::Sparse(slots) => slots.find_all(features),
+            Self::Sparse(slots) => {
+                let buckets = &slots.buckets[..];
+                for feature in features {
+                    *feature = find::<S>(buckets, *feature);
+                }
+            }
             Self::Full(_) => features.iter_mut().for_each(|feature| *feature += 1),
+        }
+    }
+
+    /// Prefetches what finding these features reads.
+    #[inline(always)]
+    pub fn prefetch_all(&self, features: &[u32]) {
+        if let Self::Sparse(SparseSlots { buckets, .. }) = self {
+            for &feature in features {
+                prefetch(buckets.as_ptr().wrapping_add(home(buckets, feature)), 1);
+            }
+        }
+    }
+
+    /// Each slot's feature in a sparse table. A full table, which gives no hints, has no such list.
+    #[inline(always)]
+    pub fn feature_by_slot(&self) -> &[u32] {
+        match self {
+            Self::Sparse(slots) => slots.feature_by_slot(),
+            Self::Full(_) => &[],
         }
     }
 
@@ -266,6 +279,7 @@ impl Slots {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::simd::Portable;
 
     #[test]
     fn features_keep_their_slots_until_they_are_cleared() {
@@ -276,11 +290,16 @@ mod tests {
             features.extend((seed..seed + 4000).map(|n| crate::mix(n) as u32));
             slots.clear(expected);
             for some in features.chunks(3) {
-                assert!(some.iter().all(|&feature| slots.find(feature) == 0));
+                assert!(some.iter().all(|&feature| find::<Portable>(&slots.buckets, feature) == 0));
                 slots.add_all(some);
             }
-            assert!(slots.buckets.iter().any(Bucket::has_overflowed));
-            assert!(features.iter().map(|&feature| slots.find(feature)).eq(1..=4005));
+            assert!(slots.buckets.iter().any(|bucket| bucket.slots.contains(&OVERFLOWED)));
+            assert!(
+                features
+                    .iter()
+                    .map(|&feature| find::<Portable>(&slots.buckets, feature))
+                    .eq(1..=4005)
+            );
             let in_order = slots.in_order().into_iter().map(|slot| features[slot as usize - 1]);
             let in_order = Vec::from_iter(in_order);
             features.sort_unstable();

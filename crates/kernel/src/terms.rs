@@ -76,18 +76,19 @@ impl Terms {
 
     /// Finds the slots of the rows that were pushed, and prefetches the first weights.
     #[inline(always)]
-    pub fn look_up(&mut self, weights: &WeightTable) {
-        weights.slots().find_all(&mut self.slots[..self.count]);
+    pub fn look_up<S: Simd>(&mut self, weights: &WeightTable) {
+        weights.slots().prefetch_all(&self.slots[..self.count]);
+        weights.slots().find_all::<S>(&mut self.slots[..self.count]);
         prefetch_rows(weights.rows(), &self.slots[..self.count.min(WEIGHTS_AHEAD)]);
     }
 
     /// Overwrites the terms with those non-zeros of one row whose feature has a slot.
     #[inline(always)]
-    pub fn keep_present(&mut self, row: Nonzeros, table: &Slots) {
+    pub fn keep_present<S: Simd>(&mut self, row: Nonzeros, table: &Slots) {
         self.clear();
         self.push(row);
         let (slots, values) = (&mut self.slots[..row.len()], &mut self.values[..row.len()]);
-        table.find_all(slots);
+        table.find_all::<S>(slots);
         self.count = row.len();
         if let Slots::Sparse(_) = table {
             let mut count = 0;

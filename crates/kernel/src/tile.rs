@@ -176,7 +176,9 @@ impl Routine for Tile<'_> {
     fn run<S: Simd>(mut self) -> Work {
         let rows = &self.rows.view();
         let mut work = Work::default();
-        self.weights.prepare(self.rule.least_unit, self.key);
+        rows.prefetch_own_rows(self.classes.index);
+        self.normalizers.prefetch_summary();
+        self.weights.prepare::<S>(self.rule.least_unit, self.key);
         let mut chosen = std::mem::take(&mut self.scratch.chosen);
         let inverse_probabilities = self.choose_rows::<S>(rows, &mut chosen, &mut work);
 
@@ -221,8 +223,10 @@ impl Tile<'_> {
             return [1.0; LANES];
         };
         let (screen, state) = (&mut self.scratch.screen, &*self.screen_state);
+        let own_rows = rows.own_rows(self.classes.index);
+        prefetch(own_rows.as_ptr(), 1);
         screen.add_hints::<S>(rows, self.weights, state, work);
-        let rows = (rows.own_rows(self.classes.index), self.normalizers);
+        let rows = (own_rows, self.normalizers);
         screen.choose::<S>(
             rows,
             (state, rule),
@@ -253,7 +257,7 @@ impl Tile<'_> {
             count += 1;
             starts[count] = terms.len();
         }
-        terms.look_up(self.weights);
+        terms.look_up::<S>(self.weights);
 
         let (weights, unit) = (self.weights.rows(), self.weights.unit as f32);
         let intercepts = S::from_array(self.intercepts);
@@ -321,7 +325,7 @@ impl Tile<'_> {
         let (target, log_total) = (head.target, normalizer.log_total());
         let (draw, dither) = self.draws(row);
         let terms = &mut self.scratch.terms;
-        terms.keep_present(rows.nonzeros(row), self.weights.slots());
+        terms.keep_present::<S>(rows.nonzeros(row), self.weights.slots());
         let dot: S = terms.dot(self.weights.rows(), 0..terms.len());
         let unit = S::splat(self.weights.unit as f32 * head.value_unit);
         let mut scores = dot.mul_add(unit, S::from_array(self.intercepts));
@@ -383,7 +387,7 @@ impl Tile<'_> {
             let lane = head.target.lane();
             let least_value = rule.least_first_change / (shared.to_array()[lane] * factor).abs();
             let least_probability = self.classes.admission[lane];
-            add_features(self.weights, nonzeros, |feature, value| {
+            add_features::<S>(self.weights, nonzeros, |feature, value| {
                 // A common feature in a large class is probably there by chance. If it is not, it
                 // will soon come again.
                 let draw = uniform_pair(key ^ u64::from(feature)).0;
@@ -393,7 +397,7 @@ impl Tile<'_> {
                     (draw < least_probability) | (feature >= rule.admission_steps[halvings]);
                 (value.abs() >= least_value) & is_drawn
             });
-            terms.keep_present(nonzeros, self.weights.slots());
+            terms.keep_present::<S>(nonzeros, self.weights.slots());
         }
         let unit = self.weights.unit as f32;
         let gate = (rule.least_first_change / unit - 0.5) as i16;
@@ -409,20 +413,24 @@ fn boosted(mass: f32, boost: f32) -> f32 {
 
 /// Gives a row of zeros to each feature that has none and that `admits` accepts, with its value.
 #[inline(always)]
-fn add_features(weights: &mut WeightTable, nonzeros: Nonzeros, admits: impl Fn(u32, f32) -> bool) {
+fn add_features<S: Simd>(
+    weights: &mut WeightTable,
+    nonzeros: Nonzeros,
+    admits: impl Fn(u32, f32) -> bool,
+) {
     for start in (0..nonzeros.len()).step_by(64) {
         let slots = weights.slots();
         // The processor could not predict a branch for each feature, so they are marked first.
         let mut wanted = 0_u64;
         for i in start..nonzeros.len().min(start + 64) {
-            wanted |= u64::from(slots.find(nonzeros.get(i).0) == 0) << (i - start);
+            wanted |= u64::from(slots.find::<S>(nonzeros.get(i).0) == 0) << (i - start);
         }
         for i in set_bits(wanted) {
             let (feature, value) = nonzeros.get(start + i);
             wanted ^= u64::from(!admits(feature, value.into())) << i;
         }
         for i in set_bits(wanted) {
-            weights.slot_or_new(nonzeros.get(start + i).0);
+            weights.slot_or_new::<S>(nonzeros.get(start + i).0);
         }
     }
 }

@@ -4,12 +4,16 @@ use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use rotamax_base::Buffer;
 
 use crate::{
-    LANES, mix, nonzero_lanes, set_bits,
+    LANES, mix, nonzero_lanes,
+    simd::{Portable, Simd, list_set_bits},
     slots::{FullSlots, Slots, SparseSlots},
 };
 
 /// When a weight passes this, all are halved, which leaves room for the next tile's updates.
 const LARGEST_SAFE_WEIGHT: i16 = 1 << 14;
+
+/// The rows that have changed are listed for this many slots at a time.
+const SLOTS_AT_ONCE: usize = 2048;
 
 /// One feature's weight for each class of a block, as multiples of the block's unit. It is exactly
 /// one cache line.
@@ -158,7 +162,7 @@ impl WeightTable {
 
     /// The feature's row, if it has one.
     pub fn row_mut(&mut self, feature: u32) -> Option<&mut WeightRow> {
-        let slot = self.slots.find(feature);
+        let slot = self.slots.find::<Portable>(feature);
         (slot != 0).then(|| self.row_in_slot_mut(slot))
     }
 
@@ -193,8 +197,8 @@ impl WeightTable {
     /// Brings the peaks up to date. If the unit has shrunk under `least_unit`, or a weight is close
     /// to overflowing, the unit is doubled as often as needed. `key` seeds the rounding.
     #[inline(always)]
-    pub(crate) fn prepare(&mut self, least_unit: f64, key: u64) {
-        let mut doublings = u32::from(self.refresh_peaks() > LARGEST_SAFE_WEIGHT);
+    pub(crate) fn prepare<S: Simd>(&mut self, least_unit: f64, key: u64) {
+        let mut doublings = u32::from(self.refresh_peaks::<S>() > LARGEST_SAFE_WEIGHT);
         while self.unit * f64::from(1 << doublings) < least_unit && doublings < 15 {
             doublings += 1;
         }
@@ -215,21 +219,28 @@ impl WeightTable {
             self.changed[slot / 64] |= 1 << (slot % 64);
         }
         self.unit *= f64::from(1 << doublings);
-        self.refresh_peaks();
+        self.refresh_peaks::<S>();
     }
 
     /// Returns the largest magnitude in the rows that were new or had changed.
     #[inline(always)]
-    fn refresh_peaks(&mut self) -> i16 {
+    fn refresh_peaks<S: Simd>(&mut self) -> i16 {
         if let Slots::Full(slots) = &mut self.slots {
             slots.note_written(&self.changed);
         }
         let rows: &[WeightRow] = cast_slice(&self.rows);
         let [ups, downs] = self.peaks.each_mut().map(|peaks| peaks.as_flattened_mut());
         let mut largest = std::mem::take(&mut self.largest_new_weight);
-        for word in 0..self.slots.len().div_ceil(64) {
-            for bit in set_bits(std::mem::take(&mut self.changed[word])) {
-                let slot = word * 64 + bit;
+        let changed: &mut [u32] =
+            cast_slice_mut(&mut self.changed[..self.slots.len().div_ceil(64)]);
+        let mut places = [0; SLOTS_AT_ONCE];
+        for (number, words) in changed.chunks_mut(SLOTS_AT_ONCE / LANES).enumerate() {
+            let mut count = 0;
+            for (word, bits) in words.iter_mut().enumerate() {
+                count += list_set_bits::<S>(std::mem::take(bits), word, &mut places[count..]);
+            }
+            for &place in &places[..count] {
+                let slot = number * SLOTS_AT_ONCE + usize::from(place);
                 let [up, down] = rows[slot].peaks();
                 largest = largest.max(up).max(down);
                 let is_hinted = i16::from(self.slots.feature(slot as u32) < self.hinted_features);
@@ -278,8 +289,8 @@ impl WeightTable {
 
     /// The feature's slot. An absent feature gets a row of zeros, or slot 0 if there is no room.
     #[inline(always)]
-    pub(crate) fn slot_or_new(&mut self, feature: u32) -> u32 {
-        let found = self.slots.find(feature);
+    pub(crate) fn slot_or_new<S: Simd>(&mut self, feature: u32) -> u32 {
+        let found = self.slots.find::<S>(feature);
         match &mut self.slots {
             Slots::Sparse(slots) if found == 0 && slots.len() <= self.max_features => {
                 let slot = slots.len() as u32;

@@ -38,18 +38,6 @@ pub(crate) fn nonzero_lanes(values: &[i16; LANES]) -> u32 {
     }
 }
 
-/// Uses only SSE2.
-#[inline(always)]
-pub(crate) fn equal_lanes(values: &[u32; 8], wanted: u32) -> u32 {
-    let [low, high]: [__m128i; 2] = must_cast(*values);
-    // SAFETY: SSE2 is part of x86-64.
-    unsafe {
-        let wanted = _mm_set1_epi32(wanted as i32);
-        let equal = _mm_packs_epi32(_mm_cmpeq_epi32(low, wanted), _mm_cmpeq_epi32(high, wanted));
-        _mm_movemask_epi8(_mm_packs_epi16(equal, _mm_setzero_si128())) as u32
-    }
-}
-
 /// Uses only SSE2. Compilers do not find these instructions by themselves.
 #[inline(always)]
 pub(crate) fn peaks(values: &[i16; LANES]) -> [i16; 2] {
@@ -140,6 +128,10 @@ impl Simd for [Avx2; 4] {
         fn largest(self) -> f32 {
             let [a, b, c, d] = self;
             Avx2(_mm256_max_ps(_mm256_max_ps(a.0, b.0), _mm256_max_ps(c.0, d.0))).largest()
+        }
+        fn lanes_equal(values: &[u32; 8], wanted: u32) -> u32 {
+            let equal = _mm256_cmpeq_epi32(must_cast(*values), _mm256_set1_epi32(wanted as i32));
+            _mm256_movemask_ps(_mm256_castsi256_ps(equal)) as u32
         }
         fn lanes_above(values: &[i16; LANES], limit: i16) -> u32 {
             let ([low, high], limit): ([__m256i; 2], _) =
@@ -272,6 +264,14 @@ impl Simd for [Avx512; 2] {
     }
 
     intrinsics! {
+        fn lanes_equal(values: &[u32; 8], wanted: u32) -> u32 {
+            _mm256_cmpeq_epi32_mask(must_cast(*values), _mm256_set1_epi32(wanted as i32)).into()
+        }
+        fn list_lanes(mask: u32, first: u16, list: &mut [u16; LANES]) {
+            let lanes: [u16; LANES] = std::array::from_fn(|lane| lane as u16);
+            let lanes = _mm512_add_epi16(must_cast(lanes), _mm512_set1_epi16(first as i16));
+            *list = must_cast(_mm512_maskz_compress_epi16(mask, lanes));
+        }
         fn find_runs(row: &WeightRow, weights: &mut [i16; LANES]) -> u32 {
             let row: __m512i = must_cast(*row);
             let before = _mm512_alignr_epi8::<14>(row, _mm512_alignr_epi64::<6>(row, _mm512_setzero_si512()));

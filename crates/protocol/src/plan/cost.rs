@@ -17,7 +17,7 @@ const CHEAP_GROUPS: u64 = 256;
 /// What it costs a core to encrypt, check and copy a byte, in and then out, on a virtual machine.
 const CORE_SECONDS_PER_TRANSFERRED_BYTE: f64 = 2.5e-9;
 /// What it costs to open a class block and close it again, for each of its bytes.
-const CORE_SECONDS_PER_OPENED_BYTE: f64 = 10e-9;
+const CORE_SECONDS_PER_OPENED_BYTE: f64 = 2.5e-9;
 /// Deciding whether to score one row against one class block.
 const CORE_SECONDS_PER_SCREENING: f64 = 0.5e-9;
 /// Fetching a row that is to be scored against a class block.
