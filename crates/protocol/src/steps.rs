@@ -43,6 +43,15 @@ macro_rules! steps {
             $(#[doc = concat!("Of [`", stringify!($step), "`].")] $step(Box<$output>),)*
         }
 
+        impl IngestStep {
+            /// What kind of step it is, for the log.
+            pub fn name(&self) -> &'static str {
+                match self {
+                    $(Self::$step(_) => $step::NAME,)*
+                }
+            }
+        }
+
         $(impl From<$step> for IngestStep {
             fn from(step: $step) -> Self {
                 Self::$step(Box::new(step))

@@ -34,6 +34,22 @@ pub enum Task {
     Copy { from: Located, durability: Durability },
 }
 
+impl Task {
+    /// What kind of task it is, for the log.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Ingest { step, .. } => step.name(),
+            Self::Hold(_) => "Hold",
+            Self::Open(_) => "Open",
+            Self::Stage(_) => "Stage",
+            Self::Save { .. } => "Save",
+            Self::Combine(_) => "Combine",
+            Self::Merge(_) => "Merge",
+            Self::Copy { .. } => "Copy",
+        }
+    }
+}
+
 /// Score a model on held-out rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Validate {

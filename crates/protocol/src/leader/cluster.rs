@@ -150,6 +150,7 @@ impl Cluster {
             is_ingest,
             has_mass,
         }));
+        tracing::debug!(target: "tasks", "{} starts on {node}: {}", claim.ticket, task.name());
         let job = JobScope::current().job();
         let order = Order::Start(claim.ticket, job, Box::new(oversized_task(job).unwrap_or(task)));
         self.actions.push(Action::Order(session, order));

@@ -367,6 +367,7 @@ impl Leader {
             Report::Lost(copy) => return cluster.drop_copies(&node, &[copy]),
             Report::Finished(ticket, result) => (ticket, result),
         };
+        tracing::debug!(target: "tasks", "{ticket} has ended");
         if let Err(failure) = &result {
             self.fail_job_if_panicked(ticket, &node, failure);
         }
