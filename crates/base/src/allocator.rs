@@ -1,65 +1,100 @@
 //! What the program needs from its allocator: to keep under a memory cap, and few page faults.
 
-use std::alloc::{GlobalAlloc, Layout, System};
+use std::{
+    alloc::{GlobalAlloc, Layout, System},
+    ptr::{NonNull, null_mut},
+};
 
-/// An allocation of this size spans at least one whole huge page, wherever it starts.
-const HUGE_FROM_BYTES: usize = 4 << 20;
+use crate::mapping;
 
-/// The system's allocator, which also asks for huge pages for large allocations.
-///
-/// Large allocations go back to the system when they are freed, so each new one is faulted in
-/// again. With small pages, those faults took over a quarter of the time before the first tile.
-pub struct HugePageAllocator;
+/// From this size up an allocation is a mapping of its own.
+const MAPPED_FROM_BYTES: usize = 256 << 10;
+/// Every mapping is aligned to at least this.
+const SMALLEST_PAGE_BYTES: usize = 4096;
 
-// SAFETY: every call is passed on to `System`. The advice changes no byte and no mapping's extent.
-unsafe impl GlobalAlloc for HugePageAllocator {
+/// A heap can hold on to about this much that has been freed.
+const HEAP_SLACK_BYTES: u64 = 32 << 20;
+
+/// The system's allocator for small allocations, and a mapping for each large one. Mappings use
+/// huge pages, and are reused as far as [`crate::keep_freed_mappings`] allows.
+pub struct MappingAllocator;
+
+fn is_mapped(layout: Layout) -> bool {
+    layout.size() >= MAPPED_FROM_BYTES && layout.align() <= SMALLEST_PAGE_BYTES
+}
+
+fn pointer(start: Option<NonNull<u8>>) -> *mut u8 {
+    start.map_or(null_mut(), NonNull::as_ptr)
+}
+
+// SAFETY: an allocation's layout alone decides whether `mapping` or `System` made it, and it always
+// goes back to the same one. The callers keep the contract that both of those need.
+unsafe impl GlobalAlloc for MappingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller keeps the same contract.
-        advise(unsafe { System.alloc(layout) }, layout.size())
+        match is_mapped(layout) {
+            true => pointer(mapping::allocate(layout.size(), false)),
+            // SAFETY: see above.
+            false => unsafe { System.alloc(layout) },
+        }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller keeps the same contract.
-        advise(unsafe { System.alloc_zeroed(layout) }, layout.size())
+        match is_mapped(layout) {
+            true => pointer(mapping::allocate(layout.size(), true)),
+            // SAFETY: see above.
+            false => unsafe { System.alloc_zeroed(layout) },
+        }
     }
 
-    unsafe fn realloc(&self, start: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
-        // SAFETY: the caller keeps the same contract.
-        advise(unsafe { System.realloc(start, layout, bytes) }, bytes)
+    unsafe fn realloc(&self, start: *mut u8, old: Layout, bytes: usize) -> *mut u8 {
+        // SAFETY: see above. The caller also promises that the new size makes a valid layout.
+        unsafe {
+            let new = Layout::from_size_align_unchecked(bytes, old.align());
+            match (is_mapped(old), is_mapped(new)) {
+                (false, false) => System.realloc(start, old, bytes),
+                (true, true) => {
+                    pointer(mapping::resize(NonNull::new_unchecked(start), old.size(), bytes))
+                }
+                _ => {
+                    let moved = self.alloc(new);
+                    if !moved.is_null() {
+                        moved.copy_from_nonoverlapping(start, old.size().min(bytes));
+                        self.dealloc(start, old);
+                    }
+                    moved
+                }
+            }
+        }
     }
 
     unsafe fn dealloc(&self, start: *mut u8, layout: Layout) {
-        // SAFETY: the caller keeps the same contract.
-        unsafe { System.dealloc(start, layout) }
+        // SAFETY: see above.
+        unsafe {
+            match is_mapped(layout) {
+                true => mapping::free(NonNull::new_unchecked(start), layout.size()),
+                false => System.dealloc(start, layout),
+            }
+        }
     }
 }
 
-#[inline]
-fn advise(start: *mut u8, bytes: usize) -> *mut u8 {
-    #[cfg(target_env = "gnu")]
-    if bytes >= HUGE_FROM_BYTES && !start.is_null() {
-        // The advice starts with the page that has the allocator's header, so that it covers the
-        // whole mapping. A mapping that is advised only in part can no longer be grown in place.
-        let header_bytes = start.addr() % 4096;
-        let first_page = start.wrapping_sub(header_bytes).cast();
-        // SAFETY: this advice only chooses the size of the pages, and a failure is harmless.
-        unsafe { libc::madvise(first_page, header_bytes + bytes, libc::MADV_HUGEPAGE) };
-    }
-    #[cfg(not(target_env = "gnu"))]
-    let _ = (bytes, HUGE_FROM_BYTES);
-    start
-}
-
-/// By default glibc reserves 64 MiB of addresses for each thread, and after freeing one big
-/// allocation it keeps the next ones in a heap that it seldom gives back.
-pub fn tame_allocator() {
+/// Lets the allocator hold on to about `slack_bytes` of freed memory, and no more. Call it before
+/// any thread is started.
+///
+/// Most of the slack keeps freed mappings. The rest allows glibc more heaps than one, so that
+/// threads seldom wait for each other. By default it would make eight for each core.
+pub fn limit_allocator_slack(slack_bytes: u64) {
+    mapping::keep_freed_mappings(slack_bytes / 3 * 2);
+    let heaps = (slack_bytes / 3 / HEAP_SLACK_BYTES).clamp(1, 64);
     #[cfg(target_env = "gnu")]
     for (setting, value) in [
-        (libc::M_ARENA_MAX, 1),
-        (libc::M_MMAP_THRESHOLD, 256 << 10),
-        (libc::M_TRIM_THRESHOLD, 1 << 20),
+        (libc::M_ARENA_MAX, heaps),
+        (libc::M_MMAP_THRESHOLD, MAPPED_FROM_BYTES as u64),
+        (libc::M_TRIM_THRESHOLD, (slack_bytes / 8 / heaps).clamp(1 << 20, HEAP_SLACK_BYTES)),
     ] {
         // SAFETY: `mallopt` takes no pointer, and locks the heap itself.
-        unsafe { libc::mallopt(setting, value) };
+        unsafe { libc::mallopt(setting, value as i32) };
     }
+    #[cfg(not(target_env = "gnu"))]
+    let _ = heaps;
 }

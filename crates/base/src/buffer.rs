@@ -1,20 +1,17 @@
 //! Bytes that can be read from a socket or a file and then used in place as numbers.
 
 use std::{
-    ops::{Deref, DerefMut, Range},
+    ops::{Deref, DerefMut},
+    ptr::NonNull,
     slice,
 };
 
 use bytemuck::{Pod, Zeroable};
-use memmap2::{MmapMut, MmapRaw};
 
-/// From this size up a buffer is its own mapping, so that dropping it returns the memory to the
-/// system at once. A hard memory budget cannot be kept on a fragmented heap.
+use crate::mapping;
+
+/// From this size up a buffer is a mapping of its own, whichever allocator the program has.
 const MAPPED_FROM_BYTES: usize = 128 << 10;
-
-const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// Every ordinary page size divides this.
-const LARGEST_PAGE_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
@@ -25,47 +22,39 @@ enum Storage {
     Mapped(Mapping),
 }
 
-/// Memory that has a mapping of its own, in huge pages as far as its length allows.
-///
-/// Reading at random is twice as fast from huge pages, and only an aligned range can have them. So
-/// the mapping is longer than its used part, with slack before and after it.
+/// Owns what [`mapping::allocate`] has returned.
 struct Mapping {
-    map: MmapRaw,
-    used: Range<usize>,
+    start: NonNull<u8>,
+    len: usize,
 }
+
+// SAFETY: it owns plain bytes, as a `Box<[u8]>` does.
+unsafe impl Send for Mapping {}
+// SAFETY: as above.
+unsafe impl Sync for Mapping {}
 
 impl Mapping {
     fn zeroed(len: usize) -> Self {
-        let huge_bytes = len - len % HUGE_PAGE_BYTES;
-        let slack = huge_bytes.min(HUGE_PAGE_BYTES);
-        let map = MmapRaw::from(MmapMut::map_anon(len + slack).expect("out of memory"));
-        let start = map.as_ptr().addr().wrapping_neg() % slack.max(1);
-        #[cfg(target_os = "linux")]
-        if huge_bytes > 0 {
-            let _only_advice = map.advise_range(memmap2::Advice::HugePage, start, huge_bytes);
-            // The slack takes no memory, but while it is writable it counts against the limit that
-            // enforces a node's budget (`RLIMIT_DATA`).
-            let end = (start + len).next_multiple_of(LARGEST_PAGE_BYTES).min(map.len());
-            for slack in [0..start, end..map.len()].into_iter().filter(|it| !it.is_empty()) {
-                let address = map.as_mut_ptr().wrapping_add(slack.start);
-                // SAFETY: the range is within the mapping, and has no page of the used part.
-                unsafe { libc::mprotect(address.cast(), slack.len(), libc::PROT_NONE) };
-            }
-        }
-        Self { map, used: start..start + len }
+        Self { start: mapping::allocate(len, true).expect("out of memory"), len }
     }
 
     #[inline]
     fn bytes(&self) -> &[u8] {
-        // SAFETY: the used part is mapped, initialised and readable for as long as `self` lives.
-        unsafe { slice::from_raw_parts(self.map.as_ptr().add(self.used.start), self.used.len()) }
+        // SAFETY: the bytes are mapped and initialised for as long as `self` lives.
+        unsafe { slice::from_raw_parts(self.start.as_ptr(), self.len) }
     }
 
     #[inline]
     fn bytes_mut(&mut self) -> &mut [u8] {
-        let start = self.map.as_mut_ptr().wrapping_add(self.used.start);
-        // SAFETY: as above. It is also writable, and `&mut self` makes the access exclusive.
-        unsafe { slice::from_raw_parts_mut(start, self.used.len()) }
+        // SAFETY: as above, and `&mut self` makes the access exclusive.
+        unsafe { slice::from_raw_parts_mut(self.start.as_ptr(), self.len) }
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: it was allocated with this length, and no borrow of it is left.
+        unsafe { mapping::free(self.start, self.len) }
     }
 }
 
@@ -76,7 +65,7 @@ pub struct Buffer {
 }
 
 impl Buffer {
-    /// `len` zero bytes. Pages that are never written take no memory.
+    /// `len` zero bytes. Above 16 MiB, pages that are never written take no memory.
     pub fn zeroed(len: usize) -> Self {
         let storage = if len < MAPPED_FROM_BYTES {
             Storage::Heap(vec![CacheLine::zeroed(); len.div_ceil(64)])

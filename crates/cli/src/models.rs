@@ -53,6 +53,10 @@ impl ScoreArgs {
                 "--memory applies only to a model's folder, not to a compact file or a job",
             ));
         }
+        if self.memory.is_some() {
+            // The models' budgets leave nothing over for the allocator.
+            rotamax_base::keep_freed_mappings(0);
+        }
         let memory = match self.memory {
             None if folders <= 1 => None,
             memory => Some(ByteSize(memory.unwrap_or_else(default_memory).0 / folders)),

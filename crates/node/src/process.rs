@@ -3,6 +3,7 @@
 use std::{fs, io, time::Duration};
 
 use rotamax_base::Result;
+use rotamax_protocol::plan::allocator_slack_bytes;
 use tokio::runtime::{Builder, Runtime};
 
 /// Stacks count in full against `RLIMIT_DATA`, touched or not.
@@ -13,9 +14,9 @@ const DISK_THREADS: usize = 6;
 const THREADS_PER_NETWORK_THREAD: usize = 6;
 
 /// Call it before any thread is started.
-pub fn prepare(threads: usize) -> Result<Runtime> {
+pub fn prepare(threads: usize, memory_bytes: u64) -> Result<Runtime> {
     crate::crash::install()?;
-    rotamax_base::tame_allocator();
+    rotamax_base::limit_allocator_slack(allocator_slack_bytes(memory_bytes));
     allow_many_sockets();
     let mut builder = match threads.div_ceil(THREADS_PER_NETWORK_THREAD) {
         0 | 1 => Builder::new_current_thread(),

@@ -67,7 +67,7 @@ impl Settings {
 /// Takes over the process. It returns only if the node cannot start.
 pub fn run(settings: Settings) -> Result<Infallible> {
     let _lock = FolderLock::acquire(&settings.folder)?;
-    process::prepare(settings.threads as usize)?.block_on(serve(settings))
+    process::prepare(settings.threads as usize, settings.memory_bytes)?.block_on(serve(settings))
 }
 
 async fn serve(mut settings: Settings) -> Result<Infallible> {

@@ -11,6 +11,8 @@ use crate::parent::Parent;
 
 /// The program's code, its stacks, and what the allocator keeps back.
 const PROCESS_BYTES: u64 = 20 << 20;
+/// The allocator may hold on to one freed byte for each so many of the budget.
+const BYTES_PER_BYTE_OF_SLACK: u64 = 128;
 
 /// Ingest cannot do with less.
 const MIN_INGEST_BYTES: u64 = 12 << 20;
@@ -39,10 +41,11 @@ pub(crate) struct Plan {
 
 impl Budget {
     pub fn new(memory_bytes: Option<u64>) -> Result<Self> {
-        if memory_bytes.is_some() {
-            rotamax_base::tame_allocator();
-        }
         let budget = Self { bytes: memory_bytes.unwrap_or_else(|| default_memory().0) };
+        match memory_bytes {
+            Some(bytes) => rotamax_base::limit_allocator_slack(bytes / BYTES_PER_BYTE_OF_SLACK),
+            None => rotamax_base::keep_freed_mappings(budget.bytes / BYTES_PER_BYTE_OF_SLACK),
+        }
         budget.spare(PROCESS_BYTES + MIN_INGEST_BYTES).map(|_| budget)
     }
 

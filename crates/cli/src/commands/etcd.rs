@@ -44,5 +44,5 @@ pub fn run(args: Args, _: &Global) -> Result<()> {
         listen,
         election_timeout: args.election_timeout,
     };
-    rotamax_node::process::prepare(1)?.block_on(member::run(settings))
+    rotamax_node::process::prepare(1, 0)?.block_on(member::run(settings))
 }

@@ -19,6 +19,11 @@ pub fn process_bytes(memory_bytes: u64) -> u64 {
     (memory_bytes / 8 * 3).clamp(24 << 20, PROCESS_BYTES).max(memory_bytes / 24)
 }
 
+/// The part of [`process_bytes`] that the allocator may keep after it has been freed.
+pub fn allocator_slack_bytes(memory_bytes: u64) -> u64 {
+    process_bytes(memory_bytes).saturating_sub(PROCESS_BYTES) / 3 * 2
+}
+
 /// All that a node's tasks and queries may hold together.
 pub fn task_budget_bytes(memory_bytes: u64) -> u64 {
     memory_bytes.saturating_sub(process_bytes(memory_bytes))

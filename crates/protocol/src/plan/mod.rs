@@ -12,8 +12,8 @@ pub use admission::{Needs, Taken, Verdict, admit};
 pub use cost::{Pace, Workload};
 pub use disk::{Booking, Measured};
 pub use footprint::{
-    Allowance, Footprint, ORDERING_STEP, memory_for_task, process_bytes, seat_budget_bytes,
-    side_bytes, task_budget_bytes,
+    Allowance, Footprint, ORDERING_STEP, allocator_slack_bytes, memory_for_task, process_bytes,
+    seat_budget_bytes, side_bytes, task_budget_bytes,
 };
 pub use placement::{Candidate, Placement, Problem, SlicePlan};
 pub use steps::{

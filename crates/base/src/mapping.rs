@@ -1,0 +1,156 @@
+//! Large allocations, each of which is a mapping of its own.
+//!
+//! A hard memory budget cannot be kept on a fragmented heap, so large allocations stay out of it.
+//! But a new mapping costs a page fault for every 4 KiB, and an epoch frees and allocates the same
+//! sizes over and over. So a bounded number of bytes of freed mappings is kept for reuse.
+
+use std::{
+    collections::BTreeSet,
+    ptr::{NonNull, null_mut, with_exposed_provenance_mut},
+    sync::Mutex,
+};
+
+/// Reading at random is twice as fast from huge pages, and only an aligned range can have them.
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+/// Larger mappings are not kept. They have few faults for their size, and may never be written in full.
+const LARGEST_KEPT_BYTES: usize = 16 << 20;
+
+/// The process's freed mappings.
+static FREED: Mutex<FreedMappings> =
+    Mutex::new(FreedMappings { limit_bytes: 0, bytes: 0, by_length: BTreeSet::new() });
+
+struct FreedMappings {
+    limit_bytes: usize,
+    bytes: usize,
+    /// Each one's length and address. The tree's nodes are small, so allocating one maps nothing.
+    by_length: BTreeSet<(usize, usize)>,
+}
+
+impl FreedMappings {
+    /// Removes the shortest that has at least `length` bytes, unless it is over twice as long.
+    fn take(&mut self, length: usize) -> Option<(usize, usize)> {
+        let found = *self.by_length.range((length, 0)..(2 * length + 1, 0)).next()?;
+        self.by_length.remove(&found);
+        self.bytes -= found.0;
+        Some(found)
+    }
+
+    /// Removes them all if `length` more bytes would pass the limit. Otherwise sizes that are no
+    /// longer asked for would stay for ever.
+    fn make_room(&mut self, length: usize) -> BTreeSet<(usize, usize)> {
+        if self.bytes + length <= self.limit_bytes {
+            return BTreeSet::new();
+        }
+        self.bytes = 0;
+        std::mem::take(&mut self.by_length)
+    }
+}
+
+/// From now on the process may keep this many bytes of freed mappings. It starts with none.
+pub fn keep_freed_mappings(limit_bytes: u64) {
+    let mut freed = FREED.lock().unwrap();
+    freed.limit_bytes = limit_bytes as usize;
+    freed.make_room(0).into_iter().for_each(unmap);
+}
+
+/// Returns `bytes` bytes that start on a page, or nothing if the system refuses. They may hold old
+/// contents unless `zeroed` is set.
+pub(crate) fn allocate(bytes: usize, zeroed: bool) -> Option<NonNull<u8>> {
+    let Some(start) = reuse(bytes) else { return map(whole_pages(bytes)) };
+    if zeroed {
+        // SAFETY: the mapping has at least so many writable bytes, and nothing else refers to it.
+        unsafe { start.write_bytes(0, bytes) };
+    }
+    Some(start)
+}
+
+/// # Safety
+///
+/// `start` came from [`allocate`] or [`resize`] with this many `bytes`, and is not used again.
+pub(crate) unsafe fn free(start: NonNull<u8>, bytes: usize) {
+    let (length, address) = (whole_pages(bytes), start.as_ptr().expose_provenance());
+    let mut freed = FREED.lock().unwrap();
+    let unwanted = match length <= LARGEST_KEPT_BYTES.min(freed.limit_bytes / 4) {
+        true => freed.make_room(length),
+        false => {
+            drop(freed);
+            return unmap((length, address));
+        }
+    };
+    freed.by_length.insert((length, address));
+    freed.bytes += length;
+    drop(freed);
+    unwanted.into_iter().for_each(unmap);
+}
+
+/// Changes a mapping's length, and keeps its contents. If the system refuses, the old one stays.
+///
+/// # Safety
+///
+/// As for [`free`].
+pub(crate) unsafe fn resize(start: NonNull<u8>, old: usize, new: usize) -> Option<NonNull<u8>> {
+    let (old_length, new_length) = (whole_pages(old), whole_pages(new));
+    if let Some(larger) = (new_length > old_length).then(|| reuse(new)).flatten() {
+        // SAFETY: these are two mappings of at least `old` bytes, and the caller gives up the first.
+        unsafe {
+            larger.copy_from_nonoverlapping(start, old);
+            free(start, old);
+        }
+        return Some(larger);
+    }
+    // SAFETY: the range is one whole mapping, which the caller gives up.
+    let moved = unsafe {
+        libc::mremap(start.as_ptr().cast(), old_length, new_length, libc::MREMAP_MAYMOVE)
+    };
+    mapped(moved).inspect(|start| ask_for_huge_pages(*start, new_length))
+}
+
+/// A freed mapping that has been cut to exactly the pages that `bytes` need, if one is kept.
+fn reuse(bytes: usize) -> Option<NonNull<u8>> {
+    let wanted = whole_pages(bytes);
+    let (length, address) = FREED.lock().unwrap().take(wanted)?;
+    unmap((length - wanted, address + wanted));
+    NonNull::new(with_exposed_provenance_mut(address))
+}
+
+fn map(length: usize) -> Option<NonNull<u8>> {
+    let slack = if length >= HUGE_PAGE_BYTES { HUGE_PAGE_BYTES } else { 0 };
+    let (access, kind) =
+        (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+    // SAFETY: a new anonymous mapping overlaps nothing.
+    let whole = mapped(unsafe { libc::mmap(null_mut(), length + slack, access, kind, -1, 0) })?;
+    let address = whole.as_ptr().expose_provenance();
+    let before = address.wrapping_neg() % slack.max(1);
+    unmap((before, address));
+    unmap((slack - before, address + before + length));
+    // SAFETY: `before` is at most the slack, so the result is within the mapping.
+    let start = unsafe { whole.add(before) };
+    ask_for_huge_pages(start, length);
+    Some(start)
+}
+
+fn mapped(result: *mut libc::c_void) -> Option<NonNull<u8>> {
+    NonNull::new(result.cast()).filter(|_| result != libc::MAP_FAILED)
+}
+
+/// The advice covers the whole mapping, because one that is advised in part cannot be resized.
+fn ask_for_huge_pages(start: NonNull<u8>, length: usize) {
+    if length >= HUGE_PAGE_BYTES {
+        // SAFETY: this advice only chooses the size of the pages, and a failure is harmless.
+        unsafe { libc::madvise(start.as_ptr().cast(), length, libc::MADV_HUGEPAGE) };
+    }
+}
+
+/// Returns pages that this module has mapped, and that nothing refers to, to the system.
+fn unmap((length, address): (usize, usize)) {
+    if length > 0 {
+        // SAFETY: every caller passes such pages.
+        unsafe { libc::munmap(with_exposed_provenance_mut(address), length) };
+    }
+}
+
+fn whole_pages(bytes: usize) -> usize {
+    // SAFETY: `sysconf` takes no pointer, and allocates nothing.
+    bytes.next_multiple_of(unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize)
+}
