@@ -1,9 +1,6 @@
 //! Finding an object's copies, and choosing where new ones go.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use rotamax_base::Sabotage;
 
@@ -111,36 +108,28 @@ impl Cluster {
         copies: u8,
         durability: Durability,
     ) -> Destination {
-        let copies = if Sabotage::OneCopy.is_on() { 1 } else { copies };
         let count = usize::from(copies) + SPARE_CANDIDATES;
         let candidates = self.candidates(near, bytes, count, BTreeSet::new());
-        let candidates = candidates.iter().map(|name| self.members[name].spec.peer.clone());
-        Destination { candidates: candidates.collect(), copies, durability }
+        self.destination_among(&candidates, copies, durability)
     }
 
-    /// Like [`Self::destination`], for one of many large objects that are saved at once. Of the two
-    /// nodes that follow `near`, it takes the one that `saves` counts fewer for, and counts this one.
-    pub fn balanced_destination(
-        &mut self,
-        near: &NodeName,
-        bytes: u64,
+    /// Like [`Self::destination`], but the nodes after `near` do not take turns. So everything that
+    /// is saved near one node is on the same machines.
+    pub fn fixed_destination(&self, near: &NodeName, bytes: u64, copies: u8) -> Destination {
+        let count = usize::from(copies) + SPARE_CANDIDATES;
+        let candidates = self.candidates_in_order(near, bytes, count, BTreeSet::new(), false);
+        self.destination_among(&candidates, copies, Durability::Fsynced)
+    }
+
+    fn destination_among(
+        &self,
+        nodes: &[NodeName],
         copies: u8,
-        saves: &mut BTreeMap<NodeName, u32>,
+        durability: Durability,
     ) -> Destination {
-        let mut to = self.destination(near, bytes, copies, Durability::Fsynced);
-        let zone = |name: &NodeName| &self.members[name].spec.zone;
-        if let [first, second, third, ..] = &mut to.candidates[..]
-            && first.name == *near
-            && saves.get(&third.name) < saves.get(&second.name)
-            && zone(&third.name) == zone(&second.name)
-            && self.is_sound_for(&self.members[&third.name], bytes)
-        {
-            std::mem::swap(second, third);
-        }
-        for peer in to.candidates.iter().take(to.copies.into()) {
-            *saves.entry(peer.name.clone()).or_default() += 1;
-        }
-        to
+        let copies = if Sabotage::OneCopy.is_on() { 1 } else { copies };
+        let candidates = nodes.iter().map(|name| self.members[name].spec.peer.clone());
+        Destination { candidates: candidates.collect(), copies, durability }
     }
 
     /// Whether objects can have one copy more than `replicas`, in disk that no job is near to needing.
@@ -179,9 +168,21 @@ impl Cluster {
         near: &NodeName,
         bytes: u64,
         count: usize,
-        mut taken: BTreeSet<String>,
+        taken: BTreeSet<String>,
     ) -> Vec<NodeName> {
-        let turn = self.next_turn();
+        // The first two followers take turns, so that neither's link carries it all.
+        let swaps_followers = rotamax_kernel::mix(self.next_turn() as u64) % 2 == 1;
+        self.candidates_in_order(near, bytes, count, taken, swaps_followers)
+    }
+
+    fn candidates_in_order(
+        &self,
+        near: &NodeName,
+        bytes: u64,
+        count: usize,
+        mut taken: BTreeSet<String>,
+        swaps_followers: bool,
+    ) -> Vec<NodeName> {
         let (Ok(first) | Err(first)) = self.place_in_circle(near);
         let round = self.circle[first..].iter().chain(&self.circle[..first]);
         let round = round.map(|name| &self.members[name]);
@@ -201,13 +202,10 @@ impl Cluster {
             .take(count)
             .map(|member| member.name().clone())
             .collect();
-        // The first two followers take turns, so that neither's link carries it all.
         let followers = usize::from(chosen.first() == Some(near));
         let takes_turn =
             |name: &NodeName| sound(&self.members[name]) && abroad(&self.members[name]);
-        if rotamax_kernel::mix(turn as u64) % 2 == 1
-            && chosen.get(followers + 1).is_some_and(takes_turn)
-        {
+        if swaps_followers && chosen.get(followers + 1).is_some_and(takes_turn) {
             chosen.swap(followers, followers + 1);
         }
         chosen

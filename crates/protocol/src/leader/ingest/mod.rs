@@ -13,6 +13,7 @@
 mod counting;
 mod excess;
 mod exchange;
+mod homes;
 mod inherit;
 mod listing;
 mod order;

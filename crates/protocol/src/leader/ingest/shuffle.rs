@@ -1,7 +1,7 @@
 //! Each node scatters the chunks that it parsed into runs. The example blocks and the pages of the
 //! catalogue are then assembled from their sections of all the runs.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
 use rotamax_base::{Error, Result};
 use rotamax_data::{Run, Scatterer};
@@ -10,6 +10,7 @@ use super::{
     Context,
     counting::Counting,
     exchange::{Exchange, MAX_READING_NODES, readers_wait, reading_nodes},
+    homes::Homes,
     order::ClassOrdering,
     parsing::Parsing,
     steps::Slot,
@@ -43,8 +44,6 @@ pub(super) struct Shuffle {
     assembling: Vec<(Range<usize>, Slot<Assemble>)>,
     /// By section: the example blocks, and then the pages.
     assembled: Vec<Option<Assembled>>,
-    /// How many of those each node has been asked to save.
-    saves: BTreeMap<NodeName, u32>,
     ordering: ClassOrdering,
 }
 
@@ -194,12 +193,10 @@ impl Shuffle {
         let tasks_of =
             |node| if is_large { 1 } else { 2 * (cx.cluster.members[node].spec.threads + 1) };
         let tasks = (nodes.iter().map(tasks_of).sum::<u32>() as usize).max(1);
-        // The first tasks take one section more than the last, so that every node gets the same share.
-        let (fewest, larger_tasks) = (wanted.len() / tasks, wanted.len() % tasks);
-        let even_share = |first: usize| fewest + usize::from(first < larger_tasks * (fewest + 1));
+        let homes = Homes::new(cx.cluster.circle.len(), data.shape, wanted.len());
+        let even_share = (data.shape.example_blocks as usize).div_ceil(tasks);
 
-        let mut end = 0;
-        while let Some(first) = (end..wanted.len()).find(|&section| wanted[section]) {
+        while wanted.contains(&true) {
             let Some(mut on) = cx.steps.pick(cx.cluster, nodes, fixed_bytes + section_bytes) else {
                 return;
             };
@@ -207,18 +204,16 @@ impl Shuffle {
             let spare_bytes =
                 cx.cluster.members[&on.node].free_memory_bytes().saturating_sub(fixed_bytes);
             let most = ((spare_bytes / 2 / section_bytes.max(1)).saturating_sub(1) as usize)
-                .min(even_share(first))
-                .max(1);
-            end = first + wanted[first..].iter().take(most).take_while(|&&wanted| wanted).count();
+                .clamp(1, even_share);
+            // In a large cluster only some nodes assemble, so they take the sections in order.
+            let place = cx.cluster.place_in_circle(&on.node).ok().filter(|_| !is_large);
+            let Range { start: first, end } = homes.next_sections(&wanted, place, most);
+            wanted[first..end].fill(false);
             let count = (end - first) as u64;
             on.memory_bytes = fixed_bytes + section_bytes * if count == 1 { 1 } else { count + 2 };
             let destination = |section: usize| {
-                // Every slice is loaded from these copies, so all nodes must hold some.
-                let all = &cx.cluster.circle;
-                let near =
-                    if is_large { &all[section * all.len() / wanted.len()] } else { &on.node };
-                let (near, replicas) = (near.clone(), cx.submission.replicas);
-                cx.cluster.balanced_destination(&near, section_bytes, replicas, &mut self.saves)
+                let near = if is_large { &cx.cluster.circle[homes.of(section)] } else { &on.node };
+                cx.cluster.fixed_destination(near, section_bytes, cx.submission.replicas)
             };
             let step = Assemble {
                 to: (first..end).map(destination).collect(),
