@@ -4,6 +4,7 @@
 
 use std::sync::Mutex;
 
+use rayon::prelude::*;
 use rotamax_kernel::{LANES, mix};
 
 use super::sample::{Entry, unpack};
@@ -160,7 +161,7 @@ impl Splitter<'_> {
         squared_lengths: [f64; 2],
     ) {
         let scales = squared_lengths.map(|squared| (1.0 / squared.max(1e-9).sqrt()) as f32);
-        for member in members.iter_mut() {
+        let set_leaning = |member: &mut Member| {
             let (pairs, last) = self.profile(member.class).as_chunks::<2>();
             // Even and odd entries have sums of their own, which halves the chain of additions.
             let mut dots = [[0.0_f32; 2]; 2];
@@ -176,6 +177,11 @@ impl Splitter<'_> {
             let [to_left, to_right] =
                 [0, 1].map(|side| (dots[0][side] + dots[1][side]) * scales[side]);
             member.leaning = to_right - to_left;
+        };
+        // The first few splits are too few to keep the threads busy.
+        match self.parallel && members.len() >= self.profiles.len() / 8 {
+            true => members.par_iter_mut().with_min_len(PARALLEL_FROM).for_each(set_leaning),
+            false => members.iter_mut().for_each(set_leaning),
         }
         members.select_nth_unstable_by(left, |a, b| {
             a.leaning.total_cmp(&b.leaning).then(a.class.cmp(&b.class))
