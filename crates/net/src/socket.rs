@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, IoSlice},
+    os::fd::AsRawFd,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
@@ -53,6 +54,7 @@ pub(crate) struct Socket {
 impl Socket {
     pub fn new(stream: TcpStream, link: Arc<Link>) -> io::Result<Self> {
         stream.set_nodelay(true)?;
+        retransmit_sooner(&stream);
         Ok(Self {
             stream,
             link,
@@ -95,6 +97,20 @@ impl Socket {
         self.reading = Rest::until(self.link.incoming.pay(bytes));
         Poll::Ready(Ok(()))
     }
+}
+
+/// When many nodes send to one at once, packets are lost, and Linux waits at least 200 ms before it
+/// sends the last of a message again. A whole epoch would wait with it. Kernels before 6.15 lack
+/// this option, and keep their default.
+fn retransmit_sooner(stream: &TcpStream) {
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    const LEAST_TIMEOUT_MICROSECONDS: libc::c_int = 20_000;
+    let value = std::ptr::from_ref(&LEAST_TIMEOUT_MICROSECONDS).cast();
+    let bytes = size_of::<libc::c_int>() as libc::socklen_t;
+    // SAFETY: the descriptor is open, and `value` points to so many bytes.
+    unsafe {
+        libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, bytes)
+    };
 }
 
 impl AsyncRead for Socket {
