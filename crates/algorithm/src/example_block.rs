@@ -1,22 +1,26 @@
-//! A run of shuffled rows, as it is kept on disk and sent between nodes:
+//! A run of shuffled rows, as it is kept on disk and sent between nodes: a header, and then the rows
+//! end to end. A row is
 //!
 //! ```text
-//! header | a head for each row | each row's feature numbers and values
+//! coding: u8 | class: varint | non-zeros: varint | weight: f32, unless it is 1 | features | values
 //! ```
 //!
-//! Every holder of a slice fetches its blocks before the first tile, so their size counts. Each row
-//! is stored in the smallest form that loses nothing: see [`RowCoding`].
+//! Rows cross the network several times before the first tile, so their size counts. Each is stored
+//! in the smallest form that loses nothing: see [`RowCoding`].
 
-use bytemuck::{Pod, Zeroable, cast_slice};
+use bytemuck::{Pod, Zeroable};
 use rotamax_base::{Buffer, Error, FormatVersion, Result};
 
-use crate::RowCoding;
+use crate::{RowCoding, varint};
 
-const MAGIC: [u8; 8] = *b"rmxrows2";
+const MAGIC: [u8; 8] = *b"rmxrows3";
 /// The last byte of `MAGIC`.
-const VERSION: FormatVersion = FormatVersion::new("the example block format", 2);
+const VERSION: FormatVersion = FormatVersion::new("the example block format", 3);
 pub(crate) const HEADER_BYTES: usize = size_of::<Header>();
-pub(crate) const ROW_BYTES: usize = size_of::<RowHead>();
+/// The most that a row takes beside its features and values, with room for a unit or a shared value.
+pub(crate) const ROW_BYTES: usize = 18;
+/// Added to a row's coding if its weight is stored.
+const HAS_WEIGHT: u8 = 0x80;
 
 /// The most bytes that one feature number takes, in a data set with so many features.
 pub(crate) fn feature_bytes(features: u32) -> usize {
@@ -34,28 +38,6 @@ struct Header {
     features: u32,
     rows: u32,
     nonzeros: u64,
-    /// The length of all that follows the heads.
-    body_bytes: u64,
-}
-
-impl Header {
-    fn block_bytes(&self) -> u128 {
-        HEADER_BYTES as u128
-            + u128::from(self.rows) * ROW_BYTES as u128
-            + u128::from(self.body_bytes)
-    }
-}
-
-/// All of a row but its features and values.
-#[derive(Clone, Copy, Debug, Pod, Zeroable)]
-#[repr(C, packed)]
-struct RowHead {
-    class: u32,
-    weight: f32,
-    /// `‖x‖²`, or infinity if that is too large for an `f32`.
-    squared_norm: f32,
-    nonzeros: u32,
-    coding: [u8; 2],
 }
 
 /// An example block as it is stored. [`crate::Schedule::index`] makes the form that tiles read.
@@ -71,7 +53,7 @@ impl ExampleBlock {
         let damaged = || Error::damaged("these bytes are not an example block");
         let header: Header = *bytemuck::from_bytes(buffer.get(..HEADER_BYTES).ok_or_else(damaged)?);
         VERSION.check_magic(&MAGIC[..7], &header.magic)?;
-        if header.magic != MAGIC || header.block_bytes() != buffer.len() as u128 {
+        if header.magic != MAGIC {
             return Err(damaged());
         }
         let block = Self { header, buffer };
@@ -105,27 +87,18 @@ impl ExampleBlock {
 
     /// The rows, in order.
     pub fn iter(&self) -> impl Iterator<Item = Row<'_>> {
-        let (heads, mut body) = self.sections();
-        heads.iter().map(move |head| Row::take(head, &mut body).expect("the block is sound"))
+        let mut body = &self.buffer[HEADER_BYTES..];
+        (0..self.rows()).map(move |_| Row::take(&mut body).expect("the block is sound"))
     }
 
-    fn sections(&self) -> (&[RowHead], &[u8]) {
-        let (heads, body) = self.buffer[HEADER_BYTES..].split_at(self.rows() * ROW_BYTES);
-        (cast_slice(heads), body)
-    }
-
-    /// The folds do not stop early, so that they compile to vector code.
     fn is_sound(&self) -> bool {
-        let (heads, mut body) = self.sections();
+        let mut body = &self.buffer[HEADER_BYTES..];
         let (mut features, mut values, mut nonzeros) = (Vec::new(), Vec::new(), 0);
-        let rows_are_sound = heads.iter().all(|head| {
-            let Some(row) = Row::take(head, &mut body) else { return false };
+        let rows_are_sound = (0..self.rows()).all(|_| {
+            let Some(row) = Row::take(&mut body) else { return false };
             row.copy_to(&mut features, &mut values);
             nonzeros += features.len() as u64;
-            (0.0..=f32::MAX).contains(&row.weight)
-                && row.squared_norm >= 0.0
-                && values.iter().fold(true, |sound, value| sound & value.is_finite())
-                && features.iter().fold(true, |sound, &feature| sound & (feature < self.features()))
+            Row::is_sound(row.weight, &features, &values, self.features())
         });
         rows_are_sound && body.is_empty() && nonzeros == self.nonzeros()
     }
@@ -138,20 +111,54 @@ pub struct Row<'a> {
     pub class: u32,
     /// Its sample weight.
     pub weight: f32,
-    pub(crate) squared_norm: f32,
     count: usize,
     coding: RowCoding,
     bytes: &'a [u8],
 }
 
 impl<'a> Row<'a> {
-    /// Takes the row that has this head off the front of `body`.
+    /// Appends a row to `out`, in the form that [`Self::take`] reads.
     #[inline]
-    fn take(head: &RowHead, body: &mut &'a [u8]) -> Option<Self> {
-        let RowHead { class, weight, squared_norm, nonzeros, coding } = *head;
-        let (count, coding) = (nonzeros as usize, RowCoding::from_bytes(coding)?);
+    pub fn write(out: &mut Vec<u8>, class: u32, weight: f32, features: &[u32], values: &[f32]) {
+        let start = out.len();
+        out.push(0);
+        varint::write(out, class.into());
+        varint::write(out, values.len() as u64);
+        if weight != 1.0 {
+            out[start] = HAS_WEIGHT;
+            out.extend(weight.to_le_bytes());
+        }
+        let coding = RowCoding::write(features, values, out);
+        out[start] |= coding.to_byte();
+    }
+
+    /// Takes a row off the front of `body`, or returns `None` if no row starts there.
+    #[inline]
+    pub fn take(body: &mut &'a [u8]) -> Option<Self> {
+        let flags = *body.split_off_first()?;
+        let coding = RowCoding::from_byte(flags & !HAS_WEIGHT)?;
+        let class = u32::try_from(varint::take(body)?).ok()?;
+        let count = u32::try_from(varint::take(body)?).ok()? as usize;
+        let weight = match flags & HAS_WEIGHT {
+            0 => 1.0,
+            _ => bytemuck::pod_read_unaligned(body.split_off(..size_of::<f32>())?),
+        };
         let bytes = body.split_off(..coding.stored_bytes(count))?;
-        Some(Self { class, weight, squared_norm, count, coding, bytes })
+        Some(Self { class, weight, count, coding, bytes })
+    }
+
+    /// Whether a row of data with `feature_count` features may have this weight and these non-zeros.
+    /// The folds do not stop early, so that they compile to vector code.
+    #[inline]
+    pub fn is_sound(weight: f32, features: &[u32], values: &[f32], feature_count: u32) -> bool {
+        (0.0..=f32::MAX).contains(&weight)
+            && values.iter().fold(true, |sound, value| sound & value.is_finite())
+            && features.iter().fold(true, |sound, &feature| sound & (feature < feature_count))
+    }
+
+    /// How many non-zeros it has.
+    pub fn count(&self) -> usize {
+        self.count
     }
 
     /// Each feature number with its value, in the order in which they were pushed.
@@ -164,7 +171,7 @@ impl<'a> Row<'a> {
     /// Overwrites two lists with the feature numbers and the values. In a loop over many rows, this
     /// is faster than [`Self::nonzeros`].
     #[inline]
-    pub(crate) fn copy_to(&self, features: &mut Vec<u32>, values: &mut Vec<f32>) {
+    pub fn copy_to(&self, features: &mut Vec<u32>, values: &mut Vec<f32>) {
         self.coding.read(self.count, self.bytes, features, values);
     }
 }
@@ -172,54 +179,37 @@ impl<'a> Row<'a> {
 /// Makes an [`ExampleBlock`], one row at a time.
 #[derive(Debug)]
 pub struct ExampleBlockBuilder {
-    features: u32,
-    heads: Vec<RowHead>,
+    header: Header,
     body: Vec<u8>,
 }
 
 impl ExampleBlockBuilder {
     /// `features` is the data set's number of features.
     pub fn new(features: u32) -> Self {
-        Self { features, heads: Vec::new(), body: Vec::new() }
+        Self { header: Header { magic: MAGIC, features, rows: 0, nonzeros: 0 }, body: Vec::new() }
     }
 
-    /// Makes room for so many more rows, whose non-zeros are expected to take so many bytes.
-    pub fn reserve(&mut self, rows: usize, nonzero_bytes: usize) {
-        self.heads.reserve_exact(rows);
-        self.body.reserve_exact(nonzero_bytes);
+    /// Makes room for more rows, which are expected to take so many bytes.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.body.reserve_exact(bytes);
     }
 
     /// Adds a row. Its numbers must be finite, and its weight not negative.
     pub fn push(&mut self, class: u32, weight: f32, features: &[u32], values: &[f32]) -> &mut Self {
-        assert!(features.iter().fold(true, |sound, &feature| sound & (feature < self.features)));
-        let squared_norm = values.iter().map(|&v| f64::from(v) * f64::from(v)).sum::<f64>();
-        self.heads.push(RowHead {
-            class,
-            weight,
-            // The sum of no values is negative zero, and adding zero makes it positive.
-            squared_norm: squared_norm as f32 + 0.0,
-            nonzeros: values.len().try_into().expect("a row has under 2^32 non-zeros"),
-            coding: RowCoding::write(features, values, &mut self.body).to_bytes(),
-        });
+        let Header { features: feature_count, rows, nonzeros, .. } = &mut self.header;
+        assert!(features.iter().fold(true, |sound, feature| sound & (feature < feature_count)));
+        *rows = rows.checked_add(1).expect("an example block has under 2^32 rows");
+        *nonzeros += values.len() as u64;
+        Row::write(&mut self.body, class, weight, features, values);
         self
     }
 
     /// The block of the rows pushed so far. The builder is left empty, and can be used again.
     pub fn finish(&mut self) -> ExampleBlock {
-        let header = Header {
-            magic: MAGIC,
-            features: self.features,
-            rows: self.heads.len().try_into().expect("an example block has under 2^32 rows"),
-            nonzeros: self.heads.iter().map(|head| u64::from(head.nonzeros)).sum(),
-            body_bytes: self.body.len() as u64,
-        };
-        let mut buffer = Buffer::zeroed(header.block_bytes() as usize);
-        let mut end = 0;
-        for section in [bytemuck::bytes_of(&header), cast_slice(&self.heads), &self.body] {
-            buffer[end..][..section.len()].copy_from_slice(section);
-            end += section.len();
-        }
-        *self = Self::new(self.features);
+        let Self { header, body } = std::mem::replace(self, Self::new(self.header.features));
+        let mut buffer = Buffer::zeroed(HEADER_BYTES + body.len());
+        buffer[..HEADER_BYTES].copy_from_slice(bytemuck::bytes_of(&header));
+        buffer[HEADER_BYTES..].copy_from_slice(&body);
         ExampleBlock { header, buffer }
     }
 }

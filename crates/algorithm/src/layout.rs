@@ -132,7 +132,7 @@ impl Layout {
             blocks: blocks.iter().map(block).collect(),
             nonzero_format: NonzeroFormat::choose(
                 shape.features,
-                if config.exact { 12 } else { 10 },
+                if config.exact { 12 } else { 8 },
             ),
             first_lap_start: (mix(config.seed) % u64::from(shape.example_blocks.max(1))) as u32,
         }

@@ -34,6 +34,7 @@ mod row_coding;
 mod schedule;
 mod shape;
 mod shrinkage;
+pub mod varint;
 mod warm_start;
 
 pub use block_stream::{BlockStream, STREAM_PIECE_BYTES};

@@ -3,7 +3,8 @@
 //! Rows cross the network three or more times before the first tile, so their size sets that time.
 //! Keys take as few bytes as the row's largest needs. Values that are all equal are stored once.
 //! Values that are all short decimals, such as counts, prices or weights rounded to four places,
-//! are stored as 16-bit multiples of a power of ten. Any other values stay 32-bit floats.
+//! are stored as 16-bit multiples of a power of ten. Values that [`RowCoding::round`] has made
+//! multiples of one unit take a byte each. Any other values stay 32-bit floats.
 
 use std::ops::BitOr;
 
@@ -12,6 +13,11 @@ const SCALES: [f32; 8] = [1.0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7];
 
 /// Adding this to a small number rounds it to an integer, which the sum has in its low bits.
 const ROUNDER: f32 = (3 << 22) as f32;
+
+/// Values that take a byte each are multiples of their row's unit, and the largest is so many units.
+const BYTE_STEPS: f32 = 127.0;
+/// A row is rounded to bytes only if each of its values is at least so many units.
+const FEWEST_BYTE_STEPS: f32 = 4.0;
 
 /// A feature's number or, before features have numbers, its key.
 pub trait RowKey: Copy + Default + Into<u64> + BitOr<Output = Self> {
@@ -35,7 +41,11 @@ impl RowKey for u32 {
 enum Values {
     Floats,
     Shared,
-    Decimals { places: u8 },
+    /// The upper half of the unit's `f32`, and then each value's number of units.
+    Bytes,
+    Decimals {
+        places: u8,
+    },
 }
 
 /// How one row is stored. It depends on that row alone, so equal rows always have equal bytes.
@@ -47,12 +57,19 @@ pub struct RowCoding {
 }
 
 impl RowCoding {
-    /// Rounds values of about unit size, such as tf-idf, so that each is stored in two bytes and not
-    /// four. The error is far below the noise of stochastic gradient descent.
+    /// Rounds values of about unit size, such as tf-idf, so that each is stored in one byte, or in
+    /// two if they differ much in size. The error is far below the noise of stochastic gradient descent.
     #[inline]
-    pub fn round_to_four_places(values: &mut [f32]) {
-        let scale = SCALES[4];
-        values.iter_mut().for_each(|value| *value = ((*value * scale + ROUNDER) - ROUNDER) / scale);
+    pub fn round(values: &mut [f32]) {
+        let unit = byte_unit(largest(values));
+        let least = (FEWEST_BYTE_STEPS * unit).max(1.0 / SCALES[4]);
+        if values.iter().fold(true, |all, value| all & (value.abs() >= least)) {
+            let per_unit = 1.0 / unit;
+            values.iter_mut().for_each(|value| *value = byte_steps(*value, per_unit) * unit);
+        } else {
+            let scale = SCALES[4];
+            values.iter_mut().for_each(|it| *it = ((*it * scale + ROUNDER) - ROUNDER) / scale);
+        }
     }
 
     /// Appends the keys and then the values to `out`, and returns how they were stored.
@@ -76,26 +93,29 @@ impl RowCoding {
         Self { key_bytes, values: write_values(values, out) }
     }
 
-    /// The two bytes that stand for it in a row's header.
+    /// The number that stands for it in a row's header. It is below 64.
     #[inline]
-    pub fn to_bytes(self) -> [u8; 2] {
-        match self.values {
-            Values::Floats => [self.key_bytes, 0],
-            Values::Shared => [self.key_bytes, 1],
-            Values::Decimals { places } => [self.key_bytes, 2 + places],
-        }
+    pub fn to_byte(self) -> u8 {
+        let values = match self.values {
+            Values::Floats => 0,
+            Values::Shared => 1,
+            Values::Bytes => 2,
+            Values::Decimals { places } => 3 + places,
+        };
+        values << 2 | (self.key_bytes - 2).min(3)
     }
 
-    /// `None` if the bytes stand for no coding.
+    /// `None` if the byte stands for no coding.
     #[inline]
-    pub fn from_bytes([key_bytes, values]: [u8; 2]) -> Option<Self> {
-        let values = match values {
+    pub fn from_byte(byte: u8) -> Option<Self> {
+        let values = match byte >> 2 {
             0 => Values::Floats,
             1 => Values::Shared,
-            _ if usize::from(values - 2) < SCALES.len() => Values::Decimals { places: values - 2 },
+            2 => Values::Bytes,
+            code if usize::from(code - 3) < SCALES.len() => Values::Decimals { places: code - 3 },
             _ => return None,
         };
-        matches!(key_bytes, 2 | 3 | 4 | 8).then_some(Self { key_bytes, values })
+        Some(Self { key_bytes: [2, 3, 4, 8][usize::from(byte & 3)], values })
     }
 
     /// How many bytes a row of `count` non-zeros takes.
@@ -105,6 +125,7 @@ impl RowCoding {
             + match self.values {
                 Values::Floats => 4 * count,
                 Values::Shared => 4,
+                Values::Bytes => 2 + count,
                 Values::Decimals { .. } => 2 * count,
             }
     }
@@ -137,6 +158,10 @@ impl RowCoding {
         match self.values {
             Values::Floats => values.extend(each(value_bytes).map(f32::from_le_bytes)),
             Values::Shared => values.resize(count, bytemuck::pod_read_unaligned(value_bytes)),
+            Values::Bytes => {
+                let unit = f32::from_le_bytes([0, 0, value_bytes[0], value_bytes[1]]);
+                values.extend(value_bytes[2..].iter().map(|&steps| f32::from(steps as i8) * unit));
+            }
             Values::Decimals { places } => {
                 let scale = SCALES[usize::from(places)];
                 values.extend(each(value_bytes).map(|b| f32::from(i16::from_le_bytes(b)) / scale));
@@ -157,9 +182,20 @@ fn write_values(values: &[f32], out: &mut Vec<u8>) -> Values {
         out.extend(first.to_le_bytes());
         return Values::Shared;
     }
+    let largest = largest(values);
+    let (unit, per_unit) = (byte_unit(largest), 1.0 / byte_unit(largest));
+    let is_multiple =
+        |value: f32| (byte_steps(value, per_unit) * unit).to_bits() == value.to_bits();
+    if largest == BYTE_STEPS * unit
+        && unit.is_normal()
+        && values.iter().fold(true, |all, &value| all & is_multiple(value))
+    {
+        out.extend(&unit.to_le_bytes()[2..]);
+        append(out, values, |value| [(byte_steps(value, per_unit) + ROUNDER).to_bits() as u8]);
+        return Values::Bytes;
+    }
     // The most places that leave room for the largest value serve for any fewer places too.
-    let largest = values.iter().fold(0, |most, value| most.max(value.abs().to_bits() as i32));
-    let fits = |scale: &&f32| f32::from_bits(largest as u32) * **scale <= f32::from(i16::MAX);
+    let fits = |scale: &&f32| largest * **scale <= f32::from(i16::MAX);
     if let Some(places) = SCALES.iter().filter(fits).count().checked_sub(1) {
         let scale = SCALES[places];
         let rounded = |value: f32| value * scale + ROUNDER;
@@ -172,6 +208,25 @@ fn write_values(values: &[f32], out: &mut Vec<u8>) -> Values {
     }
     append(out, values, f32::to_le_bytes);
     Values::Floats
+}
+
+/// The largest magnitude. The bits of magnitudes are in the same order as the magnitudes.
+#[inline(always)]
+fn largest(values: &[f32]) -> f32 {
+    let bits = values.iter().fold(0, |most, value| most.max(value.abs().to_bits() as i32));
+    f32::from_bits(bits as u32)
+}
+
+/// The unit of which `largest` is about [`BYTE_STEPS`]. The lower half of its bits is zero, so its
+/// multiples are exact. It is rounded down, so that `largest` is never fewer steps.
+#[inline(always)]
+fn byte_unit(largest: f32) -> f32 {
+    f32::from_bits((largest / BYTE_STEPS).to_bits() & 0xffff_0000)
+}
+
+#[inline(always)]
+fn byte_steps(value: f32, per_unit: f32) -> f32 {
+    ((value * per_unit + ROUNDER) - ROUNDER).clamp(-BYTE_STEPS, BYTE_STEPS)
 }
 
 #[inline(always)]
@@ -197,7 +252,7 @@ mod tests {
     fn round_trip(keys: &[u64], values: &[f32]) -> usize {
         let mut bytes = Vec::new();
         let coding = RowCoding::write(keys, values, &mut bytes);
-        assert_eq!(RowCoding::from_bytes(coding.to_bytes()), Some(coding));
+        assert_eq!(RowCoding::from_byte(coding.to_byte()), Some(coding));
         assert_eq!(coding.stored_bytes(keys.len()), bytes.len());
         let (mut read_keys, mut read_values) = (vec![1_u64], vec![1.0]);
         coding.read(keys.len(), &bytes, &mut read_keys, &mut read_values);
@@ -218,11 +273,17 @@ mod tests {
 
     proptest! {
         #[test]
-        fn rounded_values_take_two_bytes(given in prop::collection::vec(-3.2_f32..3.2, 2..40)) {
+        fn rounded_values_take_a_byte_or_two(given in prop::collection::vec(-3.2_f32..3.2, 3..40)) {
             let mut values = given.clone();
-            RowCoding::round_to_four_places(&mut values);
-            prop_assert!(values.iter().zip(given).all(|(value, given)| (value - given).abs() < 6e-5));
-            prop_assert!(round_trip(&vec![0; values.len()], &values) <= values.len() * (2 + 2));
+            RowCoding::round(&mut values);
+            let is_even = given.iter().all(|value| value.abs() > largest(&given) / 30.0);
+            let is_close = |(value, given): (&f32, &f32)| {
+                (value - given).abs() <= (given.abs() / 7.0).clamp(6e-5, largest(&values) / 120.0)
+            };
+            prop_assert!(values.iter().zip(&given).all(is_close));
+            let value_bytes = round_trip(&vec![0; values.len()], &values) - 2 * values.len();
+            let most_bytes = if is_even { 2 + values.len() } else { 2 * values.len() };
+            prop_assert!(value_bytes <= most_bytes);
         }
 
         #[test]

@@ -225,9 +225,9 @@ impl Schedule {
     /// Turns the example block with this number into the form that tiles read.
     pub fn index(&self, index: u32, block: &ExampleBlock) -> Result<Examples> {
         let shape = self.layout.shape;
-        if block.features() != shape.features || block.iter().any(|row| row.class >= shape.classes)
-        {
-            return Err(Error::damaged("an example block belongs to another data set"));
+        let foreign = || Error::damaged("an example block belongs to another data set");
+        if block.features() != shape.features {
+            return Err(foreign());
         }
         if block.rows() > MAX_ROWS || block.nonzeros() >= 1 << 30 {
             return Err(Error::bad_input("an example block has too many rows or non-zeros"));
@@ -238,14 +238,17 @@ impl Schedule {
         let key = hash_words(&[self.seed, index.into()]);
         for (number, row) in block.iter().enumerate() {
             let class = row.class as usize;
-            let weight = (row.weight * self.class_weights[class]).min(f32::MAX);
+            let weight =
+                (row.weight * self.class_weights.get(class).ok_or_else(foreign)?).min(f32::MAX);
             row.copy_to(&mut features, &mut values);
             let draw = mix(key.wrapping_add(number as u64)) as f64 / u64::MAX as f64;
             let is_held_out =
                 draw < self.recipe.held_out_share && self.class_rules[class].may_hold_out;
+            let squared_norm: f64 = values.iter().map(|&x| f64::from(x) * f64::from(x)).sum();
+            // The sum of no values is negative zero, and adding zero makes it positive.
             builder.push(
                 Target::new(self.positions[class], weight, is_held_out),
-                row.squared_norm,
+                squared_norm as f32 + 0.0,
                 &features,
                 &values,
             );

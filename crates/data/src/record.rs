@@ -1,7 +1,7 @@
-//! The bytes of one row between the steps of ingest. Chunks and runs are records end to end.
+//! The bytes of one row between the steps of ingest. A chunk has records end to end.
 //!
 //! ```text
-//! count: u32 | weight: f32 | tag length: u16 | coding: 2 bytes | tag | keys | values
+//! count: u32 | weight: f32 | tag length: u16 | coding: u8 | 0: u8 | tag | keys | values
 //! ```
 //!
 //! Everything is little-endian and unaligned. The tag is whatever the step needs to carry.
@@ -29,7 +29,7 @@ pub fn write<K: RowKey>(out: &mut Vec<u8>, tag: &[u8], weight: f32, keys: &[K], 
     let header_end = out.len();
     out.extend_from_slice(tag);
     let coding = RowCoding::write(keys, values, out);
-    out[header_end - 2..header_end].copy_from_slice(&coding.to_bytes());
+    out[header_end - 2] = coding.to_byte();
 }
 
 /// The lengths of a record's tag, and of its keys and values.
@@ -41,8 +41,8 @@ pub fn lengths(header: &[u8; HEADER_BYTES]) -> Result<[usize; 2]> {
 
 #[inline]
 fn read_header(header: &[u8; HEADER_BYTES]) -> Result<(usize, usize, RowCoding)> {
-    let [c0, c1, c2, c3, _, _, _, _, t0, t1, coding @ ..] = *header;
-    let coding = RowCoding::from_bytes(coding).ok_or_else(damaged)?;
+    let [c0, c1, c2, c3, _, _, _, _, t0, t1, coding, _] = *header;
+    let coding = RowCoding::from_byte(coding).ok_or_else(damaged)?;
     Ok((u32::from_le_bytes([c0, c1, c2, c3]) as usize, u16::from_le_bytes([t0, t1]).into(), coding))
 }
 

@@ -5,8 +5,8 @@
 
 use foldhash::HashMap;
 use rotamax_algorithm::{
-    DataStats, ExampleBlock, ExampleBlockBuilder, RowCoding, Sampler, Shape, example_block_of,
-    shuffle_key,
+    DataStats, ExampleBlock, ExampleBlockBuilder, Row, RowCoding, Sampler, Shape, example_block_of,
+    shuffle_key, varint,
 };
 use rotamax_base::{Error, Result};
 
@@ -19,8 +19,6 @@ use crate::{
     rescaler::Rescaler,
 };
 
-/// A scattered row's tag is its row number and then its class.
-const TAG_BYTES: usize = 12;
 /// How far ahead to prefetch.
 const AHEAD_BYTES: usize = 4096;
 const AHEAD_ROWS: usize = 6;
@@ -29,7 +27,8 @@ const AHEAD_ROWS: usize = 6;
 ///
 /// It has one section for each example block, then one for each page of the catalogue, and then one
 /// with a sample of the rows for each of the [`Sampler`]'s ranges of classes. Sections with the same
-/// number may be joined end to end, in any order.
+/// number may be joined end to end, in any order. A row is its number in the data set, and then the
+/// form that it has in an example block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Run {
     /// How many rows it has.
@@ -112,13 +111,11 @@ impl Scatterer {
             }
             if let Some(groups) = &self.numbering.groups {
                 groups.weigh(&mut row);
-                RowCoding::round_to_four_places(&mut row.values);
+                RowCoding::round(&mut row.values);
             }
-            let mut tag = [0; TAG_BYTES];
-            tag[..8].copy_from_slice(&number.to_le_bytes());
-            tag[8..].copy_from_slice(&class.to_le_bytes());
             let section = run.section(example_block);
-            record::write(section, &tag, record.weight, &row.features, &row.values);
+            varint::write(section, number);
+            Row::write(section, class, record.weight, &row.features, &row.values);
             if self.sampler.takes(number, class) {
                 self.rescaler.apply(&mut row.features, &mut row.values);
                 self.sampler.add(class, &row.features, &row.values, &mut samples);
@@ -222,11 +219,11 @@ pub fn assemble<'a>(
         section.chunks(256).take(AHEAD_BYTES / 256).for_each(record::prefetch);
         while !section.is_empty() {
             record::prefetch(section.get(AHEAD_BYTES..).unwrap_or_default());
+            let number = varint::take(&mut section).ok_or_else(record::damaged)?;
             let start = section;
-            let row = Record::take(&mut section)?;
-            rows.push((shuffle_key(read_tag(&row)?.0), start));
-            nonzeros += row.count;
-            stored_bytes += start.len() - section.len() - record::HEADER_BYTES - TAG_BYTES;
+            nonzeros += Row::take(&mut section).ok_or_else(record::damaged)?.count();
+            rows.push((shuffle_key(number), start));
+            stored_bytes += start.len() - section.len();
         }
     }
     rows.sort_unstable_by_key(|&(key, _)| key);
@@ -240,30 +237,23 @@ pub fn assemble<'a>(
 
     let mut block = ExampleBlockBuilder::new(shape.features);
     // Rescaling adds values and lengthens others. Without it, a row is stored as it is in its run.
-    let rescaled_bytes = 8 * (nonzeros + rows.len() * rescaler.filled().len());
+    let rescaled_bytes = 8 * (nonzeros + rows.len() * (2 + rescaler.filled().len()));
     let is_rescaled = !stats.columns.is_empty();
-    block.reserve(rows.len(), if is_rescaled { rescaled_bytes } else { stored_bytes });
+    block.reserve(if is_rescaled { rescaled_bytes } else { stored_bytes });
     let (mut features, mut values) = (Vec::new(), Vec::new());
     for (i, &(_, mut start)) in rows.iter().enumerate() {
         record::prefetch(rows.get(i + AHEAD_ROWS).map_or(&[], |&(_, start)| start));
-        let row = Record::take(&mut start)?;
-        let (_, class) = read_tag(&row)?;
-        row.unpack(&mut features, &mut values);
-        let known = features.iter().fold(true, |so_far, &f: &u32| so_far & (f < shape.features));
-        let finite = values.iter().fold(true, |so_far, value| so_far & value.is_finite());
-        if !(known && finite && class < shape.classes && (0.0..f32::MAX).contains(&row.weight)) {
+        let row = Row::take(&mut start).expect("it was read before");
+        row.copy_to(&mut features, &mut values);
+        if row.class >= shape.classes
+            || !Row::is_sound(row.weight, &features, &values, shape.features)
+        {
             return Err(foreign_rows());
         }
         rescaler.apply(&mut features, &mut values);
-        block.push(class, row.weight, &features, &values);
+        block.push(row.class, row.weight, &features, &values);
     }
     Ok(block.finish())
-}
-
-fn read_tag(row: &Record) -> Result<(u64, u32)> {
-    let (number, class) = row.tag.split_first_chunk().ok_or_else(record::damaged)?;
-    let class = class.try_into().map_err(|_| record::damaged())?;
-    Ok((u64::from_le_bytes(*number), u32::from_le_bytes(class)))
 }
 
 fn foreign_rows() -> Error {

@@ -14,10 +14,10 @@ use crate::{
     store::Stream,
 };
 
-pub const MAGIC: &[u8; 16] = b"\0rotamax rows 2\n";
+pub const MAGIC: &[u8; 16] = b"\0rotamax rows 3\n";
 /// The part of `MAGIC` that every version has.
 pub const MAGIC_PREFIX: &[u8] = b"\0rotamax rows ";
-const VERSION: FormatVersion = FormatVersion::new("the rows file format", 2);
+const VERSION: FormatVersion = FormatVersion::new("the rows file format", 3);
 const LONGEST_NAMES_BYTES: u64 = 256 << 20;
 
 pub(super) struct RowsFile<'a> {

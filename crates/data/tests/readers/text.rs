@@ -64,7 +64,8 @@ fn a_query_gets_the_values_that_training_rounded_and_every_line_is_a_query() {
     let mut reader = RowReader::open(&[path], data.catalogue()).unwrap();
     let rows: Vec<_> = std::iter::from_fn(|| reader.next_row().unwrap()).collect();
     assert_eq!(rows.iter().map(|row| row.features.len()).collect::<Vec<_>>(), [2, 0, 0]);
-    let rounded = rows[0].values.iter().map(|value| (value * 1e4).round() / 1e4);
+    let mut rounded = rows[0].values.clone();
+    rotamax_algorithm::RowCoding::round(&mut rounded);
     let asked: Vec<_> = rows[0].features.iter().copied().zip(rounded).collect();
     assert!(data.block(0).unwrap().iter().any(|row| row.nonzeros().eq(asked.clone())));
 }

@@ -21,7 +21,7 @@ pub(crate) const SUMMARY_FAN_IN: usize = 6;
 /// What an object spends on finding one section in it, at most.
 const INDEX_BYTES: u64 = 16;
 /// A scattered row carries its number too.
-const RUN_ROW_BYTES: u64 = 12;
+const RUN_ROW_BYTES: u64 = 6;
 
 /// Sizes that no shape gives, and that are known once the files have been parsed. A job is booked
 /// by its shape unless these show that it needs more.
