@@ -15,6 +15,8 @@ class Entry(NamedTuple):
     gloss: str
     topic: str
     parent: str | None
+    # The symbol of each of its links to other entries, such as `@` for the one to its parent.
+    links: list[str]
 
     @property
     def text(self) -> str:
@@ -22,6 +24,7 @@ class Entry(NamedTuple):
 
 
 def read_entries() -> dict[str, Entry]:
+    """Every entry, by a name such as `noun-00001740`."""
     entries = {}
     for kind in ("noun", "verb"):
         for line in Path(f"/usr/share/wordnet/data.{kind}").read_text().splitlines():
@@ -36,7 +39,8 @@ def read_entries() -> dict[str, Entry]:
                 to for link, to in zip(links[::4], links[1::4], strict=True) if link in ("@", "@i")
             ]
             parent = f"{kind}-{parents[0]}" if parents else None
-            entries[f"{kind}-{fields[0]}"] = Entry(words, gloss.strip(), fields[1], parent)
+            entry = Entry(words, gloss.strip(), fields[1], parent, links[::4])
+            entries[f"{kind}-{fields[0]}"] = entry
     return entries
 
 

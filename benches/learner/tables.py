@@ -20,6 +20,7 @@ from compare import ROTAMAX, Learner
 
 sys.path.append(str(Path(__file__).parents[1] / "datasets"))
 import linux  # noqa: E402
+from wordnet import read_entries  # noqa: E402
 
 STEPS = (1, 2, 3, 4, 6, 8, 12)
 CITIES = Path("/usr/share/libtimezonemap/ui/cities15000.txt")
@@ -31,33 +32,25 @@ CITY_FIELDS = (
 
 def wordnet() -> pd.DataFrame:
     """A WordNet entry, with its other fields as columns -> the concept that it is a kind of."""
-    entries = {}
-    for kind in ("noun", "verb"):
-        for line in Path(f"/usr/share/wordnet/data.{kind}").read_text().splitlines():
-            if line.startswith(" "):
-                continue
-            head, gloss = line.split("|", 1)
-            fields = head.split()
-            end = 4 + 2 * int(fields[3], 16)
-            words = ", ".join(fields[4:end:2]).replace("_", " ")
-            links = fields[end + 1 :][: 4 * int(fields[end])]
-            pairs = list(zip(links[::4], links[1::4], strict=True))
-            entries[f"{kind}-{fields[0]}"] = {
-                "label": next((f"{kind}-{to}" for link, to in pairs if link[0] == "@"), None),
-                "text": f"{words}: {gloss.strip()}",
-                "words": words,
-                "gloss": gloss.strip(),
-                "file": fields[1],
-                "speech": kind,
-                "initial": words[0].lower(),
-                "ending": words[-3:].lower(),
-                "capital": words[0].isupper(),
-                "example": '"' in gloss,
-                "last_link": pairs[-1][0] if pairs else "",
-                "synonyms": int(fields[3], 16),
-                "links": len(pairs),
-                "length": len(gloss),
-            }
+    entries = {
+        name: {
+            "label": entry.parent,
+            "text": entry.text,
+            "words": entry.words,
+            "gloss": entry.gloss,
+            "file": entry.topic,
+            "speech": name.partition("-")[0],
+            "initial": entry.words[0].lower(),
+            "ending": entry.words[-3:].lower(),
+            "capital": entry.words[0].isupper(),
+            "example": '"' in entry.gloss,
+            "last_link": entry.links[-1] if entry.links else "",
+            "synonyms": len(entry.words.split(", ")),
+            "links": len(entry.links),
+            "length": len(entry.gloss),
+        }
+        for name, entry in read_entries().items()
+    }
     # A concept with few entries hands them on to its own parent.
     table = pd.DataFrame(entries.values())
     parents = {name: entry["label"] for name, entry in entries.items()}
