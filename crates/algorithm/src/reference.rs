@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use rotamax_base::{Digest, Result};
+use rotamax_base::{Arena, Digest, Result};
 
 use crate::{
     ClassBlock, Examples, Kernel, LapPart, LapRunner, LossSum, MassList, Normalizer, Normalizers,
@@ -44,7 +44,7 @@ pub fn reference(
 
     for epoch in 1..=schedule.epochs() {
         let normalizers: Vec<Normalizers> = (examples.iter().zip(state.normalizers.drain(..)))
-            .map(|(rows, values)| Normalizers::new(rows, values))
+            .map(|(rows, values)| Normalizers::new(rows, &values, &Arena::default()))
             .collect();
         let mut totals = Vec::from_iter(examples.iter().map(|e| vec![Tally::default(); e.rows()]));
 

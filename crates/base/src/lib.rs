@@ -1,6 +1,7 @@
 //! What every other crate shares. It knows nothing about training.
 
 mod allocator;
+mod arena;
 mod buffer;
 mod caller;
 mod digest;
@@ -12,6 +13,7 @@ mod size;
 mod version;
 
 pub use allocator::{MappingAllocator, limit_allocator_slack};
+pub use arena::{Arena, ArenaArray};
 pub use buffer::Buffer;
 pub use caller::{Caller, UserCertificate};
 pub use digest::{Digest, Hasher};

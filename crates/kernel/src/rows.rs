@@ -5,11 +5,10 @@ use rotamax_base::Buffer;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    HeldOutSums, Kernel, LANES, MAX_ROWS, Normalizer,
+    Kernel, LANES, MAX_ROWS,
     dispatch::Routine,
     index::{BATCH_ENTRIES, Entries, Entry, IndexArrays, InvertedIndex},
     prefetch,
-    screen::{Keys, highest_key, screening_key},
     simd::{ROUNDER, Simd},
 };
 
@@ -292,11 +291,11 @@ impl IndexedRows {
             },
             typical_value,
             heads: self.array(0),
-            words: self.array(1),
-            relative_sizes: self.array(2),
-            rows_by_block: self.array(3),
-            block_starts: self.array(4),
-            indexes: [index(5), index(8)],
+            rows_by_block: self.array(1),
+            block_starts: self.array(2),
+            indexes: [index(3), index(6)],
+            words: self.array(9),
+            relative_sizes: self.array(10),
         }
     }
 
@@ -360,6 +359,11 @@ impl<'a> Rows<'a> {
     #[inline(always)]
     pub(crate) fn index(&self, sign: usize) -> InvertedIndex<'a> {
         self.indexes[sign]
+    }
+
+    #[inline(always)]
+    pub(crate) fn relative_sizes(&self) -> &'a [u8] {
+        self.relative_sizes
     }
 
     #[inline(always)]
@@ -465,8 +469,6 @@ impl IndexedRowsBuilder {
             header,
             [
                 cast_slice(&self.heads),
-                cast_slice(&self.words),
-                &relative_sizes,
                 cast_slice(&rows_by_block),
                 cast_slice(&block_starts),
                 cast_slice(&positive.directory),
@@ -475,6 +477,9 @@ impl IndexedRowsBuilder {
                 cast_slice(&negative.directory),
                 cast_slice(&negative.starts),
                 cast_slice(&negative.lists),
+                // The buffer's end does not fill a huge page, so it has the bytes that are read least.
+                cast_slice(&self.words),
+                &relative_sizes,
             ],
         )
     }
@@ -542,77 +547,5 @@ impl Entries for OfOneSign<'_> {
             }
         }
         visit(&batch[..count]);
-    }
-}
-
-/// An example block's normalizers for one epoch, with the short form of them that screening reads.
-#[derive(Clone, Debug)]
-pub struct Normalizers {
-    values: Vec<Normalizer>,
-    /// Each row's [`screening_key`], padded to whole vectors.
-    keys: Vec<Keys>,
-    /// For each of those vectors, the [`highest_key`], padded likewise.
-    highest_keys: Vec<Keys>,
-    held_out: HeldOutSums,
-    /// Each with its key.
-    held_out_rows: Vec<(u16, u16)>,
-}
-
-impl Normalizers {
-    /// The memory that one row takes.
-    pub const ROW_BYTES: usize = size_of::<Normalizer>() + size_of::<u16>();
-
-    /// `values` has one normalizer for each of `rows`.
-    pub fn new(rows: &impl AsRef<IndexedRows>, values: Vec<Normalizer>) -> Self {
-        let rows = rows.as_ref().view();
-        assert_eq!(rows.len(), values.len(), "normalizers of another example block");
-        let (mut held_out, mut held_out_rows) = (HeldOutSums::default(), Vec::new());
-        let mut keys = vec![Keys::zeroed(); values.len().div_ceil(LANES)];
-        for (row, key) in cast_slice_mut(&mut keys)[..values.len()].iter_mut().enumerate() {
-            let target = rows.heads[row].target;
-            *key = screening_key(rows.relative_sizes[row], values[row], target.weight);
-            if target.is_held_out() {
-                held_out_rows.push((row as u16, *key));
-                held_out.add_row(values[row], target.weight);
-            }
-        }
-        let mut highest_keys = vec![Keys::zeroed(); keys.len().div_ceil(LANES)];
-        for (highest, run) in cast_slice_mut(&mut highest_keys).iter_mut().zip(&keys) {
-            *highest = highest_key(run);
-        }
-        Self { values, keys, highest_keys, held_out, held_out_rows }
-    }
-
-    /// What the last epoch measured on this example block's held-out rows.
-    pub fn held_out(&self) -> &HeldOutSums {
-        &self.held_out
-    }
-
-    /// Prefetches what screening reads in every tile.
-    #[inline(always)]
-    pub(crate) fn prefetch_summary(&self) {
-        prefetch(self.held_out_rows.as_ptr(), self.held_out_rows.len());
-        prefetch(self.highest_keys.as_ptr(), self.highest_keys.len());
-    }
-
-    #[inline(always)]
-    pub(crate) fn held_out_rows(&self) -> &[(u16, u16)] {
-        &self.held_out_rows
-    }
-
-    /// One for each row.
-    #[inline(always)]
-    pub fn values(&self) -> &[Normalizer] {
-        &self.values
-    }
-
-    #[inline(always)]
-    pub(crate) fn keys(&self) -> &[Keys] {
-        &self.keys
-    }
-
-    #[inline(always)]
-    pub(crate) fn highest_keys(&self) -> &[Keys] {
-        &self.highest_keys
     }
 }

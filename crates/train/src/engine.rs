@@ -236,7 +236,9 @@ impl<'a> Engine<'a> {
         report: &(dyn Fn(u64) -> Result<()> + Sync),
     ) -> Result<Work> {
         let examples = self.examples();
-        let prepare = |rows: &Examples| Ok(Normalizers::new(rows, self.normalizers(rows.index())?));
+        let arena = Normalizers::arena_for(examples);
+        let prepare =
+            |rows: &Examples| Ok(Normalizers::new(rows, &self.normalizers(rows.index())?, &arena));
         let normalizers = map(self.plan.workers, examples, prepare)?;
         let (pass, total) = (Pass { examples, normalizers, parts_left, report }, Mutex::default());
         each(self.plan.workers, tasks.len(), |worker, task| {

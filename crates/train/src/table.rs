@@ -2,7 +2,7 @@
 
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use parking_lot::Mutex;
-use rotamax_base::Result;
+use rotamax_base::{Arena, ArenaArray, Result};
 use rotamax_data::{Dataset, Shelf};
 
 /// It starts as all zero bits.
@@ -12,27 +12,33 @@ pub(crate) struct Table<T> {
 }
 
 enum Block<T> {
-    InMemory(Vec<T>),
+    InMemory(ArenaArray<T>),
     InFile { offset: u64, rows: usize },
 }
 
 impl<T: Pod> Table<T> {
     pub fn new(data: &Dataset, spill: Shelf) -> Result<Self> {
+        let shape = data.catalogue().shape();
+        let bytes = shape.rows as usize * size_of::<T>();
+        let arena =
+            spill.take_memory(bytes).then(|| Arena::new(bytes, shape.example_blocks as usize));
         let block = |index| {
             let rows = data.block_rows(index);
-            let zeros = vec![T::zeroed(); rows];
-            Ok(Mutex::new(match spill.take_memory(size_of_val(&zeros[..])) {
-                true => Block::InMemory(zeros),
-                false => Block::InFile { offset: spill.put_on_disk(cast_slice(&zeros))?, rows },
+            Ok(Mutex::new(match &arena {
+                Some(arena) => Block::InMemory(arena.zeroed(rows)),
+                None => {
+                    let offset = spill.put_on_disk(&vec![0; rows * size_of::<T>()])?;
+                    Block::InFile { offset, rows }
+                }
             }))
         };
-        let blocks = (0..data.catalogue().shape().example_blocks).map(block);
+        let blocks = (0..shape.example_blocks).map(block);
         Ok(Self { blocks: blocks.collect::<Result<_>>()?, spill })
     }
 
     pub fn read(&self, example_block: u32) -> Result<Vec<T>> {
         match *self.blocks[example_block as usize].lock() {
-            Block::InMemory(ref values) => Ok(values.clone()),
+            Block::InMemory(ref values) => Ok(values.to_vec()),
             Block::InFile { offset, rows } => self.load(offset, rows),
         }
     }

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::{
     Mass, Normalizers, Tally, add_packed_tallies, pack_tallies, unpack_normalizers,
 };
-use rotamax_base::{Error, Result, Sabotage};
+use rotamax_base::{Arena, ArenaArray, Error, Result, Sabotage};
 use rotamax_protocol::{Failure, Located, Open, Span, Ticket};
 
 use crate::{Node, slice::HeldSlice, transfer::staggered};
@@ -23,7 +23,7 @@ pub(crate) struct Sum {
     /// By class block, how often its mass has been added.
     counts: Vec<u8>,
     /// By row.
-    tallies: Vec<Tally>,
+    tallies: ArenaArray<Tally>,
 }
 
 impl Sum {
@@ -109,6 +109,21 @@ impl Accumulator {
     }
 }
 
+/// The memory of an accumulator, which tiles read and write at random.
+struct Arenas {
+    normalizers: Arena,
+    tallies: Arena,
+}
+
+impl Arenas {
+    fn new(slice: &HeldSlice) -> Self {
+        let blocks = Vec::from_iter(slice.blocks().map(|block| slice.examples(block)));
+        let rows: usize = blocks.iter().map(|block| block.rows()).sum();
+        let tallies = Arena::new(rows * size_of::<Tally>(), blocks.len());
+        Self { normalizers: Normalizers::arena_for(blocks), tallies }
+    }
+}
+
 /// An example block's number, and its part of an accumulator.
 type Prepared = (u32, (Normalizers, Mutex<Sum>));
 
@@ -131,7 +146,9 @@ impl Node {
             let within = |blocks: &Range<u32>| blocks.start.max(start)..blocks.end.min(end);
             spans.iter().map(|span| (within(&span.blocks), Some(span))).collect()
         };
-        let runs = runs.into_iter().map(|(blocks, span)| self.prepare_run(&slice, blocks, span));
+        let arenas = Arc::new(Arenas::new(&slice));
+        let runs =
+            runs.into_iter().map(|(blocks, span)| self.prepare_run(&slice, &arenas, blocks, span));
         let runs = stream::iter(staggered(runs, ticket)).buffer_unordered(self.calls_at_once());
         let mut prepared: Vec<Prepared> = runs.try_concat().await?;
         prepared.sort_by_key(|&(block, _)| block);
@@ -144,6 +161,7 @@ impl Node {
     async fn prepare_run(
         &self,
         slice: &Arc<HeldSlice>,
+        arenas: &Arc<Arenas>,
         blocks: Range<u32>,
         span: Option<&Span<Located>>,
     ) -> Result<Vec<Prepared>, Failure> {
@@ -151,7 +169,7 @@ impl Node {
             Some(span) => Some(self.read_sections(span, blocks.clone()).await?),
             None => None,
         };
-        let slice = slice.clone();
+        let (slice, arenas) = (slice.clone(), arenas.clone());
         let prepare = move |(place, block)| {
             let (schedule, examples) = (slice.schedule(), slice.examples(block));
             let values = match &stored {
@@ -159,8 +177,8 @@ impl Node {
                 None => schedule.initial_normalizers(examples),
             };
             let counts = vec![0; schedule.layout().class_blocks() as usize];
-            let sum = Sum { counts, tallies: vec![Tally::default(); examples.rows()] };
-            Ok((block, (Normalizers::new(examples, values), Mutex::new(sum))))
+            let sum = Sum { counts, tallies: arenas.tallies.zeroed(examples.rows()) };
+            Ok((block, (Normalizers::new(examples, &values, &arenas.normalizers), Mutex::new(sum))))
         };
         let prepare_all = move || blocks.enumerate().map(prepare).collect::<Result<_>>();
         Ok(self.runtime.blocking(prepare_all).await?)

@@ -6,7 +6,7 @@ use rotamax_algorithm::{
     ClassBlock, Combiner, Config, Examples, LapPart, LapRunner, MassList, Normalizers, Schedule,
     Tally, reference,
 };
-use rotamax_base::{Buffer, ErrorKind};
+use rotamax_base::{Arena, Buffer, ErrorKind};
 use rotamax_kernel::mix;
 
 use crate::rows::{Bench, epochs, exact, synth_text};
@@ -32,7 +32,9 @@ impl Job {
         reference(&schedule, kernel, &examples, initial.collect(), |end| {
             if end.epoch == 2 {
                 let values = examples.iter().zip(end.normalizers.clone());
-                normalizers = values.map(|(rows, values)| Normalizers::new(rows, values)).collect();
+                normalizers = values
+                    .map(|(rows, values)| Normalizers::new(rows, &values, &Arena::default()))
+                    .collect();
                 blocks = end.blocks.clone();
             }
             Ok(())

@@ -1,0 +1,95 @@
+//! Many arrays of middling size in one allocation.
+
+use std::{
+    marker::PhantomData,
+    ops::{Deref, DerefMut},
+    sync::Mutex,
+};
+
+use bytemuck::Pod;
+use bytes::BytesMut;
+
+const CACHE_LINE_BYTES: usize = 64;
+
+/// One large allocation from which arrays are cut, so that they can lie in huge pages together.
+///
+/// Use it for arrays that are read at random and are all dropped at about the same time. Its memory is
+/// freed when the last of them is. An array that does not fit gets an allocation of its own, so the
+/// empty arena that `default` gives is an ordinary allocator.
+#[derive(Default)]
+pub struct Arena {
+    unused: Mutex<BytesMut>,
+}
+
+impl Arena {
+    /// An arena with room for so many `arrays`, if they have so many `bytes` in all.
+    pub fn new(bytes: usize, arrays: usize) -> Self {
+        Self { unused: Mutex::new(BytesMut::zeroed(bytes + arrays * CACHE_LINE_BYTES)) }
+    }
+
+    /// An array of `len` zeros that starts on a cache line.
+    pub fn zeroed<T: Pod>(&self, len: usize) -> ArenaArray<T> {
+        let length = len * size_of::<T>();
+        let bytes = cut(&mut self.unused.lock().unwrap(), length)
+            .or_else(|| cut(&mut BytesMut::zeroed(length + CACHE_LINE_BYTES), length));
+        ArenaArray { bytes: bytes.expect("the new allocation has room"), element: PhantomData }
+    }
+
+    /// An array with these values.
+    pub fn copy_of<T: Pod>(&self, values: &[T]) -> ArenaArray<T> {
+        let mut array = self.zeroed(values.len());
+        array.copy_from_slice(values);
+        array
+    }
+}
+
+/// Takes `length` bytes from the first cache line of `unused` on, if it has so many.
+fn cut(unused: &mut BytesMut, length: usize) -> Option<BytesMut> {
+    let padding = unused.as_ptr().addr().wrapping_neg() % CACHE_LINE_BYTES;
+    (padding + length <= unused.len()).then(|| unused.split_to(padding + length).split_off(padding))
+}
+
+/// An array in an [`Arena`]. A clone has an allocation of its own.
+#[derive(Debug)]
+pub struct ArenaArray<T> {
+    bytes: BytesMut,
+    element: PhantomData<T>,
+}
+
+impl<T: Pod> Deref for ArenaArray<T> {
+    type Target = [T];
+
+    #[inline(always)]
+    fn deref(&self) -> &[T] {
+        bytemuck::cast_slice(&self.bytes)
+    }
+}
+
+impl<T: Pod> DerefMut for ArenaArray<T> {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut [T] {
+        bytemuck::cast_slice_mut(&mut self.bytes)
+    }
+}
+
+impl<T: Pod> Clone for ArenaArray<T> {
+    fn clone(&self) -> Self {
+        Arena::default().copy_of(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn arrays_are_aligned_neighbours_until_the_arena_is_full() {
+        let arena = Arena::new(2 * 100, 2);
+        let arrays = [1_u32, 2, 3].map(|value| arena.copy_of(&[value; 25]));
+        drop(arena);
+        let starts = arrays.each_ref().map(|array| array.as_ptr().addr());
+        assert_eq!((starts[1] - starts[0], starts.map(|start| start % 64)), (128, [0; 3]));
+        assert_eq!(arrays.map(|array| array.clone().iter().sum::<u32>()), [25, 50, 75]);
+        assert!(Arena::default().zeroed::<u64>(0).is_empty());
+    }
+}
