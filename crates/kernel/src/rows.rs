@@ -352,6 +352,11 @@ impl<'a> Rows<'a> {
     }
 
     #[inline(always)]
+    pub(crate) fn prefetch_first_nonzero(&self, row: usize) {
+        prefetch(self.words.as_ptr().wrapping_add(self.heads[row].start as usize), 1);
+    }
+
+    #[inline(always)]
     pub(crate) fn prefetch_nonzeros(&self, row: usize) {
         self.nonzeros(row).prefetch();
     }

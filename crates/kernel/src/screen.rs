@@ -56,6 +56,9 @@ const LARGE_RELATIVE_VALUE: f32 = 1.25;
 /// A held-out row is always scored where one other row in this many would be.
 const LARGEST_CERTAIN_BOOST: f32 = 32.0;
 
+/// How many runs of rows ahead their keys are prefetched.
+const KEYS_AHEAD: usize = 48;
+
 /// The settings of screening, which are the same for all of a job's tiles.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ScreenRule {
@@ -398,9 +401,11 @@ impl Screen {
         }
         let runs =
             &self.runs[..self.runs[..count].partition_point(|&run| usize::from(run) < keys.len())];
-        runs.iter().for_each(|&run| prefetch(keys.as_ptr().wrapping_add(run.into()), 1));
+        let prefetch_keys = |&run: &u16| prefetch(keys.as_ptr().wrapping_add(run.into()), 1);
+        runs.iter().take(KEYS_AHEAD).for_each(prefetch_keys);
         let mut count = 0;
-        for run in runs.iter().map(|&run| usize::from(run) % RUNS) {
+        for (i, run) in runs.iter().map(|&run| usize::from(run) % RUNS).enumerate() {
+            runs.get(i + KEYS_AHEAD).into_iter().for_each(prefetch_keys);
             let levels = levels(&hints.as_chunks().0[run], &keys[run]);
             let drawn = S::lanes_above(&levels, self.limits.as_flattened()[run]);
             let rows = drawn | std::mem::take(&mut self.marks.rows_by_run[run]);

@@ -38,9 +38,9 @@ use crate::{
 const BATCH_ROWS: usize = 32;
 const BATCH_TERMS: usize = 4096;
 
-/// How many chosen rows ahead the non-zeros are prefetched, and before them the rows' heads.
-const NONZEROS_AHEAD: usize = BATCH_ROWS + 8;
-const HEADS_AHEAD: usize = NONZEROS_AHEAD + 24;
+/// The non-zeros are prefetched for this many chosen rows at a time, as many rows before they are
+/// scored. The rows' heads are prefetched as many rows before that.
+const PREFETCHED_ROWS: usize = 32;
 
 /// A screened row's mass in another block is rounded to a multiple of 2^−8, which is fine beside the
 /// noise of the draws. Most masses then become zero, and their rows' sums need not be touched.
@@ -182,15 +182,15 @@ impl Routine for Tile<'_> {
         let mut chosen = std::mem::take(&mut self.scratch.chosen);
         let inverse_probabilities = self.choose_rows::<S>(rows, &mut chosen, &mut work);
 
-        // If every row is scored, the processor prefetches the rows by itself.
-        if self.screen_rule.is_some() {
-            chosen.iter().take(HEADS_AHEAD).for_each(|first| self.prefetch_head(rows, *first));
-            for first in chosen.iter().take(NONZEROS_AHEAD) {
-                rows.prefetch_nonzeros(first.row.into());
-            }
-        }
         let (mut left, mut scored) = (&chosen[..], [Scored::default(); BATCH_ROWS]);
+        let mut prefetched = 0;
         while !left.is_empty() {
+            // If every row is scored, the processor prefetches the rows by itself.
+            let wanted = chosen.len() - left.len() + 3 * PREFETCHED_ROWS;
+            while self.screen_rule.is_some() && prefetched < wanted {
+                self.prefetch_rows(rows, &chosen, prefetched);
+                prefetched += PREFETCHED_ROWS;
+            }
             let count = self.score_batch::<S>(rows, left, &mut scored);
             let (batch, boosts) = (&left[..count], &inverse_probabilities);
             for place in set_bits(self.record_batch(rows, batch, &scored, boosts, &mut work)) {
@@ -236,10 +236,22 @@ impl Tile<'_> {
         )
     }
 
+    /// Prefetches the heads of some chosen rows from `first` on, and the non-zeros of those before.
+    ///
+    /// A prefetch that has to translate its address holds up the instructions after it. In a short
+    /// loop the processor translates several at once, which it could not do between rows' arithmetic.
     #[inline(always)]
-    fn prefetch_head(&self, rows: &Rows, choice: Choice) {
-        rows.prefetch_head(choice.row.into());
-        prefetch(self.normalizers.values().as_ptr().wrapping_add(choice.row.into()), 1);
+    fn prefetch_rows(&self, rows: &Rows, chosen: &[Choice], first: usize) {
+        let from = |first: usize| chosen.iter().skip(first).take(PREFETCHED_ROWS);
+        let normalizers = self.normalizers.values().as_ptr();
+        for choice in from(first) {
+            rows.prefetch_head(choice.row.into());
+            prefetch(normalizers.wrapping_add(choice.row.into()), 1);
+        }
+        if let Some(earlier) = first.checked_sub(PREFETCHED_ROWS) {
+            from(earlier).for_each(|choice| rows.prefetch_first_nonzero(choice.row.into()));
+            from(earlier).for_each(|choice| rows.prefetch_nonzeros(choice.row.into()));
+        }
     }
 
     /// Scores a batch from the start of `chosen`, and returns how many rows it has.
@@ -261,14 +273,7 @@ impl Tile<'_> {
 
         let (weights, unit) = (self.weights.rows(), self.weights.unit as f32);
         let intercepts = S::from_array(self.intercepts);
-        let later = if self.screen_rule.is_some() { chosen } else { &[] };
         for (place, choice) in chosen[..count].iter().enumerate() {
-            if let Some(later) = later.get(place + HEADS_AHEAD) {
-                self.prefetch_head(rows, *later);
-            }
-            if let Some(later) = later.get(place + NONZEROS_AHEAD) {
-                rows.prefetch_nonzeros(later.row.into());
-            }
             let row = usize::from(choice.row);
             let dot: S = self.scratch.terms.dot(weights, starts[place]..starts[place + 1]);
             let scores = dot.mul_add(S::splat(unit * rows.head(row).value_unit), intercepts);
