@@ -7,7 +7,6 @@
 use std::{
     collections::VecDeque,
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
 use rotamax_base::{Digest, Error, Result};
@@ -26,10 +25,6 @@ const WRITING_THREADS: u32 = 2;
 /// A pack takes no further batch once it has this much, so that its first batch does not wait long.
 const FULL_PACK_BYTES: u64 = 4 << 20;
 const FULL_PACK_OBJECTS: usize = 256;
-/// A light batch waits until this long after the last pack was begun, so that others can join it. A
-/// pack takes over half a millisecond of processor time, however little it holds.
-const PACK_INTERVAL: Duration = Duration::from_millis(5);
-const LIGHT_BATCH_BYTES: usize = 512 << 10;
 
 /// Small objects that are stored together or not at all.
 #[derive(Clone)]
@@ -64,17 +59,11 @@ type Waiter = oneshot::Sender<Result<()>>;
 pub(super) struct GroupCommit {
     threads: Cores,
     queue: Mutex<VecDeque<(Arc<Batch>, Waiter)>>,
-    /// Light batches wait until this time.
-    next_pack_at: Mutex<Duration>,
 }
 
 impl GroupCommit {
     pub fn new(runtime: Arc<dyn Runtime>) -> Self {
-        Self {
-            threads: Cores::new(runtime, WRITING_THREADS),
-            queue: Mutex::default(),
-            next_pack_at: Mutex::default(),
-        }
+        Self { threads: Cores::new(runtime, WRITING_THREADS), queue: Mutex::default() }
     }
 
     /// The first waiting batch of this durability whose task still wants it written.
@@ -97,11 +86,6 @@ impl ObjectStore {
         self.group_commit.queue.lock().unwrap().push_back((batch.clone(), waiter));
         // Each batch asks for a thread, and gives up its turn if an earlier one takes it along.
         let take_turn = async {
-            let delay =
-                self.group_commit.next_pack_at.lock().unwrap().saturating_sub(self.runtime.now());
-            if !delay.is_zero() && batch.bytes.len() < LIGHT_BATCH_BYTES {
-                self.runtime.sleep(delay).await;
-            }
             let write = move || {
                 while store.group_commit.is_waiting(&batch) {
                     store.write_group(batch.durability);
@@ -119,7 +103,6 @@ impl ObjectStore {
 
     /// Writes waiting batches to one pack, and answers each of them.
     fn write_group(self: &Arc<Self>, durability: Durability) {
-        *self.group_commit.next_pack_at.lock().unwrap() = self.runtime.now() + PACK_INTERVAL;
         let mut reservation = Reservation::new(self, durability);
         let (mut waiters, mut file) = (Vec::new(), None);
         while reservation.bytes() < FULL_PACK_BYTES
