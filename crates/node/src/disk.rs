@@ -44,6 +44,13 @@ impl Folder {
         };
         prepare().map_err(at(path))
     }
+
+    /// What its files take of the disk. A file with several names counts once, and its holes do not.
+    pub fn held_bytes(&self) -> Result<u64> {
+        let entries = fs::read_dir(&self.path).map_err(at(&self.path))?;
+        let files = entries.filter_map(|entry| entry.ok()?.metadata().ok());
+        Ok(files.map(|file| file.blocks() * 512 / file.nlink().max(1)).sum())
+    }
 }
 
 /// Tries a hard link and a hole. A disk that is only full, or failing for now, is not held against it.
@@ -206,12 +213,12 @@ mod tests {
         let disk = Folder::open(scratch.path()).unwrap();
         assert!(disk.supports_packs());
         write(&disk, &[7; 1_000_000], &["one", "two"]).unwrap();
+        assert!((1_000_000..1_200_000).contains(&disk.held_bytes().unwrap()));
         disk.punch_holes("one", &[10..20, 100..500_000, 500_100..1_000_000]).unwrap();
-        let path = scratch.path().join("two");
-        let bytes = fs::read(&path).unwrap();
+        let bytes = fs::read(scratch.path().join("two")).unwrap();
         assert_eq!(bytes.len(), 1_000_000);
         assert_eq!([&bytes[..10], &bytes[20..100], &bytes[500_000..500_100]].concat(), [7; 190]);
-        assert!(fs::metadata(path).unwrap().blocks() * 512 < 300_000);
+        assert!(disk.held_bytes().unwrap() < 300_000);
     }
 
     #[test]

@@ -38,13 +38,10 @@ pub struct Settings {
 }
 
 impl Settings {
-    fn spec(&self, host: &Host) -> Result<NodeSpec> {
+    fn spec(&self, host: &Host, objects: &Folder) -> Result<NodeSpec> {
         let disk_bytes = match self.disk_bytes {
             Some(bytes) => bytes,
-            None => {
-                let held: u64 = host.disk.list()?.iter().map(|(_, bytes)| bytes).sum();
-                held + usable_bytes(&self.folder)?
-            }
+            None => objects.held_bytes()? + usable_bytes(&self.folder)?,
         };
         Ok(NodeSpec {
             peer: Peer {
@@ -78,8 +75,9 @@ async fn serve(mut settings: Settings) -> Result<Infallible> {
     if settings.advertise.port == 0 {
         settings.advertise.port = listener.address().port();
     }
-    let host = real_host(&settings, link)?;
-    let node = Node::start(settings.spec(&host)?, settings.timeouts, host).await?;
+    let objects = Arc::new(Folder::open(&settings.folder.join("objects"))?);
+    let host = real_host(&settings, link, objects.clone())?;
+    let node = Node::start(settings.spec(&host, &objects)?, settings.timeouts, host).await?;
     tracing::info!("{} is listening as {}", settings.name, settings.advertise);
     tokio::spawn(process::trim_heap());
     if let Some(web) = web {
@@ -92,14 +90,14 @@ async fn serve(mut settings: Settings) -> Result<Infallible> {
     Ok(listener.run(serve).await)
 }
 
-fn real_host(settings: &Settings, link: Arc<Link>) -> Result<Host> {
+fn real_host(settings: &Settings, link: Arc<Link>, objects: Arc<Folder>) -> Result<Host> {
     let runtime = TokioRuntime::current();
     let identity = settings.credentials.as_ref().map(|c| c.identity(Holder::Node)).transpose()?;
     let etcd = EtcdCluster::new(settings.etcd.clone(), settings.etcd_tls.clone(), runtime.random());
     Ok(Host {
         runtime,
         network: Arc::new(TcpNetwork::new(identity.as_ref(), link.clone())?),
-        disk: Arc::new(Folder::open(&settings.folder.join("objects"))?),
+        disk: objects,
         records_disk: Arc::new(Folder::open(&settings.folder.join("records"))?),
         etcd: Arc::new(etcd),
         machine: Arc::new(ThisMachine { roots: DataRoots::new(&settings.data_roots)?, link }),

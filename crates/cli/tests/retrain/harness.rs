@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     fs,
     ops::Deref,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process::{Command, Output},
     sync::{Condvar, Mutex},
@@ -157,10 +158,14 @@ impl Cluster {
     pub fn disk_bytes(&self) -> Vec<u64> {
         let folders = fs::read_dir(self.path("cluster/nodes")).unwrap();
         // A file may be collected between the listing and the look at it.
-        let size = |file: PathBuf| file.metadata().map_or(0, |file| file.len());
+        // A pack has several names, and may have holes.
+        let size = |file: PathBuf| {
+            file.metadata().map(|it| (it.ino(), it.len().min(it.blocks() * 512))).ok()
+        };
         let counted = |node: PathBuf| {
             let files = files_under(&node).into_iter();
-            files.filter(|file| !file.starts_with(node.join("records"))).map(size).sum()
+            let files = files.filter(|file| !file.starts_with(node.join("records")));
+            BTreeMap::from_iter(files.filter_map(size)).into_values().sum()
         };
         folders.map(|node| counted(node.unwrap().path())).collect()
     }

@@ -29,6 +29,13 @@ struct File {
 }
 
 impl File {
+    fn new(name: &str, inode: u64, bytes: &Arc<Vec<u8>>, fsynced: bool) -> Self {
+        let parsed = CopyFile::parse(name, bytes.len() as u64);
+        let copy = parsed.map(|file| file.copy);
+        let range = parsed.map_or(0..bytes.len() as u64, |file| file.range());
+        Self { inode, bytes: bytes.clone(), copy, range, fsynced, damaged: false }
+    }
+
     fn saved_digest(&self) -> Option<Digest> {
         self.copy.filter(|_| self.fsynced).map(|copy| copy.object.digest)
     }
@@ -309,16 +316,25 @@ impl NewFile for Unnamed {
     }
 
     fn finish_linked(self: Box<Self>, names: &[String], durable: bool) -> Result<()> {
-        check_fsync(durable)?;
-        if names.len() > 1 {
-            diary::count("packs written");
-        }
         let inode = DISKS.with_borrow_mut(|disks| {
             disks.last_inode += 1;
             disks.last_inode
         });
         let bytes = Arc::new(self.bytes);
-        names.iter().for_each(|name| add_name(self.node, name, (inode, bytes.clone()), durable));
+        let named =
+            names.iter().map(|name| (name.clone(), File::new(name, inode, &bytes, durable)));
+        if let Err(error) = check_fsync(durable) {
+            // If it is the folder's fsync that fails, the names are removed again, but not durably.
+            // A power loss then leaves a pack with only some of its names.
+            if random::chance(0.5) {
+                with(self.node, |drive| drive.unsynced_removals.extend(named));
+            }
+            return Err(error);
+        }
+        if names.len() > 1 {
+            diary::count("packs written");
+        }
+        named.for_each(|(name, file)| add_name(self.node, name, file));
         Ok(())
     }
 }
@@ -338,13 +354,10 @@ fn check_fsync(durable: bool) -> Result<()> {
     Ok(())
 }
 
-fn add_name(node: usize, name: &str, (inode, bytes): (u64, Arc<Vec<u8>>), durable: bool) {
-    let parsed = CopyFile::parse(name, bytes.len() as u64);
-    let copy = parsed.map(|file| file.copy);
-    let range = parsed.map_or(0..bytes.len() as u64, |file| file.range());
-    let file = File { inode, bytes, copy, range, fsynced: durable, damaged: false };
+fn add_name(node: usize, name: String, file: File) {
+    let (copy, durable) = (file.copy, file.fsynced);
     with(node, |drive| {
-        drive.files.0.insert(name.to_owned(), file);
+        drive.files.0.insert(name, file);
         drive.unsynced_removals.retain(|_| !durable);
     });
     let is_first = |copy: StoredCopy| saved_copies(copy.object.digest).len() == 1;
