@@ -50,6 +50,9 @@ copies of a row counted once. A hash of the value alone samples distinct values 
 The rows are now counted in a histogram of at most 1,024 buckets, which drops as few of a value's last bits as it can. That is exact for a column of
 few values, and does not depend on the order of the rows. Where a bucket is too coarse, its quantiles repeat, and the sample of distinct values fills in.
 
+The histogram also says how many rows the rare values have, and they now get only as many bins as those rows can fill. Before, 150 non-zeros in 300,000 rows
+were spread over 31 bins. Beside five other columns that predict the label well, the recall of the class that they decide was 48% (of 48 test rows), and is now 96%.
+
 ## A wrong header in a pipe
 
 A model of one text column takes plain lines as well as tables. A table whose header had none of the model's names was read as lines, and its header was

@@ -33,8 +33,9 @@ struct Histogram {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Bucket {
-    /// The [`ordered_bits`] of its lowest value.
+    /// The [`ordered_bits`] of its lowest value and of its highest.
     lowest: u32,
+    highest: u32,
     rows: u64,
 }
 
@@ -43,6 +44,7 @@ impl Histogram {
         let key = more.lowest.unbounded_shr(self.dropped_bits);
         let bucket = self.buckets.entry(key).or_insert(Bucket { rows: 0, ..more });
         bucket.lowest = bucket.lowest.min(more.lowest);
+        bucket.highest = bucket.highest.max(more.highest);
         bucket.rows = bucket.rows.saturating_add(more.rows);
         if self.buckets.len() > SAMPLE_VALUES {
             self.merge(Self { dropped_bits: self.dropped_bits + 1, buckets: HashMap::default() });
@@ -54,6 +56,15 @@ impl Histogram {
             std::mem::swap(self, &mut other);
         }
         other.buckets.into_values().for_each(|bucket| self.add(bucket));
+    }
+
+    /// About what share of the rows has none of these values.
+    fn share_without(&self, values: &[f32]) -> f64 {
+        let is_among =
+            |it: &Bucket| it.lowest == it.highest && values.contains(&number_of(it.lowest));
+        let rows = |bucket: &Bucket| u128::from(bucket.rows);
+        let others: u128 = self.buckets.values().filter(|it| !is_among(it)).map(rows).sum();
+        others as f64 / self.buckets.values().map(rows).sum::<u128>() as f64
     }
 
     /// The values of up to [`SAMPLE_VALUES`] rows, taken at equal steps through the sorted column.
@@ -128,7 +139,8 @@ impl NumberSamples {
     pub fn offer(&mut self, row: &RawRow) {
         for &(group, number) in row.text.iter().flat_map(|terms| &terms.numbers) {
             let (samples, bits) = (self.by_group.entry(group).or_default(), number.to_bits());
-            samples.of_rows.add(Bucket { lowest: ordered_bits(number), rows: 1 });
+            let value = ordered_bits(number);
+            samples.of_rows.add(Bucket { lowest: value, highest: value, rows: 1 });
             samples.of_distinct_values.offer((mix(bits.into()), bits));
         }
     }
@@ -153,12 +165,16 @@ impl NumberSamples {
     /// learn them from, and fewer if the column has few distinct values.
     pub(super) fn centres(&self, group: usize, rows_per_class: u64) -> Vec<f32> {
         let Some(samples) = self.by_group.get(&(group as u16)) else { return Vec::new() };
-        let bins = rows_per_class.isqrt().clamp(FEWEST_BINS, MOST_BINS) as usize;
+        let bins_for = |rows: u64| rows.isqrt().clamp(FEWEST_BINS, MOST_BINS) as usize;
+        let bins = bins_for(rows_per_class);
         let mut centres = quantiles(&samples.of_rows.ascending_values(), bins);
-        // A common value is several of the quantiles. The bins that this frees go to the others.
+        // A common value is several of the quantiles. The bins that this frees go to the others,
+        // as far as those have the rows to learn them from.
+        let other_rows = rows_per_class as f64 * samples.of_rows.share_without(&centres);
+        let more_bins = bins_for(other_rows as u64).min(bins - centres.len());
         let mut others = samples.of_distinct_values.ascending_values();
         others.retain(|value| !centres.contains(value));
-        centres.extend(quantiles(&others, bins - centres.len()));
+        centres.extend(quantiles(&others, more_bins));
         centres.sort_unstable_by(f32::total_cmp);
         centres
     }

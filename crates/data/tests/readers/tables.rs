@@ -279,6 +279,14 @@ fn a_number_column_that_nearly_always_has_one_value_tells_the_others_from_it() {
 }
 
 #[test]
+fn a_few_rare_numbers_share_a_few_bins() {
+    let rows = (0..24_000).map(|i| format!("{},{}\n", i % 2, if i % 500 == 7 { i } else { 0 }));
+    let table = "label,refund\n".to_owned() + &String::from_iter(rows);
+    let catalogue = catalogue_of(&table, &options(json!({"number_column": "refund"})));
+    assert!((5..=7).contains(&catalogue.shape().features), "{:?}", catalogue.shape());
+}
+
+#[test]
 fn a_warm_start_matches_features_by_column_and_term() {
     let mut options = ReadOptions { min_count: Some(1), ..listing_options() };
     let parent = catalogue_of(LISTINGS, &options);
