@@ -20,6 +20,9 @@ about its tenth, and a rule that depends on which trial is ahead would depend on
 - **Hold out by a hash of the row, in the parser.** It is one condition, it does not depend on the cuts,
   and copies of a row stay on one side. It costs a second reading to collect those rows, and a third
   to train the best settings on everything. `--validation` avoids both.
+  The hash covered the label at first. Then a text with several labels was trained on with exactly those that were not
+  held out, and a table of five distinct texts got a top-1 of 0% where the model had 84%. The label is now left out, and
+  `tune` warns when most held-out rows are copies, since new rows would then seldom be unseen.
 
 **The default settings to try** change `C` alone and `step` alone, which makes 8 trials and not 20. The first
 guess was `C` from 3 to 300 and steps of 2, 8 and 32. At aa2cd95, on rows held out of WordNet and of the

@@ -158,3 +158,18 @@ fn a_failed_write_leaves_the_old_model_and_nothing_else() {
         "trained on data",
     );
 }
+
+#[test]
+fn tune_warns_if_the_held_out_rows_are_mostly_copies() {
+    let folder = tempfile::TempDir::new().unwrap();
+    for (texts, warns) in [(100, true), (2000, false)] {
+        let rows = (0..2000)
+            .map(|row| format!("{}\tw{} v{}\n", row % 3, row % texts % 50, row % texts / 50));
+        std::fs::write(folder.path().join("a.tsv"), String::from_iter(rows)).unwrap();
+        let mut tune = Command::new(env!("CARGO_BIN_EXE_rotamax"));
+        tune.current_dir(&folder).args("tune a.tsv --local --try epochs=1 --out model".split(' '));
+        let output = tune.output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && said.contains("19 others") == warns, "{said}");
+    }
+}

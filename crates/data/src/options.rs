@@ -221,7 +221,7 @@ pub struct ReadOptions {
     /// Match features with a warm start's parent by index, even if they seem to be renumbered.
     pub same_indices: bool,
     /// Leave one row in this many out of training, to judge settings on. A row is chosen by a hash
-    /// of its label and its cells or features, so copies of a row are all on one side.
+    /// of its cells or features, so rows that differ only in their labels are all on one side.
     pub hold_out: Option<u32>,
     /// The columns were taken from a model and not from the user. A file without columns, such as
     /// LIBSVM, is then read without them instead of being refused.

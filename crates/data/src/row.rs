@@ -151,18 +151,20 @@ impl RawRow {
 
     /// A hash of the label and the features, which is the same whatever file the row came from.
     pub(crate) fn content_hash(&self) -> u64 {
-        let parts = [cast_slice(&self.keys), cast_slice(&self.values)];
-        parts
-            .iter()
-            .fold(xxh3_64(self.label.as_bytes()), |hash, part| xxh3_64_with_seed(part, hash))
+        self.features_hash(xxh3_64(self.label.as_bytes()))
+    }
+
+    fn features_hash(&self, seed: u64) -> u64 {
+        xxh3_64_with_seed(cast_slice(&self.values), xxh3_64_with_seed(cast_slice(&self.keys), seed))
     }
 
     /// Whether [`crate::ReadOptions::hold_out`] leaves the row out of training.
     pub(crate) fn is_held_out(&self, one_in: Option<u32>) -> bool {
-        // Trials with different features of one text must be judged on the same rows.
+        // Trials with different features of one text must be judged on the same rows. The label has no
+        // part in it, or the model would be trained on a held-out text with only its other labels.
         let hash = || match &self.text {
-            Some(terms) => xxh3_64_with_seed(self.label.as_bytes(), terms.cells_hash),
-            None => self.content_hash(),
+            Some(terms) => xxh3_64(&terms.cells_hash.to_le_bytes()),
+            None => self.features_hash(0),
         };
         let is_chosen = |one_in: u32| hash().is_multiple_of(one_in.into());
         one_in.is_some_and(is_chosen) && !self.label.is_empty()

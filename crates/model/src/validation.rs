@@ -1,6 +1,6 @@
 //! Held-out rows that are kept in memory, and scored on a model as its class blocks pass by.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use rotamax_algorithm::ClassBlock;
 use rotamax_base::{Error, Result};
@@ -44,6 +44,14 @@ impl LabelledRows {
     /// How many rows could not be read, and were left out.
     pub fn bad_rows(&self) -> u64 {
         self.bad_rows
+    }
+
+    /// The mean number of rows that have the same features, whatever their labels.
+    pub fn mean_copies(&self) -> f64 {
+        let bits =
+            |query: &Query| Vec::from_iter(query.nonzeros.iter().map(|it| (it.0, it.1.to_bits())));
+        self.queries.len() as f64
+            / HashSet::<_>::from_iter(self.queries.iter().map(bits)).len() as f64
     }
 
     /// About how much memory they take, together with their answers.

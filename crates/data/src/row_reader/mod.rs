@@ -168,7 +168,9 @@ impl<'a> RowReader<'a> {
             return Ok(false);
         }
         if self.format_warning.is_none() {
-            self.format_warning = reader.take_warning();
+            // A line that starts with one of the model's labels and a tab is no header.
+            self.format_warning =
+                reader.take_warning().filter(|_| self.catalogue.class_of(&row.label).is_none());
             if let (true, Some(warning)) = (self.warns, &self.format_warning) {
                 tracing::warn!("{warning}");
             }

@@ -119,6 +119,7 @@ fn what_may_be_a_table_is_not_read_as_plain_lines_in_silence() {
     for (data, query) in [
         (&lines, "red mug\n"),
         (&lines, "a\tred mug\n"),
+        (&plain, "a\tred mug\n"),
         (&plain, "text\nred mug\n"),
         (&titled, "title\nred mug\n"),
     ] {
@@ -151,6 +152,20 @@ fn a_query_that_is_not_utf8_gets_a_warning_that_names_its_column() {
     let warning = text.warning.as_deref().unwrap_or_default();
     assert!(warning.starts_with("in 1 of the 3 rows, `text` has bytes that are not UTF-8"));
     assert_eq!(shop.warning, None);
+}
+
+#[test]
+fn a_text_is_held_out_with_all_of_its_labels_or_with_none() {
+    let rows = (0..200).map(|text| format!("a\tword{text}\nb\tword{text}\n"));
+    let path = &Folder::new();
+    let path = path.write("a.tsv", String::from_iter(rows));
+    let data = load_with(&path, &options(json!({"hold_out": 4}))).unwrap();
+    let (mut reader, mut labels) =
+        (RowReader::open(&[path], data.catalogue()).unwrap().only_held_out(), String::new());
+    while reader.next_row().unwrap().is_some() {
+        labels += &reader.raw_row().label;
+    }
+    assert!(labels.len() > 50 && labels == "ab".repeat(labels.len() / 2), "{labels}");
 }
 
 #[test]

@@ -6,6 +6,9 @@ use rotamax_base::Result;
 use rotamax_data::{Catalogue, Format, RowReader};
 use rotamax_model::LabelledRows;
 
+/// With this many copies of each row, most new rows would be ones that the model has been trained on.
+const MANY_COPIES: f64 = 4.0;
+
 /// Where the held-out rows are.
 pub enum HeldOutSource {
     /// Every row of these files.
@@ -19,9 +22,17 @@ impl HeldOutSource {
     pub fn read(&self, catalogue: &Catalogue) -> Result<LabelledRows> {
         let (Self::Files(paths, format) | Self::PartOf(paths, format)) = self;
         let reader = RowReader::open(paths, catalogue)?.with_options(*format);
-        LabelledRows::read(match self {
-            Self::Files(..) => reader,
-            Self::PartOf(..) => reader.only_held_out(),
-        })
+        if let Self::Files(..) = self {
+            return LabelledRows::read(reader);
+        }
+        let rows = LabelledRows::read(reader.only_held_out())?;
+        if let copies @ MANY_COPIES.. = rows.mean_copies() {
+            tracing::warn!(
+                "each held-out row has the same features as {:.0} others on average, and such rows \
+                 are held out together, so the figures may be far too low; give --validation",
+                copies - 1.0
+            );
+        }
+        Ok(rows)
     }
 }
