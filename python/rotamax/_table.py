@@ -9,6 +9,7 @@ import json
 import numbers
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
@@ -65,9 +66,9 @@ class Table:
         names: dict[str, list[str]] = {key: [] for key in FEATURE_KEYS}
         for name in [name for name in self.columns if name != label][:_MOST_NAMES_SHOWN]:
             sample = self.sample(name)
-            if all(isinstance(value, numbers.Number) for value in sample):
+            if all(isinstance(value, numbers.Number | timedelta) for value in sample):
                 names["number_column"].append(name)
-            elif 2 * sum(" " in str(value) for value in sample) > len(sample):
+            elif 2 * sum(isinstance(it, str) and " " in it for it in sample) > len(sample):
                 names["text_column"].append(name)
             elif len(set(map(str, sample))) < len(sample):
                 names["category_column"].append(name)

@@ -87,7 +87,9 @@ class DeniedError(RotamaxError, PermissionError):
     kind = "denied"
 
 
-_KINDS = {exception.kind: exception for exception in [*RotamaxError.__subclasses__(), OverQuotaError]}
+_KINDS = {
+    exception.kind: exception for exception in [*RotamaxError.__subclasses__(), OverQuotaError]
+}
 
 
 def _of_kind(kind: str, message: str) -> RotamaxError:

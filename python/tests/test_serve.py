@@ -141,6 +141,8 @@ def test_a_matrix_is_read_by_position_even_if_a_name_is_a_number(tmp_path):
         client = triton.InferenceServerClient(server.address)
         labels = client.infer("model", [tensor("rows", X, "FP32", True)]).as_numpy("labels")
         assert [label.decode() for label in labels[:, 0]] == y
+        halves = client.infer("model", [tensor("rows", X.astype(np.float16), "FP16", True)])
+        assert halves.as_numpy("labels").tolist() == labels.tolist()
         with pytest.raises(InferenceServerException, match="2 columns, but the model has 3"):
             client.infer("model", [tensor("rows", X[:, :2], "FP32", True)])
         assert server.ask("/predict", {"rows": [{"2": 1}]})[1]["predictions"][0][0]["label"] == "a"

@@ -23,6 +23,7 @@ pub(crate) enum Datatype {
     Int16,
     Int32,
     Int64,
+    Fp16,
     Fp32,
     Fp64,
 }
@@ -40,7 +41,7 @@ impl Datatype {
         match self {
             Self::Bytes => None,
             Self::Bool | Self::Uint8 | Self::Int8 => Some(1),
-            Self::Uint16 | Self::Int16 => Some(2),
+            Self::Uint16 | Self::Int16 | Self::Fp16 => Some(2),
             Self::Uint32 | Self::Int32 | Self::Fp32 => Some(4),
             Self::Uint64 | Self::Int64 | Self::Fp64 => Some(8),
         }
@@ -56,6 +57,7 @@ impl Datatype {
             Self::Int8 | Self::Int16 | Self::Int32 | Self::Int64 => {
                 return Ok(((bits << unused) as i64 >> unused).into());
             }
+            Self::Fp16 => half::f16::from_bits(bits as u16).into(),
             Self::Fp32 => f32::from_bits(bits as u32).into(),
             Self::Fp64 => f64::from_bits(bits),
             _ => return Ok(bits.into()),
