@@ -1,12 +1,7 @@
 //! The whole cluster in Prometheus's text format. A name that ends in `_total` is a counter.
 
-use std::sync::atomic::AtomicU64;
+use std::fmt::Write;
 
-use prometheus_client::{
-    encoding::text::encode,
-    metrics::{counter::Counter, family::Family, gauge::Gauge},
-    registry::Registry,
-};
 use rotamax_base::{Error, ErrorKind};
 use rotamax_protocol::{ClusterView, EpochTime, JobState, JobView, NodeView};
 
@@ -74,24 +69,18 @@ fn time(job: &JobView) -> Option<EpochTime> {
 /// Without an overview there are still two metrics, to alert on.
 pub fn render(overview: Result<&Overview, &Error>) -> String {
     let mut text = String::new();
-    encode(&mut text, &registry(overview)).expect("a string can be written");
-    text
-}
-
-fn registry(overview: Result<&Overview, &Error>) -> Registry {
-    let mut text = Registry::with_prefix("rotamax");
     let is_stopped = overview.is_err_and(|error| error.kind == ErrorKind::NeedsRecovery);
     let help = "1 while etcd has lost changes, and the cluster waits for a recovery.";
-    family(&mut text, "needs_recovery", help, [(Labels::new(), f64::from(is_stopped))]);
+    family(&mut text, "needs_recovery", help, [(String::new(), f64::from(is_stopped))]);
     let overview = overview.ok();
-    let reachable = [(Labels::new(), f64::from(overview.is_some()))];
+    let reachable = [(String::new(), f64::from(overview.is_some()))];
     family(&mut text, "leader_reachable", "1 if a leader answered this node.", reachable);
     let Some(Overview { cluster, jobs }) = overview else { return text };
 
     let count = |state| jobs.iter().filter(|job| job.state == state).count() as f64;
     let counts = STATES.map(|(state, name)| (label("state", name), count(state)));
     family(&mut text, "jobs", "Jobs in each state.", counts);
-    families(&mut text, &CLUSTER, std::slice::from_ref(cluster), |_| Labels::new());
+    families(&mut text, &CLUSTER, std::slice::from_ref(cluster), |_| String::new());
     families(&mut text, &NODE, &cluster.nodes, |node| label("node", &node.spec.peer.name));
     let versions = cluster.nodes.iter().map(|node| {
         (labels(&[("node", &node.spec.peer.name), ("version", &node.spec.version)]), 1.0)
@@ -102,36 +91,33 @@ fn registry(overview: Result<&Overview, &Error>) -> Registry {
     text
 }
 
-type Labels = Vec<(&'static str, String)>;
-
-fn families<T>(all: &mut Registry, metrics: &[Metric<T>], items: &[T], label: fn(&T) -> Labels) {
+fn families<T>(text: &mut String, metrics: &[Metric<T>], items: &[T], label: fn(&T) -> String) {
     for (name, help, read) in metrics {
-        family(all, name, help, items.iter().filter_map(|item| Some((label(item), read(item)?))));
+        family(text, name, help, items.iter().filter_map(|item| Some((label(item), read(item)?))));
     }
 }
 
 fn family(
-    all: &mut Registry,
+    text: &mut String,
     name: &str,
     help: &str,
-    samples: impl IntoIterator<Item = (Labels, f64)>,
+    samples: impl IntoIterator<Item = (String, f64)>,
 ) {
-    if let Some(name) = name.strip_suffix("_total") {
-        let family = Family::<Labels, Counter<f64, AtomicU64>>::default();
-        samples.into_iter().for_each(|(at, value)| _ = family.get_or_create(&at).inc_by(value));
-        return all.register(name, help, family);
+    let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+    let _ = writeln!(text, "# HELP rotamax_{name} {help}\n# TYPE rotamax_{name} {kind}");
+    for (label, value) in samples {
+        let _ = writeln!(text, "rotamax_{name}{label} {value}");
     }
-    let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
-    samples.into_iter().for_each(|(at, value)| _ = family.get_or_create(&at).set(value));
-    all.register(name, help, family);
 }
 
-fn label(name: &'static str, value: &str) -> Labels {
+fn label(name: &str, value: &str) -> String {
     labels(&[(name, value)])
 }
 
-/// The library does not escape a label's value.
-fn labels(pairs: &[(&'static str, &str)]) -> Labels {
-    let escape = |value: &str| value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
-    pairs.iter().map(|&(name, value)| (name, escape(value))).collect()
+fn labels(pairs: &[(&str, &str)]) -> String {
+    let quote = |(name, value): &(&str, &str)| {
+        let value = value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+        format!("{name}=\"{value}\"")
+    };
+    format!("{{{}}}", Vec::from_iter(pairs.iter().map(quote)).join(","))
 }

@@ -4,17 +4,15 @@ mod metrics;
 
 use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
 
-use axum::{
-    Router,
-    body::{Body, Bytes},
-    extract::{Request, State},
-    http::{StatusCode, header},
-    middleware::{self, Next},
-    response::Response,
-    routing::get,
+use http_body_util::Full;
+use hyper::{
+    Method, Request, Response, StatusCode,
+    body::{Bytes, Incoming},
+    header,
+    server::conn::http1,
+    service::service_fn,
 };
-use hyper::server::conn::http1;
-use hyper_util::{rt::TokioIo, service::TowerToHyperService};
+use hyper_util::rt::TokioIo;
 use rotamax_base::{Caller, Error, Result};
 use rotamax_host::Stream;
 use rotamax_net::{Link, Listener, ServerTls};
@@ -66,20 +64,14 @@ struct Site {
     latest: Mutex<Option<(Instant, Result<Arc<Overview>>)>>,
 }
 
-type Page = Response;
+type Page = Response<Full<Bytes>>;
 
 impl Site {
     async fn converse(self: Arc<Self>, stream: Stream, caller: Caller) {
         let Ok(_place) = self.places.try_acquire() else { return };
-        let router = Router::new()
-            .route("/", get(async || page("text/html", include_str!("page.html"))))
-            .route("/page.css", get(async || page("text/css", include_str!("page.css"))))
-            .route("/page.js", get(async || page("text/javascript", include_str!("page.js"))))
-            .route("/overview.json", get(Self::overview_page))
-            .route("/metrics", get(Self::metrics_page))
-            .fallback(async || refusal(StatusCode::NOT_FOUND, "there is no such page"))
-            .layer(middleware::from_fn_with_state((self.clone(), caller), Self::guard));
-        let service = TowerToHyperService::new(router.with_state(self.clone()));
+        let service = service_fn(|request| async {
+            Ok::<_, Infallible>(self.answer(request, &caller).await)
+        });
         let connection = http1::Builder::new()
             .keep_alive(false)
             .max_buf_size(MAX_REQUEST_BYTES)
@@ -87,33 +79,33 @@ impl Site {
         let _ = timeout(CONNECTION_TIME, connection).await;
     }
 
-    async fn guard(
-        State((site, caller)): State<(Arc<Self>, Caller)>,
-        request: Request,
-        next: Next,
-    ) -> Page {
+    async fn answer(&self, request: Request<Incoming>, caller: &Caller) -> Page {
         // A node that has never met a leader has nothing to show but that it cannot reach one.
-        if let Err(error) = site.node.admit(&caller)
-            && site.node.knows_users()
+        if let Err(error) = self.node.admit(caller)
+            && self.node.knows_users()
         {
             return refusal(StatusCode::FORBIDDEN, error.message);
         }
-        if site.is_loopback && !names_loopback(&request) {
+        if self.is_loopback && !names_loopback(&request) {
             return refusal(StatusCode::FORBIDDEN, "call this page localhost or 127.0.0.1");
         }
-        next.run(request).await
-    }
-
-    async fn overview_page(State(site): State<Arc<Self>>) -> Page {
-        match site.overview().await {
-            Ok(all) => page("application/json", serde_json::to_vec(&all).expect("it is JSON")),
-            Err(error) => refusal(StatusCode::SERVICE_UNAVAILABLE, error.message),
+        if ![Method::GET, Method::HEAD].contains(request.method()) {
+            return refusal(StatusCode::METHOD_NOT_ALLOWED, "this page is read-only");
         }
-    }
-
-    async fn metrics_page(State(site): State<Arc<Self>>) -> Page {
-        let text = metrics::render(site.overview().await.as_deref());
-        page("application/openmetrics-text; version=1.0.0", text)
+        match request.uri().path() {
+            "/" => page("text/html", include_str!("page.html")),
+            "/page.css" => page("text/css", include_str!("page.css")),
+            "/page.js" => page("text/javascript", include_str!("page.js")),
+            "/overview.json" => match self.overview().await {
+                Ok(all) => page("application/json", serde_json::to_vec(&all).expect("it is JSON")),
+                Err(error) => refusal(StatusCode::SERVICE_UNAVAILABLE, error.message),
+            },
+            "/metrics" => {
+                let text = metrics::render(self.overview().await.as_deref());
+                page("text/plain; version=0.0.4", text)
+            }
+            _ => refusal(StatusCode::NOT_FOUND, "there is no such page"),
+        }
     }
 
     async fn overview(&self) -> Result<Arc<Overview>> {
@@ -137,7 +129,7 @@ impl Site {
 }
 
 /// Otherwise any web site could point its own name at 127.0.0.1 and read the page.
-fn names_loopback(request: &Request) -> bool {
+fn names_loopback(request: &Request<Incoming>) -> bool {
     let host = request.headers().get(header::HOST).and_then(|host| host.to_str().ok());
     let is_loopback = |text: &str| text.parse::<Address>().is_ok_and(|at| at.is_loopback());
     host.is_some_and(|host| is_loopback(host) || is_loopback(&format!("{host}:80")))
@@ -148,7 +140,7 @@ fn page(kind: &str, body: impl Into<Bytes>) -> Page {
         .header(header::CONTENT_TYPE, format!("{kind}; charset=utf-8"))
         .header(header::CACHE_CONTROL, "no-store")
         .header(header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:")
-        .body(Body::from(body.into()))
+        .body(Full::new(body.into()))
         .expect("the headers are valid")
 }
 
