@@ -38,6 +38,7 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 |---|---|
 | [model-folder.md](model-folder.md) | A model is a few files that hold the blocks' own bytes |
 | [scoring.md](scoring.md), [queries.md](queries.md) | Scores have the same bits however the classes are split, also on a cluster |
+| [validation.md](validation.md) | Held-out rows are scored with one page of the catalogue in memory at a time |
 | [predict.md](predict.md) | Threads take turns at one reader, and cut texts into terms side by side |
 | [thresholds.md](thresholds.md), [taxonomies.md](taxonomies.md) | How the threshold for a precision is chosen, and how an unsure row's ancestor is found |
 | [changed-data.md](changed-data.md) | A warning compares the unseen share with a leave-one-out estimate |

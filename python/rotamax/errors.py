@@ -87,9 +87,8 @@ class DeniedError(RotamaxError, PermissionError):
     kind = "denied"
 
 
-_KINDS = {
-    exception.kind: exception for exception in [*RotamaxError.__subclasses__(), OverQuotaError]
-}
+_EXCEPTIONS: list[type[RotamaxError]] = [*RotamaxError.__subclasses__(), OverQuotaError]
+_KINDS = {exception.kind: exception for exception in _EXCEPTIONS}
 
 
 def _of_kind(kind: str, message: str) -> RotamaxError:
