@@ -24,7 +24,7 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 | [ingest-at-scale.md](ingest-at-scale.md) | What happens between submission and the first tile |
 | [text-on-clusters.md](text-on-clusters.md) | How much faster a cluster is than one machine from raw text, and where the rest of the time goes |
 | [vocabulary.md](vocabulary.md) | Terms are counted in shards, so that no step holds the whole vocabulary |
-| [small-objects.md](small-objects.md) | Thousands of small class blocks are read and saved in batches |
+| [small-objects.md](small-objects.md) | Thousands of small class blocks are read and saved in batches, and share pack files through hard links |
 | [ingest.md](ingest.md), [uploads.md](uploads.md) | Ingest is a few pure steps, and data can be streamed in |
 | [protocol.md](protocol.md), [records.md](records.md) | What is recorded in etcd, and how much of it |
 | [etcd-members.md](etcd-members.md), [recovery.md](recovery.md) | Replacing an etcd member, and making etcd's records again from the nodes |
