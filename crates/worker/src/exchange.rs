@@ -1,6 +1,6 @@
 //! Reads some sections of each of many objects, while the nodes that have them come and go.
 
-use std::{collections::BTreeMap, ops::Range, sync::Mutex};
+use std::{collections::BTreeMap, ops::Range, sync::Mutex, time::Duration};
 
 use futures::{StreamExt, stream};
 use rotamax_base::{Buffer, Digest, ErrorKind};
@@ -179,18 +179,21 @@ impl<'a> SourceReader<'a> {
             let groups = node.tasks.moved_sources.regroup(ticket, std::mem::take(&mut unread));
             let attempt = |at: SourcesAt| {
                 let reading = read(at.clone());
-                async move { (at, reading.await) }
+                async move {
+                    let (began, result) = (node.runtime.now(), reading.await);
+                    (at, began, result)
+                }
             };
             let attempts = Vec::from_iter(staggered(groups, ticket).into_iter().map(attempt));
             let mut attempts = stream::iter(attempts).buffer_unordered(at_once);
             let mut last_failure = None;
-            while let Some((at, result)) = attempts.next().await {
+            while let Some((at, began, result)) = attempts.next().await {
                 match result {
                     Ok(result) => {
                         results.push(result);
                         deadline = node.runtime.now() + timeout;
                     }
-                    Err(failure) if sources.may_wait && is_out_of_reach(&failure) => {
+                    Err(failure) if sources.may_wait && self.may_pass(&at, began, &failure) => {
                         unread.push(at);
                         last_failure = Some(failure);
                     }
@@ -204,9 +207,17 @@ impl<'a> SourceReader<'a> {
             }
         }
     }
-}
 
-/// The node is down or silent, or has restarted and lost the object.
-fn is_out_of_reach(failure: &Failure) -> bool {
-    matches!(failure.error.kind, ErrorKind::Unavailable | ErrorKind::NotFound)
+    /// Whether it is worth waiting after this failure of a read that `began` then. It is if the node
+    /// is down or silent, or has restarted and lost the object, or if the objects have moved. But if
+    /// the read has timed out although the leader hears the node, the link to it is broken.
+    fn may_pass(&self, at: &SourcesAt, began: Duration, failure: &Failure) -> bool {
+        let (node, now) = (self.node, self.node.runtime.now());
+        let places = node.tasks.moved_sources.regroup(self.ticket, vec![at.clone()]);
+        let has_broken_link = now >= began + node.timeouts.silence
+            && !node.late_peers.contains(&at.peer.name, now)
+            && places.iter().any(|it| it.peer == at.peer);
+        matches!(failure.error.kind, ErrorKind::Unavailable | ErrorKind::NotFound)
+            && !has_broken_link
+    }
 }

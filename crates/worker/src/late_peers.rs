@@ -23,6 +23,11 @@ pub(crate) struct LatePeers {
 }
 
 impl LatePeers {
+    /// Whether the leader's warning of this peer is in force.
+    pub fn contains(&self, peer: &NodeName, now: Duration) -> bool {
+        self.until.lock().unwrap().get(peer).is_some_and(|&until| now < until)
+    }
+
     /// The leader has heard from this peer again.
     pub fn forget(&self, peer: &NodeName) {
         self.until.lock().unwrap().remove(peer);
@@ -54,8 +59,7 @@ impl Node {
         let mut transfer = pin!(transfer);
         loop {
             let changed = self.late_peers.changed.notified();
-            let until = self.late_peers.until.lock().unwrap().get(&peer.name).copied();
-            if until.is_some_and(|until| self.runtime.now() < until) {
+            if self.late_peers.contains(&peer.name, self.runtime.now()) {
                 return Err(Error::unavailable("its heartbeats have stopped"));
             }
             tokio::select! {

@@ -1,4 +1,4 @@
-//! Ingest on a large cluster in which some node is nearly always restarting or paused.
+//! Ingest on a large cluster, in which some node is nearly always away and some link is broken.
 
 use std::pin::pin;
 
@@ -8,7 +8,7 @@ use futures::{
     stream,
 };
 use rotamax_kernel::mix;
-use rotamax_sim::{now, sleep};
+use rotamax_sim::{Values, network, now, sleep};
 
 use crate::*;
 
@@ -60,6 +60,53 @@ fn a_job_is_ingested_and_trains_while_a_node_fails_every_second() {
             let (work, churn) = (pin!(work), pin!(churn(&cluster, seed)));
             let has_trained = matches!(select(work, churn).await, Either::Left(_));
             assert!(has_trained, "seed {seed}: the faults ended before the job trained");
+        };
+        simulate(seed, story).assert_clean();
+    }
+}
+
+/// Submits raw text to a large cluster whose tasks take a while.
+async fn start_text_job() -> (Cluster, JobId) {
+    let slow = |plan| NodePlan { longest_work: Duration::from_millis(300), ..plan };
+    let nodes = NodePlan::roomy(NODES).into_iter().map(slow).collect();
+    let plan =
+        JobPlan { values: Values::Pairs, rows: 640, parts: 160, epochs: 1, ..JobPlan::default() };
+    start_job(nodes, plan).await
+}
+
+async fn assert_is_ingested_within(job: JobId, limit: Duration) {
+    let began = now();
+    while records(job).unwrap().data.is_none() {
+        assert!(now() - began < limit, "ingest has not ended");
+        sleep(Duration::from_millis(100)).await;
+    }
+    println!("ingested in {:?}", now() - began);
+}
+
+/// The faults begin before the text is parsed, so they also hit the counting of its terms.
+#[test]
+fn text_is_counted_and_ingested_while_a_node_fails_every_second() {
+    for seed in 0..3 {
+        let story = async move {
+            let (cluster, job) = start_text_job().await;
+            let work = pin!(assert_is_ingested_within(job, LIMIT));
+            let has_ended =
+                matches!(select(work, pin!(churn(&cluster, seed))).await, Either::Left(_));
+            assert!(has_ended);
+        };
+        simulate(seed, story).assert_clean();
+    }
+}
+
+/// Nearly every node reads from every other, so a few broken links must not each cost a long wait.
+#[test]
+fn ingest_works_round_nodes_that_half_of_the_others_cannot_reach() {
+    for seed in 0..3 {
+        let story = async move {
+            let (cluster, job) = start_text_job().await;
+            let nodes = cluster.others(&[cluster.leader().await]);
+            let _cut = network::cut(&nodes[..3], &nodes[NODES / 2..]);
+            assert_is_ingested_within(job, 2 * LIMIT).await;
         };
         simulate(seed, story).assert_clean();
     }

@@ -3,25 +3,29 @@
 //! Ingest has three: the chunks' term lists, the shards' ranks, and the runs. An object that is lost
 //! has the same bytes when it is made again. So in a large cluster, a step that cannot reach one
 //! keeps the sections that it has, and the leader tells it where the object can be read now.
+//!
+//! A large cluster also has broken links. A step that meets one fails, and the objects of the node
+//! that is to blame are copied to other nodes, where all the steps then read them.
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use rotamax_base::Digest;
 
 use crate::{
-    NodeName, Object, Order, Peer, Sources, SourcesAt,
-    leader::{Action, cluster::Cluster, tickets::Claim},
+    Durability, NodeName, Object, Order, Peer, Sources, SourcesAt,
+    leader::{Action, cluster::Cluster, members::Member, tickets::Claim},
 };
 
 /// A step that reads the term lists or the runs calls every node that parsed, so only this many
 /// nodes run such steps. That keeps the connections from growing with the square of the cluster.
 pub(super) const MAX_READING_NODES: usize = 128;
 
-/// The nodes that may run steps which read from every node: those with the most memory.
+/// The nodes that may run steps which read from every node: those with sound links and the most memory.
 pub(super) fn reading_nodes(cluster: &Cluster) -> Vec<NodeName> {
     let mut nodes = cluster.circle.clone();
     nodes.retain(|node| !cluster.is_full_time_leader(node));
-    nodes.sort_by_key(|node| Reverse(cluster.members[node].spec.memory_bytes));
+    let rank = |it: &Member| (is_hard_to_reach(cluster, it), Reverse(it.spec.memory_bytes));
+    nodes.sort_by_cached_key(|node| rank(&cluster.members[node]));
     nodes.truncate(MAX_READING_NODES);
     nodes
 }
@@ -31,6 +35,29 @@ pub(super) fn reading_nodes(cluster: &Cluster) -> Vec<NodeName> {
 /// make the object again.
 pub(super) fn readers_wait(cluster: &Cluster) -> bool {
     cluster.members.len() > MAX_READING_NODES
+}
+
+/// Whether this node of a large cluster has a link that has failed, and the node at the link's other
+/// end does not have more of those.
+pub(super) fn is_hard_to_reach(cluster: &Cluster, member: &Member) -> bool {
+    let has_no_more = |peer| cluster.members[peer].quarrels.len() <= member.quarrels.len();
+    readers_wait(cluster) && member.quarrels.keys().any(has_no_more)
+}
+
+/// Starts to copy an object to any sound node, unless it has a second copy or is getting one.
+fn copy_elsewhere(cluster: &mut Cluster, object: Object) {
+    if cluster.holders(&object).count() > 1 || cluster.copying.contains_key(&object.digest) {
+        return;
+    }
+    let first = rotamax_kernel::mix(cluster.next_turn() as u64) as usize % cluster.circle.len();
+    let is_sound = |node: &&NodeName| {
+        let member = &cluster.members[*node];
+        member.quarrels.is_empty() && !cluster.is_benched(member)
+    };
+    let (before, after) = cluster.circle.split_at(first);
+    if let Some(node) = after.iter().chain(before).find(is_sound).cloned() {
+        cluster.start_copy(object, &node, Durability::Scratch);
+    }
 }
 
 /// Remembers where the objects of one exchange were last seen.
@@ -51,10 +78,12 @@ impl Exchange {
         objects: impl IntoIterator<Item = (u32, &'a Object)>,
         readers: impl IntoIterator<Item = &'b Claim>,
     ) {
-        let mut moved = Vec::new();
+        let (mut moved, mut stranded) = (Vec::new(), Vec::new());
         for (position, object) in objects {
             let holders = cluster.holders(object).map(|node| &cluster.members[node]);
-            let Some(holder) = holders.min_by_key(|it| cluster.is_benched(it)) else { continue };
+            let rank = |it: &&Member| (cluster.is_benched(it), is_hard_to_reach(cluster, it));
+            let Some(holder) = holders.min_by_key(rank) else { continue };
+            stranded.extend(is_hard_to_reach(cluster, holder).then_some(*object));
             let (digest, peer) = (object.digest, &holder.spec.peer);
             let before = self.last_seen.get(&position);
             if before.is_some_and(|(seen, at)| *seen == digest && at == peer) {
@@ -66,10 +95,11 @@ impl Exchange {
             self.last_seen.insert(position, (digest, peer.clone()));
             self.by_node = None;
         }
+        let moved = group_by_node(moved);
+        stranded.into_iter().for_each(|object| copy_elsewhere(cluster, object));
         if moved.is_empty() || !readers_wait(cluster) {
             return;
         }
-        let moved = group_by_node(moved);
         for reader in readers {
             if let Some(session) = cluster.tickets.running_in(reader) {
                 let order = Order::SourcesMoved(reader.ticket, moved.clone());

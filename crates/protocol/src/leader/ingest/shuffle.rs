@@ -9,7 +9,7 @@ use rotamax_data::{Run, Scatterer};
 use super::{
     Context,
     counting::Counting,
-    exchange::{Exchange, MAX_READING_NODES, readers_wait, reading_nodes},
+    exchange::{Exchange, MAX_READING_NODES, is_hard_to_reach, readers_wait, reading_nodes},
     homes::Homes,
     order::ClassOrdering,
     parsing::Parsing,
@@ -273,7 +273,10 @@ fn start_scatter(
     let chunk_bytes = parsed.chunks.iter().map(|chunk| chunk.rows.bytes).max().unwrap_or(0);
     let memory_bytes = Scatterer::memory_bytes(data.numbering.bytes, chunk_bytes);
     let suits = |node: &&NodeName| {
-        !cluster.is_benched(&cluster.members[*node]) && !steps.outgrows(cluster, node, memory_bytes)
+        let member = &cluster.members[*node];
+        !cluster.is_benched(member)
+            && !is_hard_to_reach(cluster, member)
+            && !steps.outgrows(cluster, node, memory_bytes)
     };
     let holder = cluster.holders(&parsed.chunks[0].rows).find(suits).cloned();
     let picked = match &holder {
