@@ -3,9 +3,9 @@
 //! Only exactly rounded arithmetic is used, in a fixed order. The constants are measured in
 //! journal/columns.md.
 
-use std::f64::consts::SQRT_2;
+use std::{f64::consts::SQRT_2, ops::Range};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use rotamax_algorithm::Column;
 
 use crate::{Summary, rescaler::Rescaler, sample::SampledRow};
@@ -39,15 +39,134 @@ pub(crate) struct Rescaling {
     pub filled_nonzeros: u64,
 }
 
-/// `features` has the key of each feature in turn, and the number of rows that have it.
-pub(crate) fn choose(
-    summary: &Summary,
-    features: impl Iterator<Item = (u64, u64)> + Clone,
-) -> Option<Rescaling> {
-    if summary.sample.rows.len() < LEAST_SAMPLE_ROWS {
-        return None;
+/// A numbered feature that is kept.
+#[derive(Clone, Copy)]
+pub(crate) struct KeptIndex {
+    pub index: u64,
+    pub feature: u32,
+    /// How many of all the rows have it.
+    pub rows: u64,
+}
+
+/// Chooses the columns to rescale, in memory that does not grow with the number of features.
+///
+/// It makes up to two passes over all the features. While it [`is_searching`](Self::is_searching),
+/// [`add`](Self::add) each feature in any order, and then call [`end_pass`](Self::end_pass).
+pub(crate) enum ColumnSearch {
+    /// The first pass finds the features that the sample has.
+    Sampled { indices: HashSet<u64>, found: Vec<KeptIndex> },
+    /// The second finds those that the sample missed, and that are probably large too.
+    Unsampled { rescaling: Rescaling, guesser: Guesser },
+    /// It is `None` if nothing is to be rescaled.
+    Done(Option<Rescaling>),
+}
+
+impl ColumnSearch {
+    /// For the rows that `summary` covers. Text and rows of unit length need no pass.
+    pub fn new(summary: &Summary) -> Self {
+        if summary.sample.rows.len() < LEAST_SAMPLE_ROWS {
+            return Self::Done(None);
+        }
+        let cells = summary.sample.rows.iter().flat_map(SampledRow::nonzeros);
+        Self::Sampled { indices: cells.map(|(index, _)| index).collect(), found: Vec::new() }
     }
-    let survey = Survey::new(summary, features.clone());
+
+    /// Whether it needs another pass.
+    pub fn is_searching(&self) -> bool {
+        !matches!(self, Self::Done(_))
+    }
+
+    /// Considers one feature.
+    #[inline]
+    pub fn add(&mut self, kept: KeptIndex) {
+        match self {
+            Self::Sampled { indices, found } => {
+                found.extend(indices.get(&kept.index).map(|_| kept))
+            }
+            Self::Unsampled { guesser, .. } => guesser.add(kept),
+            Self::Done(_) => {}
+        }
+    }
+
+    /// Call it when every feature has been added.
+    pub fn end_pass(&mut self, summary: &Summary) {
+        *self = match std::mem::replace(self, Self::Done(None)) {
+            Self::Sampled { mut found, .. } => {
+                found.sort_unstable_by_key(|kept| kept.feature);
+                let Some(rescaling) = choose(summary, &found) else { return };
+                let guesser = Guesser::new(&rescaling.columns, &found, summary.rows());
+                match guesser.gaps.is_empty() {
+                    true => Self::Done(Some(rescaling)),
+                    false => Self::Unsampled { rescaling, guesser },
+                }
+            }
+            Self::Unsampled { mut rescaling, mut guesser } => {
+                guesser.keep_commonest();
+                rescaling.columns.append(&mut guesser.guesses);
+                rescaling.columns.sort_unstable_by_key(|column| column.feature);
+                Self::Done(Some(rescaling))
+            }
+            done => done,
+        };
+    }
+
+    /// What is to be rescaled, if anything.
+    pub fn finish(self) -> Option<Rescaling> {
+        let Self::Done(rescaling) = self else { panic!("the search has a pass still to make") };
+        rescaling
+    }
+}
+
+/// Columns of one kind usually have neighbouring indices. So a rare one that the sample missed is
+/// taken to be large if it lies between two sparse ones that are.
+pub(crate) struct Guesser {
+    /// The ranges of indices that lie between two such columns, in order, each with its factor.
+    gaps: Vec<(Range<u64>, f32)>,
+    /// A feature in fewer rows than this is rare.
+    frequent_rows: f64,
+    guesses: Vec<Column>,
+}
+
+impl Guesser {
+    fn new(columns: &[Column], sampled: &[KeptIndex], rows: u64) -> Self {
+        let factor_of = |feature: u32| {
+            let place = columns.binary_search_by_key(&feature, |column| column.feature).ok();
+            place.map(|i| columns[i]).filter(|it| it.centre == 0.0).map_or(1.0, |it| it.factor)
+        };
+        let mut sampled =
+            Vec::from_iter(sampled.iter().map(|it| (it.index, factor_of(it.feature))));
+        sampled.sort_unstable_by_key(|&(index, _)| index);
+        let gap_before = |next: usize| {
+            let start = next.checked_sub(1).map_or(0, |before| sampled[before].0.saturating_add(1));
+            let end = sampled.get(next).map_or(u64::MAX, |&(index, _)| index);
+            let neighbours = sampled[next.saturating_sub(1)..].iter().take(2);
+            let factor = neighbours.map(|&(_, factor)| factor).reduce(f32::max)?;
+            (start < end && factor < 1.0).then_some((start..end, factor))
+        };
+        let gaps = (0..=sampled.len()).filter_map(gap_before).collect();
+        Self { gaps, frequent_rows: FREQUENT_SHARE * rows as f64, guesses: Vec::new() }
+    }
+
+    fn add(&mut self, KeptIndex { index, feature, rows }: KeptIndex) {
+        let gap = self.gaps.get(self.gaps.partition_point(|(gap, _)| gap.end <= index));
+        let Some(&(_, factor)) = gap.filter(|(gap, _)| gap.contains(&index)) else { return };
+        if (rows as f64) < self.frequent_rows {
+            self.guesses.push(Column { feature, centre: 0.0, factor });
+        }
+        if self.guesses.len() == 2 * MOST_GUESSES {
+            self.keep_commonest();
+        }
+    }
+
+    fn keep_commonest(&mut self) {
+        self.guesses.sort_unstable_by_key(|column| column.feature);
+        self.guesses.truncate(MOST_GUESSES);
+    }
+}
+
+/// `sampled` has the features that are in the summary's sample, in order.
+fn choose(summary: &Summary, sampled: &[KeptIndex]) -> Option<Rescaling> {
+    let survey = Survey::new(summary, sampled);
     let scale = Scale::of(&survey.profiles)?;
     let columns = |wanted: &dyn Fn(&Profile) -> bool| {
         let all = survey.profiles.iter().filter(|p| wanted(p)).map(|p| scale.column(p));
@@ -59,9 +178,7 @@ pub(crate) fn choose(
         return None;
     }
     // Once any column is rescaled, it costs nothing to centre every one that can be.
-    let mut columns = columns(&|p| p.exceeds(scale.usual_size) || p.centre != 0.0);
-    columns.extend(survey.guess_unseen(&columns, features));
-    columns.sort_unstable_by_key(|column| column.feature);
+    let columns = columns(&|p| p.exceeds(scale.usual_size) || p.centre != 0.0);
     let rescaler = Rescaler::new(&columns);
     let missing = |column: &Column| summary.rows().saturating_sub(survey.rows_with(column.feature));
     Some(Rescaling {
@@ -81,19 +198,17 @@ struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
-    fn new(summary: &'a Summary, features: impl Iterator<Item = (u64, u64)>) -> Self {
+    fn new(summary: &'a Summary, sampled: &[KeptIndex]) -> Self {
         let mut cells = Vec::from_iter(summary.sample.rows.iter().flat_map(SampledRow::nonzeros));
         cells.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
         let by_key: HashMap<_, _> =
             cells.chunk_by(|a, b| a.0 == b.0).map(|cells| (cells[0].0, cells)).collect();
-        let (mut numbers, mut profiles) = (HashMap::default(), Vec::new());
-        for (feature, (key, rows)) in (0..).zip(features) {
-            if let Some(cells) = by_key.get(&key) {
-                let values = Vec::from_iter(cells.iter().map(|&(_, value)| f64::from(value)));
-                numbers.insert(key, feature);
-                profiles.push(Profile::new(feature, rows, summary.rows(), &values));
-            }
-        }
+        let profile = |kept: &KeptIndex| {
+            let values = Vec::from_iter(by_key[&kept.index].iter().map(|it| f64::from(it.1)));
+            Profile::new(kept.feature, kept.rows, summary.rows(), &values)
+        };
+        let numbers = sampled.iter().map(|kept| (kept.index, kept.feature)).collect();
+        let profiles = sampled.iter().map(profile).collect();
         Self { summary, numbers, profiles }
     }
 
@@ -104,29 +219,6 @@ impl<'a> Survey<'a> {
 
     fn rows_with(&self, feature: u32) -> u64 {
         self.profiles[self.profiles.partition_point(|profile| profile.feature < feature)].rows
-    }
-
-    /// Columns of one kind usually have neighbouring indices. So a rare one that the sample missed
-    /// is taken to be large if it lies between two sparse ones that are.
-    fn guess_unseen(
-        &self,
-        columns: &[Column],
-        features: impl Iterator<Item = (u64, u64)>,
-    ) -> Vec<Column> {
-        let factor_of = |feature: u32| {
-            let place = columns.binary_search_by_key(&feature, |column| column.feature).ok();
-            place.map(|i| columns[i]).filter(|it| it.centre == 0.0).map_or(1.0, |it| it.factor)
-        };
-        let mut seen = Vec::from_iter(self.numbers.iter().map(|(&key, &f)| (key, factor_of(f))));
-        seen.sort_unstable_by_key(|&(key, _)| key);
-        let guess = |(feature, (key, rows)): (u32, (u64, u64))| {
-            let after = seen.binary_search_by_key(&key, |&(key, _)| key).err()?;
-            let neighbours = seen[after.saturating_sub(1)..].iter().take(2);
-            let factor = neighbours.map(|&(_, factor)| factor).reduce(f32::max)?;
-            let is_rare = (rows as f64) < FREQUENT_SHARE * self.summary.rows() as f64;
-            (is_rare && factor < 1.0).then_some(Column { feature, centre: 0.0, factor })
-        };
-        (0..).zip(features).filter_map(guess).take(MOST_GUESSES).collect()
     }
 
     /// Each sampled row's `‖x‖²`, were these columns rescaled.

@@ -309,8 +309,13 @@ impl<'a> Ingest<'a> {
             return Err(self.find_excess(input, &parsed, read).unwrap_or_else(|error| error));
         }
         self.check_room(counts.memory_bytes(), "numbering the features")?;
-        let Numbered { header, page_bytes, numbering, report } =
-            counts.number_features().map_err(|error| match &input.name {
+        let indices_of = |shard: usize| {
+            Ok(parsed.store.sections(&shards[shard], last + 1..last + 2)?.get(0).to_vec())
+        };
+        let Numbered { header, page_bytes, numbering, report } = counts
+            .number_features()
+            .and_then(|it| it.finish_with(indices_of))
+            .map_err(|error| match &input.name {
                 Some(name) => error.at(name),
                 None => error,
             })?;

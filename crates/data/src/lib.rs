@@ -67,7 +67,7 @@ pub use ingest::{
     Dataset, IngestOptions, Spill, Step,
     chunk::{Chunk, bucket_count},
     ingest, ingest_rows,
-    numbering::{Counts, Numbered, Numbering},
+    numbering::{Counts, Numbered, NumberedFeatures, Numbering},
     sections,
     shard::{count_terms, counting_memory_bytes, rank_bytes},
 };

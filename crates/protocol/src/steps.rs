@@ -101,6 +101,19 @@ pub struct Sources {
     pub may_wait: bool,
 }
 
+impl Sources {
+    /// Those that are at these positions.
+    #[must_use]
+    pub fn only(&self, positions: Range<usize>) -> Self {
+        let within = |at: &SourcesAt| {
+            let objects = at.objects.iter().filter(|it| positions.contains(&(it.0 as usize)));
+            let objects = Vec::from_iter(objects.copied());
+            (!objects.is_empty()).then(|| SourcesAt { peer: at.peer.clone(), objects })
+        };
+        Self { nodes: self.nodes.iter().filter_map(within).collect(), ..*self }
+    }
+}
+
 /// Those of a step's [`Sources`] that one node has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SourcesAt {

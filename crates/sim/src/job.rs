@@ -295,8 +295,9 @@ fn ingest(name: &str, text: &[u8], options: &ReadOptions) -> Result<Ingested> {
     }
     let buckets = (0..bucket_count(0)).map(|bucket| section(&chunk.term_list, bucket));
     let shard = count_terms(&[buckets.collect::<Result<_>>()?], options)?;
-    let Numbered { header, numbering, .. } =
-        Counts::new(summary, [section(&shard, 1)?], options)?.number_features()?;
+    let Numbered { header, numbering, .. } = Counts::new(summary, [section(&shard, 1)?], options)?
+        .number_features()?
+        .finish_with(|_| section(&shard, 2))?;
     let (stats, header_bytes) = (header.stats(), header.to_bytes().len() as u64);
     let run = Scatterer::new(numbering).scatter(&chunk.bytes, 0, &[section(&shard, 0)?])?.bytes;
 

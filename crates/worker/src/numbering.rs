@@ -68,7 +68,16 @@ pub(crate) async fn number(
         return Ok(NumberingResult::PassedBounds);
     }
     cx.reserve(counts.memory_bytes())?;
-    let numbered = cx.compute(move || counts.number_features()).await?;
+    let mut features = cx.compute(move || counts.number_features()).await?;
+    while let Some(shards) = features.wanted_shards() {
+        let (shards, section) = (step.shards.only(shards), step.chunks + 1);
+        let indices = cx.gather(&shards, section..section + 1, |_| 0).await?;
+        let add = move || {
+            indices.sections(0).try_for_each(|it| features.add_indices(it)).map(|()| features)
+        };
+        features = cx.compute(add).await?;
+    }
+    let numbered = cx.compute(move || features.finish()).await?;
     let report = numbered.report.clone();
     Ok(NumberingResult::Done(Box::new(save_numbered(&cx, numbered, &step.to).await?), report))
 }

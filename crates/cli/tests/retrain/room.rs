@@ -60,6 +60,24 @@ fn plan_agrees_that_no_node_can_order_very_many_classes() {
     assert!(planned.contains("grouping its classes needs"), "{planned}");
 }
 
+/// Some columns are out of scale, so the step that numbers the features reads all their indices.
+#[test]
+fn numbered_features_whose_indices_fit_on_no_node_are_trained_as_plan_says() {
+    let nodes = "--memory 80MiB";
+    let cluster = Cluster::start(TINY, 4, nodes);
+    let line = |row: u32| {
+        let cell = |index: u32| format!(" {index}:{}", if index < 100_000 { 500 } else { 1 });
+        let cells = (0..30).map(|column| cell(column * 50_000 + row));
+        format!("{}{}\n", row % 16_000, String::from_iter(cells))
+    };
+    fs::write(cluster.path("wide.svm"), String::from_iter((0..50_000).map(line))).unwrap();
+    let job = "wide.svm --epochs 1";
+    let done = cluster.json(&format!("submit {job} --shared --wait"));
+    cluster.text(&format!("plan {} --nodes 4 {nodes} --epochs 1", shape_of(&done)));
+    assert_eq!(done["shape"]["features"], 1_500_000);
+    assert_eq!(done["fingerprint"], cluster.reference(job, "reference"));
+}
+
 #[test]
 fn files_that_overflow_the_disks_are_refused_and_dropped_at_once() {
     let cluster = Cluster::start(MEDIUM, 2, "--memory 96MiB --disk 3MiB");

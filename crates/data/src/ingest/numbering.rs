@@ -5,7 +5,7 @@
 //! So merging the histograms says which numbers each run of a shard's ranks gets, and the result
 //! depends on the rows alone: not on how they were cut into chunks, or the terms into shards.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, ops::Range};
 
 use rotamax_algorithm::{ClassStats, DataStats, Shape};
 use rotamax_base::{Error, Result};
@@ -18,9 +18,12 @@ use super::{
 use crate::{
     Bounds, ReadOptions, ReadReport, Summary,
     catalogue::{CatalogueHeader, Contents, FeatureRun, TermCounts, frequency_steps, push_run},
-    columns::{self, Rescaling},
+    columns::{ColumnSearch, KeptIndex, Rescaling},
     features::{FeatureGroups, Featuriser},
 };
+
+/// The shards' indices are read for about this many features at a time.
+const INDICES_AT_ONCE: usize = 1 << 18;
 
 /// What [`crate::Scatterer`] needs to turn a chunk's labels and terms into classes and features.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,7 +103,19 @@ pub struct Counts {
     options: ReadOptions,
 }
 
-/// What [`Counts::number_features`] makes.
+/// Features that have their numbers. If some may be out of scale, they must be found by their
+/// indices, which only the shards have. So while there are [`wanted_shards`](Self::wanted_shards),
+/// call [`add_indices`](Self::add_indices), and then [`finish`](Self::finish).
+pub struct NumberedFeatures {
+    counts: Counts,
+    groups: Option<FeatureGroups>,
+    chosen: Chosen,
+    search: ColumnSearch,
+    /// The first shard whose indices have not been added in this pass of the search.
+    next_shard: usize,
+}
+
+/// What [`NumberedFeatures::finish`] makes.
 pub struct Numbered {
     /// The catalogue, but for the names of its features.
     pub header: CatalogueHeader,
@@ -146,15 +161,13 @@ struct Chosen {
     page_bytes: u64,
     runs: Vec<FeatureRun>,
     shards: Vec<Vec<KeptRanks>>,
-    /// The key of each feature and how many rows have it, if the features are numbered.
-    indices: Vec<(u64, u64)>,
     /// How many terms `--max-features` has dropped, and how many rows the commonest of them has.
     over_the_limit: Option<(u64, u64)>,
 }
 
 impl Counts {
-    /// `summary` must cover every row of the data set exactly once. `shard_summaries` has the last
-    /// section of each shard's result, in order.
+    /// `summary` must cover every row of the data set exactly once. `shard_summaries` has the
+    /// last section but one of each shard's result, in order.
     pub fn new<'a>(
         summary: Summary,
         shard_summaries: impl IntoIterator<Item = &'a [u8]>,
@@ -166,9 +179,12 @@ impl Counts {
 
     /// About how much memory numbering the features takes, with these counts themselves.
     pub fn memory_bytes(&self) -> u64 {
-        let of_shard = |it: &ShardSummary| 96 * it.histogram.len() + 40 * it.indices.len();
-        let shards: usize = self.shards.iter().map(of_shard).sum();
-        (4 * self.summary.memory_bytes() + 256 * self.summary.labels.len() + shards) as u64
+        let histograms: usize = self.shards.iter().map(|it| 96 * it.histogram.len()).sum();
+        let terms = self.shards.iter().map(ShardSummary::kept_terms);
+        let at_once = terms.clone().sum::<usize>().min(INDICES_AT_ONCE + terms.max().unwrap_or(0));
+        let indices = if self.summary.sample.rows.is_empty() { 0 } else { 20 * at_once };
+        (4 * self.summary.memory_bytes() + 256 * self.summary.labels.len() + histograms + indices)
+            as u64
     }
 
     /// Whether the data passes any of the bounds that the user has declared.
@@ -186,7 +202,7 @@ impl Counts {
     }
 
     /// Chooses the features and numbers them. It fails if nothing could be learnt from the data.
-    pub fn number_features(self) -> Result<Numbered> {
+    pub fn number_features(self) -> Result<NumberedFeatures> {
         self.summary.check_bad_rows(&self.options)?;
         self.check_trainable()?;
         let Self { summary, options, .. } = &self;
@@ -194,54 +210,11 @@ impl Counts {
         let groups = self.is_text().then(|| {
             FeatureGroups::new(options, &summary.numbers, &summary.by_class, rows_per_class)
         });
-        let mut chosen = self.choose(groups.as_ref())?;
+        let chosen = self.choose(groups.as_ref())?;
         self.check_chosen(&chosen)?;
 
-        let mut labels = Vec::from_iter(summary.labels.iter());
-        labels.sort_by_cached_key(|(label, _)| label_order(label));
-        let classes = labels.iter().map(|(it, sum)| ClassStats::new(it, sum.rows, sum.weight()));
-        let classes = Vec::from_iter(classes);
-        check_label_keys(&classes)?;
-        let Rescaling { columns, typical_norm, filled_nonzeros } =
-            columns::choose(summary, chosen.indices.iter().copied()).unwrap_or_else(|| Rescaling {
-                columns: Vec::new(),
-                typical_norm: groups
-                    .as_ref()
-                    .map_or(summary.typical_norm(), |it| it.typical_norm()),
-                filled_nonzeros: 0,
-            });
-        let nonzeros = chosen.nonzeros.saturating_add(filled_nonzeros);
-        let is_characters = |group| groups.as_ref().is_some_and(|it| it.is_characters(group));
-        let counted = chosen.runs.iter().filter(|run| !is_characters(run.group));
-        let stats = DataStats {
-            shape: Shape::new(summary.rows(), nonzeros, chosen.features, classes.len() as u32),
-            typical_norm: typical_norm.into(),
-            row_length: counted.map(|run| run.rows as f64 * f64::from(run.features)).sum::<f64>()
-                / summary.rows() as f64,
-            classes,
-            columns,
-            frequency_steps: frequency_steps(&chosen.runs),
-        };
-
-        let mut report = summary.report();
-        report.chosen_features = options.features_were_chosen.then(|| options.text_feature_flags());
-        report.warnings.extend(self.limit_warning(&chosen));
-        let contents = Contents {
-            stats: stats.clone(),
-            labels: labels.into_iter().map(|(label, _)| label.to_owned()).collect(),
-            term_counts: self.term_counts(&chosen, groups.as_ref()),
-            groups: groups.clone(),
-            runs: chosen.runs,
-        };
-        let mut options = options.for_model(self.is_text());
-        options.had_header = summary.has_tables && self.is_text() && !options.has_feature_columns();
-        let header = CatalogueHeader { options, index_names: self.summary.index_names, contents };
-        for kept in &mut chosen.shards {
-            // A number column's place among the features is not its place among the ranks.
-            kept.sort_unstable_by_key(|ranks| ranks.first_rank);
-        }
-        let numbering = Numbering { stats, groups, shards: chosen.shards };
-        Ok(Numbered { header, page_bytes: chosen.page_bytes, numbering, report })
+        let search = ColumnSearch::new(summary);
+        Ok(NumberedFeatures { counts: self, groups, chosen, search, next_shard: 0 })
     }
 
     /// The entries of all the histograms, in the order in which they get their numbers.
@@ -294,8 +267,6 @@ impl Counts {
             chosen.nonzeros = chosen.nonzeros.saturating_add(nonzeros);
             chosen.page_bytes =
                 chosen.page_bytes.saturating_add(terms.page_bytes) + u64::from(bins);
-            let indices = self.shards[shard].indices.iter().skip(first_rank as usize);
-            chosen.indices.extend(indices.take(count as usize).map(|&index| (index, rows)));
         }
         Ok(chosen)
     }
@@ -382,21 +353,120 @@ impl Counts {
         let mut sorted_names = Vec::from_iter(names.iter());
         sorted_names.sort_unstable();
         let repeated = sorted_names.windows(2).find(|pair| pair[0] == pair[1]);
-        let indices = chosen.indices.iter().map(|&(index, _)| index);
-        let nameless = indices.filter(|&it| names.len() > 0 && it >= names.len() as u64).min();
+        let highest_index = self.summary.highest_index;
         let problem = if chosen.features == 0 && self.distinct_terms() > 0 {
             let least_rows = self.options.least_rows(self.is_text());
             format!(
                 "no feature is in {least_rows} rows or more, so none is left; lower --min-count"
             )
-        } else if let Some(index) = nameless {
-            format!("feature {index} has no name, but others do")
+        } else if (1..=highest_index).contains(&(names.len() as u64)) {
+            format!("feature {highest_index} has no name, but others do")
         } else if let Some(pair) = repeated {
             format!("two features are called `{}`", pair[0])
         } else {
             return Ok(());
         };
         Err(Error::bad_input(problem))
+    }
+}
+
+impl NumberedFeatures {
+    /// The shards whose indices are needed next, if any are.
+    pub fn wanted_shards(&self) -> Option<Range<usize>> {
+        let mut terms = 0;
+        let has_room = |shard: &&ShardSummary| {
+            let before = terms;
+            terms += shard.kept_terms();
+            before < INDICES_AT_ONCE
+        };
+        let count = self.counts.shards[self.next_shard..].iter().take_while(has_room).count();
+        self.search.is_searching().then_some(self.next_shard..self.next_shard + count)
+    }
+
+    /// Takes the last section of the result of the first shard that is wanted.
+    pub fn add_indices(&mut self, section: &[u8]) -> Result<()> {
+        let (shard, kept) =
+            (&self.counts.shards[self.next_shard], &self.chosen.shards[self.next_shard]);
+        let indices = postcard::from_bytes(section)
+            .ok()
+            .filter(|it: &Vec<u64>| it.len() == shard.kept_terms());
+        let indices = indices.ok_or_else(|| Error::damaged("a shard's indices are damaged"))?;
+        // `--max-features` does not apply to numbered features, so the whole histogram is kept.
+        for (ranks, terms) in kept.iter().zip(&shard.histogram) {
+            let indices = &indices[ranks.first_rank as usize..][..ranks.count as usize];
+            for (&index, feature) in indices.iter().zip(ranks.first.number..) {
+                self.search.add(KeptIndex { index, feature, rows: terms.rows });
+            }
+        }
+        self.next_shard = (self.next_shard + 1) % self.counts.shards.len();
+        if self.next_shard == 0 {
+            self.search.end_pass(&self.counts.summary);
+        }
+        Ok(())
+    }
+
+    /// Makes all the passes and finishes, for a caller that has every shard's result at hand.
+    /// `indices_of` gives the last section of the result of the shard with that number.
+    pub fn finish_with<B: AsRef<[u8]>>(
+        mut self,
+        indices_of: impl Fn(usize) -> Result<B>,
+    ) -> Result<Numbered> {
+        while self.search.is_searching() {
+            self.add_indices(indices_of(self.next_shard)?.as_ref())?;
+        }
+        self.finish()
+    }
+
+    /// Makes the catalogue's header. Call it once no shard is wanted.
+    pub fn finish(self) -> Result<Numbered> {
+        let Self { counts, groups, mut chosen, search, .. } = self;
+        let Counts { summary, options, .. } = &counts;
+        let mut labels = Vec::from_iter(summary.labels.iter());
+        labels.sort_by_cached_key(|(label, _)| label_order(label));
+        let classes = labels.iter().map(|(it, sum)| ClassStats::new(it, sum.rows, sum.weight()));
+        let classes = Vec::from_iter(classes);
+        check_label_keys(&classes)?;
+        let Rescaling { columns, typical_norm, filled_nonzeros } =
+            search.finish().unwrap_or_else(|| Rescaling {
+                columns: Vec::new(),
+                typical_norm: groups
+                    .as_ref()
+                    .map_or(summary.typical_norm(), |it| it.typical_norm()),
+                filled_nonzeros: 0,
+            });
+        let nonzeros = chosen.nonzeros.saturating_add(filled_nonzeros);
+        let is_characters = |group| groups.as_ref().is_some_and(|it| it.is_characters(group));
+        let counted = chosen.runs.iter().filter(|run| !is_characters(run.group));
+        let stats = DataStats {
+            shape: Shape::new(summary.rows(), nonzeros, chosen.features, classes.len() as u32),
+            typical_norm: typical_norm.into(),
+            row_length: counted.map(|run| run.rows as f64 * f64::from(run.features)).sum::<f64>()
+                / summary.rows() as f64,
+            classes,
+            columns,
+            frequency_steps: frequency_steps(&chosen.runs),
+        };
+
+        let mut report = summary.report();
+        report.chosen_features = options.features_were_chosen.then(|| options.text_feature_flags());
+        report.warnings.extend(counts.limit_warning(&chosen));
+        let contents = Contents {
+            stats: stats.clone(),
+            labels: labels.into_iter().map(|(label, _)| label.to_owned()).collect(),
+            term_counts: counts.term_counts(&chosen, groups.as_ref()),
+            groups: groups.clone(),
+            runs: chosen.runs,
+        };
+        let mut options = options.for_model(counts.is_text());
+        options.had_header =
+            summary.has_tables && counts.is_text() && !options.has_feature_columns();
+        let header = CatalogueHeader { options, index_names: counts.summary.index_names, contents };
+        for kept in &mut chosen.shards {
+            // A number column's place among the features is not its place among the ranks.
+            kept.sort_unstable_by_key(|ranks| ranks.first_rank);
+        }
+        let numbering = Numbering { stats, groups, shards: chosen.shards };
+        Ok(Numbered { header, page_bytes: chosen.page_bytes, numbering, report })
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! A *shard* is a range of buckets. It reads those sections of every chunk's term list, drops the
 //! rare terms, and ranks the others, commonest first. Its result has one section for each chunk,
-//! with the rank of each term that the chunk listed, and then one with a [`ShardSummary`].
+//! with the rank of each term that the chunk listed, then one with a [`ShardSummary`], and lastly one
+//! with the indices of its numbered features, by rank.
 //!
 //! The summary is a histogram, so it stays small however many terms there are. The summaries of
 //! all shards are enough to turn any shard's rank into a feature number: see [`crate::Numbering`].
@@ -66,11 +67,14 @@ pub(crate) struct ShardSummary {
     pub distinct_terms: u64,
     /// By group, how many times a row has one of its terms, with those that were dropped.
     pub occurrences: BTreeMap<u16, u64>,
-    /// By rank, the indices of numbered features. Columns that are out of scale are found by them.
-    pub indices: Vec<u64>,
 }
 
 impl ShardSummary {
+    /// How many terms were not dropped.
+    pub fn kept_terms(&self) -> usize {
+        self.histogram.iter().map(|equal| equal.terms as usize).sum()
+    }
+
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         postcard::from_bytes(bytes).map_err(|_| Error::damaged("a shard's summary is damaged"))
     }
@@ -141,21 +145,27 @@ pub fn count_terms(term_lists: &[Vec<&[u8]>], options: &ReadOptions) -> Result<V
         places.clear();
     }
 
-    let ranks = rank(kept, &mut summary);
+    let ranks = rank(&mut kept, &mut summary);
+    let numbered = kept.iter().map(|total| total.term).filter(|term| term.group() == NUMBERED);
+    let indices = Vec::from_iter(numbered.map(ListedTerm::key));
+    drop(kept);
+    let indices = postcard::to_stdvec(&indices).expect("numbers are plain data");
     let reply_bytes: usize = replies.iter().map(|reply| size_of_val(&reply[..])).sum();
     let summary = postcard::to_stdvec(&summary).expect("a summary is plain data");
-    let mut result = SectionWriter::new(replies.len() as u32 + 1, reply_bytes + summary.len());
+    let mut result =
+        SectionWriter::new(replies.len() as u32 + 2, reply_bytes + summary.len() + indices.len());
     for (chunk, reply) in (0..).zip(replies) {
         let ranked = |it: u32| ranks[(it & !Rank::IS_FIRST) as usize] | (it & Rank::IS_FIRST);
         let reply = Vec::from_iter(reply.into_iter().map(ranked));
         result.section(chunk).extend_from_slice(bytemuck::cast_slice(&reply));
     }
     result.section(term_lists.len() as u32).extend(summary);
+    result.section(term_lists.len() as u32 + 1).extend(indices);
     Ok(result.finish())
 }
 
 /// Completes the summary, and returns each term's rank by its serial number.
-fn rank(mut kept: Vec<Total>, summary: &mut ShardSummary) -> Vec<u32> {
+fn rank(kept: &mut [Total], summary: &mut ShardSummary) -> Vec<u32> {
     // The hash is a permutation of the keys, so no two terms tie.
     let frequency = |total: &Total| (Reverse(total.rows), total.term.group());
     let hash = |total: &Total| term_hash(total.term.key());
@@ -169,8 +179,6 @@ fn rank(mut kept: Vec<Total>, summary: &mut ShardSummary) -> Vec<u32> {
         page_bytes: equal.iter().map(|total| total.term.page_bytes()).sum(),
     };
     summary.histogram = kept.chunk_by(|a, b| frequency(a) == frequency(b)).map(describe).collect();
-    let numbered = kept.iter().map(|total| total.term).filter(|term| term.group() == NUMBERED);
-    summary.indices = numbered.map(ListedTerm::key).collect();
     let mut ranks = vec![Rank::DROPPED; summary.distinct_terms as usize];
     (0..).zip(kept).for_each(|(rank, total)| ranks[total.serial as usize] = rank);
     ranks

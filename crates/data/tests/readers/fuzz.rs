@@ -87,7 +87,8 @@ proptest! {
     #[test]
     fn damage_between_the_steps_is_survived(file in prop::sample::select(&[LIBSVM, TEXT, TABLE][..]), edits in any_edits()) {
         let (options, summary, chunk, Steps { shards, numbering, runs, catalogue }) = steps(file.as_bytes())?;
-        let number = |summary, histograms| Counts::new(summary, histograms, &options)?.number_features();
+        let indices_of = |shard: usize| section(&shards[shard], 2).map(|it| edited(it, &edits));
+        let number = |summary, histograms| Counts::new(summary, histograms, &options)?.number_features()?.finish_with(indices_of);
         let (ranks, histograms) = (sections_of(&shards, 0)?, sections_of(&shards, 1)?);
         if let Ok(mut damaged) = Summary::from_bytes(&edited(&summary.to_bytes(), &edits)) {
             let _ = number(damaged.clone(), histograms.clone());

@@ -132,7 +132,9 @@ impl Steps {
         };
         let shards = vec![count(0..1)?, count(1..3)?, count(3..BUCKETS)?];
         let counts = Counts::new(summary, sections_of(&shards, chunks.len() as u32)?, read)?;
-        let Numbered { header, numbering, page_bytes, .. } = counts.number_features()?;
+        let indices_of = |shard: usize| section(&shards[shard], chunks.len() as u32 + 1);
+        let Numbered { header, numbering, page_bytes, .. } =
+            counts.number_features()?.finish_with(indices_of)?;
         let (numbering, shape) = (numbering.to_bytes(), header.stats().shape);
         let scatterer = Scatterer::new(Numbering::from_bytes(&numbering)?);
         let (mut runs, mut first_row) = (Vec::new(), 0);
