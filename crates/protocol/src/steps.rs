@@ -141,6 +141,8 @@ pub struct Parse {
     pub options: ReadOptions,
     /// The memory at which a chunk is ended.
     pub chunk_bytes: u64,
+    /// A longer line is an error.
+    pub longest_line_bytes: u64,
     /// See [`rotamax_data::bucket_count`].
     pub buckets: u32,
     /// If this is false, the chunks' rows are only named and measured. Their term lists are saved.

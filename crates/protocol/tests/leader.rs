@@ -6,10 +6,11 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_algorithm::{Config, Layout, Shape};
 use rotamax_base::{Caller, Error, ErrorKind, Result};
+use rotamax_data::Part;
 use rotamax_protocol::{
-    Answer, AuditAction, AuditEvent, Durability, EpochTime, EpochView, Hello, IngestStep, NodeSpec,
-    Object, Order, Outcome, Peer, Pin, Question, ReadSchedule, Report, SavedBlock, Scheduled,
-    Source, Span, Step, StoredCopy, Submission, Task, Ticket, Timeouts,
+    Answer, AuditAction, AuditEvent, Durability, EpochTime, EpochView, Hello, IngestStep,
+    ListParts, NodeSpec, Object, Order, Outcome, Peer, Pin, Question, ReadSchedule, Report,
+    SavedBlock, Scheduled, Source, Span, Step, StoredCopy, Submission, Task, Ticket, Timeouts,
     leader::{Action, Event, Leader},
     record::{ClusterRecord, DataRecord, JobKey, Key, Progress},
 };
@@ -189,6 +190,57 @@ fn tell_and_record(
 
 fn ask(leader: &mut Leader, question: Question) -> Result<Answer> {
     tell(leader, [Event::Asked(0, Caller::Node, question)]).expect("it is answered")
+}
+
+/// Lets the leader act on the events, and returns the steps that it starts.
+fn started_steps(leader: &mut Leader, events: Vec<Event>) -> Vec<(u64, Ticket, IngestStep)> {
+    events.into_iter().for_each(|event| leader.handle(Duration::ZERO, event));
+    let mut steps = Vec::new();
+    for action in leader.advance(Duration::ZERO) {
+        match action {
+            Action::Transact { .. } => steps.extend(started_steps(leader, vec![Event::Confirmed])),
+            Action::Order(session, Order::Start(ticket, _, task)) => {
+                let Task::Ingest { step, .. } = *task else { continue };
+                steps.push((session, ticket, step));
+            }
+            _ => {}
+        }
+    }
+    steps
+}
+
+#[test]
+fn chunks_are_large_on_idle_nodes_and_are_made_smaller_if_another_job_takes_the_memory() {
+    // One copy of the first job's data nearly fills a node.
+    let shape = Shape::new(1_000_000, 100_000_000, 1000, 2);
+    let mut records = records(0, shape.example_blocks);
+    let data = &records[&Key::Job(1, JobKey::Data)];
+    let mut data = DataRecord { shape, ..serde_json::from_slice(data).unwrap() };
+    data.example_blocks
+        .fill(Object { bytes: (800 << 20) / u64::from(shape.example_blocks), ..object() });
+    records.extend([record(JobKey::Data, &data)]);
+    records.insert(Key::Job(2, JobKey::Submission), serde_json::to_vec(&submission(1)).unwrap());
+    records
+        .insert(Key::Job(2, JobKey::Progress), serde_json::to_vec(&Progress::default()).unwrap());
+    let mut leader =
+        Leader::new("node-0".into(), 1, records, Timeouts::default(), Duration::ZERO, 0).unwrap();
+    let steps = started_steps(&mut leader, [0, 1].into_iter().flat_map(joining).collect());
+    let [scheduling, listing] = &steps[..] else { panic!("{steps:?}") };
+
+    let mut chunk_sizes_after = |&(session, ticket, _): &(u64, Ticket, _), output| {
+        let report = Event::Reported(session, Report::Finished(ticket, Ok(Outcome::Step(output))));
+        let mut steps = started_steps(&mut leader, vec![report]);
+        steps.extend(started_steps(&mut leader, vec![Event::Left(u64::MAX)]));
+        Vec::from_iter(steps.into_iter().filter_map(|(.., step)| match step {
+            IngestStep::Parse(parse) => Some((parse.chunk_bytes, parse.longest_line_bytes)),
+            _ => None,
+        }))
+    };
+    let part = Part { name: "/data/a.svm.gz".into(), bytes: 1 << 30, cuttable: None };
+    assert_eq!(chunk_sizes_after(listing, ListParts::wrap(vec![part])), [(32 << 20, 16 << 20)]);
+    let layout = Layout::estimate(&submission(1).config, shape).into();
+    let scheduled = ReadSchedule::wrap(Scheduled { schedule: object(), layout });
+    assert_eq!(chunk_sizes_after(scheduling, scheduled), [(16 << 20, 16 << 20)]);
 }
 
 #[test]

@@ -121,7 +121,7 @@ impl Parsing {
         self.budget.set(Need::Piece, window_bytes)?;
         let parser = Parser::within(self.budget.clone(), piece, upload, options);
         let parser = if self.copy.is_some() { parser } else { parser.map_err(unreadable) };
-        Ok(parser?.with_longest_line(*chunk_bytes as usize))
+        Ok(parser?.with_longest_line(self.step.longest_line_bytes as usize))
     }
 
     fn next_chunk(&self, parser: &mut Parser) -> Result<Option<Chunk>> {

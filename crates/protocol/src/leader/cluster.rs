@@ -143,6 +143,7 @@ impl Cluster {
         let session = member.session.expect("the node is up");
         member.claimed_bytes += memory_bytes;
         member.ingest_tasks += u32::from(is_ingest);
+        member.ingest_bytes += u64::from(is_ingest) * memory_bytes;
         let claim = self.tickets.issue(Some(Post {
             node: node.clone(),
             session,
@@ -209,6 +210,7 @@ impl Cluster {
             if let Some(member) = member.filter(|member| member.session == Some(post.session)) {
                 member.claimed_bytes -= post.memory_bytes;
                 member.ingest_tasks -= u32::from(post.is_ingest);
+                member.ingest_bytes -= u64::from(post.is_ingest) * post.memory_bytes;
                 match is_ended_stage || member.is_late() {
                     true => member.unreleased.push((ticket, post.has_mass)),
                     false => self.actions.push(Action::Order(post.session, Order::Release(ticket))),

@@ -27,7 +27,9 @@ pub(super) struct Member {
     pub has_slow_link: bool,
     /// What its tasks hold.
     pub claimed_bytes: u64,
+    /// How many of its tasks are steps of ingest, and what those hold.
     pub ingest_tasks: u32,
+    pub ingest_bytes: u64,
     pub stored_bytes: u64,
     /// The slice that it last loaded, and the digest of its job's schedule.
     pub slice: Option<(Digest, Range<u32>)>,
@@ -59,6 +61,7 @@ impl Member {
             has_slow_link: false,
             claimed_bytes: 0,
             ingest_tasks: 0,
+            ingest_bytes: 0,
             stored_bytes: 0,
             slice: None,
             benched_until: Duration::ZERO,
@@ -82,6 +85,12 @@ impl Member {
 
     pub fn free_memory_bytes(&self) -> u64 {
         task_budget_bytes(self.spec.memory_bytes).saturating_sub(self.claimed_bytes)
+    }
+
+    /// The memory that its slice leaves for the steps of ingest, whether or not any are running.
+    pub fn ingest_memory_bytes(&self) -> u64 {
+        task_budget_bytes(self.spec.memory_bytes)
+            .saturating_sub(self.claimed_bytes - self.ingest_bytes)
     }
 
     pub fn free_disk_bytes(&self) -> u64 {

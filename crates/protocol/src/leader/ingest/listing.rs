@@ -14,6 +14,10 @@ use crate::{ListParts, NodeName, Source, leader::cluster::Cluster};
 
 /// Smaller pieces would cost more in tasks and summaries than they gain by running side by side.
 const LEAST_PIECE_BYTES: u64 = 2 << 20;
+/// A thread that has several times this much to read gets it in several pieces, so that no thread is
+/// left with much when the others have finished.
+const USUAL_PIECE_BYTES: u64 = 24 << 20;
+const MOST_PIECES_OF_A_THREAD: u64 = 6;
 
 /// Finds a job's files.
 #[derive(Default)]
@@ -136,6 +140,14 @@ impl Listing {
     }
 }
 
+/// The size of a piece, if each thread has this much to read, in at least so many pieces.
+fn piece_bytes(thread_bytes: u64, fewest_pieces: u64) -> u64 {
+    let even_bytes = thread_bytes
+        / (thread_bytes / USUAL_PIECE_BYTES).clamp(fewest_pieces, MOST_PIECES_OF_A_THREAD);
+    // A part that is only a little larger is not cut once more.
+    even_bytes + even_bytes / 8
+}
+
 /// Cuts the parts so that every thread that can read them has a piece.
 fn cut(cx: &Context, parts: Vec<(Part, Origin)>) -> Vec<(Piece, Origin)> {
     let cluster = &*cx.cluster;
@@ -150,13 +162,12 @@ fn cut(cx: &Context, parts: Vec<(Part, Origin)>) -> Vec<(Piece, Origin)> {
             _ => shared_bytes += part.bytes,
         }
     }
-    // Shared files are cut finer, so that a slow node takes fewer pieces. No other machine can take
-    // over a local piece, so there that would only make more summaries and runs.
-    let shared_piece_bytes = shared_bytes / (2 * threads(&cluster.circle));
+    // Shared files are always cut finer, so that a slow node can take fewer pieces.
+    let shared_piece_bytes = piece_bytes(shared_bytes / threads(&cluster.circle), 2);
     let most_bytes = 4 * chunk_bytes(cluster);
     let pieces_of = |(part, origin): &(Part, Origin)| {
         let piece_bytes = match origin {
-            Origin::Machine(nodes) => machine_bytes[nodes].div_ceil(threads(nodes)),
+            Origin::Machine(nodes) => piece_bytes(machine_bytes[nodes] / threads(nodes), 1),
             _ => shared_piece_bytes,
         };
         let part = part.clone().read_with(&cx.submission.options);

@@ -204,6 +204,10 @@ impl Pipeline {
         self.parsing.collect(cx)?;
         self.counting.collect(cx)?;
         self.shuffle.collect(cx)?;
+        if self.parsing.lacks_memory(cx.cluster, |piece| self.shuffle.has_runs_of(piece)) {
+            *self =
+                Self::new(self.parsing.restarted_with(cx.cluster, self.parsing.options().clone()));
+        }
         cx.ended.extend(self.parsing.is_complete().then_some(IngestPhase::Parse));
         cx.ended.extend(self.counting.is_counted().then_some(IngestPhase::Count));
         let data = match self.counting.result() {

@@ -13,6 +13,7 @@ use crate::{
     Located, MergeSummaries, NodeName, Object, Parse, Parsed, StoredChunk, StoredSummary,
     leader::{
         cluster::Cluster,
+        members::Member,
         upkeep::{Want, Wanted},
     },
     plan::{SUMMARY_FAN_IN, side_bytes},
@@ -29,11 +30,23 @@ pub(super) enum Origin {
     Upload(Object),
 }
 
-/// The memory at which a chunk is ended. It is small enough for the smallest node to parse and to
-/// scatter while it is training another job.
-pub(super) fn chunk_bytes(cluster: &Cluster) -> u64 {
+/// Scattering a chunk takes up to this many times its size, and parsing it takes less.
+const CHUNK_MEMORY_FACTOR: u64 = 6;
+const LARGEST_CHUNK_BYTES: u64 = 32 << 20;
+
+/// The size of a chunk that the smallest node can parse and scatter while it trains another job.
+fn small_chunk_bytes(cluster: &Cluster) -> u64 {
     let side = cluster.up().map(|member| side_bytes(member.spec.memory_bytes)).min();
-    (side.unwrap_or(0) / 4).clamp(1 << 20, 32 << 20)
+    (side.unwrap_or(0) / 4).clamp(1 << 20, LARGEST_CHUNK_BYTES)
+}
+
+/// The memory at which a chunk is ended: as much as the nodes can spare now for each of their
+/// tasks. Every chunk lists its terms and becomes a run, so a few large ones cost far less than many
+/// small ones.
+pub(super) fn chunk_bytes(cluster: &Cluster) -> u64 {
+    let of_a_task = |it: &Member| it.ingest_memory_bytes() / u64::from(it.spec.threads + 1);
+    let spare_bytes = cluster.up().map(of_a_task).min().unwrap_or(0);
+    (spare_bytes / CHUNK_MEMORY_FACTOR).clamp(small_chunk_bytes(cluster), LARGEST_CHUNK_BYTES)
 }
 
 struct PieceState {
@@ -50,6 +63,8 @@ pub(super) struct Parsing {
     pieces: Vec<PieceState>,
     options: ReadOptions,
     chunk_bytes: u64,
+    /// It does not depend on what else the cluster is doing, because a longer line fails the job.
+    longest_line_bytes: u64,
     buckets: u32,
     /// A tree over the pieces' summaries, lowest level first.
     merges: Vec<Vec<Slot<MergeSummaries>>>,
@@ -75,6 +90,7 @@ impl Parsing {
             pieces: pieces.into_iter().map(state).collect(),
             options,
             chunk_bytes: chunk_bytes(cluster),
+            longest_line_bytes: small_chunk_bytes(cluster),
             first_bad_piece: None,
         }
     }
@@ -83,6 +99,20 @@ impl Parsing {
     pub fn restarted_with(&self, cluster: &Cluster, options: ReadOptions) -> Self {
         let pieces = self.pieces.iter().map(|state| (state.piece.clone(), state.origin.clone()));
         Self::new(cluster, pieces.collect(), options)
+    }
+
+    /// Whether slices have since taken the memory that it needs for the pieces that are still to be
+    /// scattered. It should then be restarted, which at least halves the chunks. Otherwise it might
+    /// have to wait until other jobs have finished.
+    pub fn lacks_memory(&self, cluster: &Cluster, is_scattered: impl Fn(usize) -> bool) -> bool {
+        let least_bytes = cluster.up().map(Member::ingest_memory_bytes).min().unwrap_or(u64::MAX);
+        let fitting_bytes = (least_bytes / CHUNK_MEMORY_FACTOR).max(small_chunk_bytes(cluster));
+        let is_too_large = |(piece, state): (usize, &PieceState)| match state.slot.output() {
+            _ if is_scattered(piece) => false,
+            Some(parsed) => parsed.chunks.iter().any(|chunk| chunk.rows.bytes > fitting_bytes),
+            None => state.most_chunk_bytes(self.chunk_bytes) > fitting_bytes,
+        };
+        self.chunk_bytes > fitting_bytes && self.pieces.iter().enumerate().any(is_too_large)
     }
 
     /// What the rows are read with.
@@ -174,14 +204,14 @@ impl Parsing {
         if state.slot.task().is_some() || is_needless {
             return Ok(());
         }
-        let memory_bytes =
-            3 * self.chunk_bytes.min(state.piece.bytes.saturating_mul(20)) + (2 << 20);
+        let memory_bytes = 3 * state.most_chunk_bytes(self.chunk_bytes) + (2 << 20);
         let Some(on) = state.pick_reader(cx, memory_bytes)? else { return Ok(()) };
         let step = Parse {
             piece: state.piece.clone(),
             upload: if let Origin::Upload(object) = state.origin { Some(object) } else { None },
             options: self.options.clone(),
             chunk_bytes: self.chunk_bytes,
+            longest_line_bytes: self.longest_line_bytes,
             buckets: self.buckets,
             keep_rows: cx.steps.keeps_rows(),
             excess,
@@ -237,6 +267,11 @@ impl Parsing {
 }
 
 impl PieceState {
+    /// About the most memory that one of its chunks takes, if they are ended at `chunk_bytes`.
+    fn most_chunk_bytes(&self, chunk_bytes: u64) -> u64 {
+        chunk_bytes.min(self.piece.bytes.saturating_mul(20))
+    }
+
     /// A node that can read the piece and is free. It fails if the piece is gone for good.
     fn pick_reader(&self, cx: &mut Context, memory_bytes: u64) -> Result<Option<Picked>> {
         let (cluster, name) = (&*cx.cluster, &self.piece.name);

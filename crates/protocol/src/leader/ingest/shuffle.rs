@@ -82,6 +82,11 @@ impl Shuffle {
         self.ordering.collect(cx)
     }
 
+    /// Whether this piece has been scattered, and its runs are still there.
+    pub fn has_runs_of(&self, piece: usize) -> bool {
+        self.scatters.get(piece).and_then(Slot::output).is_some()
+    }
+
     /// Stops every step. Call it if the numbering is lost, so that its nodes are free to make it again.
     pub fn cancel(&mut self) {
         self.scatters.iter_mut().for_each(Slot::cancel);
