@@ -1,8 +1,7 @@
 //! The terms are counted in shards, and the features are numbered from the shards' histograms.
 //!
-//! A shard's result is small beside the term lists that it is made from, and every step that
-//! scatters rows needs it. So it is saved on as many machines as the job's data is. Otherwise losing
-//! one node would mean reading every term list again.
+//! Every step that scatters rows needs every shard's result. The term lists are kept until ingest
+//! ends, so a result that is lost is counted again from that shard's sections of them.
 
 use std::ops::Range;
 
@@ -147,12 +146,18 @@ impl Counting {
             let Some(on) = cx.steps.pick(cx.cluster, &nodes, shard_memory_bytes(share)) else {
                 return;
             };
-            let (bytes, replicas) = (rank_bytes(share), cx.submission.replicas);
+            // In a large cluster some node is nearly always away, and all scattering would wait for it.
+            let copies = if readers_wait(cx.cluster) { 2 } else { 1 };
             let step = CountTerms {
                 buckets: buckets.clone(),
                 term_lists: self.term_lists.sources(cx.cluster),
                 options: parsing.options().clone(),
-                to: cx.cluster.destination(&on.node, bytes, replicas, Durability::Fsynced),
+                to: cx.cluster.destination(
+                    &on.node,
+                    rank_bytes(share),
+                    copies,
+                    Durability::Scratch,
+                ),
             };
             cx.steps.start(cx.cluster, slot, on, step);
         }
@@ -160,16 +165,14 @@ impl Counting {
 
     /// Says which objects are to be kept, of its own and of those that it is made from.
     pub fn want(&self, wanted: &mut Wanted, parsing: &Parsing, replicas: u8) {
-        wanted.add(self.shards.iter().flat_map(|(_, slot)| slot.output()), Want::saved(replicas));
+        wanted.add(self.shards.iter().flat_map(|(_, slot)| slot.output()), Want::KEPT);
+        wanted.add(parsing.chunks().map(|chunk| &chunk.term_list), Want::KEPT);
         if let Some(NumberingResult::Done(data, _)) = self.result() {
             // The copies that were spread to other nodes are kept too.
             wanted.add([&data.numbering, &data.stats], Want::KEPT);
             wanted.add(data.objects(), Want::urgently(replicas));
         } else {
             parsing.want_summaries(wanted);
-        }
-        if !self.is_counted() || !matches!(self.result(), Some(NumberingResult::Done(..))) {
-            wanted.add(parsing.chunks().map(|chunk| &chunk.term_list), Want::KEPT);
         }
     }
 }
