@@ -64,8 +64,12 @@ impl Training {
     /// The nodes that have held its slices and are much slower than the rest.
     pub fn stragglers(&self, cluster: &Cluster) -> Vec<NodeName> {
         let holders = BTreeSet::from_iter(self.nodes());
-        let has_worked =
-            |it: &&Member| holders.contains(it.name()) || it.slice_of(self.schedule).is_some();
+        // A node that was left out while it was loading a new slice has none.
+        let has_worked = |it: &&Member| {
+            holders.contains(it.name())
+                || it.slice_of(self.schedule).is_some()
+                || (it.slice.is_none() && it.meters.is_some_and(|it| it.0.arithmetic.seconds > 0.0))
+        };
         let worked = cluster.up().filter(has_worked);
         let nodes = Vec::from_iter(worked.map(Member::name).cloned());
         let candidates = self.candidates(cluster, &nodes);
