@@ -63,18 +63,18 @@ fn plan_agrees_that_no_node_can_order_very_many_classes() {
 /// Some columns are out of scale, so the step that numbers the features reads all their indices.
 #[test]
 fn numbered_features_whose_indices_fit_on_no_node_are_trained_as_plan_says() {
-    let nodes = "--memory 80MiB";
+    let nodes = "--memory 170MiB";
     let cluster = Cluster::start(TINY, 4, nodes);
     let line = |row: u32| {
-        let cell = |index: u32| format!(" {index}:{}", if index < 100_000 { 500 } else { 1 });
-        let cells = (0..30).map(|column| cell(column * 50_000 + row));
+        let cell = |index: u32| format!(" {index}:{}", if index < 280_000 { 500 } else { 1 });
+        let cells = (0..30).map(|column| cell(column * 140_000 + row));
         format!("{}{}\n", row % 16_000, String::from_iter(cells))
     };
-    fs::write(cluster.path("wide.svm"), String::from_iter((0..50_000).map(line))).unwrap();
+    fs::write(cluster.path("wide.svm"), String::from_iter((0..140_000).map(line))).unwrap();
     let job = "wide.svm --epochs 1";
     let done = cluster.json(&format!("submit {job} --shared --wait"));
     cluster.text(&format!("plan {} --nodes 4 {nodes} --epochs 1", shape_of(&done)));
-    assert_eq!(done["shape"]["features"], 1_500_000);
+    assert_eq!(done["shape"]["features"], 4_200_000);
     assert_eq!(done["fingerprint"], cluster.reference(job, "reference"));
 }
 

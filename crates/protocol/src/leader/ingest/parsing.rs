@@ -32,6 +32,8 @@ pub(super) enum Origin {
 
 /// Scattering a chunk takes up to this many times its size, and parsing it takes less.
 const CHUNK_MEMORY_FACTOR: u64 = 6;
+/// Admission reserves a few chunks of disk on every node, which must stay a small share of it.
+const CHUNKS_OF_A_DISK: u64 = 256;
 const LARGEST_CHUNK_BYTES: u64 = 32 << 20;
 
 /// The size of a chunk that the smallest node can parse and scatter while it trains another job.
@@ -44,9 +46,11 @@ fn small_chunk_bytes(cluster: &Cluster) -> u64 {
 /// tasks. Every chunk lists its terms and becomes a run, so a few large ones cost far less than many
 /// small ones.
 pub(super) fn chunk_bytes(cluster: &Cluster) -> u64 {
-    let of_a_task = |it: &Member| it.ingest_memory_bytes() / u64::from(it.spec.threads + 1);
-    let spare_bytes = cluster.up().map(of_a_task).min().unwrap_or(0);
-    (spare_bytes / CHUNK_MEMORY_FACTOR).clamp(small_chunk_bytes(cluster), LARGEST_CHUNK_BYTES)
+    let fitting_bytes = cluster.up().map(|member| {
+        let task_bytes = member.ingest_memory_bytes() / u64::from(member.spec.threads + 1);
+        (task_bytes / CHUNK_MEMORY_FACTOR).min(member.spec.disk_bytes / CHUNKS_OF_A_DISK)
+    });
+    fitting_bytes.min().unwrap_or(0).clamp(small_chunk_bytes(cluster), LARGEST_CHUNK_BYTES)
 }
 
 struct PieceState {
