@@ -110,6 +110,22 @@ impl Leader {
         }
     }
 
+    /// How many jobs this one should expect to share the nodes with, itself included. Jobs that are
+    /// submitted together have their data stored one after another. If the first took every node
+    /// that it could use, it would soon have to cut its data again, while the last waited for that.
+    fn rivals_of(&self, job: &Job) -> usize {
+        let size = |job: &Job| job.progress.shape.map_or(0, |shape| shape.data_bytes());
+        let is_similar = |other: &&Job| (size(job) / 2..=2 * size(job)).contains(&size(other));
+        let is_loading =
+            |it: &Job| it.ingest.is_some() && it.data.is_none() && it.waiting_for.is_none();
+        let similar = self
+            .jobs
+            .values()
+            .filter(|it| it.is_active() && it.progress.started)
+            .filter(is_similar);
+        if similar.clone().any(is_loading) { similar.count() } else { 1 }
+    }
+
     /// Gives each job in turn the fewest nodes that it needs, then more to whichever has fewest.
     fn shares(&mut self) -> Vec<Share> {
         let cluster = &self.cluster;
@@ -118,6 +134,7 @@ impl Leader {
         let is_alone = self.trainings().count() == 1;
         let (mut shares, mut left) = (Vec::new(), memories.len());
         for id in self.in_turn(|job| job.training.is_some()) {
+            let most = memories.len() / self.rivals_of(&self.jobs[&id]);
             let job = self.jobs.get_mut(&id).expect("it exists");
             let inheritance = job.awaited_inheritance();
             let training = job.training.as_mut().expect("it was filtered for");
@@ -144,7 +161,7 @@ impl Leader {
                 }
                 Some(_) => training.waiting_for(cluster, &job.history),
             };
-            shares.push(Share { job: id, unit: nodes, useful: useful.max(nodes), nodes });
+            shares.push(Share { job: id, unit: nodes, useful: useful.min(most).max(nodes), nodes });
         }
         share_out(&mut shares, left);
         shares

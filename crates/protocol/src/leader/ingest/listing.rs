@@ -7,6 +7,7 @@ use rotamax_data::{Part, Piece, compare_names, cut_pieces};
 
 use super::{
     Context,
+    exchange::MAX_READING_NODES,
     parsing::{Origin, chunk_bytes},
     steps::Slot,
 };
@@ -14,6 +15,9 @@ use crate::{ListParts, NodeName, Source, leader::cluster::Cluster};
 
 /// Smaller pieces would cost more in tasks and summaries than they gain by running side by side.
 const LEAST_PIECE_BYTES: u64 = 2 << 20;
+/// The later steps call every node that has parsed a piece, and a large cluster runs more of them. So
+/// small data is left to few nodes: a piece has at least this much for each node that may call.
+const PIECE_BYTES_FOR_A_CALLER: u64 = 128 << 10;
 /// A thread that has several times this much to read gets it in several pieces, so that no thread is
 /// left with much when the others have finished.
 const USUAL_PIECE_BYTES: u64 = 24 << 20;
@@ -164,6 +168,8 @@ fn cut(cx: &Context, parts: Vec<(Part, Origin)>) -> Vec<(Piece, Origin)> {
     }
     // Shared files are always cut finer, so that a slow node can take fewer pieces.
     let shared_piece_bytes = piece_bytes(shared_bytes / threads(&cluster.circle), 2);
+    let callers = cluster.circle.len().min(MAX_READING_NODES) as u64;
+    let shared_piece_bytes = shared_piece_bytes.max(callers * PIECE_BYTES_FOR_A_CALLER);
     let most_bytes = 4 * chunk_bytes(cluster);
     let pieces_of = |(part, origin): &(Part, Origin)| {
         let piece_bytes = match origin {
