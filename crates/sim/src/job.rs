@@ -10,7 +10,7 @@ use rotamax_base::{Digest, Result};
 use rotamax_client::{Input, NewJob};
 use rotamax_data::{
     Catalogue, Chunk, Counts, FeatureChoice, Numbered, Parser, Piece, ReadOptions, Run, Scatterer,
-    Summary, assemble, assemble_page, bucket_count, count_terms, sections::section,
+    Summary, assemble, assemble_page, bucket_count, count_terms, rank_bytes, sections::section,
 };
 use rotamax_kernel::mix;
 use rotamax_model::{Inheritance, Partial, Query, score};
@@ -327,17 +327,19 @@ fn measure(
     header_bytes: u64,
 ) -> Result<Measured> {
     let file_bytes = |bytes: &[u8]| Object::of(bytes).file_bytes();
-    let (mut chunks, mut summaries, mut term_list_bytes) = (Vec::new(), Vec::new(), 0);
+    let (mut chunks, mut summaries, mut list_bytes) = (Vec::new(), Vec::new(), 0);
     for (name, text) in parts {
         let (chunk, summary) = parse(name, text, options)?;
-        chunks.extend((chunk.rows > 0).then(|| file_bytes(&chunk.bytes)));
+        chunks.extend(
+            (chunk.rows > 0).then(|| file_bytes(&chunk.bytes) + file_bytes(&chunk.term_list)),
+        );
         summaries.push(file_bytes(&summary.to_bytes()));
-        term_list_bytes += file_bytes(&chunk.term_list);
+        list_bytes += chunk.term_list.len() as u64;
     }
     let stats = postcard::to_stdvec(catalogue.stats()).expect("stats are plain data");
     Ok(Measured {
         scaled_columns: catalogue.stats().columns.len() as u32,
-        term_list_bytes,
+        rank_bytes: rank_bytes(list_bytes),
         header_bytes: header_bytes + stats.len() as u64,
         ..Measured::new((catalogue.to_bytes().len() + stats.len()) as u64, &chunks, &summaries)
     })

@@ -136,8 +136,12 @@ impl Cluster {
     /// A small cluster goes without, because each of its nodes has a large share of the saving.
     pub fn can_spare_a_copy(&self, replicas: u8) -> bool {
         let hosts = BTreeSet::from_iter(self.up().map(|member| &member.spec.host));
-        hosts.len() >= 8 * usize::from(replicas)
-            && self.up().all(|member| member.stored_bytes < member.spec.disk_bytes / 2)
+        hosts.len() >= 8 * usize::from(replicas) && self.has_disk_to_spare()
+    }
+
+    /// Whether every disk is under half full, so that it may keep things that nothing has reserved.
+    pub fn has_disk_to_spare(&self) -> bool {
+        self.up().all(|member| member.stored_bytes < member.spec.disk_bytes / 2)
     }
 
     /// It has room for many such objects, because other saves that have not been counted yet are on

@@ -519,7 +519,7 @@ impl Job {
             self.fail(cluster, error);
         }
         if let Some(ingest) = &self.ingest {
-            ingest.want(wanted, self.submission.replicas);
+            ingest.want(cluster, wanted, self.submission.replicas);
         }
     }
 

@@ -83,10 +83,15 @@ impl Needs {
         let is_worth_it = bound > 4 * expected && 4 * bound > self.final_disk_bytes() / 2;
         let (bound, expected, ample) =
             (ByteSize(bound), ByteSize(expected), ByteSize(2 * expected));
+        let reason = match self.footprint.layout().screened {
+            true => "the largest model that the data allows",
+            false => "a model in which no weight is zero, since it drops none",
+        };
         (is_worth_it && self.max_model_bytes.is_none()).then(|| {
             format!(
-                ". Its model could reach {bound}, but about {expected} is usual for such data: to \
-                 reserve less, give --max-model-size '{ample}'"
+                ". Disk is reserved for {reason}, which is {bound}, but about {expected} is usual for \
+                 such data. To reserve less, and have the job fail if its model outgrows that, give \
+                 --max-model-size '{ample}'"
             )
         })
     }

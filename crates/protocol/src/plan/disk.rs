@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 
 use rotamax_algorithm::{Normalizer, Sampler};
 use rotamax_base::Sabotage;
-use rotamax_data::rank_bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Needs, seat_budget_bytes};
@@ -30,11 +29,11 @@ const RUN_ROW_BYTES: u64 = 6;
 pub struct Measured {
     /// With the stats.
     pub catalogue_bytes: u64,
-    /// The rows of every chunk, and every summary in the tree.
+    /// Every chunk, and every summary in the tree.
     pub parsed_bytes: u64,
     pub chunks: u64,
-    /// The chunks' term lists. They are kept until ingest ends, and so are the shards' results.
-    pub term_list_bytes: u64,
+    /// The results of the shards that count the terms. They are kept until ingest ends.
+    pub rank_bytes: u64,
     /// The catalogue's header and the stats. Every node has about as much during ingest.
     pub header_bytes: u64,
     pub largest_chunk_bytes: u64,
@@ -149,10 +148,9 @@ impl Needs {
         // Only files that the nodes can read again are ever scattered beside their example blocks.
         let unused = if self.upload_bytes > 0 { self.on_disk(shape.data_bytes()) } else { 0 };
         let scattering = ((scattering as f64 * DISK_SLACK) as u64).saturating_sub(unused);
-        // `plan` has measured nothing, so it needs a figure for the terms that is usually enough.
-        let terms = measured.term_list_bytes + 2 * rank_bytes(measured.term_list_bytes);
-        let terms = terms.max(shape.data_bytes() / 4);
-        self.on_disk(runs).max(scattering) + (terms as f64 * DISK_SLACK) as u64
+        // `plan` has measured nothing, so it needs a figure for the ranks that is usually enough.
+        let ranks = measured.rank_bytes.max(shape.data_bytes() / 8);
+        self.on_disk(runs).max(scattering) + self.on_disk(ranks)
     }
 
     /// What each node has besides its share of the copies: what ingest spreads, and the schedule. And a

@@ -1,7 +1,8 @@
 //! The terms are counted in shards, and the features are numbered from the shards' histograms.
 //!
-//! Every step that scatters rows needs every shard's result. The term lists are kept until ingest
-//! ends, so a result that is lost is counted again from that shard's sections of them.
+//! Every step that scatters rows needs every shard's result, so losing one must not mean parsing
+//! everything again. While the disks have room to spare, the term lists are kept, and a result that
+//! is lost is counted again from its sections of them. Otherwise each result has two copies.
 
 use std::ops::Range;
 
@@ -147,7 +148,8 @@ impl Counting {
                 return;
             };
             // In a large cluster some node is nearly always away, and all scattering would wait for it.
-            let copies = if readers_wait(cx.cluster) { 2 } else { 1 };
+            let copies =
+                if readers_wait(cx.cluster) || !cx.cluster.has_disk_to_spare() { 2 } else { 1 };
             let step = CountTerms {
                 buckets: buckets.clone(),
                 term_lists: self.term_lists.sources(cx.cluster),
@@ -164,9 +166,12 @@ impl Counting {
     }
 
     /// Says which objects are to be kept, of its own and of those that it is made from.
-    pub fn want(&self, wanted: &mut Wanted, parsing: &Parsing, replicas: u8) {
+    pub fn want(&self, cluster: &Cluster, wanted: &mut Wanted, parsing: &Parsing, replicas: u8) {
         wanted.add(self.shards.iter().flat_map(|(_, slot)| slot.output()), Want::KEPT);
-        wanted.add(parsing.chunks().map(|chunk| &chunk.term_list), Want::KEPT);
+        let is_done = self.is_counted() && matches!(self.result(), Some(NumberingResult::Done(..)));
+        if !is_done || cluster.has_disk_to_spare() {
+            wanted.add(parsing.chunks().map(|chunk| &chunk.term_list), Want::KEPT);
+        }
         if let Some(NumberingResult::Done(data, _)) = self.result() {
             // The copies that were spread to other nodes are kept too.
             wanted.add([&data.numbering, &data.stats], Want::KEPT);

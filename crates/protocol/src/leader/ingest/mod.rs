@@ -27,7 +27,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_algorithm::Shape;
 use rotamax_base::{Error, Result};
-use rotamax_data::{ReadReport, catalogue_digest, data_hash};
+use rotamax_data::{ReadReport, catalogue_digest, data_hash, rank_bytes};
 
 use self::{
     counting::Counting,
@@ -126,13 +126,13 @@ impl Ingest {
     pub fn measured(&self) -> Measured {
         let Some(pipeline) = self.pipeline() else { return Measured::default() };
         let (parsing, data) = (&pipeline.parsing, pipeline.numbered().map(|(data, _)| data));
-        let chunks = parsing.chunks().map(|it| it.rows.file_bytes());
+        let chunks = parsing.chunks().map(|it| it.rows.file_bytes() + it.term_list.file_bytes());
         let summaries = parsing.outputs().map(|parsed| parsed.summary.object.file_bytes());
         let catalogue_bytes = data.map_or(0, |it| it.header.bytes + it.page_bytes + it.stats.bytes);
         Measured {
             scaled_columns: data.map_or(0, |data| data.scaled_columns),
             header_bytes: data.map_or(0, |data| data.header.bytes + data.stats.bytes),
-            term_list_bytes: parsing.chunks().map(|chunk| chunk.term_list.file_bytes()).sum(),
+            rank_bytes: rank_bytes(parsing.chunks().map(|chunk| chunk.term_list.bytes).sum()),
             ..Measured::new(catalogue_bytes, &Vec::from_iter(chunks), &Vec::from_iter(summaries))
         }
     }
@@ -173,9 +173,9 @@ impl Ingest {
     }
 
     /// Says which objects are to be kept.
-    pub fn want(&self, wanted: &mut Wanted, replicas: u8) {
+    pub fn want(&self, cluster: &Cluster, wanted: &mut Wanted, replicas: u8) {
         if let Some(Pipeline { parsing, counting, excess, shuffle, .. }) = self.pipeline() {
-            counting.want(wanted, parsing, replicas);
+            counting.want(cluster, wanted, parsing, replicas);
             excess.want(wanted);
             shuffle.want(wanted, parsing, self.steps.keeps_rows(), replicas);
         }
