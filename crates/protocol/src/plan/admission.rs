@@ -83,13 +83,13 @@ impl Needs {
         let is_worth_it = bound > 4 * expected && 4 * bound > self.final_disk_bytes() / 2;
         let (bound, expected, ample) =
             (ByteSize(bound), ByteSize(expected), ByteSize(2 * expected));
-        let reason = match self.footprint.layout().screened {
-            true => "the largest model that the data allows",
-            false => "a model in which no weight is zero, since it drops none",
+        let reason = match self.footprint.layout().exact {
+            true => "a dense model, because --exact drops no weight",
+            false => "the largest model that the data allows",
         };
         (is_worth_it && self.max_model_bytes.is_none()).then(|| {
             format!(
-                ". Disk is reserved for {reason}, which is {bound}, but about {expected} is usual for \
+                ". Disk is reserved for {reason}. That is {bound}, but about {expected} is usual for \
                  such data. To reserve less, and have the job fail if its model outgrows that, give \
                  --max-model-size '{ample}'"
             )
