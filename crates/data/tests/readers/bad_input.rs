@@ -168,7 +168,7 @@ fn a_scratch_folder_that_cannot_be_written_is_named() {
 #[test]
 fn more_features_than_the_memory_can_count_are_refused() {
     let folder = Folder::new();
-    let rows: String = (0..500_000).map(|i| format!("{} {i}:1\n", i % 2)).collect();
+    let rows: String = (0..1_000_000).map(|i| format!("{} {i}:1\n", i % 2)).collect();
     let paths = [folder.write("a", rows)];
     let within = |memory_bytes| {
         let spill = Spill { folder: folder.path().into(), memory_bytes, resident_bytes: 0 };
