@@ -14,11 +14,15 @@ use crate::{
     term_memory::{DISTINCT_TERM_BYTES, FOUND_TERM_BYTES},
 };
 
+/// A row with more terms is added to its chunk at once, so that two such rows are never in memory.
+const MOST_TERMS_HELD_BACK: usize = 256;
+
 /// Reads one piece. Call [`next_chunk`](Self::next_chunk) until it has no more, and then
 /// [`finish`](Self::finish).
 pub struct Parser<'a> {
     source: Box<dyn RowSource + 'a>,
-    row: RawRow,
+    row: Box<RawRow>,
+    previous_row: Box<RawRow>,
     /// See [`ReadOptions::hold_out`].
     hold_out: Option<u32>,
     bad_rows: BadRowLog,
@@ -67,7 +71,8 @@ impl<'a> Parser<'a> {
     pub(crate) fn new(source: impl RowSource + 'a, options: &ReadOptions) -> Self {
         Self {
             source: Box::new(source),
-            row: RawRow::default(),
+            row: Box::default(),
+            previous_row: Box::default(),
             hold_out: options.hold_out,
             bad_rows: BadRowLog::default(),
             bad_row_limit: options.bad_row_limit(),
@@ -84,7 +89,7 @@ impl<'a> Parser<'a> {
         self
     }
 
-    /// The next rows: at least one, and no more once they and their terms take `max_bytes` of
+    /// The next rows: at least one, and at most one more once they and their terms take `max_bytes` of
     /// memory. For `buckets`, see [`crate::bucket_count`].
     pub fn next_chunk(&mut self, max_bytes: usize, buckets: u32) -> Result<Option<Chunk>> {
         if let Some(names) = self.source.take_index_names() {
@@ -93,11 +98,20 @@ impl<'a> Parser<'a> {
         if self.source.is_table() {
             self.summary.note_table();
         }
+        // A row is added only once the next has been read, when its terms' slots are in the cache.
+        let mut previous_label = None;
         while !self.chunk.is_full(max_bytes) && self.next_row()? {
             self.chunk.prefetch(&self.row);
             let label_key = self.summary.add(&self.row, || self.source.place());
-            self.chunk.add(&self.row, label_key);
+            previous_label.take().inspect(|&key| self.chunk.add(&self.previous_row, key));
+            if self.row.keys.len() > MOST_TERMS_HELD_BACK {
+                self.chunk.add(&self.row, label_key);
+            } else {
+                std::mem::swap(&mut self.row, &mut self.previous_row);
+                previous_label = Some(label_key);
+            }
         }
+        previous_label.inspect(|&key| self.chunk.add(&self.previous_row, key));
         Ok(self.chunk.finish(buckets))
     }
 

@@ -70,7 +70,9 @@ pub(crate) struct TextSize {
 impl TextSize {
     /// The size of one text, given as its words with a space after each.
     pub fn of(spaced_words: &str, words: usize) -> Self {
-        let characters = spaced_words.chars().count().saturating_sub(words) as u64;
+        let is_ascii = spaced_words.is_ascii();
+        let length = if is_ascii { spaced_words.len() } else { spaced_words.chars().count() };
+        let characters = length.saturating_sub(words) as u64;
         Self { texts: (words > 0).into(), words: words as u64, characters }
     }
 

@@ -286,7 +286,8 @@ impl Featuriser {
         };
         if group == self.inputs[input].groups.start && !text.is_empty() {
             hash_cell(text);
-            terms.inputs_not_utf8.extend(str::from_utf8(text).is_err().then_some(input));
+            let is_utf8 = text.is_ascii() || str::from_utf8(text).is_ok();
+            terms.inputs_not_utf8.extend((!is_utf8).then_some(input));
         }
         let (found, group) = (&mut self.found, group as u16);
         let mut emit = |all: &str, span: Range<usize>, value| {

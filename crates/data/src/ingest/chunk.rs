@@ -186,19 +186,17 @@ impl Dictionary {
     #[cold]
     fn grow(&mut self) {
         let larger = vec![Slot::default(); (2 * self.slots.len()).max(64)];
-        for slot in std::mem::replace(&mut self.slots, larger) {
-            if slot.group_and_rows != 0 {
-                let place = self.find(slot.key);
-                self.slots[place] = slot;
-            }
+        for &slot in move_used_to_front(&mut std::mem::replace(&mut self.slots, larger)) {
+            let place = self.find(slot.key);
+            self.slots[place] = slot;
         }
     }
 
-    /// The term list, and the local number of each of its entries.
-    fn list(&self, buckets: u32) -> (Vec<u8>, Vec<u32>) {
-        let used = || self.slots.iter().filter(|slot| slot.group_and_rows != 0);
+    /// The term list, and the local number of each of its entries. Call [`clear`](Self::clear) next.
+    fn list(&mut self, buckets: u32) -> (Vec<u8>, Vec<u32>) {
+        let used = move_used_to_front(&mut self.slots);
         let mut lengths = vec![0; buckets as usize];
-        used().for_each(|slot| lengths[range_of(slot.key, buckets as usize)] += 1);
+        used.iter().for_each(|slot| lengths[range_of(slot.key, buckets as usize)] += 1);
 
         let (terms, entry_bytes) = (self.name_ends.len(), size_of::<ListedTerm>());
         let (mut list, mut next_free) = (SectionWriter::new(buckets, terms * entry_bytes), vec![]);
@@ -212,7 +210,7 @@ impl Dictionary {
         let (mut list, mut local_numbers) = (list.finish(), vec![0; terms]);
         let index_bytes = list.len() - terms * entry_bytes;
         let entries: &mut [ListedTerm] = bytemuck::cast_slice_mut(&mut list[index_bytes..]);
-        for slot in used() {
+        for slot in used {
             let term = slot.local_number as usize;
             let name_start = term.checked_sub(1).map_or(0, |before| self.name_ends[before]);
             let free = &mut next_free[range_of(slot.key, buckets as usize)];
@@ -229,6 +227,16 @@ impl Dictionary {
         self.name_ends.clear();
         self.names.clear();
     }
+}
+
+/// Returns the slots that are in use, in order. About half are, so a branch would often mispredict.
+fn move_used_to_front(slots: &mut [Slot]) -> &[Slot] {
+    let mut used = 0;
+    for place in 0..slots.len() {
+        slots[used] = slots[place];
+        used += usize::from(slots[used].group_and_rows != 0);
+    }
+    &slots[..used]
 }
 
 /// Makes one chunk after another. Call [`add`](Self::add) until it [`is_full`](Self::is_full), and
@@ -256,11 +264,12 @@ impl ChunkBuilder {
         self.rows += 1;
     }
 
-    /// Whether it has a row, and its rows and their dictionary take `max_bytes` of memory.
+    /// Whether it has a row, and its rows and their dictionary take `max_bytes` of memory. One more
+    /// row may be added after that.
     pub fn is_full(&self, max_bytes: usize) -> bool {
         let Dictionary { name_ends, names, .. } = &self.dictionary;
         let bytes = self.records.len() + names.len() + TERM_BYTES * name_ends.len();
-        self.rows == MOST_ROWS || (self.rows > 0 && bytes >= max_bytes)
+        self.rows + 1 >= MOST_ROWS || (self.rows > 0 && bytes >= max_bytes)
     }
 
     /// About how much memory it keeps between chunks.
