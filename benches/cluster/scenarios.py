@@ -135,12 +135,22 @@ def churn(cluster: LocalCluster) -> dict:
     return cluster.time_job(kill_and_restart)
 
 
+def processor_seconds(pids: list[int]) -> float:
+    """The time for which these processes have run, in user mode and in the kernel."""
+    fields = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
+    return sum(int(each[11]) + int(each[12]) for each in fields) / os.sysconf("SC_CLK_TCK")
+
+
 def together(count: int) -> Scenario:
     """The same job is submitted several times at once."""
 
     def scenario(cluster: LocalCluster) -> dict:
         cluster.up()
-        return cluster.time_job(copies=count)
+        pids = [node["pid"] for node in cluster.status()["nodes"]]
+        before = processor_seconds(pids)
+        record = cluster.time_job(copies=count)
+        used = processor_seconds(pids) - before
+        return record | {"remark": f"the nodes used {used:.1f} s of {len(CORES)} cores"}
 
     return scenario
 
@@ -245,6 +255,7 @@ SCENARIOS: dict[str, Scenario] = {
     "restart-worker": killing(any_worker, restart=True),
     "restart-leader": killing(leader, restart=True),
     "churn": churn,
+    "one-job": together(1),
     "three-jobs": together(3),
     "six-jobs": together(6),
     "queries-kill": querying(any_worker, signal.SIGKILL),
