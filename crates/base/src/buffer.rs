@@ -6,73 +6,40 @@ use std::{
     slice,
 };
 
-use bytemuck::{Pod, Zeroable};
-
 use crate::mapping;
 
 /// From this size up a buffer is a mapping of its own, whichever allocator the program has.
 const MAPPED_FROM_BYTES: usize = 128 << 10;
 
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, align(64))]
-struct CacheLine([u8; 64]);
-
-enum Storage {
-    Heap(Vec<CacheLine>),
-    Mapped(Mapping),
-}
-
-/// Owns what [`mapping::allocate`] has returned.
-struct Mapping {
-    start: NonNull<u8>,
-    len: usize,
-}
-
-// SAFETY: it owns plain bytes, as a `Box<[u8]>` does.
-unsafe impl Send for Mapping {}
-// SAFETY: as above.
-unsafe impl Sync for Mapping {}
-
-impl Mapping {
-    fn zeroed(len: usize) -> Self {
-        Self { start: mapping::allocate(len, true).expect("out of memory"), len }
-    }
-
-    #[inline]
-    fn bytes(&self) -> &[u8] {
-        // SAFETY: the bytes are mapped and initialised for as long as `self` lives.
-        unsafe { slice::from_raw_parts(self.start.as_ptr(), self.len) }
-    }
-
-    #[inline]
-    fn bytes_mut(&mut self) -> &mut [u8] {
-        // SAFETY: as above, and `&mut self` makes the access exclusive.
-        unsafe { slice::from_raw_parts_mut(self.start.as_ptr(), self.len) }
-    }
-}
-
-impl Drop for Mapping {
-    fn drop(&mut self) {
-        // SAFETY: it was allocated with this length, and no borrow of it is left.
-        unsafe { mapping::free(self.start, self.len) }
-    }
-}
+const CACHE_LINE_BYTES: usize = 64;
 
 /// A run of bytes that starts on a cache line, with a capacity that never changes.
 pub struct Buffer {
-    storage: Storage,
+    /// Points into `heap`, or to what [`mapping::allocate`] has returned if `heap` is empty.
+    start: NonNull<u8>,
     len: usize,
+    capacity: usize,
+    heap: Vec<u8>,
 }
+
+// SAFETY: it owns plain bytes, as a `Box<[u8]>` does.
+unsafe impl Send for Buffer {}
+// SAFETY: as above.
+unsafe impl Sync for Buffer {}
 
 impl Buffer {
     /// `len` zero bytes. Above 16 MiB, pages that are never written take no memory.
     pub fn zeroed(len: usize) -> Self {
-        let storage = if len < MAPPED_FROM_BYTES {
-            Storage::Heap(vec![CacheLine::zeroed(); len.div_ceil(64)])
-        } else {
-            Storage::Mapped(Mapping::zeroed(len))
-        };
-        Self { storage, len }
+        if len >= MAPPED_FROM_BYTES {
+            let start = mapping::allocate(len, true).expect("out of memory");
+            return Self { start, len, capacity: len, heap: Vec::new() };
+        }
+        // The system's allocator is much slower when it is asked for an alignment.
+        let capacity = len.next_multiple_of(CACHE_LINE_BYTES);
+        let mut heap = vec![0; capacity + CACHE_LINE_BYTES];
+        let padding = heap.as_ptr().addr().wrapping_neg() % CACHE_LINE_BYTES;
+        let start = NonNull::new(heap.as_mut_ptr().wrapping_add(padding)).expect("it is allocated");
+        Self { start, len, capacity, heap }
     }
 
     pub fn copy_of(bytes: &[u8]) -> Self {
@@ -82,7 +49,7 @@ impl Buffer {
     }
 
     pub fn capacity(&self) -> usize {
-        self.all().len()
+        self.capacity
     }
 
     /// Changes the length within the capacity. Bytes that come into view keep their old values.
@@ -91,12 +58,9 @@ impl Buffer {
         self.len = len;
     }
 
-    #[inline]
     fn all(&self) -> &[u8] {
-        match &self.storage {
-            Storage::Heap(lines) => bytemuck::cast_slice(lines),
-            Storage::Mapped(mapping) => mapping.bytes(),
-        }
+        // SAFETY: `capacity` bytes are allocated and initialised for as long as `self` lives.
+        unsafe { slice::from_raw_parts(self.start.as_ptr(), self.capacity) }
     }
 }
 
@@ -105,18 +69,25 @@ impl Deref for Buffer {
 
     #[inline]
     fn deref(&self) -> &[u8] {
-        &self.all()[..self.len]
+        // SAFETY: as in `all`, and `len` is never above `capacity`.
+        unsafe { slice::from_raw_parts(self.start.as_ptr(), self.len) }
     }
 }
 
 impl DerefMut for Buffer {
     #[inline]
     fn deref_mut(&mut self) -> &mut [u8] {
-        let all: &mut [u8] = match &mut self.storage {
-            Storage::Heap(lines) => bytemuck::cast_slice_mut(lines),
-            Storage::Mapped(mapping) => mapping.bytes_mut(),
-        };
-        &mut all[..self.len]
+        // SAFETY: as above, and `&mut self` makes the access exclusive.
+        unsafe { slice::from_raw_parts_mut(self.start.as_ptr(), self.len) }
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        if self.heap.is_empty() {
+            // SAFETY: it was mapped with this length, and no borrow of it is left.
+            unsafe { mapping::free(self.start, self.capacity) }
+        }
     }
 }
 

@@ -18,5 +18,5 @@ pub use etcd::{Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict
 pub use runtime::{Runtime, Spawned};
 pub use wire::{
     Connection, Duplex, LONGEST_WAIT, MAX_FRAME_BYTES, PIECE_BYTES, Receiver, Sender, Stream,
-    check_message_size,
+    WRITE_BYTES, check_message_size,
 };

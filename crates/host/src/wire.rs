@@ -8,7 +8,7 @@
 //! first request, so it costs no round trip. The frame, the handshake and the encoding of a reply
 //! that is a `BadInput` error must never change: they are how two versions refuse each other.
 
-use std::{sync::Arc, time::Duration};
+use std::{io::IoSlice, sync::Arc, time::Duration};
 
 use rotamax_base::{Error, ErrorKind, FormatVersion, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -20,6 +20,9 @@ use crate::Runtime;
 pub const MAX_FRAME_BYTES: usize = 8 << 20;
 /// Both ends cut bulk bytes at multiples of this.
 pub const PIECE_BYTES: usize = 128 << 10;
+const CHECKSUM_BYTES: usize = 4;
+/// The most bytes that are given to a stream in one write.
+pub const WRITE_BYTES: usize = PIECE_BYTES + CHECKSUM_BYTES;
 
 /// The handshake is these bytes and then the version.
 const HANDSHAKE_MAGIC: [u8; 7] = *b"rotamax";
@@ -83,15 +86,40 @@ impl Sender {
     }
 
     pub async fn send_bytes(&mut self, bytes: &[u8]) -> Result<()> {
-        for piece in bytes.chunks(PIECE_BYTES) {
-            let write = async {
-                self.stream.write_all(piece).await?;
-                self.stream.write_all(&crc32fast::hash(piece).to_le_bytes()).await
-            };
-            self.patience.allow(write).await?;
+        self.send_byte_strings(&[bytes]).await
+    }
+
+    /// Sends what [`Self::send_bytes`] would for each of `strings`. Short pieces and all checksums
+    /// share their writes, because each write is a system call and may wake the receiver.
+    pub async fn send_byte_strings(&mut self, strings: &[&[u8]]) -> Result<()> {
+        let pieces = Vec::from_iter(strings.iter().flat_map(|bytes| bytes.chunks(PIECE_BYTES)));
+        let mut unsent = &pieces[..];
+        while !unsent.is_empty() {
+            let mut bytes = 0;
+            let fitting = unsent.iter().take_while(|piece| {
+                bytes += piece.len() + CHECKSUM_BYTES;
+                bytes <= WRITE_BYTES
+            });
+            let (some, later) = unsent.split_at(fitting.count());
+            self.patience.allow(write_pieces(&mut self.stream, some)).await?;
+            unsent = later;
         }
         self.patience.allow(self.stream.flush()).await
     }
+}
+
+/// Writes each piece and its checksum.
+async fn write_pieces(stream: &mut WriteHalf<Stream>, pieces: &[&[u8]]) -> std::io::Result<()> {
+    let checksums = Vec::from_iter(pieces.iter().map(|piece| crc32fast::hash(piece).to_le_bytes()));
+    let parts = pieces.iter().zip(&checksums).flat_map(|(piece, checksum)| [piece, &checksum[..]]);
+    let mut unwritten = &mut Vec::from_iter(parts.map(IoSlice::new))[..];
+    while !unwritten.is_empty() {
+        match stream.write_vectored(unwritten).await? {
+            0 => return Err(std::io::ErrorKind::WriteZero.into()),
+            written => IoSlice::advance_slices(&mut unwritten, written),
+        }
+    }
+    Ok(())
 }
 
 /// Fails if the message is too long to send. Call it where that must not end the connection.

@@ -14,7 +14,7 @@ use std::{
 };
 
 use rotamax_base::{Caller, Error, Result};
-use rotamax_host::{PIECE_BYTES, Stream};
+use rotamax_host::{Stream, WRITE_BYTES};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     sync::Semaphore,
@@ -145,7 +145,7 @@ impl Door {
         let mut stream = tls.acceptor.accept(socket).await?;
         let (socket, session) = stream.get_mut();
         socket.trust();
-        session.set_buffer_limit(Some(PIECE_BYTES));
+        session.set_buffer_limit(Some(WRITE_BYTES));
         let caller = tls.caller(session.peer_certificates().unwrap_or_default());
         Ok((Box::new(stream), caller.map_err(io::Error::other)?))
     }

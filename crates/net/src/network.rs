@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use rotamax_base::{Error, Result};
-use rotamax_host::{Network, PIECE_BYTES, Stream, async_trait};
+use rotamax_host::{Network, Stream, WRITE_BYTES, async_trait};
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -27,7 +27,7 @@ impl TcpNetwork {
         let mut stream = connector.connect(name, socket).await?;
         let (socket, session) = stream.get_mut();
         socket.trust();
-        session.set_buffer_limit(Some(PIECE_BYTES));
+        session.set_buffer_limit(Some(WRITE_BYTES));
         Ok(Box::new(stream))
     }
 }

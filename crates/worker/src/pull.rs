@@ -48,10 +48,7 @@ impl Node {
         let refusal = match what {
             Pull::Output(stage) => match self.tasks.outputs.get(stage) {
                 Ok(output) => {
-                    let lengths = output.iter().map(|block| block.len() as u64).collect();
-                    return self
-                        .send_pulled(connection, lengths, output.iter().map(|it| &it[..]))
-                        .await;
+                    return self.send_pulled(connection, output.iter().map(|it| &it[..])).await;
                 }
                 Err(_) => self.reject(format!("a transfer of the output of stage {stage}")),
             },
@@ -59,8 +56,7 @@ impl Node {
                 Ok(held) if blocks.clone().all(|block| held.slice().blocks().contains(&block)) => {
                     let pack = self.runtime.blocking(move || held.packed_sums(blocks));
                     let sums = connection.keep_waiting(pack).await?;
-                    let lengths = sums.iter().map(|sum| sum.len() as u64).collect();
-                    return self.send_pulled(connection, lengths, sums.into_iter()).await;
+                    return self.send_pulled(connection, sums.iter().map(Vec::as_slice)).await;
                 }
                 _ => self.reject(format!("a transfer of the mass of accumulator {accumulator}")),
             },
@@ -72,8 +68,7 @@ impl Node {
                         let encode =
                             self.runtime.blocking(move || resident.examples.as_bytes().to_vec());
                         let bytes = connection.keep_waiting(encode).await?;
-                        let lengths = vec![bytes.len() as u64];
-                        return self.send_pulled(connection, lengths, std::iter::once(bytes)).await;
+                        return self.send_pulled(connection, [&bytes[..]]).await;
                     }
                     None => Error::not_found(format!("{example_block:?} is no longer in memory")),
                 }
@@ -86,14 +81,12 @@ impl Node {
     async fn send_pulled(
         &self,
         connection: &mut Connection,
-        lengths: Vec<u64>,
-        strings: impl Iterator<Item = impl std::ops::Deref<Target = [u8]>>,
+        strings: impl IntoIterator<Item = &[u8]>,
     ) -> Result<()> {
-        let began = self.runtime.now();
+        let (began, strings) = (self.runtime.now(), Vec::from_iter(strings));
+        let lengths = Vec::from_iter(strings.iter().map(|bytes| bytes.len() as u64));
         connection.reply(Ok(&lengths)).await?;
-        for bytes in strings {
-            connection.sender.send_bytes(&bytes).await?;
-        }
+        connection.sender.send_byte_strings(&strings).await?;
         connection.receiver.receive::<()>().await?;
         self.count_transfer(Direction::Out, lengths.iter().sum(), began);
         Ok(())
