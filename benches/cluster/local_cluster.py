@@ -37,7 +37,8 @@ class LocalCluster:
     def up(self, *options: str, but_for: int = 0, group: int | None = None) -> None:
         """Starts whatever is down, `but_for` the last so many nodes, in this `group` of users."""
         options = ["--nodes", self._nodes - but_for, *self._up_options, *options]
-        command = self.program.command("cluster", "up", "--dir", self.folder, *options)
+        program = Rotamax(binary=self.program.binary)
+        command = program.command("cluster", "up", "--dir", self.folder, *options)
         done = subprocess.run(command, group=group, capture_output=True, text=True)
         assert done.returncode == 0, done.stderr
 
