@@ -27,6 +27,11 @@ fn pointer(start: Option<NonNull<u8>>) -> *mut u8 {
     start.map_or(null_mut(), NonNull::as_ptr)
 }
 
+#[inline]
+fn from_heap(ask: impl Fn() -> *mut u8) -> *mut u8 {
+    pointer(mapping::with_retry(|| NonNull::new(ask())))
+}
+
 // SAFETY: an allocation's layout alone decides whether `mapping` or `System` made it, and it always
 // goes back to the same one. The callers keep the contract that both of those need.
 unsafe impl GlobalAlloc for MappingAllocator {
@@ -34,7 +39,7 @@ unsafe impl GlobalAlloc for MappingAllocator {
         match is_mapped(layout) {
             true => pointer(mapping::allocate(layout.size(), false)),
             // SAFETY: see above.
-            false => unsafe { System.alloc(layout) },
+            false => from_heap(|| unsafe { System.alloc(layout) }),
         }
     }
 
@@ -42,7 +47,7 @@ unsafe impl GlobalAlloc for MappingAllocator {
         match is_mapped(layout) {
             true => pointer(mapping::allocate(layout.size(), true)),
             // SAFETY: see above.
-            false => unsafe { System.alloc_zeroed(layout) },
+            false => from_heap(|| unsafe { System.alloc_zeroed(layout) }),
         }
     }
 
@@ -51,7 +56,7 @@ unsafe impl GlobalAlloc for MappingAllocator {
         unsafe {
             let new = Layout::from_size_align_unchecked(bytes, old.align());
             match (is_mapped(old), is_mapped(new)) {
-                (false, false) => System.realloc(start, old, bytes),
+                (false, false) => from_heap(|| System.realloc(start, old, bytes)),
                 (true, true) => {
                     pointer(mapping::resize(NonNull::new_unchecked(start), old.size(), bytes))
                 }

@@ -7,7 +7,10 @@
 use std::{
     collections::BTreeSet,
     ptr::{NonNull, null_mut, with_exposed_provenance_mut},
-    sync::Mutex,
+    sync::{
+        Mutex, MutexGuard,
+        atomic::{AtomicUsize, Ordering},
+    },
 };
 
 /// Reading at random is twice as fast from huge pages, and only an aligned range can have them.
@@ -16,18 +19,24 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Larger mappings are not kept. They have few faults for their size, and may never be written in full.
 const LARGEST_KEPT_BYTES: usize = 16 << 20;
 
-/// The process's freed mappings.
-static FREED: Mutex<FreedMappings> =
-    Mutex::new(FreedMappings { limit_bytes: 0, bytes: 0, by_length: BTreeSet::new() });
+/// The most bytes of freed mappings that the process may keep.
+static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 struct FreedMappings {
-    limit_bytes: usize,
     bytes: usize,
     /// Each one's length and address. The tree's nodes are small, so allocating one maps nothing.
     by_length: BTreeSet<(usize, usize)>,
 }
 
 impl FreedMappings {
+    /// The process's freed mappings, unless another thread is using them. Nobody waits for the lock,
+    /// because in a forked child it may be held for ever by a thread that only the parent has.
+    fn try_lock() -> Option<MutexGuard<'static, Self>> {
+        static FREED: Mutex<FreedMappings> =
+            Mutex::new(FreedMappings { bytes: 0, by_length: BTreeSet::new() });
+        FREED.try_lock().ok()
+    }
+
     /// Removes the shortest that has at least `length` bytes, unless it is over twice as long.
     fn take(&mut self, length: usize) -> Option<(usize, usize)> {
         let found = *self.by_length.range((length, 0)..(2 * length + 1, 0)).next()?;
@@ -39,7 +48,7 @@ impl FreedMappings {
     /// Removes them all if `length` more bytes would pass the limit. Otherwise sizes that are no
     /// longer asked for would stay for ever.
     fn make_room(&mut self, length: usize) -> BTreeSet<(usize, usize)> {
-        if self.bytes + length <= self.limit_bytes {
+        if self.bytes.saturating_add(length) <= LIMIT_BYTES.load(Ordering::Relaxed) {
             return BTreeSet::new();
         }
         self.bytes = 0;
@@ -49,15 +58,29 @@ impl FreedMappings {
 
 /// From now on the process may keep this many bytes of freed mappings. It starts with none.
 pub fn keep_freed_mappings(limit_bytes: u64) {
-    let mut freed = FREED.lock().unwrap();
-    freed.limit_bytes = limit_bytes as usize;
-    freed.make_room(0).into_iter().for_each(unmap);
+    LIMIT_BYTES.store(limit_bytes as usize, Ordering::Relaxed);
+    make_room(0);
+}
+
+/// Unmaps the freed mappings if keeping `length` more bytes would pass the limit.
+fn make_room(length: usize) {
+    let unwanted = FreedMappings::try_lock().map(|mut freed| freed.make_room(length));
+    unwanted.into_iter().flatten().for_each(unmap);
+}
+
+/// Asks the system for memory. If it refuses, gives it back the freed mappings and asks once more.
+#[inline]
+pub(crate) fn with_retry(ask: impl Fn() -> Option<NonNull<u8>>) -> Option<NonNull<u8>> {
+    ask().or_else(|| {
+        make_room(usize::MAX);
+        ask()
+    })
 }
 
 /// Returns `bytes` bytes that start on a page, or nothing if the system refuses. They may hold old
 /// contents unless `zeroed` is set.
 pub(crate) fn allocate(bytes: usize, zeroed: bool) -> Option<NonNull<u8>> {
-    let Some(start) = reuse(bytes) else { return map(whole_pages(bytes)) };
+    let Some(start) = reuse(bytes) else { return with_retry(|| map(whole_pages(bytes))) };
     if zeroed {
         // SAFETY: the mapping has at least so many writable bytes, and nothing else refers to it.
         unsafe { start.write_bytes(0, bytes) };
@@ -70,14 +93,11 @@ pub(crate) fn allocate(bytes: usize, zeroed: bool) -> Option<NonNull<u8>> {
 /// `start` came from [`allocate`] or [`resize`] with this many `bytes`, and is not used again.
 pub(crate) unsafe fn free(start: NonNull<u8>, bytes: usize) {
     let (length, address) = (whole_pages(bytes), start.as_ptr().expose_provenance());
-    let mut freed = FREED.lock().unwrap();
-    let unwanted = match length <= LARGEST_KEPT_BYTES.min(freed.limit_bytes / 4) {
-        true => freed.make_room(length),
-        false => {
-            drop(freed);
-            return unmap((length, address));
-        }
+    let is_wanted = length <= LARGEST_KEPT_BYTES.min(LIMIT_BYTES.load(Ordering::Relaxed) / 4);
+    let Some(mut freed) = is_wanted.then(FreedMappings::try_lock).flatten() else {
+        return unmap((length, address));
     };
+    let unwanted = freed.make_room(length);
     freed.by_length.insert((length, address));
     freed.bytes += length;
     drop(freed);
@@ -100,16 +120,16 @@ pub(crate) unsafe fn resize(start: NonNull<u8>, old: usize, new: usize) -> Optio
         return Some(larger);
     }
     // SAFETY: the range is one whole mapping, which the caller gives up.
-    let moved = unsafe {
+    let remap = || unsafe {
         libc::mremap(start.as_ptr().cast(), old_length, new_length, libc::MREMAP_MAYMOVE)
     };
-    mapped(moved).inspect(|start| ask_for_huge_pages(*start, new_length))
+    with_retry(|| mapped(remap())).inspect(|start| ask_for_huge_pages(*start, new_length))
 }
 
 /// A freed mapping that has been cut to exactly the pages that `bytes` need, if one is kept.
 fn reuse(bytes: usize) -> Option<NonNull<u8>> {
     let wanted = whole_pages(bytes);
-    let (length, address) = FREED.lock().unwrap().take(wanted)?;
+    let (length, address) = FreedMappings::try_lock()?.take(wanted)?;
     unmap((length - wanted, address + wanted));
     NonNull::new(with_exposed_provenance_mut(address))
 }
