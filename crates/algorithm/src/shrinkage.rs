@@ -38,6 +38,10 @@ impl Shrinkage {
         while self.ranges.pop_if(|&mut (end, _)| end <= feature).is_some() {}
         let Some(&(_, factor)) = self.ranges.last() else { return *row };
         let dither = (mix(self.key ^ u64::from(feature)) >> 49) as i32;
-        WeightRow(row.0.map(|weight| ((i32::from(weight) * factor + dither) >> 15) as i16))
+        let mut shrunken = *row;
+        for weight in &mut shrunken.0 {
+            *weight = ((i32::from(*weight) * factor + dither) >> 15) as i16;
+        }
+        shrunken
     }
 }

@@ -182,14 +182,18 @@ impl<'a> InvertedIndex<'a> {
         prefetch(self.starts.as_ptr().wrapping_add(list), 1);
     }
 
-    /// Where a list is in [`Self::lists`]. Its first cache lines are prefetched.
+    /// Where a list starts and ends in [`Self::lists`].
     #[inline(always)]
     pub fn locate(&self, list: usize) -> [u32; 2] {
-        let [start, end] = [self.starts[list], self.starts[list + 1]];
+        [self.starts[list], self.starts[list + 1]]
+    }
+
+    /// Prefetches a list's first two cache lines, if it has so many.
+    #[inline(always)]
+    pub fn prefetch_list(&self, start: u32, end: u32) {
         for place in [start, (end + LIST_CHUNK as u32 - 2).min(start + 32)] {
             prefetch(self.lists.as_ptr().wrapping_add(place as usize), 1);
         }
-        [start, end]
     }
 
     /// The typical relative value of the list that starts here, and its rows and all that follows them.

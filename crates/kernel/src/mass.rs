@@ -244,15 +244,17 @@ impl Tally {
 
     /// Adds what one tile found to the sums of that tile's example block.
     pub fn add_mass(total: &mut [Self], found: &[Mass]) {
-        /// How many entries ahead the sums are prefetched.
-        const AHEAD: usize = 16;
-        for (i, &Mass { row, bits }) in found.iter().enumerate() {
-            if let Some(later) = found.get(i + AHEAD) {
-                prefetch(total.as_ptr().wrapping_add((later.row & !SCORE) as usize), 1);
+        /// The sums of this many entries are prefetched together.
+        const AT_ONCE: usize = 64;
+        for found in found.chunks(AT_ONCE) {
+            for Mass { row, .. } in found {
+                prefetch(total.as_ptr().wrapping_add((row & !SCORE) as usize), 1);
             }
-            let is_score = row & SCORE != 0;
-            let (mass, scores) = if is_score { (0, bits) } else { (bits, 0) };
-            total[(row & !SCORE) as usize].add(Self { mass, scores });
+            for &Mass { row, bits } in found {
+                let is_score = row & SCORE != 0;
+                let (mass, scores) = if is_score { (0, bits) } else { (bits, 0) };
+                total[(row & !SCORE) as usize].add(Self { mass, scores });
+            }
         }
     }
 

@@ -56,7 +56,8 @@ const LARGE_RELATIVE_VALUE: f32 = 1.25;
 /// A held-out row is always scored where one other row in this many would be.
 const LARGEST_CERTAIN_BOOST: f32 = 32.0;
 
-/// How many runs of rows ahead their keys are prefetched.
+/// How many lists ahead their rows are prefetched, and how many runs of rows ahead their keys are.
+const LISTS_AHEAD: usize = 6;
 const KEYS_AHEAD: usize = 48;
 
 /// The settings of screening, which are the same for all of a job's tiles.
@@ -338,8 +339,14 @@ impl Screen {
             }
             for list in &mut lists[..found] {
                 [list.place, list.end] = index.locate(list.place as usize);
+                index.prefetch_list(list.place, list.end);
             }
-            for &List { place, end, peak } in &lists[..found] {
+            let lists = &lists[..found];
+            for (i, &List { place, end, peak }) in lists.iter().enumerate() {
+                // With many lists, the first have left the nearest cache again by now.
+                if let Some(later) = lists.get(i + LISTS_AHEAD) {
+                    index.prefetch_list(later.place, later.end);
+                }
                 let (relative_value, rows) = index.list_at(place);
                 let term = f32::from(peak) * typical_term * relative_value;
                 let count = select_unpredictable(term > state.threshold, end - place - 1, 0);

@@ -233,27 +233,19 @@ impl Slots {
         }
     }
 
-    /// Replaces each feature by its slot.
+    /// Writes each feature's slot to the start of `slots`.
     #[inline(always)]
-    pub fn find_all<S: Simd>(&self, features: &mut [u32]) {
-        match self {
-            Self::Sparse(slots) => {
-                let buckets = &slots.buckets[..];
-                for feature in features {
-                    *feature = find::<S>(buckets, *feature);
-                }
-            }
-            Self::Full(_) => features.iter_mut().for_each(|feature| *feature += 1),
+    pub fn find_all<S: Simd>(&self, features: &[u32], slots: &mut [u32]) {
+        let pairs = slots.iter_mut().zip(features);
+        let Self::Sparse(SparseSlots { buckets, .. }) = self else {
+            return pairs.for_each(|(slot, feature)| *slot = feature + 1);
+        };
+        let buckets = &buckets[..];
+        for &feature in features {
+            prefetch(buckets.as_ptr().wrapping_add(home(buckets, feature)), 1);
         }
-    }
-
-    /// Prefetches what finding these features reads.
-    #[inline(always)]
-    pub fn prefetch_all(&self, features: &[u32]) {
-        if let Self::Sparse(SparseSlots { buckets, .. }) = self {
-            for &feature in features {
-                prefetch(buckets.as_ptr().wrapping_add(home(buckets, feature)), 1);
-            }
+        for (slot, &feature) in pairs {
+            *slot = find::<S>(buckets, feature);
         }
     }
 

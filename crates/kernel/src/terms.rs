@@ -5,6 +5,7 @@ use std::ops::Range;
 use crate::{
     WeightRow, WeightTable, prefetch,
     rows::{Nonzeros, UNPACKED_AT_ONCE, VALUE_BITS},
+    set_bits,
     simd::Simd,
     slots::Slots,
 };
@@ -33,14 +34,16 @@ pub(crate) fn prefetch_rows(rows: &[WeightRow], slots: &[u32]) {
     slots.iter().for_each(|&slot| prefetch(rows.as_ptr().wrapping_add(slot as usize), 1));
 }
 
-/// The non-zeros of one or more rows, end to end: each one's slot in a weight table, and its value.
+/// The non-zeros of one or more rows, end to end: each one's feature, its slot in a weight table, and its value.
 #[derive(Default)]
 pub(crate) struct Terms {
-    /// Until they are looked up, these are features.
+    features: Vec<u32>,
     slots: Vec<u32>,
     values: Vec<i16>,
-    /// How many entries of the two lists are in use.
+    /// How many entries of the three lists are in use.
     count: usize,
+    /// How many slots the table had when the terms were looked up.
+    known_slots: usize,
 }
 
 impl Terms {
@@ -58,48 +61,99 @@ impl Terms {
     #[inline(always)]
     pub fn push(&mut self, row: Nonzeros) {
         let end = self.count + row.len();
-        let room = end + UNPACKED_AT_ONCE + WEIGHTS_AHEAD;
-        if self.slots.len() < room {
-            self.slots.resize(room, 0);
-            self.values.resize(room, 0);
-        }
-        row.unpack(&mut self.slots[self.count..], &mut self.values[self.count..]);
-        self.pad(end);
+        self.make_room(end);
+        row.unpack(&mut self.features[self.count..], &mut self.values[self.count..]);
+        self.features[end..][..GROUP].fill(0);
+        self.values[end..][..GROUP].fill(0);
         self.count = end.next_multiple_of(GROUP);
     }
 
     #[inline(always)]
-    fn pad(&mut self, end: usize) {
-        self.slots[end..][..GROUP].fill(0);
-        self.values[end..][..GROUP].fill(0);
+    fn make_room(&mut self, terms: usize) {
+        let room = terms + UNPACKED_AT_ONCE + WEIGHTS_AHEAD;
+        if self.slots.len() < room {
+            self.features.resize(room, 0);
+            self.slots.resize(room, 0);
+            self.values.resize(room, 0);
+        }
     }
 
     /// Finds the slots of the rows that were pushed, and prefetches the first weights.
     #[inline(always)]
     pub fn look_up<S: Simd>(&mut self, weights: &WeightTable) {
-        weights.slots().prefetch_all(&self.slots[..self.count]);
-        weights.slots().find_all::<S>(&mut self.slots[..self.count]);
+        weights.slots().find_all::<S>(&self.features[..self.count], &mut self.slots);
+        self.known_slots = weights.slots().len();
         prefetch_rows(weights.rows(), &self.slots[..self.count.min(WEIGHTS_AHEAD)]);
     }
 
-    /// Overwrites the terms with those non-zeros of one row whose feature has a slot.
+    /// Which of up to 64 terms have no slot, with a bit for each.
     #[inline(always)]
-    pub fn keep_present<S: Simd>(&mut self, row: Nonzeros, table: &Slots) {
-        self.clear();
-        self.push(row);
-        let (slots, values) = (&mut self.slots[..row.len()], &mut self.values[..row.len()]);
-        table.find_all::<S>(slots);
-        self.count = row.len();
-        if let Slots::Sparse(_) = table {
-            let mut count = 0;
-            for i in 0..slots.len() {
-                let slot = slots[i];
-                (slots[count], values[count]) = (slot, values[i]);
+    fn absent<S: Simd>(&self, terms: Range<usize>) -> u64 {
+        let mut absent = 0;
+        let slots: &[u32; 64] = self.slots[terms.start..].first_chunk().expect("there is room");
+        for (i, eight) in slots.as_chunks().0.iter().enumerate() {
+            absent |= u64::from(S::lanes_equal(eight, 0)) << (8 * i);
+        }
+        absent & u64::MAX >> (64 - terms.len().min(64))
+    }
+
+    /// Adds to `weights` each feature of these terms that it lacks, if `admits` accepts the feature
+    /// and its value. Returns whether any was added.
+    #[inline(always)]
+    pub fn add_features<S: Simd>(
+        &self,
+        terms: Range<usize>,
+        weights: &mut WeightTable,
+        admits: impl Fn(u32, f32) -> bool,
+    ) -> bool {
+        let before = weights.features();
+        for start in terms.clone().step_by(64) {
+            // The processor could not predict a branch for each feature, so they are marked first.
+            let mut wanted = self.absent::<S>(start..terms.end);
+            for i in set_bits(wanted) {
+                wanted ^=
+                    u64::from(!admits(self.features[start + i], self.values[start + i].into()))
+                        << i;
+            }
+            for i in set_bits(wanted) {
+                weights.slot_or_new::<S>(self.features[start + i]);
+            }
+        }
+        weights.features() > before
+    }
+
+    /// Overwrites `present` with those of these terms whose feature has a slot now.
+    #[inline(always)]
+    pub fn copy_present<S: Simd>(
+        &mut self,
+        terms: Range<usize>,
+        table: &Slots,
+        present: &mut Self,
+    ) {
+        if table.len() > self.known_slots {
+            for start in terms.clone().step_by(64) {
+                for i in set_bits(self.absent::<S>(start..terms.end)) {
+                    self.slots[start + i] = table.find::<S>(self.features[start + i]);
+                }
+            }
+        }
+        present.make_room(terms.len());
+        let (slots, values) = (&self.slots[terms.clone()], &self.values[terms]);
+        let (kept_slots, kept_values) = (&mut present.slots[..], &mut present.values[..]);
+        let mut count = 0;
+        if let Slots::Full(_) = table {
+            count = slots.len();
+            kept_slots[..count].copy_from_slice(slots);
+            kept_values[..count].copy_from_slice(values);
+        } else {
+            for (&slot, &value) in slots.iter().zip(values) {
+                (kept_slots[count], kept_values[count]) = (slot, value);
                 count += usize::from(slot != 0);
             }
-            self.count = count;
-            self.pad(count);
         }
+        kept_slots[count..][..GROUP].fill(0);
+        kept_values[count..][..GROUP].fill(0);
+        present.count = count;
     }
 
     /// `W·x` for the row that has these terms, in the units of the weights and of the row's values.
@@ -124,7 +178,7 @@ impl Terms {
         }
     }
 
-    /// `W += change · x` after [`Self::keep_present`], rounded at random. See [`Simd::add_rounded_to`] for `gate`.
+    /// `W += change · x` for terms from [`Self::copy_present`], rounded at random. See [`Simd::add_rounded_to`] for `gate`.
     ///
     /// All classes share a draw, so classes with equal changes keep equal weights, which makes the
     /// block's bytes fewer.

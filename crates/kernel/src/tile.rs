@@ -19,6 +19,8 @@
 //! blocks' classes, and shows which of them pass the draw. Those, and the block's own rows, are then
 //! scored again one by one, each with the weights that the one before has left.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -26,7 +28,7 @@ use crate::{
     dispatch::Routine,
     hash::uniform_pair,
     mix, prefetch,
-    rows::{Nonzeros, Rows},
+    rows::Rows,
     screen::{Choice, Screen, held_out_boost},
     set_bits,
     simd::{Simd, Vector},
@@ -101,7 +103,9 @@ impl std::ops::AddAssign for Work {
 pub struct Scratch {
     screen: Screen,
     chosen: Vec<Choice>,
-    terms: Terms,
+    /// The terms of a batch, and those of one of its rows that have weights.
+    batch: Terms,
+    present: Terms,
 }
 
 impl Scratch {
@@ -111,7 +115,12 @@ impl Scratch {
 
 impl Default for Scratch {
     fn default() -> Self {
-        Self { screen: Screen::new(), chosen: Vec::new(), terms: Default::default() }
+        Self {
+            screen: Screen::new(),
+            chosen: Vec::new(),
+            batch: Terms::default(),
+            present: Terms::default(),
+        }
     }
 }
 
@@ -160,13 +169,15 @@ pub struct Tile<'a> {
     pub mass: &'a mut Vec<Mass>,
 }
 
-/// What scoring a row in a batch found. It means nothing for a row of the block's own classes.
+/// What scoring a row in a batch found. Its masses mean nothing for a row of the block's own classes.
 #[derive(Clone, Copy, Default)]
 struct Scored {
     /// The sum of `exp(s) / Z` over the block's classes.
     mass: f32,
     /// The largest term of that sum.
     largest: f32,
+    /// Where the row's terms start among the batch's.
+    first_term: usize,
 }
 
 impl Routine for Tile<'_> {
@@ -195,7 +206,9 @@ impl Routine for Tile<'_> {
             let (batch, boosts) = (&left[..count], &inverse_probabilities);
             for place in set_bits(self.record_batch(rows, batch, &scored, boosts, &mut work)) {
                 let Choice { row, bucket } = batch[place];
-                self.train_row::<S>(rows, row.into(), boosts[usize::from(bucket)], &mut work);
+                let (row, first) = (usize::from(row), scored[place].first_term);
+                let terms = first..first + rows.nonzeros(row).len();
+                self.train_row::<S>(rows, (row, terms), boosts[usize::from(bucket)], &mut work);
             }
             left = &left[count..];
         }
@@ -262,7 +275,7 @@ impl Tile<'_> {
         chosen: &[Choice],
         scored: &mut [Scored; BATCH_ROWS],
     ) -> usize {
-        let (terms, mut starts, mut count) = (&mut self.scratch.terms, [0; BATCH_ROWS + 1], 0);
+        let (terms, mut starts, mut count) = (&mut self.scratch.batch, [0; BATCH_ROWS + 1], 0);
         terms.clear();
         while count < chosen.len().min(BATCH_ROWS) && terms.len() < BATCH_TERMS {
             terms.push(rows.nonzeros(chosen[count].row.into()));
@@ -275,10 +288,11 @@ impl Tile<'_> {
         let intercepts = S::from_array(self.intercepts);
         for (place, choice) in chosen[..count].iter().enumerate() {
             let row = usize::from(choice.row);
-            let dot: S = self.scratch.terms.dot(weights, starts[place]..starts[place + 1]);
+            let dot: S = self.scratch.batch.dot(weights, starts[place]..starts[place + 1]);
             let scores = dot.mul_add(S::splat(unit * rows.head(row).value_unit), intercepts);
             let masses = scores.add(S::splat(-self.normalizers.values()[row].log_total())).exp();
-            scored[place] = Scored { mass: masses.sum(), largest: masses.largest() };
+            scored[place] =
+                Scored { mass: masses.sum(), largest: masses.largest(), first_term: starts[place] };
         }
         count
     }
@@ -297,7 +311,8 @@ impl Tile<'_> {
         let (mut needed, mut found, mut count) = (0, [Mass::default(); BATCH_ROWS], 0);
         let coarse_bits = if self.screen_rule.is_some() { SCREENED_COARSE_BITS } else { 0 };
         // No branch here depends on the row, because the processor could not predict it.
-        for (place, (choice, &Scored { mass, largest })) in batch.iter().zip(scored).enumerate() {
+        for (place, (choice, &Scored { mass, largest, .. })) in batch.iter().zip(scored).enumerate()
+        {
             let (row, boost) =
                 (usize::from(choice.row), boosts[usize::from(choice.bucket) % LANES]);
             let (target, (draw, dither)) = (rows.head(row).target, self.draws(row));
@@ -323,15 +338,22 @@ impl Tile<'_> {
         uniform_pair(self.key.wrapping_add(row as u64))
     }
 
-    /// Scores one row with the newest weights, and perhaps learns from it. `boost` is `1/π`.
+    /// Scores one row with the newest weights, and perhaps learns from it. `terms` is its place in the
+    /// batch, and `boost` is `1/π`.
     #[inline(always)]
-    fn train_row<S: Simd>(&mut self, rows: &Rows, row: usize, boost: f32, work: &mut Work) {
+    fn train_row<S: Simd>(
+        &mut self,
+        rows: &Rows,
+        (row, terms): (usize, Range<usize>),
+        boost: f32,
+        work: &mut Work,
+    ) {
         let (head, normalizer) = (*rows.head(row), self.normalizers.values()[row]);
         let (target, log_total) = (head.target, normalizer.log_total());
         let (draw, dither) = self.draws(row);
-        let terms = &mut self.scratch.terms;
-        terms.keep_present::<S>(rows.nonzeros(row), self.weights.slots());
-        let dot: S = terms.dot(self.weights.rows(), 0..terms.len());
+        let Scratch { batch, present, .. } = self.scratch;
+        batch.copy_present::<S>(terms.clone(), self.weights.slots(), present);
+        let dot: S = present.dot(self.weights.rows(), 0..present.len());
         let unit = S::splat(self.weights.unit as f32 * head.value_unit);
         let mut scores = dot.mul_add(unit, S::from_array(self.intercepts));
 
@@ -369,14 +391,20 @@ impl Tile<'_> {
         }
         let size = largest * target.weight;
         if size > draw * sample_below && self.step > 0.0 {
-            self.update(rows, row, gradient, (sample_below / size).max(1.0));
+            self.update(rows, (row, terms), gradient, (sample_below / size).max(1.0));
             work.updates += 1;
         }
     }
 
     /// Moves the weights and the intercepts against `boost` times the gradient.
     #[inline(always)]
-    fn update<S: Simd>(&mut self, rows: &Rows, row: usize, gradient: S, boost: f32) {
+    fn update<S: Simd>(
+        &mut self,
+        rows: &Rows,
+        (row, terms): (usize, Range<usize>),
+        gradient: S,
+        boost: f32,
+    ) {
         let (head, rule) = (rows.head(row), self.rule);
         let step = (rule.step_cap / head.squared_norm).min(self.step * head.target.weight) * boost;
         let intercept_change = S::splat(-step * rule.intercept_share);
@@ -385,14 +413,14 @@ impl Tile<'_> {
 
         let shared = share_with_neighbours(gradient, self.classes.count, rule);
         let factor = -step * head.value_unit;
-        let (nonzeros, key) = (rows.nonzeros(row), mix(!self.key.wrapping_add(row as u64)));
-        let terms = &mut self.scratch.terms;
+        let key = mix(!self.key.wrapping_add(row as u64));
+        let Scratch { batch, present, .. } = self.scratch;
         // Only rows of the block's own classes add features to it.
-        if terms.len() < nonzeros.len() && head.target.class_block() == self.classes.index {
+        if present.len() < terms.len() && head.target.class_block() == self.classes.index {
             let lane = head.target.lane();
             let least_value = rule.least_first_change / (shared.to_array()[lane] * factor).abs();
             let least_probability = self.classes.admission[lane];
-            add_features::<S>(self.weights, nonzeros, |feature, value| {
+            let admits = |feature: u32, value: f32| {
                 // A common feature in a large class is probably there by chance. If it is not, it
                 // will soon come again.
                 let draw = uniform_pair(key ^ u64::from(feature)).0;
@@ -401,12 +429,14 @@ impl Tile<'_> {
                 let is_drawn =
                     (draw < least_probability) | (feature >= rule.admission_steps[halvings]);
                 (value.abs() >= least_value) & is_drawn
-            });
-            terms.keep_present::<S>(nonzeros, self.weights.slots());
+            };
+            if batch.add_features::<S>(terms.clone(), self.weights, admits) {
+                batch.copy_present::<S>(terms, self.weights.slots(), present);
+            }
         }
         let unit = self.weights.unit as f32;
         let gate = (rule.least_first_change / unit - 0.5) as i16;
-        terms.add_to(self.weights, shared.mul(S::splat(factor / unit)), gate, key as u32);
+        present.add_to(self.weights, shared.mul(S::splat(factor / unit)), gate, key as u32);
     }
 }
 
@@ -414,30 +444,6 @@ impl Tile<'_> {
 #[inline(always)]
 fn boosted(mass: f32, boost: f32) -> f32 {
     Vector::min(mass * boost, if mass > 1.0 { mass } else { 1.0 })
-}
-
-/// Gives a row of zeros to each feature that has none and that `admits` accepts, with its value.
-#[inline(always)]
-fn add_features<S: Simd>(
-    weights: &mut WeightTable,
-    nonzeros: Nonzeros,
-    admits: impl Fn(u32, f32) -> bool,
-) {
-    for start in (0..nonzeros.len()).step_by(64) {
-        let slots = weights.slots();
-        // The processor could not predict a branch for each feature, so they are marked first.
-        let mut wanted = 0_u64;
-        for i in start..nonzeros.len().min(start + 64) {
-            wanted |= u64::from(slots.find::<S>(nonzeros.get(i).0) == 0) << (i - start);
-        }
-        for i in set_bits(wanted) {
-            let (feature, value) = nonzeros.get(start + i);
-            wanted ^= u64::from(!admits(feature, value.into())) << i;
-        }
-        for i in set_bits(wanted) {
-            weights.slot_or_new::<S>(nonzeros.get(start + i).0);
-        }
-    }
 }
 
 /// Adds to each class's gradient a share of the sums over its group of 4, of 8 and of 32. Similar
