@@ -2,8 +2,6 @@
 //!
 //! Every sum is made in one fixed order, so the result is the same on any machine.
 
-use std::sync::Mutex;
-
 use rayon::prelude::*;
 use rotamax_kernel::{LANES, mix};
 
@@ -20,20 +18,56 @@ const SMALLEST_GROUP: usize = 4;
 /// Halves of fewer classes than this are not worth a thread each.
 const PARALLEL_FROM: usize = 256;
 
-/// For each feature, its sum over the profiles on the left side and on the right side.
-type Centroids = Vec<[f32; 2]>;
+/// A split of at least this many classes shares its own work among the threads. There are too few
+/// such splits to keep them busy otherwise.
+const PARALLEL_SPLIT_FROM: usize = 8192;
 
 /// Returns the numbers of all classes, with similar ones next to each other.
-pub(super) fn order(mut profiles: Vec<&mut [Entry]>, features: u32, parallel: bool) -> Vec<u32> {
-    let features = keep_shared_features(&mut profiles, features);
-    let mut members = Vec::from_iter((0..profiles.len() as u32).map(Member::new));
-    Splitter { profiles, features, parallel, spare: Mutex::default() }.order(&mut members, 0);
+pub(super) fn order(profiles: Vec<&mut [Entry]>, features: u32, parallel: bool) -> Vec<u32> {
+    let member = |(class, profile)| Member { class, profile, side: 0 };
+    let mut members = Vec::from_iter((0..).zip(profiles).map(member));
+    order_group(&mut members, features as usize, 0, parallel);
     members.iter().map(|member| member.class).collect()
 }
 
-/// Removes the features that only one profile has, since they make no two classes similar, and
-/// renumbers the others from 0. Returns how many are left.
-fn keep_shared_features(profiles: &mut [&mut [Entry]], features: u32) -> usize {
+/// A class in the group that is being split.
+struct Member<'a> {
+    class: u32,
+    /// The features that it shares with others of the group, in the group's own numbers.
+    profile: &'a mut [Entry],
+    /// The centroid that its profile is counted in: 0 for the left, 1 for the right.
+    side: usize,
+}
+
+/// The members' feature numbers are below `features`.
+fn order_group(members: &mut [Member], features: usize, seed: u64, parallel: bool) {
+    if members.len() <= SMALLEST_GROUP {
+        return;
+    }
+    // Cuts fall between class blocks, and within a block between groups that share updates.
+    let left = match members.len() > LANES {
+        true => members.len().div_ceil(LANES).div_ceil(2) * LANES,
+        false => members.len().next_power_of_two() / 2,
+    };
+    let features = keep_shared_features(members, features);
+    split(members, left, Centroids::new(features), seed, parallel);
+
+    let side_by_side = parallel && members.len() >= PARALLEL_FROM;
+    let (left, right) = members.split_at_mut(left);
+    let mut order_left = || order_group(left, features, mix(seed ^ 1), parallel);
+    let mut order_right = || order_group(right, features, mix(seed ^ 2), parallel);
+    if side_by_side {
+        rayon::join(order_left, order_right);
+    } else {
+        order_left();
+        order_right();
+    }
+}
+
+/// Removes the features that only one member has, since they make no two members similar, and
+/// renumbers the others from 0. Returns how many are left. So a small group has short profiles, and
+/// centroids that fit in the processor's cache.
+fn keep_shared_features(members: &mut [Member], features: usize) -> usize {
     /// Which of 32 features are in one profile or more, and in two or more.
     #[derive(Clone, Copy, Default)]
     struct Word {
@@ -41,9 +75,9 @@ fn keep_shared_features(profiles: &mut [&mut [Entry]], features: u32) -> usize {
         shared: u32,
         shared_before: u32,
     }
-    let mut words = vec![Word::default(); features.div_ceil(32) as usize];
+    let mut words = vec![Word::default(); features.div_ceil(32)];
     let place = |entry: &Entry| (unpack(entry).0 as usize / 32, 1_u32 << (unpack(entry).0 % 32));
-    for (word, bit) in profiles.iter().flat_map(|profile| profile.iter().map(place)) {
+    for (word, bit) in members.iter().flat_map(|member| member.profile.iter().map(place)) {
         words[word].shared |= words[word].seen & bit;
         words[word].seen |= bit;
     }
@@ -52,7 +86,7 @@ fn keep_shared_features(profiles: &mut [&mut [Entry]], features: u32) -> usize {
         word.shared_before = all_shared;
         all_shared += word.shared.count_ones();
     }
-    for profile in profiles {
+    for Member { profile, .. } in members {
         let mut kept = 0;
         for index in 0..profile.len() {
             let (word, bit) = place(&profile[index]);
@@ -67,148 +101,105 @@ fn keep_shared_features(profiles: &mut [&mut [Entry]], features: u32) -> usize {
     all_shared as usize
 }
 
-#[derive(Clone, Copy)]
-struct Member {
-    class: u32,
-    /// How much closer it is to the right centroid than to the left.
-    leaning: f32,
-    /// The centroid that its profile is counted in: 0 for the left, 1 for the right.
-    side: usize,
-}
-
-impl Member {
-    fn new(class: u32) -> Self {
-        Self { class, leaning: 0.0, side: 0 }
+/// Moves the `left` members that are most alike to the front. The members come and stay in the order
+/// of their classes on each side, so that profiles are read in the order in which they are stored.
+fn split(members: &mut [Member], left: usize, mut centroids: Centroids, seed: u64, parallel: bool) {
+    let count = members.len() as u64;
+    let first = mix(seed) % count;
+    let second = (first + 1 + mix(!seed) % (count - 1)) % count;
+    for (side, place) in [first, second].into_iter().enumerate() {
+        centroids.add(members[place as usize].profile, side, 1.0);
     }
+    let sides = choose_sides(members, left, &centroids, parallel);
+
+    centroids.clear();
+    for (member, side) in members.iter_mut().zip(sides) {
+        member.side = side;
+        centroids.add(member.profile, side, 1.0);
+    }
+    for _ in 1..MAX_ITERATIONS {
+        let (sides, mut moved) = (choose_sides(members, left, &centroids, parallel), 0);
+        for (member, side) in members.iter_mut().zip(sides).filter(|(it, side)| it.side != *side) {
+            centroids.add(member.profile, member.side, -1.0);
+            centroids.add(member.profile, side, 1.0);
+            (member.side, moved) = (side, moved + 1);
+        }
+        if moved <= members.len() / SETTLED_ONE_IN {
+            break;
+        }
+    }
+    members.sort_by_key(|member| member.side);
 }
 
-struct Splitter<'a> {
-    /// By class.
-    profiles: Vec<&'a mut [Entry]>,
-    features: usize,
+/// Each member's side, if the `left` that lean most to the left centroid go there.
+fn choose_sides(
+    members: &[Member],
+    left: usize,
+    centroids: &Centroids,
     parallel: bool,
-    /// Tables that are all zero, for reuse.
-    spare: Mutex<Vec<Centroids>>,
+) -> Vec<usize> {
+    let scales = centroids.scales();
+    // How much closer a member is to the right centroid than to the left, and its place.
+    let leaning = |(place, member): (usize, &Member)| {
+        let [to_left, to_right] = centroids.dot_products(member.profile);
+        (to_right * scales[1] - to_left * scales[0], place as u32)
+    };
+    let mut leanings: Vec<_> = match parallel && members.len() >= PARALLEL_SPLIT_FROM {
+        true => members.par_iter().enumerate().with_min_len(PARALLEL_FROM).map(leaning).collect(),
+        false => members.iter().enumerate().map(leaning).collect(),
+    };
+    leanings.select_nth_unstable_by(left, |a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
+    let mut sides = vec![0; members.len()];
+    leanings[left..].iter().for_each(|&(_, place)| sides[place as usize] = 1);
+    sides
 }
 
-impl Splitter<'_> {
-    fn order(&self, members: &mut [Member], seed: u64) {
-        if members.len() <= SMALLEST_GROUP {
-            return;
-        }
-        // Cuts fall between class blocks, and within a block between groups that share updates.
-        let left = match members.len() > LANES {
-            true => members.len().div_ceil(LANES).div_ceil(2) * LANES,
-            false => members.len().next_power_of_two() / 2,
-        };
-        let spare = self.spare.lock().expect("no holder panics").pop();
-        let mut centroids = spare.unwrap_or_else(|| vec![[0.0; 2]; self.features]);
-        self.split(members, left, seed, &mut centroids);
-        self.spare.lock().expect("no holder panics").push(centroids);
+/// The sums of the profiles on the left side and on the right side.
+struct Centroids {
+    /// By feature, and then by side.
+    sums: Vec<[f32; 2]>,
+    squared_lengths: [f64; 2],
+}
 
-        let side_by_side = self.parallel && members.len() >= PARALLEL_FROM;
-        let (left, right) = members.split_at_mut(left);
-        let mut order_left = || self.order(left, mix(seed ^ 1));
-        let mut order_right = || self.order(right, mix(seed ^ 2));
-        if side_by_side {
-            rayon::join(order_left, order_right);
-        } else {
-            order_left();
-            order_right();
-        }
+impl Centroids {
+    fn new(features: usize) -> Self {
+        Self { sums: vec![[0.0; 2]; features], squared_lengths: [0.0; 2] }
     }
 
-    /// Moves the `left` members that are most alike to the front. `centroids` starts and ends as zeros.
-    fn split(&self, members: &mut [Member], left: usize, seed: u64, centroids: &mut Centroids) {
-        let count = members.len() as u64;
-        let first = mix(seed) % count;
-        let second = (first + 1 + mix(!seed) % (count - 1)) % count;
-        let seeds = [first, second].map(|place| members[place as usize].class);
-        let mut squared_lengths = [0, 1].map(|side| self.add(centroids, seeds[side], side, 1.0));
-        self.sort_by_leaning(members, left, centroids, squared_lengths);
-        seeds.iter().for_each(|&class| self.clear(centroids, class));
-
-        squared_lengths = [0.0; 2];
-        for (place, member) in members.iter_mut().enumerate() {
-            member.side = usize::from(place >= left);
-            squared_lengths[member.side] += self.add(centroids, member.class, member.side, 1.0);
-        }
-        for _ in 1..MAX_ITERATIONS {
-            self.sort_by_leaning(members, left, centroids, squared_lengths);
-            let mut moved = 0;
-            for (place, member) in members.iter_mut().enumerate() {
-                let (from, to) = (member.side, usize::from(place >= left));
-                if from != to {
-                    squared_lengths[from] += self.add(centroids, member.class, from, -1.0);
-                    squared_lengths[to] += self.add(centroids, member.class, to, 1.0);
-                    (member.side, moved) = (to, moved + 1);
-                }
-            }
-            if moved <= members.len() / SETTLED_ONE_IN {
-                break;
-            }
-        }
-        members.iter().for_each(|member| self.clear(centroids, member.class));
+    fn clear(&mut self) {
+        self.sums.fill([0.0; 2]);
+        self.squared_lengths = [0.0; 2];
     }
 
-    /// Puts the `left` members that lean most to the left centroid first. Each side stays in the
-    /// order of the classes' numbers, so that profiles are read in the order in which they are stored.
-    fn sort_by_leaning(
-        &self,
-        members: &mut [Member],
-        left: usize,
-        centroids: &Centroids,
-        squared_lengths: [f64; 2],
-    ) {
-        let scales = squared_lengths.map(|squared| (1.0 / squared.max(1e-9).sqrt()) as f32);
-        let set_leaning = |member: &mut Member| {
-            let (pairs, last) = self.profile(member.class).as_chunks::<2>();
-            // Even and odd entries have sums of their own, which halves the chain of additions.
-            let mut dots = [[0.0_f32; 2]; 2];
-            let mut add = |sum: usize, (feature, value): (u32, f32)| {
-                let centroid = centroids[feature as usize];
-                dots[sum] = [0, 1].map(|side| dots[sum][side] + value * centroid[side]);
-            };
-            for [even, odd] in pairs {
-                add(0, unpack(even));
-                add(1, unpack(odd));
-            }
-            last.iter().for_each(|entry| add(0, unpack(entry)));
-            let [to_left, to_right] =
-                [0, 1].map(|side| (dots[0][side] + dots[1][side]) * scales[side]);
-            member.leaning = to_right - to_left;
-        };
-        // The first few splits are too few to keep the threads busy.
-        match self.parallel && members.len() >= self.profiles.len() / 8 {
-            true => members.par_iter_mut().with_min_len(PARALLEL_FROM).for_each(set_leaning),
-            false => members.iter_mut().for_each(set_leaning),
-        }
-        members.select_nth_unstable_by(left, |a, b| {
-            a.leaning.total_cmp(&b.leaning).then(a.class.cmp(&b.class))
-        });
-        let (left, right) = members.split_at_mut(left);
-        left.sort_unstable_by_key(|member| member.class);
-        right.sort_unstable_by_key(|member| member.class);
-    }
-
-    /// Adds `sign` times a class's profile to one centroid. Returns the change in its squared length.
-    fn add(&self, centroids: &mut Centroids, class: u32, side: usize, sign: f32) -> f64 {
+    /// Adds `sign` times a profile to one side.
+    fn add(&mut self, profile: &[Entry], side: usize, sign: f32) {
         let mut change = 0.0;
-        for (feature, value) in self.profile(class).iter().map(unpack) {
-            let (sum, value) = (&mut centroids[feature as usize][side], sign * value);
+        for (feature, value) in profile.iter().map(unpack) {
+            let (sum, value) = (&mut self.sums[feature as usize][side], sign * value);
             change += value * (2.0 * *sum + value);
             *sum += value;
         }
-        change.into()
+        self.squared_lengths[side] += f64::from(change);
     }
 
-    fn clear(&self, centroids: &mut Centroids, class: u32) {
-        for (feature, _) in self.profile(class).iter().map(unpack) {
-            centroids[feature as usize] = [0.0; 2];
+    /// By side, the factor that gives its centroid a length of 1.
+    fn scales(&self) -> [f32; 2] {
+        self.squared_lengths.map(|squared| (1.0 / squared.max(1e-9).sqrt()) as f32)
+    }
+
+    fn dot_products(&self, profile: &[Entry]) -> [f32; 2] {
+        let (pairs, last) = profile.as_chunks::<2>();
+        // Even and odd entries have sums of their own, which halves the chain of additions.
+        let mut dots = [[0.0_f32; 2]; 2];
+        let mut add = |sum: usize, (feature, value): (u32, f32)| {
+            let centroid = self.sums[feature as usize];
+            dots[sum] = [0, 1].map(|side| dots[sum][side] + value * centroid[side]);
+        };
+        for [even, odd] in pairs {
+            add(0, unpack(even));
+            add(1, unpack(odd));
         }
-    }
-
-    fn profile(&self, class: u32) -> &[Entry] {
-        self.profiles[class as usize]
+        last.iter().for_each(|entry| add(0, unpack(entry)));
+        [0, 1].map(|side| dots[0][side] + dots[1][side])
     }
 }

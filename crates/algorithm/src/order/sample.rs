@@ -42,7 +42,7 @@ pub(super) type Entry = [u8; ENTRY_BYTES];
 /// An entry's feature, and its value in a profile of length 1.
 #[inline(always)]
 pub(super) fn unpack(&[a, b, c, d, e, f]: &Entry) -> (u32, f32) {
-    (u32::from_le_bytes([a, b, c, d]), f32::from(i16::from_le_bytes([e, f])) / LENGTH)
+    (u32::from_le_bytes([a, b, c, d]), f32::from(i16::from_le_bytes([e, f])) * (1.0 / LENGTH))
 }
 
 struct Record<'a> {

@@ -134,7 +134,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["aa7cb6a0fe17", "4d9f3c240968", "8e12ef641790", "808ea91c590a", "b8de9c0e4189"]
+        ["faff833bc1f1", "68d89418da80", "f35d26e42f6e", "6d753f57e8cb", "f03d8adb163c"]
     );
 }
 
