@@ -7,7 +7,7 @@ import threading
 import time
 from pathlib import Path
 
-ENDED_STATES = ("done", "failed", "cancelled")
+ENDED_STATES = ("done", "failed", "cancelled", "deleted")
 
 
 class Rotamax:
@@ -72,10 +72,13 @@ class Watch:
 
     def status(self) -> dict:
         """The job's status. It is empty before there is a job, and during an election."""
+        jobs = self._cluster.ask("jobs").get("jobs")
         if self.job is None:
-            jobs = self._cluster.ask("jobs").get("jobs", [])
-            self.job = next((job["job"] for job in jobs if job["state"] not in ENDED_STATES), None)
-        return {} if self.job is None else self._cluster.ask("status", self.job)
+            running = (job["job"] for job in jobs or [] if job["state"] not in ENDED_STATES)
+            self.job = next(running, None)
+        if self.job is None or jobs is None:
+            return {}
+        return next((job for job in jobs if job["job"] == self.job), {"state": "deleted"})
 
     def until(self, epochs: float) -> bool:
         """Waits until the job is training, and that many epochs' laps are done.

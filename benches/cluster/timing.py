@@ -59,7 +59,7 @@ class Progress(threading.Thread):
     def run(self) -> None:
         began = time.monotonic()
         while self._watch.sleep(POLL_SECONDS):
-            if not (job := self._watch.status()):
+            if "job" not in (job := self._watch.status()):
                 continue
             self._slices = job["slices"] or self._slices
             stage = f"at epoch {job['committed_epoch']}"
