@@ -168,8 +168,9 @@ class Bed:
         return [slices for slices in self.rings(job) if min(map(len, slices)) > 1]
 
     def holders(self) -> list[list[Host]]:
-        """Each job's holders, slice after slice."""
-        return [nodes for slices in self.placements() if (nodes := sum(slices, []))]
+        """Each job's holders, slice after slice. One that has several slices is named once."""
+        holders = [list(dict.fromkeys(sum(slices, []))) for slices in self.placements()]
+        return [nodes for nodes in holders if nodes]
 
     def rings(self, job: int | None = None) -> list[list[list[Host]]]:
         """The placements with several slices, each of which has a holder."""

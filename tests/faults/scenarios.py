@@ -102,7 +102,7 @@ def minority_partitions(bed: Bed):
         expect_repair(bed)
     # A ring that is cut off whole still agrees with itself.
     ring = bed.expect_soon("there is a ring", bed.rings)[0]
-    with harm.partition(bed, sum(ring, [])):
+    with harm.partition(bed, list(dict.fromkeys(sum(ring, [])))):
         time.sleep(6)
     bed.expect_progress("after a ring was cut off")
 
@@ -123,8 +123,8 @@ def broken_links(bed: Bed):
     """Both ends still reach etcd, so neither looks dead to it."""
     bed.start_with_traffic()
     for ways in ("both", "out"):
-        slices = bed.expect_soon("a ring has links", bed.rings)[0]
-        with harm.partition(bed, slices[0][:1], slices[1][:1], ways):
+        ring = bed.expect_soon("a ring has links", bed.rings)[0]
+        with harm.partition(bed, ring[0][:1], slices.next_holders(ring)[:1], ways):
             time.sleep(3)
             bed.expect_progress(f"while a link in a ring is cut, {ways}")
     leader = bed.leader()

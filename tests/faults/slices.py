@@ -33,6 +33,13 @@ def faults_before_the_first_lap(bed: Bed):
             bed.client.delete(job)
 
 
+def next_holders(slices: list[list]) -> list:
+    """The nodes to which the first holder of the first slice passes its class blocks."""
+    first = slices[0][0]
+    after_its_run = next((holders for holders in slices if first not in holders), slices[1])
+    return [node for node in after_its_run if node is not first]
+
+
 def faults_in_replicated_slices(bed: Bed):
     """A block may go to any holder of the next slice. A slice loses one holder, and then all."""
     bed.start_with_replicated_slices()
@@ -46,7 +53,7 @@ def faults_in_replicated_slices(bed: Bed):
         expect_repair(bed)
     for ways in ("both", "out"):
         slices = bed.expect_soon("slices have several holders", bed.replicated_placements)[0]
-        with harm.partition(bed, slices[0][:1], slices[1][-1:], ways):
+        with harm.partition(bed, slices[0][:1], next_holders(slices)[-1:], ways):
             time.sleep(3)
             bed.expect_progress(f"while a link between two slices is cut, {ways}")
     # The holders of one slice add up their mass at the end of each epoch.

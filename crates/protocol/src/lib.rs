@@ -2,6 +2,7 @@
 //! here touches a socket, a disk, a clock or a thread.
 
 mod api;
+mod block_run;
 mod description;
 pub mod leader;
 pub mod limits;
@@ -20,6 +21,7 @@ mod users;
 pub mod versions;
 
 pub use api::*;
+pub use block_run::*;
 pub use description::*;
 pub use names::*;
 pub use position::*;

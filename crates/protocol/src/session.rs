@@ -4,14 +4,14 @@
 //! gave on it and forgets the node's copies; the next session starts from a fresh inventory. So a
 //! node that comes back with an empty disk, or an old one, is simply believed about what it has now.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use rotamax_base::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DiskPositions, Failure, JobId, NodeName, NodeSpec, Outcome, Position, SourcesAt, StoredCopy,
-    Task, Term, Ticket, Users,
+    BlockRun, DiskPositions, Failure, JobId, NodeName, NodeSpec, Outcome, Position, SourcesAt,
+    StoredCopy, Task, Term, Ticket, Users,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,8 +25,8 @@ pub struct Hello {
     pub term: Term,
     /// Tickets from an earlier session that it was still working on. They are all rejected.
     pub held: Vec<Ticket>,
-    /// The slice still in its memory, and the digest of its job's schedule.
-    pub slice: Option<(Digest, Range<u32>)>,
+    /// The example blocks still in its memory, and the digest of its job's schedule.
+    pub slice: Option<(Digest, BlockRun)>,
     /// The epoch that it last worked on, and how long ago it began to.
     pub epoch: Option<(JobId, u32, Duration)>,
     /// The job whose work crashed the node's previous process, if one did.

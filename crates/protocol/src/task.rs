@@ -11,7 +11,8 @@ use rotamax_data::Piece;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Destination, Durability, IngestStep, JobId, Located, NodeName, Object, Peer, StepOutput, Ticket,
+    BlockRun, Destination, Durability, IngestStep, JobId, Located, NodeName, Object, Peer,
+    StepOutput, Ticket,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,11 +110,11 @@ pub struct Inherit {
 pub struct Hold {
     pub job: JobId,
     pub schedule: Located,
-    pub slice: Range<u32>,
+    pub slice: BlockRun,
     /// One for each example block of the slice.
     pub example_blocks: Vec<Located>,
     /// Other nodes that have example blocks in memory, for use if no stored copy can be read.
-    pub in_memory_of: Vec<(Peer, Range<u32>)>,
+    pub in_memory_of: Vec<(Peer, BlockRun)>,
     /// The memory to set aside besides the example blocks.
     pub working_bytes: u64,
 }

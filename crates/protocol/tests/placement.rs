@@ -16,35 +16,30 @@ fn nodes(count: usize, memory_bytes: u64) -> Vec<Candidate> {
     vec![Candidate { memory_bytes, threads: 1, pace, straggler: false, held: None }; count]
 }
 
-/// Checks that the slices cover the data, and that each node holds at most one, which it has room for.
+/// Checks that the slices cover the data, and that each node holds at most one run, which it has room for.
 fn place(nodes: &[Candidate], holders_each: Option<u32>) -> Placement {
     let footprint = footprint();
     let placement = Problem::new(&footprint, 2, 1000, holders_each).place(nodes).expect("it fits");
-    let blocks = placement.slices.iter().flat_map(|slice| slice.example_blocks.clone());
-    assert!(blocks.eq(0..footprint.example_blocks()));
+    let blocks = placement.slices.iter().flat_map(|(blocks, _)| blocks.clone());
+    assert!(blocks.eq(0..footprint.example_blocks()) && placement.copies() > 0);
     let mut is_used = vec![false; nodes.len()];
-    for slice in &placement.slices {
-        assert!(!slice.holders.is_empty());
-        for &holder in &slice.holders {
-            assert!(!std::mem::replace(&mut is_used[holder], true));
-            let Candidate { memory_bytes, threads, .. } = nodes[holder];
-            assert!(footprint.allowance(&slice.example_blocks, memory_bytes, threads).is_some());
-        }
+    for &(holder, run) in &placement.runs {
+        assert!(!std::mem::replace(&mut is_used[holder], true));
+        let Candidate { memory_bytes, threads, .. } = nodes[holder];
+        assert!(footprint.allowance(run, memory_bytes, threads).is_some());
     }
     placement
 }
 
 fn load(nodes: &mut [Candidate], placement: &Placement) {
-    for slice in &placement.slices {
-        slice.holders.iter().for_each(|&it| nodes[it].held = Some(slice.example_blocks.clone()));
-    }
+    placement.runs.iter().for_each(|&(node, run)| nodes[node].held = Some(run));
 }
 
 #[test]
 fn more_memory_gives_fewer_slices_with_more_holders() {
     let [tight, roomy] = [256 << 20, 1 << 30].map(|memory| place(&nodes(24, memory), None));
     assert!(roomy.slices.len() < tight.slices.len());
-    assert!(roomy.slices[0].holders.len() > tight.slices[0].holders.len());
+    assert!(roomy.copies() > tight.copies());
     assert!(roomy.epoch_seconds < tight.epoch_seconds);
 }
 
@@ -55,7 +50,7 @@ fn nodes_that_would_gain_nothing_are_left_for_other_jobs() {
 
 #[test]
 fn a_number_of_holders_that_was_asked_for_is_kept_as_far_as_the_nodes_allow() {
-    let holders = |count| place(&nodes(count, 1 << 30), Some(5)).slices[0].holders.len();
+    let holders = |count| place(&nodes(count, 1 << 30), Some(5)).copies();
     assert_eq!(holders(100), 5);
     assert!((1..5).contains(&holders(6)));
 }
@@ -65,7 +60,7 @@ fn losing_one_of_many_holders_moves_no_data() {
     let mut nodes = nodes(48, 1 << 30);
     let before = place(&nodes, None);
     load(&mut nodes, &before);
-    nodes.remove(before.slices[0].holders[0]);
+    nodes.remove(before.runs[0].0);
     let after = place(&nodes, None);
     assert_eq!((after.slices.len(), after.load_seconds), (before.slices.len(), 0.0));
 }
@@ -76,9 +71,9 @@ fn a_very_slow_link_loses_its_slice_to_a_spare_node() {
     let before = place(&nodes, Some(1));
     load(&mut nodes, &before);
     nodes.extend(self::nodes(1, 256 << 20));
-    let slow = before.slices[3].holders[0];
+    let slow = before.runs[3].0;
     (nodes[slow].pace.link_bytes_per_second, nodes[slow].straggler) = (2e6, true);
-    assert!(place(&nodes, Some(1)).slices.iter().all(|slice| !slice.holders.contains(&slow)));
+    assert!(place(&nodes, Some(1)).runs.iter().all(|it| it.0 != slow));
 }
 
 #[test]

@@ -251,12 +251,13 @@ fn any_job() -> Option<JobRecords> {
     promises::records(*jobs.get(below(jobs.len()))?)
 }
 
-/// The link from `node` to a holder of the next slice, or to any node if it holds none.
+/// The link from `node` to a holder of the slice after its own, or to any node if it holds none.
 fn ring_link(cluster: &Cluster, node: usize) -> (Vec<usize>, Vec<usize>) {
     let slices = any_job().map(|records| records.slices).unwrap_or_default();
-    let place = slices.iter().position(|holders| holders.contains(&node));
-    let mut next =
-        place.map(|place| slices[(place + 1) % slices.len()].clone()).unwrap_or_default();
+    let from_its_own =
+        slices.iter().cycle().take(2 * slices.len()).skip_while(|it| !it.contains(&node));
+    let after_its_own = from_its_own.clone().find(|holders| !holders.contains(&node));
+    let mut next = after_its_own.or(from_its_own.last()).cloned().unwrap_or_default();
     next.retain(|&other| other != node);
     (vec![node], vec![pick(&if next.is_empty() { cluster.others(&[node]) } else { next })])
 }

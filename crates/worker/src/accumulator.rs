@@ -117,7 +117,7 @@ struct Arenas {
 
 impl Arenas {
     fn new(slice: &HeldSlice) -> Self {
-        let blocks = Vec::from_iter(slice.blocks().map(|block| slice.examples(block)));
+        let blocks = Vec::from_iter(slice.blocks().blocks().map(|block| slice.examples(block)));
         let rows: usize = blocks.iter().map(|block| block.rows()).sum();
         let tallies = Arena::new(rows * size_of::<Tally>(), blocks.len());
         Self { normalizers: Normalizers::arena_for(blocks), tallies }
@@ -137,22 +137,23 @@ impl Node {
         let Open { hold, epoch, normalizers: spans } = open;
         let slice = self.tasks.slices.get(hold)?;
         self.note_epoch(slice.job(), epoch);
-        let Range { start, end } = slice.blocks();
-        let runs: Vec<(Range<u32>, Option<&Span<Located>>)> = if spans.is_empty() {
-            let length = (end - start).div_ceil(self.spec.threads);
+        let held = slice.blocks();
+        let mut runs: Vec<(Range<u32>, Option<&Span<Located>>)> = Vec::new();
+        for span in &spans {
+            runs.extend(held.intersect(span.blocks.clone()).map(|blocks| (blocks, Some(span))));
+        }
+        for Range { start, end } in held.ranges().filter(|_| spans.is_empty()) {
+            let length = held.count().div_ceil(self.spec.threads);
             let run = |first: u32| (first..end.min(first + length), None);
-            (start..end).step_by(length as usize).map(run).collect()
-        } else {
-            let within = |blocks: &Range<u32>| blocks.start.max(start)..blocks.end.min(end);
-            spans.iter().map(|span| (within(&span.blocks), Some(span))).collect()
-        };
+            runs.extend((start..end).step_by(length as usize).map(run));
+        }
         let arenas = Arc::new(Arenas::new(&slice));
         let runs =
             runs.into_iter().map(|(blocks, span)| self.prepare_run(&slice, &arenas, blocks, span));
         let runs = stream::iter(staggered(runs, ticket)).buffer_unordered(self.calls_at_once());
         let mut prepared: Vec<Prepared> = runs.try_concat().await?;
-        prepared.sort_by_key(|&(block, _)| block);
-        assert!(prepared.iter().map(|it| it.0).eq(start..end), "the spans cover the slice");
+        prepared.sort_by_key(|&(block, _)| held.place_of(block));
+        assert!(prepared.iter().map(|it| it.0).eq(held.blocks()), "the spans cover the slice");
         let (normalizers, sums) = prepared.into_iter().map(|(_, parts)| parts).unzip();
         Ok(Accumulator { epoch, slice, normalizers, sums, is_released: AtomicBool::new(false) })
     }

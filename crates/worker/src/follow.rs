@@ -1,10 +1,10 @@
 //! The worker's side: find the leader, or become it, and keep a session with it.
 
-use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_host::{Connection, Receiver, Sender};
-use rotamax_protocol::{Hello, JobId, Peer, Report, Request, Term, Users, Welcome};
+use rotamax_protocol::{BlockRun, Hello, JobId, Peer, Report, Request, Term, Users, Welcome};
 use tokio::sync::mpsc;
 
 use crate::{Node, election::Revision};
@@ -19,7 +19,7 @@ pub(crate) struct Allegiance {
     pub term: Term,
     /// While it is in a session.
     pub leader_address: Option<Arc<str>>,
-    pub slice: Option<(Digest, Range<u32>)>,
+    pub slice: Option<(Digest, BlockRun)>,
     /// The epoch that it last worked on, and when it began to. A new leader times it from then.
     epoch: Option<(JobId, u32, Duration)>,
     /// The users that its latest leader told it of.
@@ -159,7 +159,7 @@ impl Node {
     async fn join(&self, leader: &Peer) -> Result<Connection> {
         let hello = {
             let allegiance = self.allegiance.lock().unwrap();
-            let (term, slice) = (allegiance.term, allegiance.slice.clone());
+            let (term, slice) = (allegiance.term, allegiance.slice);
             Hello {
                 spec: self.spec.clone(),
                 cluster: self.store.cluster(),

@@ -53,7 +53,7 @@ impl Node {
                 Err(_) => self.reject(format!("a transfer of the output of stage {stage}")),
             },
             Pull::Mass { accumulator, blocks } => match self.tasks.accumulators.get(accumulator) {
-                Ok(held) if blocks.clone().all(|block| held.slice().blocks().contains(&block)) => {
+                Ok(held) if blocks.clone().all(|block| held.slice().blocks().contains(block)) => {
                     let pack = self.runtime.blocking(move || held.packed_sums(blocks));
                     let sums = connection.keep_waiting(pack).await?;
                     return self.send_pulled(connection, sums.iter().map(Vec::as_slice)).await;

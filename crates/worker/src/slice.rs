@@ -1,15 +1,14 @@
-//! Holding a slice: a run of a job's example blocks, indexed and in memory.
+//! Holding slices: a run of a job's example blocks, indexed and in memory.
 
 use std::{
     collections::BTreeMap,
-    ops::Range,
     sync::{Arc, Mutex},
 };
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use rotamax_algorithm::{ExampleBlock, Examples, LapRunner, Schedule};
 use rotamax_base::{Buffer, Error};
-use rotamax_protocol::{Failure, Hold, JobId, Located, Pull, Ticket};
+use rotamax_protocol::{BlockRun, Failure, Hold, JobId, Located, Pull, Ticket};
 
 use crate::{
     Node,
@@ -20,11 +19,11 @@ use crate::{
 /// Besides one for each thread, so that the link is busy while the threads are indexing.
 const EXTRA_FETCHES: usize = 2;
 
-/// A slice that this node holds for a job.
+/// The run of slices that this node holds for a job.
 pub(crate) struct HeldSlice {
     job: JobId,
     schedule: Arc<Schedule>,
-    blocks: Range<u32>,
+    blocks: BlockRun,
     residents: Vec<Arc<Resident>>,
     /// Workspaces that no stage is using. There are never more than stages that ran at once.
     idle_runners: Mutex<Vec<LapRunner>>,
@@ -42,14 +41,13 @@ impl HeldSlice {
     }
 
     /// Its example blocks' numbers.
-    pub fn blocks(&self) -> Range<u32> {
-        self.blocks.clone()
+    pub fn blocks(&self) -> BlockRun {
+        self.blocks
     }
 
     /// Where an example block is among the slice's.
     pub fn place_of(&self, example_block: u32) -> usize {
-        assert!(self.blocks.contains(&example_block), "the example block is in another slice");
-        (example_block - self.blocks.start) as usize
+        self.blocks.place_of(example_block).expect("this node holds the example block") as usize
     }
 
     pub fn examples(&self, example_block: u32) -> &Examples {
@@ -78,7 +76,7 @@ impl Node {
             number,
             example_block: block.object.digest,
         };
-        let keys = Vec::from_iter(hold.slice.clone().zip(&hold.example_blocks).map(key));
+        let keys = Vec::from_iter(hold.slice.blocks().zip(&hold.example_blocks).map(key));
         // These are claimed first, so that making room for the rest does not evict them.
         let present = Vec::from_iter(keys.iter().map(|&key| self.memory.resident(key)));
         let schedule = Arc::new(self.read_schedule(&hold.schedule).await?);
@@ -91,7 +89,7 @@ impl Node {
                     None => self.load_block(hold, schedule, key).await,
                 }
             };
-            load.map_ok(move |resident| (key.number, resident))
+            load.map_ok(move |resident| (hold.slice.place_of(key.number), resident))
         });
         // The stored blocks take the place of the working memory, which is not yet in use.
         let largest = hold.example_blocks.iter().map(|block| block.object.bytes).max().unwrap_or(1);
@@ -100,14 +98,13 @@ impl Node {
         let lease = self.memory.lease(hold.working_bytes).await?;
         // The slice's other holders are loading the same blocks from the same disks.
         let loads = stream::iter(staggered(loads, ticket)).buffer_unordered(at_once);
-        let loaded: BTreeMap<u32, Arc<Resident>> = loads.try_collect().await?;
+        let loaded: BTreeMap<_, Arc<Resident>> = loads.try_collect().await?;
 
-        self.allegiance.lock().unwrap().slice =
-            Some((hold.schedule.object.digest, hold.slice.clone()));
+        self.allegiance.lock().unwrap().slice = Some((hold.schedule.object.digest, hold.slice));
         Ok(HeldSlice {
             job: hold.job,
             schedule,
-            blocks: hold.slice.clone(),
+            blocks: hold.slice,
             residents: loaded.into_values().collect(),
             idle_runners: Mutex::default(),
             _lease: lease,
@@ -121,15 +118,15 @@ impl Node {
         key: ResidentKey,
     ) -> Result<Arc<Resident>, Failure> {
         let index = key.number;
-        let examples =
-            match self.fetch(&hold.example_blocks[(index - hold.slice.start) as usize]).await {
-                Ok(stored) => {
-                    let schedule = schedule.clone();
-                    let index = move || schedule.index(index, &ExampleBlock::from_buffer(stored)?);
-                    self.cores.run(index).await?
-                }
-                Err(failure) => self.copy_from_memory(hold, key).await.ok_or(failure)?,
-            };
+        let place = hold.slice.place_of(index).expect("it is one of the hold's");
+        let examples = match self.fetch(&hold.example_blocks[place as usize]).await {
+            Ok(stored) => {
+                let schedule = schedule.clone();
+                let index = move || schedule.index(index, &ExampleBlock::from_buffer(stored)?);
+                self.cores.run(index).await?
+            }
+            Err(failure) => self.copy_from_memory(hold, key).await.ok_or(failure)?,
+        };
         let lease = self.memory.lease(examples.memory_bytes() as u64).await?;
         Ok(self.memory.keep(key, examples, lease))
     }
@@ -137,7 +134,7 @@ impl Node {
     /// For when both disks that have an example block are out of reach.
     async fn copy_from_memory(&self, hold: &Hold, key: ResidentKey) -> Option<Examples> {
         let ResidentKey { schedule, number, example_block } = key;
-        for (peer, _) in hold.in_memory_of.iter().filter(|(_, held)| held.contains(&number)) {
+        for (peer, _) in hold.in_memory_of.iter().filter(|(_, held)| held.contains(number)) {
             let Ok(mut found) =
                 self.pull_all(peer, Pull::Examples { schedule, number, example_block }).await
             else {

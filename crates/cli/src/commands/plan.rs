@@ -240,11 +240,11 @@ impl Report {
     fn new(needs: &Needs, nodes: &[&NodeSpec], problem: &Problem, placement: &Placement) -> Self {
         let footprint = &needs.footprint;
         let (layout, slices, node) = (footprint.layout(), &placement.slices, nodes[0]);
-        let ranges = slices.iter().map(|slice| &slice.example_blocks);
-        let largest = ranges.max_by_key(|it| footprint.slice_bytes(it)).expect("there is a slice");
+        let runs = placement.runs.iter().map(|&(_, run)| run);
+        let largest = runs.max_by_key(|&it| footprint.slice_bytes(it)).expect("there is a node");
         let allowance = footprint.allowance(largest, node.memory_bytes, node.threads);
         let allowance = allowance.expect("the slice was cut to fit");
-        let rings = slices.iter().map(|slice| slice.holders.len()).min().unwrap_or(1);
+        let rings = placement.copies();
         let model_bytes = problem.workload().model_bytes as u64;
         Self {
             shape: layout.shape,

@@ -1,5 +1,6 @@
 //! The whole cluster in Prometheus's text format. A name that ends in `_total` is a counter.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use rotamax_base::{Error, ErrorKind};
@@ -43,7 +44,7 @@ const JOB: [Metric<JobView>; 12] = [
     ("job_waiting", "1 while it cannot go on.", |j| Some(j.waiting_for.is_some().into())),
     ("job_stalled", "1 while its state is stalled.", |j| Some((j.state == JobState::Stalled).into())),
     ("job_slices", "The slices that its data is cut into.", |j| Some(j.slices.len() as f64)),
-    ("job_holders", "The nodes that hold its slices.", |j| Some(j.slices.iter().map(|it| it.holders.len() as f64).sum())),
+    ("job_holders", "The nodes that hold its slices.", |j| Some(BTreeSet::from_iter(j.slices.iter().flat_map(|it| &it.holders)).len() as f64)),
     ("job_running_loss", "The mean loss during the last epoch, while its weights changed.", |j| Some(j.epochs.last()?.loss)),
     ("job_epoch_seconds", "The last epoch's wall time.", |j| Some(j.epochs.last()?.seconds)),
     ("job_epoch_arithmetic_seconds", "Of that, in tiles.", |j| Some(time(j)?.arithmetic_seconds)),

@@ -87,15 +87,13 @@ impl Cluster {
         objects.iter().map(|&object| self.locate(object)).collect()
     }
 
-    /// The spans that cover part of `blocks`.
+    /// Each of these spans, in order.
     pub fn locate_spans<'a>(
         &mut self,
         spans: impl IntoIterator<Item = &'a Span>,
-        blocks: &std::ops::Range<u32>,
     ) -> Vec<Span<Located>> {
         spans
             .into_iter()
-            .filter(|span| span.blocks.start < blocks.end && blocks.start < span.blocks.end)
             .map(|span| Span { blocks: span.blocks.clone(), object: self.locate(span.object) })
             .collect()
     }

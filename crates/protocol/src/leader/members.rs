@@ -1,11 +1,11 @@
 //! The nodes that the cluster knows, up or down.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_base::Digest;
 
 use super::{SessionId, pace::Gauge};
-use crate::{Meters, NodeName, NodeSpec, Object, Ticket, plan::task_budget_bytes};
+use crate::{BlockRun, Meters, NodeName, NodeSpec, Object, Ticket, plan::task_budget_bytes};
 
 pub(super) struct Member {
     pub spec: NodeSpec,
@@ -32,7 +32,7 @@ pub(super) struct Member {
     pub ingest_bytes: u64,
     pub stored_bytes: u64,
     /// The slice that it last loaded, and the digest of its job's schedule.
-    pub slice: Option<(Digest, Range<u32>)>,
+    pub slice: Option<(Digest, BlockRun)>,
     /// Until then it gets work only if nobody else can do it.
     pub benched_until: Duration,
     /// How often it has failed to reach, or be reached by, each peer while both were up.
@@ -79,8 +79,8 @@ impl Member {
     }
 
     /// The example blocks that it has in memory for the job with this schedule.
-    pub fn slice_of(&self, schedule: Object) -> Option<&Range<u32>> {
-        self.slice.as_ref().filter(|(digest, _)| *digest == schedule.digest).map(|(_, slice)| slice)
+    pub fn slice_of(&self, schedule: Object) -> Option<BlockRun> {
+        self.slice.filter(|(digest, _)| *digest == schedule.digest).map(|(_, slice)| slice)
     }
 
     pub fn free_memory_bytes(&self) -> u64 {

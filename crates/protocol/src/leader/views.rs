@@ -90,7 +90,7 @@ impl Job {
         epoch: u32,
     ) -> Result<Vec<Span<Located>>> {
         let committed = self.history.epoch(epoch).ok_or_else(|| self.uncommitted(epoch))?;
-        Ok(cluster.locate_spans(&committed.normalizers, &(0..u32::MAX)))
+        Ok(cluster.locate_spans(&committed.normalizers))
     }
 
     fn uncommitted(&self, epoch: u32) -> Error {

@@ -4,10 +4,13 @@
 //! worth of transfers, and the slice's share of the arithmetic. An epoch lasts as long as the slowest
 //! slice needs for that, or as long as the longest lap does alone, and then the mass is merged.
 
+use std::ops::Range;
+
 use rotamax_algorithm::Layout;
 use serde::{Deserialize, Serialize};
 
-use super::{Candidate, Problem, SlicePlan};
+use super::{Candidate, Problem};
+use crate::BlockRun;
 
 /// Light laps are put in groups, until there are at most about this many groups for each thread.
 const GROUPS_PER_THREAD: u64 = 12;
@@ -32,10 +35,15 @@ const CORE_SECONDS_PER_EXACT_NONZERO: f64 = 5e-9;
 /// The messages and wake-ups of one stage, on its holder and on the leader.
 const HOLDER_SECONDS_PER_STAGE: f64 = 200e-6;
 const LEADER_SECONDS_PER_STAGE: f64 = 40e-6;
+/// A slow node's work spreads over this many runs of slices, divided by the share of all work that
+/// goes on hops. It is fitted to the model in `tests/timing`.
+const RUNS_THAT_SHARE_WORK: f64 = 0.3;
 /// From the end of one stage to the start of the next, besides the transfer itself.
 const HOP_SECONDS: f64 = 1e-3;
 /// Saving the last objects of an epoch, and opening the next epoch.
-const BARRIER_SECONDS: f64 = 0.05;
+const BARRIER_SECONDS: f64 = 0.045;
+/// A further part, for which the slowest holder is waited for.
+const BARRIER_SECONDS_ON_A_HOLDER: f64 = 0.005;
 /// In a merge, each holder of a slice calls each other holder twice.
 const BARRIER_SECONDS_PER_HOLDER: f64 = 2e-3;
 /// Getting the schedule to a new holder, and its first example block.
@@ -118,10 +126,15 @@ impl Workload {
         layout: &Layout,
         stage_seconds: f64,
         model_bytes: f64,
-        stages_in_a_lap: usize,
+        stages_in_a_lap: f64,
     ) -> Self {
-        let opening = model_bytes * stages_in_a_lap as f64 * seconds_per_opened_byte(layout);
+        let opening = model_bytes * stages_in_a_lap * seconds_per_opened_byte(layout);
         Self { core_seconds: (stage_seconds - opening).max(stage_seconds / 2.0), model_bytes }
+    }
+
+    /// What opening, closing and passing on the whole model once costs a usual thread.
+    pub(crate) fn hop_seconds(self, layout: &Layout) -> f64 {
+        self.model_bytes * (seconds_per_opened_byte(layout) + CORE_SECONDS_PER_TRANSFERRED_BYTE)
     }
 
     /// A class block's share of the arithmetic, in units of which an epoch has some for each row.
@@ -155,99 +168,131 @@ fn scored_blocks(class_blocks: f64) -> f64 {
     (2.5 + class_blocks / 400.0).min(class_blocks)
 }
 
-impl Problem<'_> {
-    /// The predicted seconds of one epoch. Every holder must have room for its slice.
-    pub(super) fn epoch_seconds(&self, slices: &[SlicePlan], nodes: &[Candidate]) -> f64 {
-        let (footprint, Workload { core_seconds, model_bytes }) = (self.footprint, self.workload);
-        let shape = footprint.layout().shape;
-        let holders = || slices.iter().flat_map(|slice| &slice.holders).map(|&it| &nodes[it]);
-        let threads: u64 = holders().map(|node| u64::from(node.threads)).sum();
-        let opening = seconds_per_opened_byte(footprint.layout());
-        let stage_seconds = core_seconds + model_bytes * slices.len() as f64 * opening;
-        // Laps that start in different slices are never in one group.
-        let groups = group_count(stage_seconds, threads, slices.len()).max(slices.len() as u64);
-        let groups = groups.min(self.laps) as f64;
-        let hops = if slices.len() > 1 { 1.0 } else { 0.0 };
+/// A slice, and each node that holds it, with that node's whole run.
+pub(super) type HeldSlice<'a> = (Range<u32>, Vec<(&'a Candidate, BlockRun)>);
 
-        let (mut slowest, mut usual_lap, mut longest_lap, mut barrier) = (0.0, 0.0, 0.0, 0.0);
-        for slice in slices {
-            let share = slice.example_blocks.len() as f64 / f64::from(shape.example_blocks);
-            // Laps that start in this slice also read their blocks, and end by saving them.
-            let link_bytes = model_bytes * (hops + share * f64::from(self.replicas - 1));
-            let work = core_seconds * share
-                + model_bytes * (1.0 + hops * share) * opening
-                + link_bytes * CORE_SECONDS_PER_TRANSFERRED_BYTE
-                + groups * HOLDER_SECONDS_PER_STAGE;
-            let (mut per_second, mut alone, mut least_link) = (0.0, 0.0, f64::INFINITY);
-            for node in slice.holders.iter().map(|&index| &nodes[index]) {
-                let link = link_bytes / node.pace.link_bytes_per_second;
-                per_second += 1.0 / self.holder_seconds(slice, node, work / node.pace.speed, link);
-                alone += (work / node.pace.speed + link) / slice.holders.len() as f64;
-                least_link = least_link.min(node.pace.link_bytes_per_second);
+impl Problem<'_> {
+    /// The predicted seconds of one epoch. Every holder must have room for its run.
+    pub(super) fn epoch_seconds(&self, slices: &[HeldSlice]) -> f64 {
+        let layout = self.footprint.layout();
+        let (rows, all) = (layout.shape.rows as f64, f64::from(layout.shape.example_blocks));
+        let holders = || {
+            slices
+                .iter()
+                .flat_map(|(blocks, all)| all.iter().filter(|it| it.1.first() == blocks.start))
+        };
+        let threads: f64 = holders().map(|(node, _)| f64::from(node.threads)).sum();
+        let run_share = |run: BlockRun| f64::from(run.count()) / all;
+        let stages = holders().count() as f64 / holders().map(|it| run_share(it.1)).sum::<f64>();
+        let stage_seconds = self.workload.core_seconds + stages * self.workload.hop_seconds(layout);
+        // Laps that start in different slices are never in one group.
+        let groups = group_count(stage_seconds, threads as u64, stages.ceil() as usize);
+        let groups = groups.max(slices.len() as u64).min(self.laps) as f64;
+        let cost = |node, run, share| self.holder_seconds(node, run, share, groups);
+
+        let (mut slowest, mut lap_seconds, mut barrier) = (0.0, 0.0, 0.0);
+        // For each slice, its share of the data, and the share that its holders can do in a second
+        // if they divide their time evenly over their runs.
+        let mut paces = Vec::new();
+        for (blocks, holders) in slices {
+            let (share, count) = (blocks.len() as f64 / all, holders.len() as f64);
+            let (mut per_second, mut pace, mut speed, mut least_link) =
+                (0.0, 0.0, 0.0, f64::INFINITY);
+            let mut quickest = f64::INFINITY;
+            for &(node, run) in holders {
+                let share_of_run = share / run_share(run);
+                per_second += 1.0 / cost(node, run, share).busy;
+                let whole_run = cost(node, run, run_share(run));
+                pace += share / whole_run.busy;
+                quickest = quickest.min(whole_run.alone * share_of_run);
+                speed += node.speed() * share_of_run;
+                least_link = least_link.min(node.pace.link_bytes_per_second * share_of_run);
             }
             slowest = f64::max(slowest, 1.0 / per_second);
-            usual_lap += alone / groups + HOP_SECONDS;
-            longest_lap += alone * self.longest_lap_share + HOP_SECONDS;
+            paces.push((share, pace));
+            lap_seconds += quickest;
 
-            let others = slice.holders.len() as f64 - 1.0;
-            let tally_bytes = PACKED_MASS_BYTES + TRUE_SCORE_BYTES / (others + 1.0);
-            let normalizer_bytes = if footprint.layout().screened { 2.0 } else { 8.0 };
-            let row_bytes = (tally_bytes * others
-                + normalizer_bytes * (others + f64::from(self.replicas - 1)))
-                / (others + 1.0);
-            let exchange = shape.rows as f64 * share * row_bytes / least_link;
-            let speed: f64 = slice.holders.iter().map(|&index| nodes[index].speed()).sum();
-            let merging = shape.rows as f64 * share * CORE_SECONDS_PER_MERGED_ROW / speed;
-            barrier = f64::max(barrier, exchange + merging + others * BARRIER_SECONDS_PER_HOLDER);
+            let tally_bytes = PACKED_MASS_BYTES + TRUE_SCORE_BYTES / count;
+            let (normalizer_bytes, others) = (if layout.screened { 2.0 } else { 8.0 }, count - 1.0);
+            let row_bytes =
+                tally_bytes * others + normalizer_bytes * (others + f64::from(self.replicas - 1));
+            let row_seconds = row_bytes / count / least_link + CORE_SECONDS_PER_MERGED_ROW / speed;
+            barrier =
+                f64::max(barrier, rows * share * row_seconds + others * BARRIER_SECONDS_PER_HOLDER);
         }
-        let leader = groups * (slices.len() + 2) as f64 * LEADER_SECONDS_PER_STAGE;
+        // Neighbours even out their work, but each one that passes some on needs more stages.
+        let hop_share = stages * self.workload.hop_seconds(layout) / stage_seconds;
+        let reach = RUNS_THAT_SHARE_WORK / hop_share * slices.len() as f64 / stages;
+        let length = (reach as usize).clamp(1, slices.len());
+        let mut window = paces[..length].iter().fold((0.0, 0.0), |a, b| (a.0 + b.0, a.1 + b.1));
+        for (leaves, joins) in paces.iter().zip(paces.iter().cycle().skip(length)) {
+            slowest = slowest.max(window.0 / window.1);
+            window = (window.0 + joins.0 - leaves.0, window.1 + joins.1 - leaves.1);
+        }
+        let leader = groups * (stages + 2.0) * LEADER_SECONDS_PER_STAGE;
+        let usual_lap = lap_seconds / groups + stages * HOP_SECONDS;
+        let longest_lap = lap_seconds * self.longest_lap_share + stages * HOP_SECONDS;
         // Holders are partly idle while the first laps set out and the last ones come in.
         // That is no loss if each lap has a thread to itself, and then more threads gain nothing.
-        let share_alone =
-            (threads as f64 / groups).min(1.0) * (1.0 - slices.len() as f64 / threads as f64);
+        let share_alone = (threads / groups).min(1.0) * (1.0 - stages / threads);
         let laps = (slowest.max(leader) + usual_lap * (1.0 - share_alone)).max(longest_lap);
-        laps + barrier + BARRIER_SECONDS
+        let least_speed = holders().map(|(node, _)| node.pace.speed).fold(f64::INFINITY, f64::min);
+        laps + barrier + BARRIER_SECONDS + BARRIER_SECONDS_ON_A_HOLDER / least_speed
     }
 
-    /// Every slice opens, closes and passes on the whole model, however small it is. That takes as
-    /// long as the tiles of this many bytes of data.
+    /// A stage opens, closes and passes on its class blocks, however short it is. For the whole
+    /// model that takes as long as the tiles of this many bytes of data.
     pub(super) fn hop_cost_in_bytes(&self) -> f64 {
-        let Workload { core_seconds, model_bytes } = self.workload;
-        let byte_seconds =
-            seconds_per_opened_byte(self.footprint.layout()) + CORE_SECONDS_PER_TRANSFERRED_BYTE;
-        self.footprint.all_slices_bytes() as f64 * model_bytes * byte_seconds
-            / core_seconds.max(1e-9)
+        let hop_seconds = self.workload.hop_seconds(self.footprint.layout());
+        self.footprint.all_slices_bytes() as f64 * hop_seconds
+            / self.workload.core_seconds.max(1e-9)
     }
 
-    /// How long one holder would take over all of its slice's `work` and `link` seconds.
-    fn holder_seconds(&self, slice: &SlicePlan, node: &Candidate, work: f64, link: f64) -> f64 {
-        let allowance = (self.footprint)
-            .allowance(&slice.example_blocks, node.memory_bytes, node.threads)
-            .expect("the holder has room");
+    /// How long a node that holds `run` would take to run every lap on this `share` of the data.
+    fn holder_seconds(&self, node: &Candidate, run: BlockRun, share: f64, groups: f64) -> Seconds {
+        let (footprint, Workload { core_seconds, model_bytes }) = (self.footprint, self.workload);
+        let hops = if share < 1.0 { 1.0 } else { 0.0 };
+        // Laps that start here also read their blocks, and end by saving them.
+        let link_bytes = model_bytes * (hops + share * f64::from(self.replicas - 1));
+        let work = core_seconds * share
+            + model_bytes * (1.0 + hops * share) * seconds_per_opened_byte(footprint.layout())
+            + link_bytes * CORE_SECONDS_PER_TRANSFERRED_BYTE
+            + groups * HOLDER_SECONDS_PER_STAGE;
+        let (work, link) = (work / node.pace.speed, link_bytes / node.pace.link_bytes_per_second);
+        let allowance = footprint.allowance(run, node.memory_bytes, node.threads);
+        let allowance = allowance.expect("the holder has room");
         // A stage has a place in the window and the buffer while its input arrives and while it runs.
-        let buffered = allowance.buffer_bytes as f64 / self.footprint.usual_block_bytes() as f64;
+        let buffered = allowance.buffer_bytes as f64 / footprint.usual_block_bytes() as f64;
         let at_once = f64::from(allowance.window).min(buffered / 2.0);
-        (work / f64::from(allowance.threads)).max(link).max((work + link) / at_once)
+        let busy = (work / f64::from(allowance.threads)).max(link).max((work + link) / at_once);
+        Seconds { busy, alone: work + link }
     }
 
     /// The predicted seconds that are lost while holders fetch the example blocks that they lack.
-    pub(super) fn load_seconds(&self, slices: &[SlicePlan], nodes: &[Candidate]) -> f64 {
+    pub(super) fn load_seconds(&self, slices: &[HeldSlice]) -> f64 {
         let shape = self.footprint.layout().shape;
         let block_bytes = shape.data_bytes() as f64 / f64::from(shape.example_blocks);
-        let seconds = |slice: &SlicePlan, node: &Candidate| {
-            let missing = slice.example_blocks.len() - node.blocks_held(&slice.example_blocks);
+        let seconds = |&(node, run): &(&Candidate, BlockRun)| {
+            let missing = run.count() - node.blocks_held(run);
             let indexing = CORE_SECONDS_PER_LOADED_BYTE / node.speed();
-            let bytes = missing as f64 * block_bytes;
+            let bytes = f64::from(missing) * block_bytes;
             let setup = if missing > 0 { LOAD_SETUP_SECONDS } else { 0.0 };
             // Fetching and indexing overlap only in part, because both wait for other nodes' disks.
             let fetching = 1.0 / node.pace.link_bytes_per_second;
             setup + bytes * (indexing.max(fetching) + indexing.min(fetching) / 2.0)
         };
         // A slice can begin once its first holder is ready, and runs slowly until the last is.
-        let delay = |slice: &SlicePlan| {
-            let each = slice.holders.iter().map(|&node| seconds(slice, &nodes[node]));
-            each.sum::<f64>() / slice.holders.len() as f64
+        let delay = |(_, holders): &HeldSlice| {
+            holders.iter().map(seconds).sum::<f64>() / holders.len() as f64
         };
         slices.iter().map(delay).fold(0.0, f64::max)
     }
+}
+
+/// How long some stages take on one node.
+struct Seconds {
+    /// With as many at once as it can run.
+    busy: f64,
+    /// One after another.
+    alone: f64,
 }

@@ -1,9 +1,11 @@
 //! What a job takes of a node's memory.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use rotamax_algorithm::{Layout, Normalizer, Tally};
 use rotamax_base::ByteSize;
+
+use crate::BlockRun;
 
 /// What a node keeps for the process itself, unless it is very small or very large.
 const PROCESS_BYTES: u64 = 32 << 20;
@@ -146,13 +148,13 @@ impl Footprint {
     }
 
     /// The memory for these example blocks, with their normalizers and tallies.
-    pub fn slice_bytes(&self, slice: &Range<u32>) -> u64 {
-        self.before[slice.end as usize] - self.before[slice.start as usize]
+    pub fn slice_bytes(&self, run: BlockRun) -> u64 {
+        run.ranges().map(|it| self.before[it.end as usize] - self.before[it.start as usize]).sum()
     }
 
     /// The memory for one copy of all the data.
     pub fn all_slices_bytes(&self) -> u64 {
-        self.slice_bytes(&(0..self.example_blocks()))
+        self.before[self.example_blocks() as usize]
     }
 
     /// What a holder needs beside its slice to run one stage at a time.
@@ -185,12 +187,7 @@ impl Footprint {
     }
 
     /// How a node would hold this slice, or `None` if it is too small to.
-    pub fn allowance(
-        &self,
-        slice: &Range<u32>,
-        memory_bytes: u64,
-        threads: u32,
-    ) -> Option<Allowance> {
+    pub fn allowance(&self, slice: BlockRun, memory_bytes: u64, threads: u32) -> Option<Allowance> {
         let (budget, slice_bytes) = (seat_budget_bytes(memory_bytes), self.slice_bytes(slice));
         let spare = budget.checked_sub(slice_bytes + self.lean_overhead_bytes())?;
         let combining_bytes = self.least_buffer_bytes - self.lean_buffer_bytes;
@@ -210,7 +207,7 @@ impl Footprint {
             window: if used_threads == threads { window(threads) } else { used_threads },
             buffer_bytes,
             can_combine,
-            working_bytes: overhead + rows * slice.len() as u64 * STATE_ROW_BYTES,
+            working_bytes: overhead + rows * u64::from(slice.count()) * STATE_ROW_BYTES,
             memory_bytes: overhead + slice_bytes,
         })
     }

@@ -15,7 +15,7 @@ pub use footprint::{
     Allowance, Footprint, ORDERING_STEP, allocator_slack_bytes, memory_for_task, process_bytes,
     seat_budget_bytes, side_bytes, task_budget_bytes,
 };
-pub use placement::{Candidate, Placement, Problem, SlicePlan};
+pub use placement::{Candidate, Placement, Problem};
 pub use steps::{
     PAGES_AT_ONCE, StepMemory, VALIDATION_GROUP_BYTES, VALIDATION_TABLE_BYTES, check_step_fits,
 };

@@ -8,7 +8,8 @@ use std::{
 
 use rotamax_base::Error;
 use rotamax_protocol::{
-    Durability, EpochView, Failure, Order, Outcome, Pin, Report, SliceView, Ticket, Timeouts,
+    BlockRun, Durability, EpochView, Failure, Order, Outcome, Pin, Report, SliceView, Ticket,
+    Timeouts,
     leader::{Action, Event, Leader},
     record::{JobKey, Key, PlacementRecord, Progress},
 };
@@ -20,7 +21,6 @@ use super::{
 use crate::{joining, object};
 
 const TICK_SECONDS: f64 = 1e-3;
-const LONGEST_RUN_SECONDS: f64 = 3000.0;
 /// What it takes the leader to receive or to send one message, and to look over one node.
 const LEADER_SECONDS_PER_MESSAGE: f64 = 20e-6;
 const LEADER_SECONDS_PER_NODE: f64 = 2e-6;
@@ -48,11 +48,14 @@ pub struct Timing {
     /// From when its data was stored to the last commit.
     pub seconds: f64,
     pub epochs: Vec<EpochView>,
-    /// Each placement in turn, as the number of holders of each slice.
-    pub placements: Vec<Vec<usize>>,
+    /// Each placement in turn, as its numbers of slices and of nodes.
+    pub placements: Vec<(usize, usize)>,
+    last_commit_seconds: f64,
     pub cuts: usize,
     /// Whether a committed epoch was run again.
     pub has_rebuilt: bool,
+    /// Whether some example block has been in no node's memory, since the first commit.
+    pub has_dropped_data: bool,
     /// A line for each fault, placement and commit.
     pub trace: String,
     /// How many reports the leader read and orders it gave.
@@ -109,9 +112,12 @@ pub fn time(job: &Job, machines: &[Machine], strikes: &[Strike]) -> Timing {
     }
     let (mut strikes, epoch_seconds) = (strikes.to_vec(), job.epoch_seconds());
     let (mut leader_is_free_at, mut is_beat) = (0.0, false);
+    let threads: u32 = machines.iter().map(|machine| machine.threads).sum();
+    let patience = 40.0 + 5.0 * epoch_seconds / f64::from(threads);
     for tick in 0.. {
         cluster.now = tick as f64 * TICK_SECONDS;
-        assert!(cluster.now < LONGEST_RUN_SECONDS, "the job is stuck");
+        let Timing { trace, last_commit_seconds, .. } = &cluster.timing;
+        assert!(cluster.now < last_commit_seconds + patience, "the job is stuck:\n{trace}");
         let share = (cluster.given_seconds / epoch_seconds).min(0.99);
         let epochs = cluster.timing.epochs.len() as f64 + share;
         for strike in strikes.extract_if(.., |strike| strike.epochs <= epochs) {
@@ -129,6 +135,11 @@ pub fn time(job: &Job, machines: &[Machine], strikes: &[Strike]) -> Timing {
             (leader_is_free_at, is_beat) = (cluster.now + busy_seconds - TICK_SECONDS / 2.0, false);
         }
         cluster.work();
+        if tick % 50 == 0 && !cluster.timing.epochs.is_empty() {
+            let held = cluster.nodes.iter().flat_map(|node| node.slice).flat_map(BlockRun::blocks);
+            let held = BTreeSet::from_iter(held).len() as u32;
+            cluster.timing.has_dropped_data |= held < job.layout.shape.example_blocks;
+        }
         if cluster.timing.epochs.len() == job.config.epochs as usize {
             break;
         }
@@ -245,7 +256,7 @@ impl Cluster<'_> {
                 let epoch: EpochView = serde_json::from_slice(value).unwrap();
                 self.trace(format!("epoch {} took {:.2} s", epoch.epoch, epoch.seconds));
                 self.timing.epochs.push(epoch);
-                self.given_seconds = 0.0;
+                (self.given_seconds, self.timing.last_commit_seconds) = (0.0, self.now);
             }
             Key::Job(_, JobKey::Progress) => {
                 assert_eq!(serde_json::from_slice::<Progress>(value).unwrap().failure, None);
@@ -257,7 +268,8 @@ impl Cluster<'_> {
                     format!("{}{holders:?} ", it.example_blocks.len())
                 };
                 self.trace(slices.iter().map(describe).collect());
-                self.timing.placements.push(slices.iter().map(|it| it.holders.len()).collect());
+                let nodes = BTreeSet::from_iter(slices.iter().flat_map(|it| &it.holders));
+                self.timing.placements.push((slices.len(), nodes.len()));
                 let cut = Vec::from_iter(slices.into_iter().map(|it| it.example_blocks));
                 self.timing.cuts += usize::from(cut != self.cut);
                 self.cut = cut;

@@ -3,7 +3,7 @@
 //! The nodes only model what tasks cost, so this says nothing about results; the simulator does that.
 //! `cargo test -p rotamax-protocol --test leader report -- --ignored --nocapture` prints every figure,
 //! or with `ONLY="calm|bad day"` those whose names contain one of these. `TRACE=1` adds each run's
-//! faults, placements and commits.
+//! faults, placements and commits, and `SEEDS` says how many choices of victims to try.
 
 mod cluster;
 mod job;
@@ -108,18 +108,26 @@ fn nodes_that_were_cut_off_are_used_again_and_nothing_is_rebuilt() {
     for seed in 0..3 {
         let trial = Trial::new(Job::small(20), machines(24, 1, 256), seed);
         let timing = trial.strike(3.2, 3, Fault::Silent(8.0)).run();
-        assert_eq!(timing.placements.last().unwrap().iter().sum::<usize>(), 24, "seed {seed}");
+        assert_eq!(timing.placements.last().unwrap().1, 24, "seed {seed}");
         assert!(!timing.has_rebuilt, "seed {seed}");
     }
+}
+
+/// Otherwise a partition that cut off a block's disks just then would stop the job.
+#[test]
+fn a_new_cut_leaves_every_example_block_in_some_node_s_memory() {
+    let trial = Trial::new(Job::small(40), machines(24, 1, 256), 0);
+    let timing = trial.strike(1.5, 1, Fault::Killed(FOR_EVER)).run();
+    assert!(timing.cuts > 1 && !timing.has_dropped_data, "{}", timing.trace);
 }
 
 #[test]
 fn nodes_that_restart_get_their_places_back() {
     let trial = Trial::new(Job::small(16), machines(24, 1, 1024), 0);
-    let calm: usize = trial.run().placements.last().unwrap().iter().sum();
+    let calm: usize = trial.run().placements.last().unwrap().1;
     let trial =
         (1..8).fold(trial, |it, epoch| it.strike(f64::from(epoch) + 0.7, 1, Fault::Killed(1.0)));
-    let at_last: usize = trial.run().placements.last().unwrap().iter().sum();
+    let at_last: usize = trial.run().placements.last().unwrap().1;
     assert!(at_last >= calm, "{at_last} nodes, against {calm}");
 }
 
@@ -140,8 +148,7 @@ fn listings_on_a_thousand_nodes() {
     println!(
         "{seconds:.0} s, epochs {epochs:?}, {cuts} cuts, at last {} slices on {} nodes. The leader had \
          {messages} messages, and took {leader_time:.1?} in all and {longest_decision:.1?} at most",
-        last.len(),
-        last.iter().sum::<usize>(),
+        last.0, last.1,
     );
 }
 
@@ -177,7 +184,11 @@ fn report() {
             if !only.split('|').any(|it| format!("{name} {trouble}").contains(it)) {
                 continue;
             }
-            let seeds = if trouble == "calm" || name.starts_with("full") { 0..1 } else { 0..3 };
+            let seeds = if trouble == "calm" || name.starts_with("full") {
+                0..1
+            } else {
+                0..std::env::var("SEEDS").map_or(3, |it| it.parse().unwrap())
+            };
             let run = |seed| strike(Trial::new(job.clone(), machines.clone(), seed)).run();
             let runs = Vec::from_iter(seeds.map(run));
             let seconds = runs.iter().map(|it| it.seconds).sum::<f64>() / runs.len() as f64;
@@ -186,12 +197,12 @@ fn report() {
             let rebuilds = runs.iter().filter(|it| it.has_rebuilt).count();
             let last = runs[0].placements.last().unwrap();
             let time = runs[0].epochs.last().unwrap().time;
-            text += &format!(
+            println!(
                 "{name:15}{trouble:19}{seconds:6.1} s {:.2}x  cuts {cuts:?} rebuilds {rebuilds}; at last \
-                 {} on {}: {:.2} + wait {:.2} + tail {:.2} + commit {:.2}\n",
+                 {} on {}: {:.2} + wait {:.2} + tail {:.2} + commit {:.2}",
                 seconds / calm_seconds,
-                last.len(),
-                last.iter().sum::<usize>(),
+                last.0,
+                last.1,
                 time.arithmetic_seconds,
                 time.waiting_seconds,
                 time.tail_seconds,

@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rotamax_base::Digest;
 use rotamax_protocol::{
-    Destination, Durability, LapTiles, Located, Meters, Object, Order, Outcome, Peer, Pin,
-    ReadSchedule, Report, Scheduled, StageInput, Step as _, StoredCopy, Task, Ticket,
+    BlockRun, Destination, Durability, LapTiles, Located, Meters, Object, Order, Outcome, Peer,
+    Pin, ReadSchedule, Report, Scheduled, StageInput, Step as _, StoredCopy, Task, Ticket,
 };
 
 use super::job::{Job, fraction, named};
 use crate::object;
 
 /// These costs are those that journal/stages.md measured.
-const SECONDS_PER_STAGED_BYTE: f64 = 12e-9;
+const SECONDS_PER_STAGED_BYTE: f64 = 5e-9;
 const SECONDS_PER_LOADED_BYTE: f64 = 12e-9;
 const SECONDS_PER_MERGED_ROW: f64 = 60e-9;
 const SECONDS_PER_OPENED_ROW: f64 = 15e-9;
@@ -65,10 +65,10 @@ pub struct Node {
     pub orders: Vec<Order>,
     pub reports: Vec<Report>,
     /// The example blocks in its memory.
-    pub slice: Option<std::ops::Range<u32>>,
+    pub slice: Option<BlockRun>,
     /// The epoch of each accumulator, and the epoch and laps of each stage.
     contents: BTreeMap<Ticket, (u32, Vec<LapTiles>)>,
-    holds: BTreeMap<Ticket, std::ops::Range<u32>>,
+    holds: BTreeMap<Ticket, BlockRun>,
     copies_made: u64,
 }
 
@@ -100,8 +100,8 @@ impl Node {
     }
 
     /// The slice in its memory, as it tells a leader that it joins.
-    pub fn held(&self) -> Option<(Digest, std::ops::Range<u32>)> {
-        Some((object().digest, self.slice.clone()?))
+    pub fn held(&self) -> Option<(Digest, BlockRun)> {
+        Some((object().digest, self.slice?))
     }
 
     pub fn release(&mut self, ticket: Ticket) {
@@ -120,7 +120,7 @@ impl Node {
             self.meters.arithmetic.seconds += tile_seconds;
         }
         if let Some(slice) = self.holds.get(&ticket) {
-            self.slice = Some(slice.clone());
+            self.slice = Some(*slice);
         }
         self.reports.push(Report::Finished(ticket, Ok(outcome)));
     }
@@ -138,29 +138,32 @@ impl Node {
                 Outcome::Step(ReadSchedule::wrap(Scheduled { schedule: object(), layout }))
             }
             Task::Hold(hold) => {
-                let has = |block: &u32| self.slice.as_ref().is_some_and(|it| it.contains(block));
-                let blocks = hold.slice.clone().zip(&hold.example_blocks);
+                let has = |block: &u32| self.slice.as_ref().is_some_and(|it| it.contains(*block));
+                let blocks = hold.slice.blocks().zip(&hold.example_blocks);
                 let mut missing = Vec::from_iter(blocks.filter(|(block, _)| !has(block)));
                 let turn = (fraction(ticket.serial) * missing.len() as f64) as usize;
                 missing.rotate_left(turn);
                 for (number, block) in missing {
-                    let in_memory = hold.in_memory_of.iter().filter(|it| it.1.contains(&number));
+                    let in_memory = hold.in_memory_of.iter().filter(|it| it.1.contains(number));
                     let peers = block.holders.iter().chain(in_memory.map(|it| &it.0));
                     steps.receive(peers, block.object.bytes);
                     // Half of the indexing is hidden behind the next block's transfer.
                     let seconds = block.object.bytes as f64 * SECONDS_PER_LOADED_BYTE / 2.0;
                     steps.push(Kind::Other, seconds / threads);
                 }
+                // It makes room for them by dropping the example blocks that it no longer needs.
+                self.slice = self.slice.and_then(|held| hold.slice.shared_with(held));
                 self.holds.insert(ticket, hold.slice);
                 Outcome::Done
             }
             Task::Open(open) => {
                 let slice = &self.holds[&open.hold];
                 for span in staggered(&open.normalizers, ticket.serial as usize) {
-                    let blocks = span.blocks.clone().filter(|it| slice.contains(it)).count() as u64;
+                    let blocks =
+                        span.blocks.clone().filter(|it| slice.contains(*it)).count() as u64;
                     steps.receive(&span.object.holders, blocks * block_rows * ROW_BYTES);
                 }
-                let rows = (slice.len() as u64 * block_rows) as f64;
+                let rows = (u64::from(slice.count()) * block_rows) as f64;
                 steps.push(Kind::Other, rows * SECONDS_PER_OPENED_ROW / threads);
                 self.contents.insert(ticket, (open.epoch, Vec::new()));
                 Outcome::Done

@@ -4,8 +4,8 @@ use rotamax_sim::{Moment, Values, count_of, network, sleep};
 
 use crate::*;
 
-/// Sixteen nodes of unlike speeds, with small buffers and many laps, in four slices. Returns the
-/// holders, slice after slice.
+/// Sixteen nodes of unlike speeds, with small buffers and many laps, that each hold a quarter of
+/// the data. Returns the holders, slice after slice.
 async fn replicated_job(replicas: u8) -> (Cluster, JobId, Vec<usize>) {
     replicated_job_slowed(replicas, 1).await
 }
@@ -28,7 +28,7 @@ async fn replicated_job_slowed(replicas: u8, slowness: u32) -> (Cluster, JobId, 
     let (cluster, job) = start_job(nodes, plan).await;
     Moment::Transfer.comes().await;
     cluster.eventually("the placement is recorded", async || !holders(job).is_empty()).await;
-    assert_eq!(Vec::from_iter(records(job).unwrap().slices.iter().map(Vec::len)), [4; 4]);
+    assert_eq!(Vec::from_iter(records(job).unwrap().slices.iter().map(Vec::len)), [4; 8]);
     (cluster, job, holders(job))
 }
 

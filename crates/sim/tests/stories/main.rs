@@ -14,11 +14,11 @@ mod requests;
 mod room;
 mod stalls;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use rotamax_base::Digest;
 use rotamax_client::ModelName;
-use rotamax_protocol::JobId;
+use rotamax_protocol::{BlockRun, JobId};
 use rotamax_sim::{Cluster, JobPlan, NodePlan, disk, now, records, simulate, sleep};
 
 /// A story must hold however its tasks happen to interleave, so it is told on several seeds.
@@ -44,15 +44,16 @@ fn nodes_for_slices(count: usize, plan: &JobPlan, slices: u32) -> Vec<NodePlan> 
     let job = plan.clone().prepare();
     let footprint = &job.needs.footprint;
     let blocks = footprint.example_blocks().div_ceil(slices);
-    let slice_bytes = footprint.slice_bytes(&(0..blocks));
-    let seat_bytes =
-        footprint.least_overhead_bytes() + slice_bytes + footprint.slice_bytes(&(0..1)) * 7 / 8;
+    let bytes_of =
+        |count| footprint.slice_bytes(BlockRun::new(0..count, footprint.example_blocks()));
+    let seat_bytes = footprint.least_overhead_bytes() + bytes_of(blocks) + bytes_of(1) * 7 / 8;
     NodePlan::roomy(count).into_iter().map(|plan| NodePlan { seat_bytes, ..plan }).collect()
 }
 
-/// The nodes that hold the job's slices.
+/// The nodes that hold the job's slices, in the order of the slices.
 fn holders(job: JobId) -> Vec<usize> {
-    records(job).unwrap().slices.concat()
+    let mut seen = BTreeSet::new();
+    records(job).unwrap().slices.concat().into_iter().filter(|&node| seen.insert(node)).collect()
 }
 
 async fn start_job(nodes: Vec<NodePlan>, plan: JobPlan) -> (Cluster, JobId) {

@@ -73,7 +73,8 @@ fn a_ring_is_formed_again_round_a_link_that_stays_cut() {
             Moment::Transfer.comes().await;
         }
         let slices = records(job).unwrap().slices;
-        let _cut = network::cut(&slices[0][..1], &slices[1][..1]);
+        let next = slices.iter().find(|holders| !holders.contains(&slices[0][0])).unwrap();
+        let _cut = network::cut(&slices[0][..1], &next[..1]);
         assert_finishes(&cluster, job).await;
     });
 }

@@ -44,7 +44,7 @@ impl Training {
     /// True if each example block is on some node's disk or in its memory.
     pub fn has_data_in_reach(&self, cluster: &Cluster) -> bool {
         let in_memory = |block: u32| {
-            cluster.up().any(|it| it.slice_of(self.schedule).is_some_and(|it| it.contains(&block)))
+            cluster.up().any(|it| it.slice_of(self.schedule).is_some_and(|it| it.contains(block)))
         };
         let is_there = |(block, object): (u32, &Object)| cluster.has(object) || in_memory(block);
         cluster.has(&self.schedule) && (0..).zip(&self.data.example_blocks).all(is_there)
@@ -98,7 +98,9 @@ impl Training {
             return;
         }
         self.sort_best_first(cluster, &mut offer.free);
-        if is_between_epochs || (is_over_share && is_stuck) {
+        // Nodes that are still loading have not yet shown what the last change was worth.
+        let may_change = is_between_epochs && (is_over_share || !self.placement.is_loading());
+        if may_change || (is_over_share && is_stuck) {
             let most =
                 if is_over_share { offer.share } else { offer.share.max(self.nodes().len()) };
             if self.plan(cluster, history, &offer.free, most) {
@@ -149,6 +151,8 @@ impl Training {
         most: usize,
     ) -> bool {
         let mut nodes = Vec::from_iter(self.nodes().chain(free).take(most).cloned());
+        // Neighbours share slices, so their order should have nothing to do with their names.
+        nodes.sort_by_cached_key(|node| cluster.place_in_circle(node));
         // A job that needs a suspect tries a new order each time, in the hope of avoiding the bad
         // link. If the others kept their slices, the ends of that link might always be neighbours.
         let must_shuffle = !self.is_placed()
@@ -169,9 +173,10 @@ impl Training {
         let latest = absent.map(|member| member.late_since.unwrap_or(member.down_since)).max();
         let steady_seconds = latest.map_or(f64::INFINITY, |it| (cluster.now - it).as_secs_f64());
         let problem = self.problem(history).steady_for(steady_seconds);
-        let as_held = if is_stored { None } else { problem.placement_as_held(&candidates) };
+        let as_held = if is_stored { None } else { problem.placement_as_held(&candidates, most) };
         let Some(placement) = as_held.or_else(|| problem.place(&candidates)) else { return false };
-        self.placement.apply(cluster, &self.footprint, &placement.slices, &nodes);
+        let runs = placement.runs.into_iter().map(|(node, run)| (nodes[node].clone(), run));
+        self.placement.apply(cluster, &self.footprint, &runs.collect());
         true
     }
 
@@ -194,7 +199,7 @@ impl Training {
             threads: member.spec.threads,
             pace,
             straggler,
-            held: member.slice_of(self.schedule).cloned(),
+            held: self.placement.run_of(member.name()).or(member.slice_of(self.schedule)),
         };
         members.iter().zip(paces(&gauges)).map(candidate).collect()
     }

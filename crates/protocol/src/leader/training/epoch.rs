@@ -20,19 +20,19 @@ use super::{
     merges::Merges,
     placement::SlicePlacement,
     results::Results,
-    stages::{Assignment, Capacity, Health, HolderId, StageQueue},
+    stages::{Assignment, Capacity, Health, HolderId, HopCost, SliceRun, StageQueue},
     stopwatch::Spent,
 };
 use crate::{
-    Combine, Durability, JobId, LapTiles, Merge, NodeName, Object, Open, Outcome, Peer, SavedBlock,
-    Span, Stage, StageInput, Task, Ticket,
+    BlockRun, Combine, Durability, JobId, LapTiles, Merge, NodeName, Object, Open, Outcome, Peer,
+    SavedBlock, Span, Stage, StageInput, Task, Ticket,
     leader::{
         cluster::Cluster,
         history::{Goal, Inputs},
         tickets::{Claim, Fault},
         upkeep::{Want, Wanted},
     },
-    plan::{Allowance, group_count},
+    plan::{Allowance, Workload, group_count},
 };
 
 /// So many groups of the largest size fit in the smallest buffer, unless a single lap is larger.
@@ -48,6 +48,7 @@ struct Accumulator {
     peer: Peer,
     /// The ticket under which the node holds its slice.
     hold: Ticket,
+    run: BlockRun,
     capacity: Capacity,
     claim: Claim,
     is_open: bool,
@@ -99,24 +100,40 @@ impl EpochDriver {
         goal: Goal,
         layout: Arc<Layout>,
         costs: &LapCosts,
+        work: Workload,
         by_bounds: bool,
         placement: &SlicePlacement,
     ) -> Self {
         let laps = laps_of(&goal.class_blocks, &layout, costs, by_bounds);
         let (cut, cost) = (placement.cut().to_vec(), laps.iter().map(|lap| lap.cost).sum());
-        let groups = group_count(Group::seconds_of(cost), placement.threads().into(), cut.len());
+        let groups = group_count(
+            Group::seconds_of(cost),
+            placement.threads().into(),
+            placement.stages_in_a_lap(),
+        );
         let limits = GroupLimits {
             cost: cost / groups,
             usual_bytes: placement.least_buffer_bytes() / GROUPS_PER_BUFFER,
         };
         let groups = Group::form(laps, &cut, limits);
         let log = Decisions::start(job, goal.epoch, goal.class_blocks.len(), cut.len());
+        let blocks = f64::from(layout.class_blocks());
+        let hop_cost = HopCost {
+            seconds: work.hop_seconds(&layout) / blocks,
+            bytes: work.model_bytes / blocks,
+        };
         Self {
             job,
             log,
             layout,
             accumulators: BTreeMap::new(),
-            stages: StageQueue::new(groups, cut.len(), goal.merge, placement.least_buffer_bytes()),
+            stages: StageQueue::new(
+                groups,
+                cut.len(),
+                goal.merge,
+                placement.least_buffer_bytes(),
+                hop_cost,
+            ),
             saves: BTreeMap::new(),
             combining: BTreeMap::new(),
             results: Results::new(log),
@@ -133,9 +150,15 @@ impl EpochDriver {
     /// False if the placement has changed so much that the epoch must start again.
     pub fn suits(&self, placement: &SlicePlacement) -> bool {
         self.cut == placement.cut()
-            && placement
-                .loaded()
-                .all(|it| it.allowance.buffer_bytes >= self.stages.least_buffer_bytes())
+            && self.stages.least_buffer_bytes() <= placement.least_buffer_bytes()
+            || placement.is_whole_with(|run, allowance| self.slices_of(run, allowance).is_some())
+    }
+
+    /// Which of this epoch's slices a holder has. If `None`, it must wait for the next epoch.
+    fn slices_of(&self, run: BlockRun, allowance: Allowance) -> Option<SliceRun> {
+        let mut slices = run.slices(&self.cut)?;
+        let run = SliceRun { count: slices.len(), first: slices.next()? };
+        (allowance.buffer_bytes >= self.stages.least_buffer_bytes()).then_some(run)
     }
 
     /// True if the epoch must start again, with its laps grouped by their bounds.
@@ -257,7 +280,7 @@ impl EpochDriver {
         let Some(accumulator) = self.accumulators.remove(&id) else { return };
         self.saves.retain(|_, (holder, _)| *holder != id);
         self.combining.retain(|_, combining| combining.holder != id);
-        self.merges.cancel(accumulator.capacity.slice);
+        accumulator.capacity.run.slices(self.cut.len()).for_each(|slice| self.merges.cancel(slice));
         let (job, stages) = (self.job, self.stages.remove_holder(id));
         if stages > 0 {
             let node = &accumulator.peer.name;
@@ -299,8 +322,8 @@ impl EpochDriver {
                 &self.accumulators[&holder];
             match outcome {
                 Ok(&Outcome::Ran { bytes, seconds }) => {
-                    let stage = self.stages.stage_of(group);
-                    let laps = self.stages.groups()[group].tiles_of(stage, &self.cut);
+                    let steps = self.stages.steps_of(group);
+                    let laps = self.stages.groups()[group].tiles_of(steps, &self.cut);
                     self.spent.add_stage(node, &laps, bytes, seconds);
                     self.timer.add_stage(&laps, f64::from(seconds) * speed);
                     self.stages.finished(group, bytes);
@@ -375,13 +398,15 @@ impl EpochDriver {
     /// Tells the queue how fast each holder is now, and which are still to come.
     fn follow_health(&mut self, cluster: &Cluster, placement: &SlicePlacement) {
         self.stages.set_time(cluster.now);
-        self.stages.set_planned_threads(&placement.threads_by_slice());
+        let opening = self.accumulators.values().filter(|it| !it.is_open);
+        let opening = opening.map(|it| (it.capacity.run, it.capacity.threads));
+        self.stages.set_expected(opening, placement.threads());
         for (&id, accumulator) in &mut self.accumulators {
             let node = &accumulator.peer.name;
-            accumulator.speed = placement.speed_of(node);
+            let pace = placement.pace_of(node);
+            accumulator.speed = pace.speed;
             let is_late = cluster.members.get(node).is_none_or(|member| member.is_late());
-            let health =
-                if is_late { Health::Suspected } else { Health::Working(accumulator.speed) };
+            let health = if is_late { Health::Suspected } else { Health::Working(pace) };
             self.stages.set_health(id, health);
         }
     }
@@ -403,7 +428,9 @@ impl EpochDriver {
         }
         let opened = BTreeSet::from_iter(self.accumulators.values().map(|it| it.hold));
         for holder in placement.loaded().filter(|holder| !opened.contains(&holder.ticket)) {
-            let normalizers = cluster.locate_spans(inputs.normalizers, &self.cut[holder.slice]);
+            let Some(run) = self.slices_of(holder.run, holder.allowance) else { continue };
+            let is_needed = |span: &&Span| holder.run.intersect(span.blocks.clone()).count() > 0;
+            let normalizers = cluster.locate_spans(inputs.normalizers.iter().filter(is_needed));
             if normalizers.iter().any(|span| !cluster.can_read(&span.object.object)) {
                 continue;
             }
@@ -413,10 +440,11 @@ impl EpochDriver {
             let accumulator = Accumulator {
                 peer: holder.peer.clone(),
                 hold: holder.ticket,
-                capacity: Capacity { slice: holder.slice, threads, window, buffer_bytes },
+                run: holder.run,
+                capacity: Capacity { run, threads, window, buffer_bytes },
                 claim,
                 is_open: false,
-                speed: holder.speed,
+                speed: 1.0,
             };
             self.accumulators.insert(accumulator.claim.ticket, accumulator);
         }
@@ -430,7 +458,7 @@ impl EpochDriver {
             group.laps().iter().filter_map(start_block).all(|object| cluster.can_read(&object))
         };
         let start = |cluster: &mut Cluster, assignment: Assignment<Claim>| {
-            let Assignment { group, stage, holder, counts, room_bytes, priority, input } =
+            let Assignment { group, steps, holder, counts, room_bytes, priority, input } =
                 assignment;
             let input = match input {
                 Some(output) => StageInput::Output {
@@ -443,7 +471,7 @@ impl EpochDriver {
                     StageInput::Stored(cluster.locate_together(objects))
                 }
             };
-            let laps = group.tiles_of(stage, cut);
+            let laps = group.tiles_of(steps, cut);
             let task = Task::Stage(Stage {
                 accumulator: holder,
                 laps,
@@ -509,17 +537,22 @@ impl EpochDriver {
             if !self.stages.is_counted(slice) || !self.merges.has_gaps(slice) {
                 continue;
             }
-            let holders =
-                self.accumulators.values().filter(|it| it.is_open && it.capacity.slice == slice);
+            let holders = self
+                .accumulators
+                .values()
+                .filter(|it| it.is_open && it.run.contains(self.cut[slice].start));
             if holders.clone().any(|it| cluster.members[&it.peer.name].is_late()) {
                 continue;
             }
             let source = |it: &Accumulator| (it.peer.clone(), it.claim.ticket);
             let sources = Vec::from_iter(holders.clone().map(source));
-            // The commit waits for the slowest merge, so stragglers do none if others can.
-            let sound = holders.filter(|it| !placement.is_straggler(&it.peer.name));
-            let mergers = Some(Vec::from_iter(sound.map(source))).filter(|it| !it.is_empty());
-            let mergers = mergers.as_ref().unwrap_or(&sources);
+            // The commit waits for the slowest merge, so stragglers do none if others can. Each of
+            // the others merges the first slice of its run.
+            let rank = |it: &Accumulator| {
+                (placement.is_straggler(&it.peer.name), it.capacity.run.first != slice)
+            };
+            let best = holders.clone().map(rank).min();
+            let mergers = Vec::from_iter(holders.filter(|it| Some(rank(it)) == best).map(source));
             self.log.merging(slice);
             let mut turn = cluster.next_turn();
             let bytes = block_bytes * self.cut[slice].len() as u64 / mergers.len() as u64;

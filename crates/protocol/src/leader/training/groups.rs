@@ -116,13 +116,14 @@ impl Group {
         self.laps.iter().map(|lap| lap.bound_bytes).sum()
     }
 
-    /// The tiles that each lap runs in the stage with this number.
-    pub fn tiles_of(&self, stage: usize, slices: &[Range<u32>]) -> Vec<LapTiles> {
-        let (slice, all) = (&slices[self.route[stage]], slices[slices.len() - 1].end);
+    /// The tiles that each lap runs in a stage of these steps.
+    pub fn tiles_of(&self, steps: Range<usize>, slices: &[Range<u32>]) -> Vec<LapTiles> {
+        let (start, all) = (slices[self.route[steps.start]].start, slices[slices.len() - 1].end);
+        let blocks: u32 = self.route[steps.clone()].iter().map(|&it| slices[it].len() as u32).sum();
         let cut = |&Lap { tiles, .. }: &Lap| {
-            let first = if stage == 0 { tiles.first } else { slice.start };
+            let first = if steps.start == 0 { tiles.first } else { start };
             let done = (first + all - tiles.first) % all;
-            let room = if slices.len() == 1 { all } else { slice.end - first };
+            let room = if slices.len() == 1 { all } else { start + blocks - first };
             LapTiles { first, count: (tiles.count - done).min(room), ..tiles }
         };
         self.laps.iter().map(cut).collect()
@@ -171,7 +172,7 @@ pub(super) mod tests {
             for group in Group::form(laps.clone(), &slices, limits) {
                 prop_assert!(group.usual_bytes() <= 3);
                 for (stage, &slice) in group.route().iter().enumerate() {
-                    for tiles in group.tiles_of(stage, &slices) {
+                    for tiles in group.tiles_of(stage..stage + 1, &slices) {
                         prop_assert!(tiles.example_blocks(all).all(|it| slices[slice].contains(&it)));
                         met[tiles.class_block as usize].extend(tiles.example_blocks(all));
                     }

@@ -36,7 +36,7 @@ use super::{
 };
 use crate::{
     EpochView, JobId, NodeName, Object, SavedBlock, SliceView, Submission,
-    plan::Footprint,
+    plan::{Footprint, Workload},
     record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, Progress},
 };
 
@@ -91,9 +91,9 @@ impl Training {
             data,
             schedule,
             costs: LapCosts::estimated(footprint.layout()),
+            placement: SlicePlacement::new(job, footprint.example_blocks()),
             footprint,
             holders_each: submission.rings,
-            placement: SlicePlacement::new(job),
             forward: None,
             replay: None,
             stopwatch: Stopwatch::default(),
@@ -313,10 +313,10 @@ impl Training {
         }
         let epoch = driver.epoch();
         assert_eq!(epoch, progress.committed_epoch + 1, "the counter moves by one");
-        let (slices, threads) = (self.placement.cut().len(), self.placement.threads());
+        let threads = self.placement.threads();
         let (seconds, time) = self.stopwatch.lap(cluster.now, driver.spent(), threads);
         self.costs = driver.costs();
-        let work = driver.spent().workload(self.footprint.layout(), &self.costs, slices);
+        let work = driver.spent().workload(self.footprint.layout(), &self.costs);
         let digests = Vec::from_iter(blocks.iter().map(|it| it.object.digest));
         let fingerprint = fingerprint(Some(self.data.catalogue_digest), &digests);
         let view = EpochView {
@@ -386,11 +386,16 @@ impl Training {
         let Some(pass) = self.replay.as_mut().or(self.forward.as_mut()) else { return };
         if pass.driver.is_none() && self.placement.is_whole() {
             let (goal, layout) = (pass.goal.clone(), self.footprint.layout().clone());
+            let work = history
+                .epochs
+                .last()
+                .map_or_else(|| Workload::estimated(&layout), |it| it.view.work);
             pass.driver = Some(EpochDriver::new(
                 self.job,
                 goal,
                 layout,
                 &self.costs,
+                work,
                 self.groups_by_bounds,
                 &self.placement,
             ));

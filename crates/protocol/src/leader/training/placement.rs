@@ -1,12 +1,12 @@
 //! Which nodes hold each of a job's slices now.
 //!
-//! The cut of the data into slices outlasts its holders. When one is lost the others carry on, and
-//! its place is filled by a free node or, if the slice has no other holder, from a richer slice.
+//! Each holder has a run of slices. When one is lost the others carry on, and its run is given to a
+//! free node or, if some slice has no other holder, to a holder that can be spared.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use crate::{
-    Hold, JobId, NodeName, Object, Peer, SliceView, Task, Ticket,
+    BlockRun, Hold, JobId, NodeName, Object, Peer, SliceView, Task, Ticket,
     leader::{
         SessionId,
         cluster::Cluster,
@@ -14,7 +14,7 @@ use crate::{
         pace::paces,
         tickets::{Claim, Fault},
     },
-    plan::{Allowance, Footprint, SlicePlan},
+    plan::{Allowance, Footprint, Pace},
     record::{JobKey, Key, PlacementRecord},
 };
 
@@ -23,6 +23,9 @@ const MAX_MEMORY_SOURCES: usize = 8;
 
 /// More holders than this do not all read the schedule from its two copies, but wait for their own.
 const MAX_READERS_OF_THE_SCHEDULE: usize = 64;
+
+/// A link is measured while it is shared, so that figure is used only for a straggler.
+const USUAL_PACE: Pace = Pace { speed: 1.0, link_bytes_per_second: f64::INFINITY };
 
 /// What a holder loads.
 #[derive(Clone, Copy)]
@@ -43,43 +46,49 @@ enum Load {
 struct Holder {
     peer: Peer,
     session: SessionId,
-    slice: usize,
+    run: BlockRun,
     allowance: Allowance,
     load: Load,
-    /// Of its threads, where those of a usual holder have 1.
-    speed: f64,
+    pace: Pace,
     is_straggler: bool,
 }
 
-/// A holder that has loaded its slice.
+impl Holder {
+    fn is_loaded(&self) -> bool {
+        matches!(self.load, Load::Loaded(_))
+    }
+}
+
+/// A holder that has loaded its slices.
 #[derive(Clone, Copy)]
 pub(super) struct LoadedHolder<'a> {
     pub peer: &'a Peer,
     /// Of the task that holds the slice. A node that is fenced off and comes back has a new one.
     pub ticket: Ticket,
-    pub slice: usize,
+    pub run: BlockRun,
     pub allowance: Allowance,
-    pub speed: f64,
 }
 
 /// A job's slices and their holders.
 pub(super) struct SlicePlacement {
     job: JobId,
-    /// Empty while the job has no nodes.
+    example_blocks: u32,
+    /// Every holder's run, and every vacant one, is made of these slices.
     cut: Vec<Range<u32>>,
-    /// How many holders each slice should have.
-    planned: Vec<usize>,
+    /// The runs of the holders that have been lost.
+    vacancies: Vec<BlockRun>,
     holders: BTreeMap<NodeName, Holder>,
     /// Whether etcd has been told of the latest change.
     is_recorded: bool,
 }
 
 impl SlicePlacement {
-    pub fn new(job: JobId) -> Self {
+    pub fn new(job: JobId, example_blocks: u32) -> Self {
         Self {
             job,
             cut: Vec::new(),
-            planned: Vec::new(),
+            example_blocks,
+            vacancies: Vec::new(),
             holders: BTreeMap::new(),
             is_recorded: true,
         }
@@ -95,11 +104,11 @@ impl SlicePlacement {
 
     pub fn loaded(&self) -> impl Iterator<Item = LoadedHolder<'_>> {
         self.holders.values().filter_map(|holder| {
-            let Holder { ref peer, slice, allowance, load: Load::Loaded(ref claim), .. } = *holder
+            let Holder { ref peer, run, allowance, load: Load::Loaded(ref claim), .. } = *holder
             else {
                 return None;
             };
-            Some(LoadedHolder { peer, ticket: claim.ticket, slice, allowance, speed: holder.speed })
+            Some(LoadedHolder { peer, ticket: claim.ticket, run, allowance })
         })
     }
 
@@ -118,16 +127,15 @@ impl SlicePlacement {
         self.holders.values().map(|holder| holder.allowance.threads).sum()
     }
 
-    /// The threads of each slice's holders, loaded or not.
-    pub fn threads_by_slice(&self) -> Vec<u32> {
-        let mut threads = vec![0; self.cut.len()];
-        self.holders.values().for_each(|holder| threads[holder.slice] += holder.allowance.threads);
-        threads
+    /// How many holders of the mean size it takes to hold the data once.
+    pub fn stages_in_a_lap(&self) -> usize {
+        let held: usize = self.holders.values().map(|it| it.run.count() as usize).sum();
+        (self.example_blocks as usize * self.holders.len()).div_ceil(held.max(1))
     }
 
-    /// The speed of a holder's threads, where those of a usual one have 1.
-    pub fn speed_of(&self, node: &NodeName) -> f64 {
-        self.holders.get(node).map_or(1.0, |holder| holder.speed)
+    /// How fast a holder has lately been.
+    pub fn pace_of(&self, node: &NodeName) -> Pace {
+        self.holders.get(node).map_or(USUAL_PACE, |holder| holder.pace)
     }
 
     /// Whether a holder's threads or its link are much slower than the others'.
@@ -142,79 +150,113 @@ impl SlicePlacement {
         );
         let gauges = Vec::from_iter(holders.iter().map(|(it, _)| (&it.gauge, it.spec.threads)));
         for ((_, holder), (pace, is_straggler)) in holders.iter_mut().zip(paces(&gauges)) {
-            (holder.speed, holder.is_straggler) = (pace.speed, is_straggler);
+            holder.pace =
+                if is_straggler { pace } else { Pace { speed: pace.speed, ..USUAL_PACE } };
+            holder.is_straggler = is_straggler;
         }
     }
 
     /// True if every slice has a holder, though perhaps one that is still loading, and some holder
     /// can combine split laps.
     pub fn is_whole(&self) -> bool {
-        self.holders.values().any(|holder| holder.allowance.can_combine)
-            && self.counts().iter().all(|&count| count > 0)
+        self.is_whole_with(|_, _| true)
     }
 
-    /// True if some slice has fewer holders than it should.
+    /// The same, counting only the holders whose runs and allowances are `usable`.
+    pub fn is_whole_with(&self, usable: impl Fn(BlockRun, Allowance) -> bool) -> bool {
+        let holders = || self.holders.values().filter(|it| usable(it.run, it.allowance));
+        holders().any(|holder| holder.allowance.can_combine) && !self.counts(holders()).contains(&0)
+    }
+
+    /// True if some holder has not finished loading.
+    pub fn is_loading(&self) -> bool {
+        !self.holders.values().all(Holder::is_loaded)
+    }
+
+    /// The run of a node that is a holder.
+    pub fn run_of(&self, node: &NodeName) -> Option<BlockRun> {
+        self.holders.get(node).map(|holder| holder.run)
+    }
+
+    /// True if a holder has been lost and not replaced.
     pub fn has_vacancy(&self) -> bool {
-        self.holders.len() < self.planned.iter().sum()
+        !self.vacancies.is_empty()
     }
 
-    fn counts(&self) -> Vec<usize> {
+    /// For each slice, how many of `holders` have it.
+    fn counts<'a>(&self, holders: impl Iterator<Item = &'a Holder>) -> Vec<usize> {
         let mut counts = vec![0; self.cut.len()];
-        self.holders.values().for_each(|holder| counts[holder.slice] += 1);
+        holders.flat_map(|it| self.slices_of(it.run)).for_each(|slice| counts[slice] += 1);
         counts
+    }
+
+    fn slices_of(&self, run: BlockRun) -> impl Iterator<Item = usize> + use<> {
+        run.slices(&self.cut).expect("every run is made of slices")
     }
 
     pub fn view(&self) -> Vec<SliceView> {
         let slice =
             |blocks: &Range<u32>| SliceView { example_blocks: blocks.clone(), holders: Vec::new() };
         let mut slices = Vec::from_iter(self.cut.iter().map(slice));
-        self.holders.iter().for_each(|(node, it)| slices[it.slice].holders.push(node.clone()));
+        for (node, holder) in &self.holders {
+            self.slices_of(holder.run).for_each(|slice| slices[slice].holders.push(node.clone()));
+        }
         slices
     }
 
-    /// Changes to `plan`, whose holders are indexes into `nodes`. A node that keeps its slice is
-    /// not disturbed.
+    /// Moves towards `plan`, which gives each node its run. A node that keeps its run is not disturbed.
+    ///
+    /// A node lets go of an example block only if another has it loaded and keeps it, so that it can
+    /// still be copied if its disks are cut off meanwhile. Other nodes move when the plan is next
+    /// applied. Only if no node can move in that way do all move at once.
     pub fn apply(
         &mut self,
         cluster: &Cluster,
         footprint: &Footprint,
-        plan: &[SlicePlan],
-        nodes: &[NodeName],
+        plan: &BTreeMap<NodeName, BlockRun>,
     ) {
-        let cut = Vec::from_iter(plan.iter().map(|slice| slice.example_blocks.clone()));
-        let places = plan
+        for node in Vec::from_iter(self.nodes().filter(|it| !plan.contains_key(*it)).cloned()) {
+            self.remove(&node, "the job is as fast without it");
+            self.vacancies.pop();
+        }
+        let changes = plan
             .iter()
-            .enumerate()
-            .flat_map(|(slice, it)| it.holders.iter().map(move |&node| (&nodes[node], slice)));
-        let places = BTreeMap::from_iter(places);
+            .filter(|&(node, run)| self.holders.get(node).is_none_or(|it| it.run != *run));
+        let changes = Vec::from_iter(changes);
+        let loaded = |node| self.holders.get(node).filter(|it| it.is_loaded()).map(|it| it.run);
+        let mut copies = vec![0; self.example_blocks as usize];
+        self.nodes()
+            .filter_map(loaded)
+            .flat_map(BlockRun::blocks)
+            .for_each(|it| copies[it as usize] += 1);
+        let mut safe = changes.clone();
+        safe.retain(|&(node, &run)| {
+            let dropped = || {
+                loaded(node).into_iter().flat_map(BlockRun::blocks).filter(|&it| !run.contains(it))
+            };
+            let is_safe = dropped().all(|block| copies[block as usize] > 1);
+            dropped().for_each(|block| copies[block as usize] -= u32::from(is_safe));
+            is_safe
+        });
+        let moves = if safe.is_empty() || copies.contains(&0) { changes } else { safe };
+        let moves_any = moves.iter().any(|(node, _)| self.holders.contains_key(*node));
+        for (node, &run) in moves {
+            self.remove(node, "the data is being cut again");
+            self.add(&cluster.members[node], footprint, run);
+        }
+        self.vacancies.retain(|_| !moves_any);
+        let runs = self.holders.values().map(|it| it.run).chain(self.vacancies.iter().copied());
+        let cut = BlockRun::cut(runs, self.example_blocks);
         if cut != self.cut {
-            self.clear("the data is being cut again");
-            let (job, slices, nodes) = (self.job, cut.len(), places.len());
+            let (job, slices, nodes) = (self.job, cut.len(), self.holders.len());
             tracing::info!("job {job}: cut the data into {slices} slices on {nodes} nodes");
             self.cut = cut;
         }
-        let moved = self.holders.iter().filter(|(node, it)| places.get(node) != Some(&it.slice));
-        let moved = Vec::from_iter(moved.map(|(node, _)| node.clone()));
-        // Unless the plan has fewer holders on purpose, a lost holder's place stays open.
-        if !moved.is_empty() {
-            self.planned.clear();
-        }
-        self.planned.resize(plan.len(), 0);
-        for (planned, slice) in self.planned.iter_mut().zip(plan) {
-            *planned = slice.holders.len().max(*planned);
-        }
-        for node in moved {
-            self.remove(&node, "the job is as fast without it there");
-        }
-        for (node, slice) in places {
-            if !self.holders.contains_key(node) {
-                self.add(&cluster.members[node], footprint, slice);
-            }
-        }
     }
 
-    /// Gives the poorest slices up to `most` of the `free` nodes, preferring those that have them
-    /// in memory. A slice that still has no holder then takes one from the richest.
+    /// Gives up to `most` of the `free` nodes a vacant run: the one that a node has in memory, or
+    /// else the one whose slices have the fewest holders. A slice that still has no holder then
+    /// takes one that can be spared.
     pub fn fill_vacancies(
         &mut self,
         cluster: &Cluster,
@@ -223,65 +265,71 @@ impl SlicePlacement {
         most: usize,
     ) {
         let footprint = contents.footprint;
-        let fits = |member: &Member, slice: &Range<u32>| {
-            footprint.allowance(slice, member.spec.memory_bytes, member.spec.threads).is_some()
+        let fits = |member: &Member, run| {
+            footprint.allowance(run, member.spec.memory_bytes, member.spec.threads).is_some()
         };
-        let mut free = Vec::from_iter(free.iter().map(|node| &cluster.members[node]));
-        let mut counts = self.counts();
-        for _ in 0..most.min(free.len()) {
-            let vacant = (0..counts.len()).filter(|&slice| counts[slice] < self.planned[slice]);
-            let options = vacant.flat_map(|slice| (0..free.len()).map(move |node| (slice, node)));
-            let must_load = |slice: usize, node: usize| {
-                free[node].slice_of(contents.schedule) != Some(&self.cut[slice])
+        for member in free.iter().take(most).map(|node| &cluster.members[node]) {
+            let counts = self.counts(self.holders.values());
+            let rank = |&run: &BlockRun| {
+                (member.slice_of(contents.schedule) != Some(run), self.fewest(&counts, run))
             };
-            let best = options
-                .filter(|&(slice, node)| fits(free[node], &self.cut[slice]))
-                .min_by_key(|&(slice, node)| (counts[slice], must_load(slice, node)));
-            let Some((slice, node)) = best else { break };
-            self.add(free.remove(node), footprint, slice);
-            counts[slice] += 1;
+            let best =
+                self.vacancies.iter().copied().filter(|&run| fits(member, run)).min_by_key(rank);
+            best.into_iter().for_each(|run| self.add(member, footprint, run));
         }
-        for slice in 0..counts.len() {
-            if counts[slice] > 0 {
-                continue;
-            }
-            let donors = self.holders.iter().map(|(node, it)| (&cluster.members[node], it.slice));
+        for run in self.vacancies.clone() {
+            let counts = self.counts(self.holders.values());
+            let donors = self
+                .holders
+                .iter()
+                .map(|(node, it)| (&cluster.members[node], self.fewest(&counts, it.run)));
             let donor = donors
-                .filter(|&(member, from)| counts[from] > 1 && fits(member, &self.cut[slice]))
-                .max_by_key(|&(_, from)| counts[from]);
-            let Some((member, from)) = donor else { return };
-            self.remove(member.name(), "another slice has no holder");
-            self.add(member, footprint, slice);
-            (counts[from], counts[slice]) = (counts[from] - 1, 1);
+                .filter(|&(member, fewest)| fewest > 1 && fits(member, run))
+                .max_by_key(|&(_, fewest)| fewest);
+            if let Some((member, _)) = donor.filter(|_| self.fewest(&counts, run) == 0) {
+                self.remove(member.name(), "another slice has no holder");
+                self.add(member, footprint, run);
+            }
         }
     }
 
-    fn add(&mut self, member: &Member, footprint: &Footprint, slice: usize) {
+    /// The least of `counts` among the slices of `run`.
+    fn fewest(&self, counts: &[usize], run: BlockRun) -> usize {
+        self.slices_of(run).map(|slice| counts[slice]).min().expect("a run has a slice")
+    }
+
+    fn add(&mut self, member: &Member, footprint: &Footprint, run: BlockRun) {
         let spec = &member.spec;
-        let allowance = footprint.allowance(&self.cut[slice], spec.memory_bytes, spec.threads);
+        let allowance = footprint.allowance(run, spec.memory_bytes, spec.threads);
         let holder = Holder {
             peer: spec.peer.clone(),
             session: member.session.expect("only nodes that are up are given slices"),
-            slice,
+            run,
             allowance: allowance.expect("only nodes that have room are given slices"),
             load: Load::NotBegun,
-            speed: 1.0,
+            pace: USUAL_PACE,
             is_straggler: false,
         };
         self.holders.insert(spec.peer.name.clone(), holder);
+        self.vacancies.iter().position(|&it| it == run).map(|place| self.vacancies.remove(place));
         self.is_recorded = false;
     }
 
-    /// Fences a holder off. It does nothing if the node is not one.
+    /// Fences a holder off, and leaves its run vacant. It does nothing if the node is not one.
     pub fn remove(&mut self, node: &NodeName, why: &str) {
-        let Some(Holder { slice, load, .. }) = self.holders.remove(node) else { return };
+        let Some(Holder { run, load, .. }) = self.holders.remove(node) else { return };
         if let Load::Loading(claim) | Load::Loaded(claim) = load {
-            let (job, ticket) = (self.job, claim.ticket);
+            let (job, ticket, slice) = (self.job, claim.ticket, self.first_slice(run));
             tracing::info!(
                 "job {job}: fenced {node}, the holder of slice {slice} under ticket {ticket}: {why}"
             );
         }
+        self.vacancies.push(run);
         self.is_recorded = false;
+    }
+
+    fn first_slice(&self, run: BlockRun) -> usize {
+        self.cut.partition_point(|slice| slice.end <= run.first())
     }
 
     /// Gives up every node.
@@ -289,7 +337,7 @@ impl SlicePlacement {
         Vec::from_iter(self.nodes().cloned()).iter().for_each(|node| self.remove(node, why));
         self.is_recorded &= self.cut.is_empty();
         self.cut.clear();
-        self.planned.clear();
+        self.vacancies.clear();
     }
 
     /// Notes which holders have finished loading, and removes those that have failed.
@@ -304,10 +352,10 @@ impl SlicePlacement {
             match cluster.tickets.poll(claim) {
                 Ok(None) => {}
                 Ok(Some(_)) => {
-                    let (job, slice, ticket) = (self.job, holder.slice, claim.ticket);
-                    let blocks = self.cut[slice].clone();
+                    let (job, blocks, ticket) = (self.job, holder.run, claim.ticket);
+                    let slice = self.cut.partition_point(|slice| slice.end <= blocks.first());
                     tracing::info!(
-                        "job {job}: {node} holds slice {slice} (example blocks {blocks:?}) under \
+                        "job {job}: {node} holds slice {slice} (example blocks {blocks}) under \
                          ticket {ticket}"
                     );
                     cluster.member_mut(node).slice = Some((schedule.digest, blocks));
@@ -316,10 +364,7 @@ impl SlicePlacement {
                         other => other,
                     };
                 }
-                Err(fault) => {
-                    cluster.member_mut(node).slice = None;
-                    faults.push(fault);
-                }
+                Err(fault) => faults.push(fault),
             }
         }
         faults.iter().for_each(|it| self.remove(&it.node, &it.failure.error.to_string()));
@@ -334,12 +379,16 @@ impl SlicePlacement {
         is_worth_waiting_for: impl Fn(&NodeName, Duration) -> bool,
     ) {
         let late_since = |node: &NodeName| cluster.members[node].late_since;
-        let has_stand_in = |slice| {
-            self.loaded().any(|it| it.slice == slice && late_since(&it.peer.name).is_none())
+        let has_stand_in = |run| {
+            let working = self
+                .holders
+                .values()
+                .filter(|it| it.is_loaded() && late_since(&it.peer.name).is_none());
+            self.fewest(&self.counts(working), run) > 0
         };
         let late = self.holders.iter().filter(|(node, it)| {
             late_since(node).is_some_and(|since| {
-                has_stand_in(it.slice) && !is_worth_waiting_for(node, cluster.now - since)
+                has_stand_in(it.run) && !is_worth_waiting_for(node, cluster.now - since)
             })
         });
         for node in Vec::from_iter(late.map(|(node, _)| node.clone())) {
@@ -357,23 +406,25 @@ impl SlicePlacement {
             {
                 continue;
             }
-            let slice = self.cut[holder.slice].clone();
-            let blocks = &contents.example_blocks[slice.start as usize..slice.end as usize];
+            let slice = holder.run;
+            let blocks = slice.blocks().map(|block| contents.example_blocks[block as usize]);
             let hold = Hold {
                 job: self.job,
                 schedule: cluster.locate(contents.schedule),
-                example_blocks: blocks.iter().map(|&block| cluster.locate(block)).collect(),
-                in_memory_of: memory_sources(cluster, contents.schedule, &slice, node),
+                example_blocks: blocks.map(|block| cluster.locate(block)).collect(),
+                in_memory_of: memory_sources(cluster, contents.schedule, slice, node),
                 working_bytes: holder.allowance.working_bytes,
-                slice: slice.clone(),
+                slice,
             };
-            changing.push((node, (contents.schedule.digest, slice)));
+            changing.push((node, slice));
             let task = Task::Hold(Box::new(hold));
             holder.load = Load::Loading(cluster.start(node, task, holder.allowance.memory_bytes));
         }
         // This comes last, because the nodes may copy their new slices from each other's old ones.
         for (node, next) in changing {
-            cluster.member_mut(node).slice.take_if(|held| *held != next);
+            let member = cluster.member_mut(node);
+            let kept = member.slice_of(contents.schedule).and_then(|held| next.shared_with(held));
+            member.slice = kept.map(|kept| (contents.schedule.digest, kept));
         }
     }
 
@@ -402,18 +453,17 @@ impl SlicePlacement {
 fn memory_sources(
     cluster: &Cluster,
     schedule: Object,
-    slice: &Range<u32>,
+    slice: BlockRun,
     node: &NodeName,
-) -> Vec<(Peer, Range<u32>)> {
-    let mut sources: Vec<(Peer, Range<u32>)> = Vec::new();
+) -> Vec<(Peer, BlockRun)> {
+    let mut sources: Vec<(Peer, BlockRun)> = Vec::new();
     for member in cluster.up().filter(|member| member.name() != node) {
         if let Some(held) = member.slice_of(schedule)
-            && held.start < slice.end
-            && slice.start < held.end
+            && held.overlap(slice) > 0
             && sources.len() < MAX_MEMORY_SOURCES
-            && sources.iter().filter(|(_, other)| other == held).count() < 2
+            && sources.iter().filter(|(_, other)| *other == held).count() < 2
         {
-            sources.push((member.spec.peer.clone(), held.clone()));
+            sources.push((member.spec.peer.clone(), held));
         }
     }
     sources

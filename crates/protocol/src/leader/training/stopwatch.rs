@@ -13,6 +13,8 @@ pub(super) struct Spent {
     /// Of all threads together.
     arithmetic_seconds: f64,
     tiles: u64,
+    /// How many times a class block has been opened and closed.
+    lap_stages: u64,
     /// The class blocks that each node's stages have made. All of them leave it, but for the first
     /// copy of a finished block.
     output_bytes: BTreeMap<NodeName, u64>,
@@ -21,19 +23,19 @@ pub(super) struct Spent {
 impl Spent {
     pub fn add_stage(&mut self, node: &NodeName, laps: &[LapTiles], bytes: u64, seconds: f32) {
         self.tiles += laps.iter().map(|lap| u64::from(lap.count)).sum::<u64>();
+        self.lap_stages += laps.len() as u64;
         self.arithmetic_seconds += f64::from(seconds);
         *self.output_bytes.entry(node.clone()).or_default() += bytes;
     }
 
-    /// What another epoch would cost, going by this one, which ran on this many slices.
-    pub fn workload(&self, layout: &Layout, costs: &LapCosts, slices: usize) -> Workload {
-        let stages_in_a_lap = if slices == 1 { 1 } else { slices + 1 };
-        let sent_bytes = self.output_bytes.values().sum::<u64>() as f64;
+    /// What another epoch would cost, going by this one.
+    pub fn workload(&self, layout: &Layout, costs: &LapCosts) -> Workload {
         // Stages that were run again after a fault will not be in the next epoch.
-        let repeats = self.tiles as f64
-            / f64::from(layout.class_blocks())
-            / f64::from(layout.shape.example_blocks);
-        let model_bytes = sent_bytes / repeats.max(1.0) / stages_in_a_lap as f64;
+        let laps_run = (self.tiles as f64 / f64::from(layout.shape.example_blocks)).max(1.0);
+        let stages_in_a_lap = (self.lap_stages as f64 / laps_run).max(1.0);
+        let sent_bytes = self.output_bytes.values().sum::<u64>() as f64;
+        let model_bytes =
+            sent_bytes / laps_run / stages_in_a_lap * f64::from(layout.class_blocks());
         Workload::measured(layout, costs.epoch_seconds(), model_bytes, stages_in_a_lap)
     }
 }

@@ -1,12 +1,15 @@
 //! What one holder has been given, and when it should be able to take more.
 
+use super::SliceRun;
+use crate::plan::Pace;
+
 /// A running stage is never taken to have less than this share of its time left.
 const LEAST_SHARE_LEFT: f64 = 0.1;
 
 /// What one holder can take.
 #[derive(Clone, Copy, Debug)]
 pub(in crate::leader::training) struct Capacity {
-    pub slice: usize,
+    pub run: SliceRun,
     /// How many of its tasks run at once.
     pub threads: u32,
     /// How many tasks it may have been given and not have finished.
@@ -18,8 +21,7 @@ pub(in crate::leader::training) struct Capacity {
 /// How well a holder is working.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(in crate::leader::training) enum Health {
-    /// Its threads have this speed, where a usual one has 1.
-    Working(f64),
+    Working(Pace),
     /// It has missed its heartbeats. It keeps what it has, and is given nothing more.
     Suspected,
 }
@@ -46,7 +48,7 @@ pub(super) struct Holder {
 
 impl Holder {
     pub fn new(capacity: Capacity) -> Self {
-        let health = Health::Working(1.0);
+        let health = Health::Working(Pace::assumed(capacity.threads));
         Self { capacity, health, stages: Vec::new(), other_tasks: 0, used_bytes: 0 }
     }
 
@@ -68,7 +70,14 @@ impl Holder {
     }
 
     fn speed(&self) -> f64 {
-        if let Health::Working(speed) = self.health { speed } else { 0.0 }
+        self.pace().speed
+    }
+
+    pub fn pace(&self) -> Pace {
+        match self.health {
+            Health::Working(pace) => pace,
+            Health::Suspected => Pace { speed: 0.0, link_bytes_per_second: 0.0 },
+        }
     }
 
     pub fn tasks(&self) -> u32 {
@@ -156,8 +165,9 @@ mod tests {
 
     #[test]
     fn a_stage_waits_for_the_first_thread_to_come_free() {
-        let mut holder = Holder::new(Capacity { slice: 0, threads: 2, window: 5, buffer_bytes: 9 });
-        holder.set_health(Health::Working(0.5));
+        let run = SliceRun { first: 0, count: 1 };
+        let mut holder = Holder::new(Capacity { run, threads: 2, window: 5, buffer_bytes: 9 });
+        holder.set_health(Health::Working(Pace { speed: 0.5, ..Pace::assumed(2) }));
         holder.begin_stage(0, 10.0, 0, 1, 0.0);
         assert_eq!(holder.seconds_to_finish(1.0, 0.0), 2.0);
         holder.begin_stage(1, 2.0, 0, 1, 0.0);

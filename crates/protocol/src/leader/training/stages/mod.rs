@@ -24,19 +24,24 @@
 
 mod dispatch;
 mod holder;
+mod router;
 #[cfg(test)]
 mod tests;
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
 use rotamax_base::Sabotage;
 
-use self::holder::Holder;
-pub(super) use self::holder::{Capacity, Health};
+use self::{holder::Holder, router::Router};
+pub(super) use self::{
+    holder::{Capacity, Health},
+    router::{HopCost, SliceRun},
+};
 use super::groups::Group;
 use crate::Ticket;
 
@@ -56,7 +61,8 @@ pub(super) struct Output<T> {
 /// A stage that should be started.
 pub(super) struct Assignment<'a, T> {
     pub group: &'a Group,
-    pub stage: usize,
+    /// See [`Group::route`].
+    pub steps: Range<usize>,
     pub holder: HolderId,
     /// Whether the holder is to add the stage's mass to its accumulator.
     pub counts: bool,
@@ -70,29 +76,27 @@ pub(super) struct Assignment<'a, T> {
 enum State<T> {
     /// Nothing is needed from it.
     Done,
-    /// Its first stage is to be run.
+    /// It is to be run, once fewer groups are in flight.
     Queued,
     Running {
-        stage: usize,
+        steps: Range<usize>,
         holder: HolderId,
         task: T,
         counts: bool,
         input: Option<Output<T>>,
     },
-    /// `stage` is to be run next.
-    Waiting {
-        stage: usize,
-        input: Output<T>,
-    },
+    /// Its next stage begins at `step`. Only the first has no input.
+    Waiting { step: usize, input: Option<Output<T>> },
     /// Its last stage has been run, and the result is being saved.
     Saving(Output<T>),
 }
 
 impl<T> State<T> {
-    /// The stage that is running, or is to be run next.
-    fn stage(&self) -> usize {
-        match *self {
-            Self::Running { stage, .. } | Self::Waiting { stage, .. } => stage,
+    /// The first step of the stage that is running, or is to be run next.
+    fn step(&self) -> usize {
+        match self {
+            Self::Running { steps, .. } => steps.start,
+            Self::Waiting { step, .. } => *step,
             _ => 0,
         }
     }
@@ -100,7 +104,7 @@ impl<T> State<T> {
 
 struct Progress<T> {
     state: State<T>,
-    /// For each stage, the holder that has counted it or is about to.
+    /// For each step, the holder that has counted it or is about to.
     counted_by: Vec<Option<HolderId>>,
     needs_result: bool,
     /// What is set aside for each of its stages. It changes only between them.
@@ -124,15 +128,19 @@ struct Stake {
 /// Group numbers, with the most work left first.
 type Ready = BTreeSet<(Reverse<u64>, usize)>;
 
+/// The holders that have one run of slices. See [`Router`].
 #[derive(Default)]
-struct Slice {
+struct Pool {
     holders: Vec<HolderId>,
-    /// Of the nodes that are loading it or opening the epoch, and will soon be added.
+    /// Of the nodes that are opening the epoch, and will soon be added.
     expected_threads: u32,
-    queued: Ready,
     waiting: Ready,
+}
+
+#[derive(Clone)]
+struct Slice {
     needs_mass: bool,
-    /// Its stages that no holder has finished counting.
+    /// The steps on it that no holder has finished counting.
     uncounted: usize,
 }
 
@@ -144,6 +152,13 @@ pub(super) struct StageQueue<T> {
     groups: Vec<Group>,
     progress: Vec<Progress<T>>,
     slices: Vec<Slice>,
+    pools: Vec<Pool>,
+    router: Router,
+    queued: Ready,
+    /// Of all the nodes that hold slices or are loading them.
+    planned_threads: u32,
+    /// Of the same threads, where a usual one has 1.
+    throughput: f64,
     holders: BTreeMap<HolderId, Holder>,
     stakes: BTreeMap<HolderId, Stake>,
     /// Of the stages that have not ended.
@@ -168,6 +183,7 @@ impl<T> StageQueue<T> {
         slice_count: usize,
         needs_mass: bool,
         buffer_bytes: u64,
+        hop_cost: HopCost,
     ) -> Self {
         let largest = groups.iter().map(Group::bound_bytes).max().unwrap_or(0);
         let progress = |group: &Group| Progress {
@@ -183,8 +199,13 @@ impl<T> StageQueue<T> {
         let mut queue = Self {
             light_group_cost: light_groups.map(Group::cost).max().unwrap_or(0),
             progress: groups.iter().map(progress).collect(),
+            router: Router::new(slice_count, groups.len(), hop_cost),
             groups,
-            slices: (0..slice_count).map(|_| Slice { needs_mass, ..Slice::default() }).collect(),
+            slices: vec![Slice { needs_mass, uncounted: 0 }; slice_count],
+            pools: Vec::new(),
+            queued: Ready::new(),
+            planned_threads: 0,
+            throughput: 0.0,
             holders: BTreeMap::new(),
             stakes: BTreeMap::new(),
             cost_left: 0,
@@ -217,7 +238,7 @@ impl<T> StageQueue<T> {
     }
 
     pub fn has_queued(&self) -> bool {
-        self.slices.iter().any(|slice| !slice.queued.is_empty())
+        !self.queued.is_empty()
     }
 
     pub fn laps_in_flight(&self) -> usize {
@@ -242,9 +263,12 @@ impl<T> StageQueue<T> {
         })
     }
 
-    /// The stage that a group is running.
-    pub fn stage_of(&self, group: usize) -> usize {
-        self.progress[group].state.stage()
+    /// The steps of the stage that a group is running.
+    pub fn steps_of(&self, group: usize) -> Range<usize> {
+        let State::Running { steps, .. } = &self.progress[group].state else {
+            panic!("only a stage that is running has steps");
+        };
+        steps.clone()
     }
 
     /// Each group whose result is to be saved.
@@ -256,7 +280,7 @@ impl<T> StageQueue<T> {
     }
 
     pub fn add_holder(&mut self, id: HolderId, capacity: Capacity) {
-        self.slices[capacity.slice].holders.push(id);
+        self.pool_mut(capacity.run).holders.push(id);
         self.holders.insert(id, Holder::new(capacity));
     }
 
@@ -270,37 +294,49 @@ impl<T> StageQueue<T> {
         self.holders.get_mut(&id).into_iter().for_each(|holder| holder.set_health(health));
     }
 
-    /// Says how many threads each slice will have once all its holders have been added.
-    pub fn set_planned_threads(&mut self, threads: &[u32]) {
-        for (slice, planned) in self.slices.iter_mut().zip(threads) {
-            let added = slice.holders.iter().map(|id| self.holders[id].capacity().threads);
-            slice.expected_threads = planned.saturating_sub(added.sum());
-        }
+    /// Says which nodes are opening the epoch, by their runs and threads, and how many threads
+    /// there will be once every node has loaded its slices and been added.
+    pub fn set_expected(&mut self, opening: impl Iterator<Item = (SliceRun, u32)>, threads: u32) {
+        self.pools.iter_mut().for_each(|pool| pool.expected_threads = 0);
+        opening.for_each(|(run, threads)| self.pool_mut(run).expected_threads += threads);
+        self.planned_threads = threads;
     }
 
-    /// Forgets a holder, its accumulator and its outputs. Returns how many stages it had counted
-    /// that must now be counted again.
+    fn pool_mut(&mut self, run: SliceRun) -> &mut Pool {
+        let pool = self.router.pool_with(run);
+        self.pools.resize_with(self.pools.len().max(pool + 1), Pool::default);
+        &mut self.pools[pool]
+    }
+
+    /// Forgets a holder, its accumulator and its outputs. Returns how many groups have mass that it
+    /// had counted, and that must now be counted again.
     pub fn remove_holder(&mut self, id: HolderId) -> usize {
         let Some(holder) = self.holders.remove(&id) else { return 0 };
-        let slice = holder.capacity().slice;
         self.stakes.remove(&id);
-        self.slices[slice].holders.retain(|&other| other != id);
-        let before = self.slices[slice].uncounted;
+        self.pool_mut(holder.capacity().run).holders.retain(|&other| other != id);
+        let mut groups_lost = 0;
         for group in 0..self.groups.len() {
             match &self.progress[group].state {
                 State::Running { holder, .. } if *holder == id => self.take_back(group),
-                State::Waiting { input, .. } | State::Saving(input) if input.holder == id => {
+                State::Waiting { input: Some(input), .. } | State::Saving(input)
+                    if input.holder == id =>
+                {
                     self.restart(group)
                 }
                 _ => {}
             }
-            for counter in &mut self.progress[group].counted_by {
-                self.slices[slice].uncounted +=
-                    usize::from(counter.take_if(|it| *it == id).is_some());
+            let mut is_lost = false;
+            let counters = self.progress[group].counted_by.iter_mut();
+            for (counter, &slice) in counters.zip(self.groups[group].route()) {
+                if counter.take_if(|it| *it == id).is_some() {
+                    self.slices[slice].uncounted += 1;
+                    is_lost |= self.slices[slice].needs_mass;
+                }
             }
+            groups_lost += usize::from(is_lost);
             self.reconsider(group);
         }
-        if self.slices[slice].needs_mass { self.slices[slice].uncounted - before } else { 0 }
+        groups_lost
     }
 
     /// Says whether a slice's mass is still wanted. It is not once it has been merged.
@@ -319,16 +355,16 @@ impl<T> StageQueue<T> {
 
     /// A stage has ended, and has made an output of `bytes`, which it has kept if it had room.
     pub fn finished(&mut self, group: usize, bytes: u64) {
-        let State::Running { stage, holder, task, counts, input } = self.take_state(group) else {
+        let State::Running { steps, holder, task, counts, input } = self.take_state(group) else {
             panic!("only a stage that is running can finish");
         };
         let (route, progress) = (self.groups[group].route(), &mut self.progress[group]);
-        let (room_bytes, is_last) = (progress.room_bytes, stage + 1 == route.len());
+        let (room_bytes, is_last) = (progress.room_bytes, steps.end == route.len());
         // The failpoint forgets that the epoch's first stage was counted, so it is counted again.
-        if Sabotage::PartTwice.is_on() && progress.started == 1 && stage == 0 {
-            progress.counted_by[stage] = None;
-        } else {
-            self.slices[route[stage]].uncounted -= usize::from(counts);
+        if Sabotage::PartTwice.is_on() && progress.started == 1 && steps.start == 0 {
+            progress.counted_by[steps.clone()].fill(None);
+        } else if counts {
+            route[steps.clone()].iter().for_each(|&slice| self.slices[slice].uncounted -= 1);
         }
         let most = self.groups[group].bound_bytes().min(self.most_room_bytes);
         progress.room_bytes = room_bytes.max((bytes + bytes / 2).min(most));
@@ -337,18 +373,18 @@ impl<T> StageQueue<T> {
         ran_on.end_stage(group, room_bytes, self.now);
         if bytes > room_bytes {
             self.has_oversized_group |= bytes > most;
-            return self.repeat(group, stage, input);
+            return self.repeat(group, steps.start, input);
         }
         ran_on.keep_output(bytes);
         self.free(input);
         let output = Output { holder, task, bytes };
-        if !self.is_needed_from(group, stage + 1) {
+        if !self.progress[group].needs_result && self.needed_steps(group) <= steps.end {
             self.free(Some(output));
             self.restart(group);
         } else if is_last {
             self.set_state(group, State::Saving(output));
         } else {
-            self.set_state(group, State::Waiting { stage: stage + 1, input: output });
+            self.set_state(group, State::Waiting { step: steps.end, input: Some(output) });
         }
     }
 
@@ -405,32 +441,42 @@ impl<T> StageQueue<T> {
 
     /// Undoes the start of a stage whose mass is in no accumulator that will be merged.
     fn take_back(&mut self, group: usize) {
-        let State::Running { stage, holder, counts, input, .. } = self.take_state(group) else {
+        let State::Running { steps, holder, counts, input, .. } = self.take_state(group) else {
             panic!("only a stage that is running can be taken back");
         };
         if let Some(holder) = self.holders.get_mut(&holder) {
             holder.end_stage(group, self.progress[group].room_bytes, self.now);
         }
         if counts {
-            self.progress[group].counted_by[stage] = None;
+            self.progress[group].counted_by[steps.clone()].fill(None);
         }
-        self.repeat(group, stage, input);
+        self.repeat(group, steps.start, input);
     }
 
     /// Queues a stage again, or its whole group if its input is gone.
-    fn repeat(&mut self, group: usize, stage: usize, input: Option<Output<T>>) {
+    fn repeat(&mut self, group: usize, step: usize, input: Option<Output<T>>) {
         match input.filter(|input| self.holders.contains_key(&input.holder)) {
-            Some(input) => self.set_state(group, State::Waiting { stage, input }),
-            None => self.restart(group),
+            Some(input) if self.needed_steps(group) > step => {
+                self.set_state(group, State::Waiting { step, input: Some(input) })
+            }
+            input => {
+                self.free(input);
+                self.restart(group)
+            }
         }
     }
 
-    /// Whether running the group from this stage on would give anything that is missing.
-    fn is_needed_from(&self, group: usize, stage: usize) -> bool {
-        let progress = &self.progress[group];
-        let mut stages = self.groups[group].route().iter().zip(&progress.counted_by).skip(stage);
-        progress.needs_result
-            || stages.any(|(&slice, counter)| counter.is_none() && self.slices[slice].needs_mass)
+    /// Whether the mass of this step of a group is wanted, and no holder has it or is about to.
+    fn lacks_mass(&self, group: usize, step: usize) -> bool {
+        self.progress[group].counted_by[step].is_none()
+            && self.slices[self.groups[group].route()[step]].needs_mass
+    }
+
+    /// How many of a group's steps must be run, from its first, to give all that is missing of it.
+    fn needed_steps(&self, group: usize) -> usize {
+        let (all, needs_result) =
+            (self.groups[group].route().len(), self.progress[group].needs_result);
+        (0..all).rfind(|&step| needs_result || self.lacks_mass(group, step)).map_or(0, |it| it + 1)
     }
 
     /// A group in flight carries on. It is looked at again when it comes to its end.
@@ -443,11 +489,13 @@ impl<T> StageQueue<T> {
     /// Frees the output of a group that is not running, and queues it if anything of it is missing.
     fn restart(&mut self, group: usize) {
         match self.take_state(group) {
-            State::Waiting { input, .. } | State::Saving(input) => self.free(Some(input)),
+            State::Waiting { input, .. } => self.free(input),
+            State::Saving(output) => self.free(Some(output)),
             State::Done | State::Queued => {}
             State::Running { .. } => panic!("a stage that may be counting must be heard from"),
         }
-        if self.is_needed_from(group, 0) {
+        self.router.forget(group);
+        if self.needed_steps(group) > 0 {
             self.set_state(group, State::Queued);
         }
     }
@@ -466,6 +514,11 @@ impl<T> StageQueue<T> {
         if !matches!(state, State::Done | State::Queued) {
             self.in_flight.insert(group);
         }
+        match state {
+            State::Waiting { step, .. } => self.choose_route(group, step),
+            State::Running { .. } => {}
+            _ => self.router.forget(group),
+        }
         self.progress[group].state = state;
         self.cost_left += self.cost_left_of(group);
         if let Some((ready, key)) = self.place_in_queue(group) {
@@ -477,7 +530,7 @@ impl<T> StageQueue<T> {
         let (group, state) = (&self.groups[index], &self.progress[index].state);
         match state {
             State::Done | State::Saving(_) => 0,
-            _ => group.cost_from(state.stage()),
+            _ => group.cost_from(state.step()),
         }
     }
 
@@ -486,8 +539,8 @@ impl<T> StageQueue<T> {
     fn place_in_queue(&mut self, index: usize) -> Option<(&mut Ready, (Reverse<u64>, usize))> {
         let (group, left) = (&self.groups[index], self.cost_left_of(index));
         let ready = match self.progress[index].state {
-            State::Queued => &mut self.slices[group.route()[0]].queued,
-            State::Waiting { stage, .. } => &mut self.slices[group.route()[stage]].waiting,
+            State::Queued => &mut self.queued,
+            State::Waiting { .. } => &mut self.pools[self.router.next_hop(index)?.pool?].waiting,
             _ => return None,
         };
         let rank = if group.is_part() { 2 * left + self.light_group_cost } else { left };
