@@ -25,6 +25,8 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 | [text-on-clusters.md](text-on-clusters.md) | How much faster a cluster is than one machine from raw text, and where the rest of the time goes |
 | [vocabulary.md](vocabulary.md) | Terms are counted in shards, so that no step holds the whole vocabulary |
 | [small-objects.md](small-objects.md) | Thousands of small class blocks are read and saved in batches, and share pack files through hard links |
+| [first-tile.md](first-tile.md) | Rows take fewer bytes, example blocks are stored where they will be used, and the classes are ordered sooner |
+| [memory-reuse.md](memory-reuse.md) | A node keeps a bounded amount of freed memory for reuse |
 | [ingest.md](ingest.md), [uploads.md](uploads.md) | Ingest is a few pure steps, and data can be streamed in |
 | [protocol.md](protocol.md), [records.md](records.md) | What is recorded in etcd, and how much of it |
 | [etcd-members.md](etcd-members.md), [recovery.md](recovery.md) | Replacing an etcd member, and making etcd's records again from the nodes |

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// In training, a value is a signed integer of at most this many bits, times a unit that each row
-/// has. So it is rounded by at most a 4,000th of the row's largest value.
+/// has. With millions of features it has fewer: see [`NonzeroFormat::choose`].
 pub(crate) const VALUE_BITS: u32 = 12;
 
 /// How a non-zero is held in memory.

@@ -1,0 +1,27 @@
+# Reusing freed memory under a hard cap
+
+## The problem
+
+A node must stay under its `--memory`, so it gave every allocation of 256 KiB or more back to the system at once, and allowed glibc one heap. `train` did that only when it was given `--memory`.
+So a node paid a page fault for every 4 KiB of each epoch's normalizers, sums and buffers, and its threads shared one lock for small allocations.
+
+## Options
+
+These are single runs of 30 million listings on five separate machines of 8 cores.
+
+| Option | Whole job | Opening an epoch, median | Peak memory |
+| --- | --- | --- | --- |
+| As it was | 45.9 s | 0.13 s | 3,140 MiB |
+| glibc keeps all that is freed, in as many heaps as it likes | 41.7 s | 0.06 to 0.08 s | 3,662 MiB, and 4,860 MiB after one more job |
+
+The second option shows what there is to gain. It cannot be used, because nothing bounds what the heaps keep, and a node that passes its cap is killed.
+We expected the same of jemalloc and mimalloc, whose reserved addresses count against `RLIMIT_DATA`, and did not try them.
+
+## What we chose (dc7977a)
+
+A large allocation is still a mapping of its own, but freed mappings of up to 16 MiB are kept for reuse, up to a limit (`base/src/mapping.rs`). A reused mapping is cut to the
+exact number of pages, so only the kept ones are waste. The limit comes out of the memory that admission already leaves to the process: about 500 MiB on a node of 27 GiB, and nothing below 768 MiB.
+Large nodes also get several heaps. `Buffer` and the global allocator had two ways of asking for huge pages, and now share one.
+
+**On its own, the gain was within the noise.** On eight other machines, with this change and those to where example blocks are stored, 50 million listings took 59.4 s against 60.5 s,
+and `kernel` 53.4 s against 53.3 s. The time to the end of scattering was 5.5 s against 6.3 s, and 2.7 s against 3.0 s.
