@@ -335,7 +335,7 @@ The oldest had been there for over four minutes. Each new leader keeps an upload
 
 The second run had the same faults in about four minutes, with other victims and one power loss of a worker fewer. Of its 2,780 epochs, 472 had between two and eight slices.
 There were eleven terms and 143 rejections, and again no node ended by itself or panicked. Its last term lasted over a minute, and no copy of any kind was left that etcd did not name.
-Its longest time without a commit was 9.3 s, during the 10 s partition in halves, although the half with etcd's majority had a new leader after 3.5 s. The cause was not traced.
+Its longest time without a commit was 9.3 s, during the 10 s partition in halves, although the half with etcd's majority had a new leader after 3.5 s. The probable cause is in [overlapping-slices.md](overlapping-slices.md#two-older-observations).
 These runs demand that every job ends after healing, but not that epochs are committed during a fault. With 16 nodes they also do not reach the way that ingest waits for lost runs above 128 nodes.
 
 The change to `machines.py` in a265b5f was then read by someone who did not write it. It only adds recording and load, and weakens no check.

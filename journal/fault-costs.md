@@ -31,7 +31,7 @@ It leaves out ingest, disks, the cost of each request, and the loss of the leade
 
 The last of these was found on processes, and the model does not show it. With five nodes, one of them slow and one frozen for good, the epoch of the loss took **18.7 s
 before 6a6f295 and 2.4 s after**, where other epochs took about 1.2 s. That is one run each, on a busy machine.
-No test guards it yet: a story that was written for it also passed with the short warning, and was removed.
+A first story for it also passed with the short warning, and was removed. `stories/outages.rs` now guards it, and fails with the short warning.
 
 ## Results
 
@@ -112,4 +112,4 @@ The next table sets each median against the same build's calm median. The model'
 | Using each epoch's measured costs as they are | One noisy measurement put most laps in a few groups. They are now averaged with the earlier ones |
 
 Slices that overlap, as in chained declustering, would let the neighbours of a lost node pass its work round the ring with no loading. That addresses the first
-cause above, at the price of more hops for each lap. It was not built.
+cause above, at the price of more hops for each lap. It was built later: see [overlapping-slices.md](overlapping-slices.md).

@@ -297,7 +297,7 @@ impl fmt::Display for Report {
         writeln!(f, "slices    {slices}, each held by {rings}, using {nodes_used} nodes")?;
         writeln!(
             f,
-            "memory    {memory} a node, with a slice of {slice} and {buffer} for class blocks"
+            "memory    {memory} a node, with {slice} of data and {buffer} for class blocks"
         )?;
         writeln!(f, "network   {link} on each link in each epoch")?;
         let range = self.epoch_seconds_range.map(|[easy, hard]| {

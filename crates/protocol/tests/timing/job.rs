@@ -59,6 +59,11 @@ impl Job {
         Self::new(shape, epochs, 0.75, 1400.0, 490e6)
     }
 
+    /// 2.5 million listings, which one machine of 8 cores trains in 10 s.
+    pub fn few_listings() -> Self {
+        Self::new(Shape::new(2_500_000, 36_000_000, 2_000_000, 80_000), 10, 0.75, 8.0, 60e6)
+    }
+
     /// The rows of the class blocks follow Zipf's law with this `exponent`. A lap's time is up to
     /// a third away from what its rows suggest.
     fn new(shape: Shape, epochs: u32, exponent: f64, core_seconds: f64, model_bytes: f64) -> Self {

@@ -9,6 +9,8 @@ mod cluster;
 mod job;
 mod node;
 
+use rotamax_protocol::plan::{Candidate, Footprint, Pace, Problem};
+
 use self::{
     cluster::{Fault, Strike, Timing, time},
     job::{Job, fraction},
@@ -150,6 +152,49 @@ fn listings_on_a_thousand_nodes() {
          {messages} messages, and took {leader_time:.1?} in all and {longest_decision:.1?} at most",
         last.0, last.1,
     );
+}
+
+/// Prints how long a job takes on `count` machines. Returns its time as a share of one machine's, and
+/// the epoch that the planner predicts as a share of the last one.
+fn against_one_machine_and_the_plan(job: &Job, count: usize, threads: u32) -> (f64, f64) {
+    let machines = machines(count, threads, u64::from(threads) << 12);
+    let timing = time(job, &machines, &[]);
+    let (footprint, last) =
+        (Footprint::estimated(job.layout.clone()), timing.epochs.last().unwrap());
+    let (memory_bytes, pace) = (machines[0].memory_bytes, Pace::assumed(threads));
+    let nodes =
+        vec![Candidate { memory_bytes, threads, pace, straggler: false, held: None }; count];
+    let problem = Problem::new(&footprint, 2, job.config.epochs, None).with_workload(last.work);
+    let planned = problem.place(&nodes).unwrap().epoch_seconds;
+    let alone = f64::from(job.config.epochs) * job.epoch_seconds() / f64::from(threads);
+    println!(
+        "{count} x {threads}: {:.1} s against {alone:.1} alone, on {:?} slices and nodes; epochs of \
+         {:.2} s, and {planned:.2} planned",
+        timing.seconds,
+        timing.placements.last().unwrap(),
+        last.seconds
+    );
+    (timing.seconds / alone, planned / last.seconds)
+}
+
+#[test]
+fn a_job_of_ten_seconds_is_faster_on_a_cluster_and_takes_about_as_long_as_planned() {
+    for count in [2, 5, 8] {
+        let (alone, planned) = against_one_machine_and_the_plan(&Job::few_listings(), count, 8);
+        assert!(alone < 1.0 && (0.75..1.25).contains(&planned));
+    }
+}
+
+#[test]
+#[ignore = "it only prints"]
+fn cluster_sizes() {
+    let sizes =
+        [(2, 8), (3, 8), (5, 8), (8, 8), (16, 8), (64, 8), (200, 8), (24, 1), (200, 1), (1000, 1)];
+    for job in [Job::few_listings(), Job::text(4)] {
+        sizes.iter().for_each(|&(count, threads)| {
+            _ = against_one_machine_and_the_plan(&job, count, threads)
+        });
+    }
 }
 
 type Trouble = fn(Trial) -> Trial;

@@ -38,9 +38,9 @@ pub(super) struct GroupLimits {
 pub(super) struct Group {
     laps: Vec<Lap>,
     cost: u64,
-    /// The slice of each stage. A lap that starts inside a slice comes back to it at the end.
+    /// The slice of each step. A lap that starts inside a slice comes back to it at the end.
     route: Vec<usize>,
-    /// The share of its first lap's tiles that comes before each stage, and then 1.
+    /// The share of its first lap's tiles that comes before each step, and then 1.
     shares_before: Vec<f64>,
 }
 

@@ -1,9 +1,12 @@
 //! Decides which holder runs which stage, and remembers whose accumulator has each stage's mass.
 //!
+//! A group's **steps** are the slices that it visits, in order. A stage runs one step, or several
+//! consecutive ones whose slices its holder has. [`router`] chooses where each stage ends.
+//!
 //! # Every stage is counted once
 //!
 //! A holder adds the mass of a stage to its accumulator only if the order says so, and only one
-//! order says so. A second one is given only after the first holder has reported that it never
+//! order says so for each step. A second one is given only after the first holder has reported that it never
 //! began, or after that holder has been removed, and its accumulator with it. A stage may be run any
 //! number of times without being counted, which is how a class block that was lost between two
 //! stages is made again.
