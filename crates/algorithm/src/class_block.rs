@@ -63,6 +63,15 @@ impl Header {
     pub fn blank() -> Self {
         Self { magic: MAGIC, ..Self::zeroed() }
     }
+
+    pub fn calibration(&self) -> Calibration {
+        Calibration { temperature: self.temperature, odds_compression: self.odds_compression }
+    }
+
+    pub fn set_calibration(&mut self, calibration: Calibration) {
+        Calibration { temperature: self.temperature, odds_compression: self.odds_compression } =
+            calibration;
+    }
 }
 
 /// A feature whose weights in the model are `factor` times those in training. See [`crate::Column`].
@@ -170,8 +179,7 @@ impl ClassBlock {
 
     /// The number that training's scores were divided by to calibrate the model's probabilities.
     pub fn calibration(&self) -> Calibration {
-        let Header { temperature, odds_compression, .. } = *self.header();
-        Calibration { temperature, odds_compression }
+        self.header().calibration()
     }
 
     /// The data set's number of features.

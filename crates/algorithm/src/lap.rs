@@ -169,6 +169,8 @@ impl LapRunner {
         let log_decay = schedule.log_decay(step);
         refund_penalty(&schedule.columns, &mut self.weights, log_decay, key);
         self.weights.unit *= exp(log_decay);
+        let is_new = schedule.parent_block(header.index).is_none();
+        let (step, rule, screen_rule) = schedule.recipe.tile_rules(step, is_new);
         let work = self.kernel.run(Tile {
             rows: examples.as_ref(),
             normalizers,
@@ -176,10 +178,10 @@ impl LapRunner {
             weights: &mut self.weights,
             intercepts: &mut header.intercepts,
             screen_state: &mut header.screen,
-            screen_rule: schedule.recipe.screen.as_ref(),
-            rule: &schedule.recipe.update,
-            step: step as f32,
-            trains_held_out_rows: header.epoch == schedule.epochs(),
+            screen_rule: screen_rule.as_ref(),
+            rule: &rule,
+            step,
+            held_out_rows: schedule.recipe.hold_out.in_epoch(header.epoch),
             key,
             first_draw: first_draw(hash_words(&[schedule.seed, example_block]), epoch, class_block),
             scratch: &mut self.scratch,

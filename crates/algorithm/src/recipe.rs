@@ -3,7 +3,9 @@
 //! `journal/recipe.md` has the measurements behind the defaults. The constants here are for rows of
 //! length 1. They are rescaled by a typical row's `‖x‖²`, so the units of the features do not matter.
 
-use rotamax_kernel::{Calibration, ScreenRule, UpdateRule, exp, ln};
+use std::cmp::Ordering;
+
+use rotamax_kernel::{Calibration, HeldOutRows, ScreenRule, UpdateRule, exp, ln};
 use serde::{Deserialize, Serialize};
 
 use crate::{Config, DataStats, Layout, ParentBlock, Shape, layout::is_dense};
@@ -17,11 +19,14 @@ const DEFAULT_C: f64 = 60.0;
 /// The number of epochs that the default recipe was tuned for.
 const USUAL_EPOCHS: f64 = 10.0;
 
+/// With fewer features than this, the margin is smaller, by up to a half.
+const FEATURES_FOR_FULL_MARGIN: f64 = 30_000.0;
+
 /// A row with up to this many non-zeros counts as a whole row. See [`worth_of_a_row`].
 const SHORT_ROW: f64 = 24.0;
 
-/// No row moves its own scores more than this many times as far as a typical row does at first, so
-/// that a few huge or heavy rows cannot wreck a model.
+/// No row of weight 1 moves its own scores more than this many times as far as a typical row does at
+/// first, so that a few huge rows cannot wreck a model.
 const STEP_CAP: f64 = 2.0;
 
 /// See [`RowWeights::damping`]. Both were fitted to the runs in `journal/row-weights.md`.
@@ -50,13 +55,14 @@ const ALWAYS_ADMITTED_LOG_ROWS: usize = 6;
 /// See [`crate::shrinkage`]. This is multiplied by the step.
 const COMMON_FEATURE_PENALTY: f64 = 0.075;
 
-/// The best single calibration over many small data sets. Large ones have the rows to fit their own.
+/// The best single calibration over many small data sets. All but tiny ones fit their own.
 const USUAL_TEMPERATURE: f32 = 1.3;
 const USUAL_ODDS_COMPRESSION: f64 = 0.45;
 
-/// One row in this many is held out to fit the calibration, within the limits on their number.
-const HELD_OUT_ONE_IN: u64 = 128;
-const HELD_OUT_ROWS: std::ops::RangeInclusive<u64> = 32..=8192;
+/// The fewest, the wanted and the most rows to hold out. See [`HoldOut::new`].
+const FEWEST_HELD_OUT_ROWS: u64 = 32;
+const WANTED_HELD_OUT_ROWS: u64 = 2048;
+const MOST_HELD_OUT_ROWS: u64 = 8192;
 
 /// The settings that follow from a job's options and data.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,6 +71,9 @@ pub(crate) struct Recipe {
     pub c: f64,
     /// The step size at the start. It falls to zero over the job.
     pub first_step: f64,
+    /// A factor on the step of a warm start's blocks of new classes. They start from nothing, so in a
+    /// short job they need the larger step of a cold start. Their penalty does not grow with it.
+    pub new_class_step_factor: f32,
     /// The step is divided by a number that rises from this to its square over the job. It is 1
     /// unless the recipe is exact and the classes have uneven weights.
     pub damping: f64,
@@ -81,12 +90,13 @@ pub(crate) struct Recipe {
     pub drop_below: f64,
     /// Times a lap's mean step, this is the strength of [`crate::shrinkage`].
     pub common_feature_penalty: f64,
+    /// Features that this many rows have do not pay that penalty.
+    pub exempt_feature_rows: u64,
     /// As in [`DataStats`].
     pub frequency_steps: Vec<u32>,
     /// The calibration that the model has until, or unless, one is fitted.
     pub calibration: Calibration,
-    /// The share of the rows that are held out to fit the calibration.
-    pub held_out_share: f64,
+    pub hold_out: HoldOut,
 }
 
 impl Recipe {
@@ -103,7 +113,10 @@ impl Recipe {
             if stats.typical_norm > 0.0 { stats.typical_norm.clamp(1e-20, 1e20) } else { 1.0 };
         let default_c = if config.exact { EXACT_C } else { DEFAULT_C };
         let c = config.c.unwrap_or(default_c / norm / weights.mean).clamp(1e-100, 1e100);
-        let step = config.step.unwrap_or_else(|| default_step(config, stats, layout));
+        let step_from = |has_parent| {
+            config.step.unwrap_or_else(|| default_step(config, stats, layout, has_parent))
+        };
+        let step = step_from(config.parent.is_some());
         let first_step = (step / norm).min(MAX_LAP_DECAY * c * weights.mean);
         let nonzeros = (shape.nonzeros as f64 / shape.rows as f64).max(1.0);
         // The most that one row can change the weight of one of its typical features.
@@ -113,6 +126,11 @@ impl Recipe {
         let mut recipe = Self {
             c,
             first_step,
+            new_class_step_factor: if config.exact {
+                1.0
+            } else {
+                (step_from(false) / step) as f32
+            },
             damping: if config.exact {
                 weights.damping(shape, norm, c, first_step * f64::from(config.epochs))
             } else {
@@ -134,9 +152,10 @@ impl Recipe {
             unit: largest_change / (8.0 * f64::from(config.epochs.clamp(10, 64))),
             drop_below: 0.0,
             common_feature_penalty: 0.0,
+            exempt_feature_rows: u64::MAX,
             frequency_steps: stats.frequency_steps.clone(),
             calibration: Calibration::NONE,
-            held_out_share: 0.0,
+            hold_out: HoldOut::NONE,
         };
         if !config.exact {
             recipe.add_changes_for_accuracy(config, stats, norm, parent);
@@ -147,6 +166,17 @@ impl Recipe {
         recipe.unit = recipe.unit.clamp(1e-25, 1e25);
         recipe.update.least_unit = 0.7 * recipe.unit;
         recipe
+    }
+
+    /// A tile's step and rules, if the job's step is `step` and the tile's block has new classes or not.
+    pub fn tile_rules(&self, step: f64, is_new: bool) -> (f32, UpdateRule, Option<ScreenRule>) {
+        let factor = if is_new { self.new_class_step_factor } else { 1.0 };
+        let update = UpdateRule { step_cap: self.update.step_cap * factor, ..self.update };
+        let screen = self.screen.map(|rule| ScreenRule {
+            certain_mass_per_step: rule.certain_mass_per_step / factor,
+            ..rule
+        });
+        (step as f32 * factor, update, screen)
     }
 
     /// Shared updates, the penalty on common features and the calibration. The margin is in
@@ -166,6 +196,11 @@ impl Recipe {
         if config.c.is_none() {
             self.common_feature_penalty = COMMON_FEATURE_PENALTY * abundance(stats) * norm;
         }
+        // A class's range of a number may need large weights, and a bin is in too many rows to single
+        // one out. Each of a column's bins, of which there are up to 32, is in a 16th of the rows.
+        if stats.has_bins {
+            self.exempt_feature_rows = shape.rows / 32;
+        }
         // The parent may have learnt from any of the rows, so a warm start cannot hold some out.
         let usual = Calibration {
             // A job of one epoch has had no time to become too sure of itself.
@@ -173,9 +208,8 @@ impl Recipe {
             odds_compression: (USUAL_ODDS_COMPRESSION * competition(shape)) as f32,
         };
         self.calibration = parent.map_or(usual, |block| block.calibration);
-        let held_out = (shape.rows / HELD_OUT_ONE_IN).min(*HELD_OUT_ROWS.end());
-        if parent.is_none() && config.epochs >= 3 && HELD_OUT_ROWS.contains(&held_out) {
-            self.held_out_share = held_out as f64 / shape.rows as f64;
+        if parent.is_none() {
+            self.hold_out = HoldOut::new(shape.rows, config.epochs);
         }
     }
 
@@ -220,6 +254,44 @@ impl Recipe {
     }
 }
 
+/// Which rows are held out of training to fit the calibration, and for how long.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct HoldOut {
+    /// The share of the rows that are held out.
+    pub share: f64,
+    /// They are held out of this many epochs, from the first. The last of those gives the calibration.
+    pub epochs: u32,
+    /// A factor on their weights, which makes up for the epochs that they miss.
+    pub weight: f32,
+}
+
+impl HoldOut {
+    const NONE: Self = Self { share: 0.0, epochs: 0, weight: 1.0 };
+
+    /// One row in 64 can be spared until the last epoch. Where that is too few, up to one in 8 is held
+    /// out of the first half of the job, and counts double in the second, which costs no accuracy.
+    fn new(rows: u64, epochs: u32) -> Self {
+        let (count, held_epochs, weight) = if rows / 64 < WANTED_HELD_OUT_ROWS && epochs >= 6 {
+            ((rows / 8).min(WANTED_HELD_OUT_ROWS), epochs / 2, 2.0)
+        } else {
+            let wanted = (rows / 128).clamp(WANTED_HELD_OUT_ROWS, MOST_HELD_OUT_ROWS);
+            ((rows / 64).min(wanted), epochs - 1, 1.0)
+        };
+        if count < FEWEST_HELD_OUT_ROWS || held_epochs < 2 {
+            return Self::NONE;
+        }
+        Self { share: count as f64 / rows as f64, epochs: held_epochs, weight }
+    }
+
+    pub fn in_epoch(self, epoch: u32) -> HeldOutRows {
+        match epoch.cmp(&self.epochs) {
+            Ordering::Less => HeldOutRows::Scored,
+            Ordering::Equal => HeldOutRows::Measured,
+            Ordering::Greater => HeldOutRows::Trained,
+        }
+    }
+}
+
 /// The rows' weights, each of which is a sample weight times a class weight.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RowWeights {
@@ -244,9 +316,9 @@ impl RowWeights {
 
     /// [`Recipe::damping`], for a job whose first step times its epochs is `total_step`.
     ///
-    /// A heavy row needs a small step: at a large one it is clipped by [`STEP_CAP`], and without
-    /// the cap it would undo what the other rows have taught. So uneven weights get a smaller
-    /// step, which also falls faster. It may be only as small as the objective's curvature allows,
+    /// A heavy row needs a small step: at a large one it is learnt at once, whatever its weight, and
+    /// undoes what the other rows have taught. So uneven weights get a smaller step, which also
+    /// falls faster. It may be only as small as the objective's curvature allows,
     /// or the weights of rare features would stop short of their optimum.
     fn damping(self, shape: Shape, norm: f64, c: f64, total_step: f64) -> f64 {
         let rows_per_weight = rows_per_class(shape) / f64::from(shape.features.max(1));
@@ -275,8 +347,10 @@ impl ClassRule {
         let worth = rows as f64 * worth_of_a_row(stats);
         // About 10 for a class worth 3 rows, 7 for 32 rows, 3 for 1,000 rows and 1 for 100,000.
         let by_size = (7.0 + abundance(stats)) * exp(-0.25 * ln((worth + 8.0) / 40.0));
-        // With few classes to beat, a large margin only makes the model too sure of itself.
-        let margin = by_size * competition(stats.shape);
+        // A margin keeps a model learning once it has memorised its rows. With few classes to beat,
+        // or too few features to memorise with, a large one only makes it too sure of itself.
+        let capacity = (ln(stats.shape.features.into()) / ln(FEATURES_FOR_FULL_MARGIN)).max(0.5);
+        let margin = by_size * competition(stats.shape).min(capacity);
         let admission = (1 << ALWAYS_ADMITTED_LOG_ROWS) as f32 / rows.max(1) as f32;
         Self { margin: margin as f32, admission, may_hold_out: rows >= 3 }
     }
@@ -308,9 +382,9 @@ fn abundance(stats: &DataStats) -> f64 {
 
 /// A job that sees each class only a few times takes larger steps. So does a short job, unless it
 /// has a parent to start from.
-fn default_step(config: &Config, stats: &DataStats, layout: &Layout) -> f64 {
+fn default_step(config: &Config, stats: &DataStats, layout: &Layout, has_parent: bool) -> f64 {
     let (rows_per_class, epochs) = (rows_per_class(layout.shape), f64::from(config.epochs));
-    let most_hurry = if config.parent.is_some() { 1.0 } else { 4.0 };
+    let most_hurry = if has_parent { 1.0 } else { 4.0 };
     if config.exact {
         return EXACT_STEP
             * (5.0 / epochs).min((500.0 / rows_per_class).sqrt()).clamp(1.0, most_hurry);
@@ -333,19 +407,33 @@ mod tests {
             shape: Shape::new(rows, rows * row_length, features, 1000),
             typical_norm: 1.0,
             row_length: row_length as f64,
+            has_bins: false,
             classes: Vec::new(),
             columns: Vec::new(),
             frequency_steps: Vec::new(),
         };
         let config = Config::default();
-        let step = default_step(&config, &stats, &Layout::estimate(&config, stats.shape));
+        let step = default_step(&config, &stats, &Layout::estimate(&config, stats.shape), false);
         (step, ClassRule::new(&config, &stats, class_rows).margin)
+    }
+
+    #[test]
+    fn a_large_share_of_the_rows_is_held_out_of_only_half_the_job() {
+        for rows in [10, 300, 5000, 131_000, 132_000, 1 << 20, 1 << 30] {
+            for epochs in 1..=20 {
+                let HoldOut { share, epochs: held, .. } = HoldOut::new(rows, epochs);
+                assert!(held < epochs && share <= 1.0 / 8.0, "{rows} rows, {epochs} epochs");
+                assert!(share <= 1.0 / 64.0 || held <= epochs / 2, "{rows} rows, {epochs} epochs");
+            }
+            let count = HoldOut::new(rows, 10).share * rows as f64;
+            assert!(rows < 300 || count.round() as u64 >= (rows / 8).min(2048), "{rows} rows");
+        }
     }
 
     #[test]
     fn long_sparse_rows_count_as_fewer_short_ones() {
         assert_eq!(step_and_margin(80, 96, 100_000), step_and_margin(20, 12, 100_000));
         assert_ne!(step_and_margin(80, 96, 100_000), step_and_margin(80, 12, 100_000));
-        assert_eq!(step_and_margin(80, 96, 96), step_and_margin(80, 12, 12));
+        assert_eq!(step_and_margin(80, 96, 96), step_and_margin(80, 24, 96));
     }
 }

@@ -27,6 +27,9 @@ const UNMEASURED_LOG_TOTAL: f32 = 5.0;
 /// The prior probability of a class whose rows all have a weight of zero.
 const MIN_PRIOR: f64 = 1e-12;
 
+/// A class is small if it has fewer rows than this, and fewer than the mean class.
+const SMALL_CLASS_ROWS: f64 = 32.0;
+
 /// A loss of 1 in a [`LossSum`].
 const LOSS_ONE: f64 = (1 << 24) as f64;
 
@@ -238,16 +241,16 @@ impl Schedule {
         let key = hash_words(&[self.seed, index.into()]);
         for (number, row) in block.iter().enumerate() {
             let class = row.class as usize;
-            let weight =
-                (row.weight * self.class_weights.get(class).ok_or_else(foreign)?).min(f32::MAX);
+            let weight = row.weight * self.class_weights.get(class).ok_or_else(foreign)?;
             row.copy_to(&mut features, &mut values);
             let draw = mix(key.wrapping_add(number as u64)) as f64 / u64::MAX as f64;
             let is_held_out =
-                draw < self.recipe.held_out_share && self.class_rules[class].may_hold_out;
+                draw < self.recipe.hold_out.share && self.class_rules[class].may_hold_out;
+            let factor = if is_held_out { self.recipe.hold_out.weight } else { 1.0 };
             let squared_norm: f64 = values.iter().map(|&x| f64::from(x) * f64::from(x)).sum();
             // The sum of no values is negative zero, and adding zero makes it positive.
             builder.push(
-                Target::new(self.positions[class], weight, is_held_out),
+                Target::new(self.positions[class], (weight * factor).min(f32::MAX), is_held_out),
                 squared_norm as f32 + 0.0,
                 &features,
                 &values,
@@ -270,10 +273,7 @@ impl Schedule {
         (header.index, header.features) = (class_block, self.layout.shape.features);
         (header.class_count, header.part) = (classes.len() as u32, FINISHED);
         header.unit = self.recipe.unit;
-        Calibration {
-            temperature: header.temperature,
-            odds_compression: header.odds_compression,
-        } = self.recipe.calibration;
+        header.set_calibration(self.recipe.calibration);
         header.screen = ScreenState::default();
         header.intercepts = [UNUSED_LANE; LANES];
         for (lane, &class) in classes.iter().enumerate() {
@@ -317,11 +317,9 @@ impl Schedule {
         // Epoch 1 scores a model that is changing fast, against normalizers that are only a guess.
         // So the first held-out sums worth using are those that epoch 2 leaves for epoch 3.
         let held_out = std::mem::take(&mut header.held_out);
-        if header.epoch >= 3 && self.recipe.held_out_share > 0.0 {
-            Calibration {
-                temperature: header.temperature,
-                odds_compression: header.odds_compression,
-            } = held_out.fit(self.recipe.calibration, self.layout.shape.classes);
+        if (3..=self.recipe.hold_out.epochs + 1).contains(&header.epoch) {
+            header
+                .set_calibration(held_out.fit(self.recipe.calibration, self.layout.shape.classes));
         }
         (header.part, header.tiles_done) = (FINISHED, 0);
     }
@@ -343,7 +341,8 @@ impl Schedule {
         let mut sum = LossSum::default();
         for (row, target) in examples.rows.targets().enumerate() {
             if target.is_held_out() {
-                (next[row], losses[row]) = old[row].next_held_out(total[row]);
+                (next[row], losses[row]) = old[row].next_held_out(total[row], margins[row]);
+                losses[row] /= self.recipe.hold_out.weight;
             } else if self.layout.screened {
                 // Screening only estimates a row's mass, so more precision would keep only noise.
                 next[row] = next[row].rounded();
@@ -365,6 +364,8 @@ impl Schedule {
         if epoch <= self.measuring_epochs {
             return 0.0;
         }
+        // The calibration must fit the final model, which a large step would hide under its noise.
+        let epoch = if epoch == self.recipe.hold_out.epochs { self.epochs - 1 } else { epoch };
         let epochs_left = f64::from(self.epochs - epoch + 1) - (tile as f64 + 0.5) / tiles as f64;
         let epochs = f64::from(self.epochs - self.measuring_epochs);
         let linear = self.recipe.first_step * epochs_left / epochs;
@@ -415,11 +416,20 @@ impl Schedule {
             for lane in 0..header.class_count as usize {
                 let shift = rows.centre_sums[lane] * header.unit;
                 let intercept = f64::from(header.intercepts[lane]) - shift;
-                header.model_intercepts[lane] = (intercept / f64::from(header.temperature)) as f32;
+                let shift = self.intercept_shift(header.calibration(), header.classes[lane]);
+                header.model_intercepts[lane] =
+                    (intercept / f64::from(header.temperature) + shift) as f32;
             }
             let columns = rows.used_columns;
             return Ok(ClassBlock::assemble(header, &columns, bytes));
         }
+    }
+
+    /// The [`Calibration::intercept_shift`] of a class.
+    pub(crate) fn intercept_shift(&self, calibration: Calibration, class: u32) -> f64 {
+        let shape = self.layout.shape;
+        let limit = (1.0 / f64::from(shape.classes)).min(SMALL_CLASS_ROWS / shape.rows as f64);
+        calibration.intercept_shift(f64::from(self.priors[class as usize]) / limit)
     }
 
     /// The extra penalty that a block pays, if this is the end of a lap that has learnt anything.
@@ -429,7 +439,7 @@ impl Schedule {
             self.layout.block(header.index).own_rows as f64 / self.layout.shape.rows as f64;
         let key = hash_words(&[self.seed, header.epoch.into(), header.index.into()]);
         (header.part == FINISHED && strength > 0.0)
-            .then(|| Shrinkage::new(&self.recipe.frequency_steps, strength, own_share, key))
+            .then(|| Shrinkage::new(&self.recipe, strength, own_share, key))
     }
 
     /// The least stored weight that the end of a lap keeps, in a block with this unit.

@@ -93,6 +93,8 @@ pub struct DataStats {
     /// The mean number of non-zeros in a row, without runs of characters, which only repeat what a
     /// text's words say.
     pub row_length: f64,
+    /// Whether some features are the bins of a table's number column.
+    pub has_bins: bool,
     /// In class order.
     pub classes: Vec<ClassStats>,
     /// Those that the example blocks hold in other units, in feature order. Usually there are none.

@@ -10,6 +10,8 @@
 
 use rotamax_kernel::{WeightRow, exp, mix};
 
+use crate::recipe::Recipe;
+
 /// A factor of 1 in fixed point.
 const ONE: f64 = (1 << 15) as f64;
 
@@ -22,14 +24,15 @@ pub(crate) struct Shrinkage {
 }
 
 impl Shrinkage {
-    /// `frequency_steps` is as in [`crate::DataStats`], `own_share` is the share of all rows whose
-    /// class is in the block, and `key` seeds the rounding.
-    pub fn new(frequency_steps: &[u32], strength: f64, own_share: f64, key: u64) -> Self {
+    /// `own_share` is the share of all rows whose class is in the block, and `key` seeds the rounding.
+    pub fn new(recipe: &Recipe, strength: f64, own_share: f64, key: u64) -> Self {
         let range = |(k, &end): (usize, &u32)| {
-            let by_chance = 1.4 * (1_u64 << k) as f64 * own_share;
+            let least_rows = 1_u64 << k;
+            let pays = least_rows < recipe.exempt_feature_rows;
+            let by_chance = if pays { 1.4 * least_rows as f64 * own_share } else { 0.0 };
             (end, (ONE * exp(-strength * by_chance / (by_chance + 2.0))) as i32)
         };
-        Self { ranges: frequency_steps.iter().enumerate().map(range).collect(), key }
+        Self { ranges: recipe.frequency_steps.iter().enumerate().map(range).collect(), key }
     }
 
     /// The shrunken row, rounded at random.

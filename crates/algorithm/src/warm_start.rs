@@ -67,12 +67,11 @@ impl Schedule {
     /// A class block at epoch 0 of a warm start.
     ///
     /// `intercepts` and each of `rows` have the parent model's numbers for [`Self::classes_of`], lane
-    /// by lane. `rows` has this job's feature numbers, in any order. `temperature` is that of the
-    /// parent's [`ClassBlock::calibration`].
+    /// by lane. `rows` has this job's feature numbers, in any order. `calibration` is the parent's.
     pub fn inherited_block(
         &self,
         class_block: u32,
-        temperature: f32,
+        calibration: Calibration,
         intercepts: &[f32],
         mut rows: Vec<(u32, [f32; LANES])>,
     ) -> ClassBlock {
@@ -93,11 +92,14 @@ impl Schedule {
                 }
             }
         }
-        header.intercepts[..classes].iter_mut().for_each(|intercept| *intercept *= temperature);
+        for (intercept, &class) in header.intercepts.iter_mut().zip(self.classes_of(class_block)) {
+            let shift = self.intercept_shift(calibration, class);
+            *intercept = (*intercept - shift as f32) * calibration.temperature;
+        }
 
         let weights = rows.iter().flat_map(|(_, row)| &row[..classes]);
         let largest = weights.fold(0.0, |largest, weight| weight.abs().min(f32::MAX).max(largest));
-        let temperature = f64::from(temperature);
+        let temperature = f64::from(calibration.temperature);
         header.unit = header.unit.max(f64::from(largest) * temperature / LARGEST_INHERITED_WEIGHT);
         let factor = temperature / header.unit;
         let least = self.least_kept_weight(header.unit);

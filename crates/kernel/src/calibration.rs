@@ -2,14 +2,15 @@
 //!
 //! A margin makes a model too sure or too unsure of itself, by an amount that depends on the data.
 //! And on real data even the surest answers are sometimes wrong, far more often than a softmax says.
-//! So a model has two more numbers, which change no class's rank:
+//! So a model has two more numbers:
 //!
-//! - All scores are divided by the *temperature*.
+//! - All scores are divided by the *temperature*. See [`Calibration::intercept_shift`] for the
+//!   intercepts.
 //! - If the best class then has log-odds `z > 0`, they become `ln(1 + c·z) / c`, where `c` is the
 //!   *odds compression*. The other classes share what it gives up, in proportion.
 //!
-//! To fit them, some rows are *held out*: they are scored as usual, but change no weights until the
-//! last epoch. A held-out row's normalizer has its true class's log-odds and the entropy of its
+//! To fit them, some rows are *held out*: they are scored as usual, but change no weights until late
+//! in the job. A held-out row's normalizer has its true class's log-odds and the entropy of its
 //! predicted probabilities. Every lap meets every normalizer, so all class blocks arrive at the same
 //! two numbers without hearing from each other. `journal/calibration.md` has the measurements.
 
@@ -21,15 +22,14 @@ use crate::{Normalizer, exp, ln};
 /// A weighted loss or entropy of 1 in fixed point.
 const ONE: f64 = 256.0;
 
-/// The temperature is fitted on the rows with more entropy than this.
-const UNSURE_ENTROPY: f32 = 0.1;
+/// The odds compression is fitted on the rows with at most this entropy, and the temperature on the others.
+const SURE_ENTROPY: f32 = 0.1;
 
-/// The odds compression is fitted on the rows with less entropy than this.
-const SURE_ENTROPY: f32 = 0.04;
+/// See [`HeldOutSums::temperature`].
+const TEMPERATURE_EXPONENT: f64 = 0.6;
 
-/// Sure rows that are right are counted by the nearest of these log-odds. Mass is summed in fixed
-/// point, which shows no odds beyond about 12.
-const LOG_ODDS: [f32; 4] = [5.75, 7.5, 9.5, 13.0];
+/// Sure rows that are right are counted by the nearest of these log-odds.
+const LOG_ODDS: [f32; 4] = [4.75, 6.5, 9.0, 13.0];
 
 /// The usual entropy of the classes other than the best one, among themselves.
 const ENTROPY_OF_THE_REST: f64 = 2.0;
@@ -53,6 +53,16 @@ pub struct Calibration {
 impl Calibration {
     /// Leaves the scores and the softmax as they are.
     pub const NONE: Self = Self { temperature: 1.0, odds_compression: 0.0 };
+
+    /// What is added to the intercept of a class, once that has been divided by the temperature.
+    /// `relative_size` is the class's prior probability over the one under which a class is small.
+    ///
+    /// The temperature corrects the evidence of a row's features. Dividing the log prior by it too
+    /// would overrate small classes, so that is undone for them. Undoing it for all classes would
+    /// favour the largest, and cost the others much of their recall.
+    pub fn intercept_shift(self, relative_size: f64) -> f64 {
+        (1.0 - 1.0 / f64::from(self.temperature)) * ln(relative_size.min(1.0))
+    }
 }
 
 /// By how much a model with this odds compression lowers the score of its best class, if the softmax
@@ -79,13 +89,13 @@ impl HeldOutSums {
     pub(crate) fn add_row(&mut self, normalizer: Normalizer, weight: f32) {
         let [log_odds, entropy] = normalizer.log_odds_and_entropy();
         let (mut row, count) = (Self::default(), u16::from(weight > 0.0));
-        if entropy > UNSURE_ENTROPY {
+        if entropy > SURE_ENTROPY {
             let weighted = |x: f64| (x * f64::from(weight) * ONE + 0.5) as u32;
             row.loss = weighted(ln(1.0 + exp(-f64::from(log_odds))));
             (row.entropy, row.unsure_rows) = (weighted(entropy.into()), count);
-        } else if entropy < SURE_ENTROPY && log_odds < 0.0 {
+        } else if log_odds < 0.0 {
             row.sure_and_wrong = count;
-        } else if entropy < SURE_ENTROPY {
+        } else {
             let is_nearer_the_next = |pair: &&[f32]| pair[0] + pair[1] < 2.0 * log_odds;
             let nearest = LOG_ODDS.windows(2).filter(is_nearer_the_next).count();
             row.sure_and_right[nearest] = count;
@@ -112,13 +122,14 @@ impl HeldOutSums {
     }
 
     /// The slope of the log-loss `L` in the scale of the scores is `L − H`, where `H` is the entropy.
-    /// The best temperature is close to `(L / H)^0.4`. Sure rows are left out, because their few huge
+    /// The best temperature is close to `(L / H)^0.6`. Sure rows are left out, because their few huge
     /// losses would decide the ratio, and are the odds compression's to deal with.
     fn temperature(&self, prior: f64) -> f64 {
         // Adding 1 to both sums keeps data that is predicted almost perfectly from a wild ratio.
-        let fitted = 0.4 * ln((f64::from(self.loss) + ONE) / (f64::from(self.entropy) + ONE));
+        let fitted = TEMPERATURE_EXPONENT
+            * ln((f64::from(self.loss) + ONE) / (f64::from(self.entropy) + ONE));
         let share = f64::from(self.unsure_rows) / (f64::from(self.unsure_rows) + PRIOR_ROWS);
-        exp(share * fitted + (1.0 - share) * ln(prior)).clamp(0.5, 2.5)
+        exp(share * fitted + (1.0 - share) * ln(prior)).clamp(0.5, 3.0)
     }
 
     /// The compression at which the model expects as many mistakes of its sure rows as they made.

@@ -10,6 +10,7 @@
 mod calibration;
 mod dispatch;
 mod elementary;
+mod gradient;
 mod hash;
 mod index;
 mod mass;
@@ -36,5 +37,5 @@ pub use rows::{IndexedRows, IndexedRowsBuilder, NonzeroFormat, Target};
 pub use screen::{ScreenRule, ScreenState};
 pub use simd::{LANES, nonzero_lanes, prefetch, set_bits};
 pub use snapshot::max_snapshot_bytes;
-pub use tile::{BlockClasses, Scratch, Tile, UNUSED_LANE, UpdateRule, Work};
+pub use tile::{BlockClasses, HeldOutRows, Scratch, Tile, UNUSED_LANE, UpdateRule, Work};
 pub use weights::{WeightRow, WeightTable};

@@ -104,13 +104,13 @@ impl Normalizer {
         f32::from_bits(self.log_total)
     }
 
-    /// `ln R`.
+    /// `ln R`. `margin` is that of the row's class.
     #[inline(always)]
-    pub(crate) fn log_rest(self, target: Target) -> f32 {
+    pub(crate) fn log_rest(self, target: Target, margin: f32) -> f32 {
         if !target.is_held_out() {
             return f32::from_bits(self.rest);
         }
-        self.log_total() - softplus(self.log_odds_and_entropy()[0])
+        self.log_total() - softplus(self.log_odds_and_entropy()[0] - margin)
     }
 
     /// Only for a held-out row.
@@ -157,8 +157,9 @@ impl Normalizer {
         (Self::ordinary(log_total, log_rest), loss)
     }
 
-    /// A held-out row's next normalizer and its log-loss. It has no margin and no memory.
-    pub fn next_held_out(self, total: Tally) -> (Self, f32) {
+    /// A held-out row's next normalizer and its log-loss. It has no memory, and only its `Z` has the
+    /// margin.
+    pub fn next_held_out(self, total: Tally, margin: f32) -> (Self, f32) {
         let old_log_total = self.log_total();
         let log_rest = old_log_total + fast_ln(total.mass());
         let short = |bits: u32| f32::from(bits as i16) / SHORT_ONE;
@@ -169,7 +170,14 @@ impl Normalizer {
         let growth = log_total - old_log_total;
         let mean_score =
             short(total.scores >> 16) * fast_exp(-growth) + short(total.scores) * fast_exp(-loss);
-        (Self::held_out(log_total, true_score - log_rest, growth - mean_score), loss)
+        (
+            Self::held_out(
+                log_rest + softplus(true_score - log_rest - margin),
+                true_score - log_rest,
+                growth - mean_score,
+            ),
+            loss,
+        )
     }
 }
 

@@ -368,7 +368,7 @@ impl Screen {
     #[inline(always)]
     pub fn choose<S: Simd>(
         &mut self,
-        (own_rows, normalizers): (&[u16], &Normalizers),
+        (own_rows, held_out_rows, normalizers): (&[u16], &[(u16, u16)], &Normalizers),
         (state, rule): (&ScreenState, &ScreenRule),
         intercepts: &[f32; LANES],
         (mut draw, step): (u32, f32),
@@ -384,7 +384,7 @@ impl Screen {
             ((level - level_of_bucket_zero) / LEVEL_STEPS as i16).clamp(0, BUCKETS as i16 - 1) as u8
         };
         let boosts = probabilities.map(|probability| CERTAIN / f32::from(probability));
-        for &(row, key) in normalizers.held_out_rows() {
+        for &(row, key) in held_out_rows {
             let is_certain = held_out_boost(boosts[usize::from(bucket_of(row, key))]) == 1.0;
             self.marks.mark_if(is_certain, row);
         }

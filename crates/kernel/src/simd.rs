@@ -129,6 +129,19 @@ pub(crate) trait Simd: Vector {
     }
 }
 
+/// A vector with 1 in the lanes before `lane`, and 0 in the others.
+#[inline(always)]
+pub(crate) fn ones_before<S: Simd>(lane: usize) -> S {
+    static ONES_THEN_ZEROS: [[f32; LANES]; 2] = [[1.0; LANES], [0.0; LANES]];
+    S::from_array(ONES_THEN_ZEROS.as_flattened()[LANES - lane..].first_chunk().expect("it has 32"))
+}
+
+/// A vector with 1 in this lane, and 0 in the others.
+#[inline(always)]
+pub(crate) fn one_at<S: Simd>(lane: usize) -> S {
+    ones_before::<S>(lane).mul_add(S::splat(-1.0), ones_before(lane + 1))
+}
+
 impl Vector for f32 {
     #[inline(always)]
     fn splat(value: f32) -> Self {

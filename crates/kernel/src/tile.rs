@@ -1,12 +1,10 @@
 //! The hot loop: one example block against one class block.
 //!
 //! Screening chooses some rows, each with a probability `π`. For each chosen row `x` in turn, with
-//! scores `s = W·x + c`, the gradient `g` has one entry for each class of the block:
+//! scores `s = W·x + c`, the wrong classes' `exp(s) / (Z·π)` go into the row's mass. The gradient `g`
+//! has one entry for each class of the block, which [`crate::gradient`] defines, and the update is
 //!
 //! ```text
-//! a wrong class    g = min(exp(s) / (Z·π), 1)              and exp(s) / (Z·π) goes into the mass
-//! the true class   g = −1 / (1 + exp(s − margin) / R)
-//!
 //! c −= intercept_step · g         W −= step · (g + the neighbours' share of g) · x
 //! ```
 //!
@@ -26,12 +24,13 @@ use serde::{Deserialize, Serialize};
 use crate::{
     IndexedRows, LANES, Mass, Normalizers, ScreenRule, ScreenState, WeightTable,
     dispatch::Routine,
+    gradient::{RowLoss, TrueClass},
     hash::uniform_pair,
     mix, prefetch,
     rows::Rows,
     screen::{Choice, Screen, held_out_boost},
     set_bits,
-    simd::{Simd, Vector},
+    simd::{Simd, Vector, one_at, ones_before},
     terms::Terms,
 };
 
@@ -56,7 +55,7 @@ pub const UNUSED_LANE: f32 = -1e30;
 pub struct UpdateRule {
     /// The intercepts' step, as a multiple of the weights' step.
     pub intercept_share: f32,
-    /// A row's step is at most this over its `‖x‖²`.
+    /// The step of a row of weight 1 is at most this over its `‖x‖²`.
     pub step_cap: f32,
     /// `τ` for rows whose true class is in another block.
     pub sample_other_rows_below: f32,
@@ -137,6 +136,17 @@ pub struct BlockClasses {
     pub admission: [f32; LANES],
 }
 
+/// What an epoch does with the rows that are held out to fit the [`crate::Calibration`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HeldOutRows {
+    /// They are scored as other rows are, and change no weights.
+    Scored,
+    /// The same, but they are scored in more class blocks, because they give the final calibration.
+    Measured,
+    /// They change the weights as other rows do.
+    Trained,
+}
+
 /// Everything that one tile reads and writes. [`crate::Kernel::run`] runs it.
 pub struct Tile<'a> {
     /// The example block.
@@ -157,8 +167,8 @@ pub struct Tile<'a> {
     pub rule: &'a UpdateRule,
     /// The step size. With a step of zero, the tile only measures mass.
     pub step: f32,
-    /// Whether held-out rows change the weights too, as they do in the last epoch.
-    pub trains_held_out_rows: bool,
+    /// What is done with the rows that are marked as held out.
+    pub held_out_rows: HeldOutRows,
     /// The seed of this tile's other draws.
     pub key: u64,
     /// Where the draws that choose rows start.
@@ -239,7 +249,9 @@ impl Tile<'_> {
         let own_rows = rows.own_rows(self.classes.index);
         prefetch(own_rows.as_ptr(), 1);
         screen.add_hints::<S>(rows, self.weights, state, work);
-        let rows = (own_rows, self.normalizers);
+        let is_measuring = self.held_out_rows == HeldOutRows::Measured;
+        let held_out = if is_measuring { self.normalizers.held_out_rows() } else { &[] };
+        let rows = (own_rows, held_out, self.normalizers);
         screen.choose::<S>(
             rows,
             (state, rule),
@@ -317,7 +329,7 @@ impl Tile<'_> {
                 (usize::from(choice.row), boosts[usize::from(choice.bucket) % LANES]);
             let (target, (draw, dither)) = (rows.head(row).target, self.draws(row));
             let is_other = target.class_block() != self.classes.index;
-            let is_done = is_other & !target.is_held_out();
+            let is_done = is_other & !(target.is_held_out() & !self.trains_held_out_rows());
             found[count] = Mass::of_wrong_classes(row, boosted(mass, boost), dither, coarse_bits);
             count += usize::from(is_done & !found[count].is_zero());
             if self.screen_rule.is_some() {
@@ -330,6 +342,11 @@ impl Tile<'_> {
         }
         self.mass.extend_from_slice(&found[..count]);
         needed
+    }
+
+    #[inline(always)]
+    fn trains_held_out_rows(&self) -> bool {
+        self.held_out_rows == HeldOutRows::Trained
     }
 
     /// The uniform numbers that decide whether a row makes an update, and how its mass is rounded.
@@ -365,13 +382,15 @@ impl Tile<'_> {
         }
         let scores = scores.add(S::splat(-log_total));
         let masses = scores.exp();
-        if target.is_held_out() {
-            boost = held_out_boost(boost);
+        if target.is_held_out() && (is_own || !self.trains_held_out_rows()) {
+            if self.held_out_rows == HeldOutRows::Measured {
+                boost = held_out_boost(boost);
+            }
             let mass = masses.sum();
             let weighted = masses.mul(scores).sum() * (boosted(mass, boost) / mass.max(1e-30));
             self.mass.push(Mass::of_wrong_classes(row, boosted(mass, boost), dither, 0));
             self.mass.push(Mass::of_held_out(row, true_score - log_total, weighted, dither));
-            if !self.trains_held_out_rows {
+            if !self.trains_held_out_rows() {
                 return;
             }
         } else if is_own {
@@ -379,34 +398,40 @@ impl Tile<'_> {
             self.mass.push(Mass::of_true_class(row, true_score));
         }
 
-        let mut gradient = masses.mul(S::splat(boost)).min(S::splat(1.0));
-        let (mut largest, mut sample_below) =
-            (gradient.largest(), self.rule.sample_other_rows_below);
+        let mut true_class = None;
         if is_own {
-            let margin =
-                if target.is_held_out() { 0.0 } else { self.classes.margins[target.lane()] };
-            let pull = 1.0 / (1.0 + Vector::exp(true_score - margin - normalizer.log_rest(target)));
-            gradient = one_at::<S>(target.lane()).mul_add(S::splat(-pull), gradient);
-            (largest, sample_below) = (largest.max(pull), self.rule.sample_own_rows_below);
+            let margin = self.classes.margins[target.lane()];
+            let log_rest = normalizer.log_rest(target, margin);
+            let log_mass = true_score - margin - log_total;
+            true_class = Some(TrueClass::new(target.lane(), log_mass, log_rest - log_total));
         }
+        let loss = RowLoss::new(masses.mul(S::splat(boost)), true_class);
+        let (mut gradient, largest) = loss.gradient();
+        let rule = self.rule;
+        let sample_below =
+            if is_own { rule.sample_own_rows_below } else { rule.sample_other_rows_below };
         let size = largest * target.weight;
         if size > draw * sample_below && self.step > 0.0 {
-            self.update(rows, (row, terms), gradient, (sample_below / size).max(1.0));
+            let step = (rule.step_cap / head.squared_norm).min(self.step * target.weight.min(1.0));
+            if target.weight > 1.0 {
+                let reach = step * (head.squared_norm + rule.intercept_share);
+                gradient = loss.gradient_of_copies(target.weight, reach);
+            }
+            self.update(rows, (row, terms), gradient, step * (sample_below / size).max(1.0));
             work.updates += 1;
         }
     }
 
-    /// Moves the weights and the intercepts against `boost` times the gradient.
+    /// Moves the weights and the intercepts against `step` times the gradient.
     #[inline(always)]
     fn update<S: Simd>(
         &mut self,
         rows: &Rows,
         (row, terms): (usize, Range<usize>),
         gradient: S,
-        boost: f32,
+        step: f32,
     ) {
         let (head, rule) = (rows.head(row), self.rule);
-        let step = (rule.step_cap / head.squared_norm).min(self.step * head.target.weight) * boost;
         let intercept_change = S::splat(-step * rule.intercept_share);
         *self.intercepts =
             gradient.mul_add(intercept_change, S::from_array(self.intercepts)).to_array();
@@ -453,17 +478,4 @@ fn share_with_neighbours<S: Simd>(gradient: S, classes: usize, rule: &UpdateRule
     let [fours, eights] = gradient.group_sums();
     let sums = fours.add(eights).add(S::splat(gradient.sum()));
     sums.mul_add(S::splat(rule.neighbour_share), gradient).mul(ones_before(classes))
-}
-
-/// A vector with 1 in the lanes before `lane`, and 0 in the others.
-#[inline(always)]
-fn ones_before<S: Simd>(lane: usize) -> S {
-    static ONES_THEN_ZEROS: [[f32; LANES]; 2] = [[1.0; LANES], [0.0; LANES]];
-    S::from_array(ONES_THEN_ZEROS.as_flattened()[LANES - lane..].first_chunk().expect("it has 32"))
-}
-
-/// A vector with 1 in this lane, and 0 in the others.
-#[inline(always)]
-fn one_at<S: Simd>(lane: usize) -> S {
-    ones_before::<S>(lane).mul_add(S::splat(-1.0), ones_before(lane + 1))
 }

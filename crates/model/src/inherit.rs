@@ -81,12 +81,7 @@ impl Inheritance {
             }
         })?;
         let intercepts = Vec::from_iter(lanes.iter().map(|&lane| parent.intercepts()[lane]));
-        Ok(schedule.inherited_block(
-            class_block,
-            parent.calibration().temperature,
-            &intercepts,
-            rows,
-        ))
+        Ok(schedule.inherited_block(class_block, parent.calibration(), &intercepts, rows))
     }
 
     /// The most memory that [`Self::inherit`] touches for a parent block with this many rows, with

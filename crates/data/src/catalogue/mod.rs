@@ -379,6 +379,7 @@ mod tests {
             shape,
             typical_norm: 1.0,
             row_length: 0.0,
+            has_bins: false,
             classes: vec![ClassStats::new("a", 10_000, 10_000.0)],
             columns: Vec::new(),
             frequency_steps: Vec::new(),

@@ -164,7 +164,15 @@ fn convert(
     }
     let frequency_steps = frequency_steps(&runs);
     let row_length = shape.nonzeros as f64 / shape.rows.max(1) as f64;
-    let stats = DataStats { shape, typical_norm, row_length, classes, columns, frequency_steps };
+    let stats = DataStats {
+        shape,
+        typical_norm,
+        row_length,
+        has_bins: false,
+        classes,
+        columns,
+        frequency_steps,
+    };
     let groups = vocabulary
         .map(|old| FeatureGroups::of_old_model(old.groups, old.centres, typical_norm as f32));
     let options = ReadOptions { untyped_cells: true, ..options.for_model(groups.is_some()) };

@@ -66,6 +66,11 @@ impl FeatureGroups {
         matches!(self.groups[usize::from(group)].kind, Kind::Characters(_))
     }
 
+    /// Whether any number column has two bins or more.
+    pub fn has_bins(&self) -> bool {
+        self.centres.iter().any(|centres| centres.len() > 1)
+    }
+
     /// How many bins the group has. It is 0 unless the group is a number column.
     pub fn bins(&self, group: u16) -> u32 {
         self.centres[usize::from(group)].len() as u32

@@ -442,6 +442,7 @@ impl NumberedFeatures {
             typical_norm: typical_norm.into(),
             row_length: counted.map(|run| run.rows as f64 * f64::from(run.features)).sum::<f64>()
                 / summary.rows() as f64,
+            has_bins: groups.as_ref().is_some_and(FeatureGroups::has_bins),
             classes,
             columns,
             frequency_steps: frequency_steps(&chosen.runs),

@@ -41,7 +41,12 @@ impl Fixture {
                     .for_each(|(w, label)| *w = weight(label, Some(key)));
                 (feature, row)
             });
-            schedule.inherited_block(index, 1.0, &intercepts, rows.collect())
+            schedule.inherited_block(
+                index,
+                rotamax_algorithm::Calibration::NONE,
+                &intercepts,
+                rows.collect(),
+            )
         });
         Self { blocks: blocks.collect(), scratch, data, config, schedule }
     }

@@ -176,8 +176,12 @@ fn other_files_are_never_replaced() {
 #[test]
 fn no_nan_reaches_a_model() {
     let mut fixture = Fixture::random(10, 20, 4, 1);
-    fixture.blocks[1] =
-        fixture.schedule.inherited_block(1, 1.0, &[0.0, 1.0, f32::NAN, 0.0], vec![]);
+    fixture.blocks[1] = fixture.schedule.inherited_block(
+        1,
+        rotamax_algorithm::Calibration::NONE,
+        &[0.0, 1.0, f32::NAN, 0.0],
+        vec![],
+    );
     assert_eq!(fixture.write(&fixture.path("model")).unwrap_err().kind, ErrorKind::Damaged);
     assert!(!fixture.path("model").exists());
 }

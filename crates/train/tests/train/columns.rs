@@ -89,7 +89,7 @@ fn the_bits_are_the_references_and_pinned() {
     let bench = beside_words(MIXED, 100);
     let found = [None, Some(0.1)]
         .map(|c| train_every_way(&bench, &Config { c, part_rows: Some(500), ..epochs(10) }));
-    assert_eq!(found, ["307750b9002d", "74ccbd4c35d5"]);
+    assert_eq!(found, ["3645e059b9dd", "73437794bd1d"]);
     assert_interruptions_change_nothing(&bench, &epochs(3));
 }
 

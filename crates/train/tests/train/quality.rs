@@ -48,7 +48,6 @@ fn sparse_rows_give_a_better_and_smaller_model_even_with_split_laps() {
     }
 }
 
-/// Half of the features are negative, so hints need the smallest weights too.
 #[test]
 fn answers_given_over_nine_tenths_are_right_as_often_as_they_say() {
     // One label in forty is wrong, whatever the row. No temperature can express that.
@@ -92,6 +91,7 @@ fn answers_given_over_nine_tenths_are_right_as_often_as_they_say() {
     }
 }
 
+/// Half of the features are negative, so hints need the smallest weights too.
 #[test]
 fn sparse_signed_rows_lose_nothing() {
     let flip = |pair: &str| match pair.split_once(':') {
@@ -113,6 +113,20 @@ fn dense_signed_rows_with_one_class_in_half_of_them_lose_nothing() {
     };
     let text = String::from_iter((0..30_000).map(row));
     assert_as_good(run(&text, &epochs(10)).0, run(&text, &exact(10)).0);
+}
+
+/// A model of so few noisy rows is far too sure of itself, by an amount that no fixed number suits.
+#[test]
+fn a_thousand_noisy_rows_get_their_own_calibration() {
+    let row = |row: u64| {
+        let class = mix(row) % 20;
+        let value = |column| 0.3 * normal(class << 8 | column) + normal((row + 100) << 8 | column);
+        let pairs = (1..=30).map(|column| format!(" {column}:{:.3}", value(column)));
+        format!("{class}{}\n", String::from_iter(pairs))
+    };
+    let text = String::from_iter((0..1500).map(row));
+    let [default, exact] = [epochs(10), exact(10)].map(|config| run(&text, &config).0);
+    assert!(default.log_loss < exact.log_loss, "{default:?} against {exact:?}");
 }
 
 /// The classes are Gaussian with equal variances, so with balanced weights the best model is known:

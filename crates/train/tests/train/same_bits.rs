@@ -134,7 +134,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["faff833bc1f1", "68d89418da80", "f35d26e42f6e", "6d753f57e8cb", "f03d8adb163c"]
+        ["c73f5d3a1546", "583273169f58", "8003aed467b0", "91eb90504c24", "f279e7b38326"]
     );
 }
 
