@@ -206,7 +206,6 @@ impl Routine for Tile<'_> {
         let (mut left, mut scored) = (&chosen[..], [Scored::default(); BATCH_ROWS]);
         let mut prefetched = 0;
         while !left.is_empty() {
-            // If every row is scored, the processor prefetches the rows by itself.
             let wanted = chosen.len() - left.len() + 3 * PREFETCHED_ROWS;
             while self.screen_rule.is_some() && prefetched < wanted {
                 self.prefetch_rows(rows, &chosen, prefetched);
@@ -300,6 +299,10 @@ impl Tile<'_> {
         let intercepts = S::from_array(self.intercepts);
         for (place, choice) in chosen[..count].iter().enumerate() {
             let row = usize::from(choice.row);
+            // Without screening the rows are consecutive, but the processor does not look far enough ahead.
+            if self.screen_rule.is_none() && row + count < rows.len() {
+                rows.prefetch_nonzeros(row + count);
+            }
             let dot: S = self.scratch.batch.dot(weights, starts[place]..starts[place + 1]);
             let scores = dot.mul_add(S::splat(unit * rows.head(row).value_unit), intercepts);
             let masses = scores.add(S::splat(-self.normalizers.values()[row].log_total())).exp();
