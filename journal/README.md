@@ -18,6 +18,7 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 
 | The cluster | Decision |
 |---|---|
+| [stage-cost.md](stage-cost.md) | A class block travels between stages as a snapshot, and tiles read less memory |
 | [stages.md](stages.md) | The leader gives out one stage of a lap at a time, and a slice has several holders |
 | [overlapping-slices.md](overlapping-slices.md) | Why nodes' slices overlap, and how laps are routed round slow and lost nodes |
 | [fault-costs.md](fault-costs.md) | What slow, paused and lost nodes cost, and how stages and slices are chosen to keep that small |

@@ -114,7 +114,8 @@ A screened epoch's work depends on how many blocks an uncertain row is scored ag
 
 - Each epoch's record has the work that it measured (d5019ba). A new leader places the job by it, and `plan --like JOB` scales it.
 - The constants were fitted again on the sets below. Screening had become far cheaper, and fetching a row had been left out.
-- Without `--like`, `plan` gives the range that those sets span: half to three times the estimated work.
+- Without `--like`, `plan` gives the range that those sets span: half to three times the estimated work. The lower end became 0.3 when
+  tiles got faster ([stage-cost.md](stage-cost.md)).
 
 These are mean seconds of ten epochs on 8 one-thread nodes. They shared a machine of 32 cores whose load was from 40 to 80, so the same job took 1.03 s and 1.47 s.
 

@@ -54,7 +54,7 @@ A class block is one immutable string of bytes in memory, on the wire, on disk a
 table with one cache line for each feature, and closes it again. We did not build arithmetic that works on the bytes themselves,
 because an update can lengthen a row. Opening and closing take about 10% of the processor's time on one machine,
 and 18% on a cluster, where they happen at every slice. We tried writing and reading short rows without branches, and measured no gain: both
-forms took 30 to 50 ns a row each way on a busy machine.
+forms took 30 to 50 ns a row each way on a busy machine. A block in mid-lap now has a form of its own: see [stage-cost.md](stage-cost.md).
 
 Weights are 16-bit integers times one unit for the block. The L2 penalty shrinks the unit, and all weights are halved when
 the unit gets too small or a weight too large. The last version kept floats, and used integers only as a faster copy. Having

@@ -554,3 +554,32 @@ impl Entries for OfOneSign<'_> {
         visit(&batch[..count]);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_of_any_length_are_read_back_in_both_formats() {
+        for format in [NonzeroFormat::Packed { feature_bits: 20 }, NonzeroFormat::Wide] {
+            // The largest value is 2,047, so the unit is 1.
+            let row = |length: u32| -> (Vec<u32>, Vec<i16>) {
+                (0..length).map(|i| (length + 9001 * i, 2047 - 100 * i as i16)).unzip()
+            };
+            let lengths = Vec::from_iter((0..40).chain([1]));
+            let mut builder = IndexedRowsBuilder::new(format, lengths.len(), 0);
+            for (features, values) in lengths.iter().map(|&length| row(length)) {
+                let values = Vec::from_iter(values.into_iter().map(f32::from));
+                builder.push(Target::default(), 1.0, &features, &values);
+            }
+            let block = builder.finish(0, 1, 0);
+            for (number, &length) in lengths.iter().enumerate() {
+                let (nonzeros, count) = (block.view().nonzeros(number), length as usize);
+                let (mut features, mut values) = ([0; 64], [0; 64]);
+                nonzeros.unpack(&mut features, &mut values);
+                assert_eq!((features[..count].to_vec(), values[..count].to_vec()), row(length));
+                assert_eq!((0..nonzeros.len()).map(|i| nonzeros.get(i)).unzip(), row(length));
+            }
+        }
+    }
+}

@@ -34,7 +34,8 @@ pub(crate) fn prefetch_rows(rows: &[WeightRow], slots: &[u32]) {
     slots.iter().for_each(|&slot| prefetch(rows.as_ptr().wrapping_add(slot as usize), 1));
 }
 
-/// The non-zeros of one or more rows, end to end: each one's feature, its slot in a weight table, and its value.
+/// The non-zeros of one or more rows, end to end: each one's feature, its slot in a weight table, and
+/// its value.
 #[derive(Default)]
 pub(crate) struct Terms {
     features: Vec<u32>,

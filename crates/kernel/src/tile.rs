@@ -299,7 +299,7 @@ impl Tile<'_> {
         let intercepts = S::from_array(self.intercepts);
         for (place, choice) in chosen[..count].iter().enumerate() {
             let row = usize::from(choice.row);
-            // Without screening the rows are consecutive, but the processor does not look far enough ahead.
+            // Without screening the rows are consecutive, but the processor prefetches too few.
             if self.screen_rule.is_none() && row + count < rows.len() {
                 rows.prefetch_nonzeros(row + count);
             }

@@ -184,7 +184,7 @@ impl WeightTable {
         let mut magnitudes = Vec::from_iter(self.rows()[1..slots.len()].iter().map(magnitude));
         let (_, &mut last_to_go, _) = magnitudes.select_nth_unstable(count.max(1) - 1);
         let features = slots.feature_by_slot().to_vec();
-        self.clear(features.len());
+        self.clear(features.len() - 1);
         // No row gets a later slot than it had, so none is overwritten before it is read.
         for (slot, feature) in features.into_iter().enumerate().skip(1) {
             let row = self.rows()[slot];

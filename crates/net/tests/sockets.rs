@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use rotamax_host::{Connection, Network, Stream};
+use rotamax_host::{Connection, Network, PIECE_BYTES, Stream};
 use rotamax_net::{
     Credentials, Holder, Identity, Link, Listener, ServerTls, TcpNetwork, TokioRuntime,
 };
@@ -159,4 +159,23 @@ async fn an_answer_that_is_too_big_to_send_is_explained() {
     answerer.reply(Ok("x".repeat(9 << 20))).await.unwrap();
     let refusal = asker.await_reply::<String>().await.unwrap().unwrap_err();
     assert!(refusal.message.contains("too big"), "{refusal}");
+}
+
+#[tokio::test]
+async fn byte_strings_that_are_sent_together_are_received_one_by_one() {
+    let (near, far) = tokio::io::duplex(4099);
+    let [mut near, mut far] = [near, far]
+        .map(|end| Connection::new(Box::new(end), TokioRuntime::current(), Duration::from_secs(5)));
+    let piece = PIECE_BYTES as u32;
+    let strings = [1, 0, 70_000, 70_001, piece, 2 * piece + 5, 3].map(pattern);
+    let slices = strings.each_ref().map(Vec::as_slice);
+    let receive = async {
+        for sent in &strings {
+            let mut received = vec![0; sent.len()];
+            far.receiver.receive_bytes(&mut received).await?;
+            assert!(received == *sent, "the string of {} bytes was changed", sent.len());
+        }
+        Ok(())
+    };
+    tokio::try_join!(near.sender.send_byte_strings(&slices), receive).unwrap();
 }

@@ -29,7 +29,7 @@ const CORE_SECONDS_PER_SCORED_ROW: f64 = 200e-9;
 const CORE_SECONDS_PER_SCORED_NONZERO: f64 = 12e-9;
 /// The harder the classes are to tell apart, the more blocks a row is scored against. Real data has
 /// taken from the first to the second of these multiples of the estimate. See journal/admission.md.
-const SCREENED_WORK_RANGE: [f64; 2] = [0.5, 3.0];
+const SCREENED_WORK_RANGE: [f64; 2] = [0.3, 3.0];
 /// The same where every row is scored, so that few are learnt from.
 const CORE_SECONDS_PER_EXACT_NONZERO: f64 = 5e-9;
 /// The messages and wake-ups of one stage, on its holder and on the leader.
