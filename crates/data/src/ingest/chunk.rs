@@ -125,10 +125,6 @@ struct Slot {
 #[derive(Default)]
 struct Dictionary {
     slots: Vec<Slot>,
-    /// A shortcut for numbered features, which spares most of them the hashing. By index, it has one
-    /// more than the local number, and how many rows the term's slot has not been told of. It is as
-    /// long as `slots`, or empty.
-    by_index: Vec<(u32, u32)>,
     /// By local number.
     name_ends: Vec<u32>,
     names: Vec<u8>,
@@ -137,7 +133,7 @@ struct Dictionary {
 impl Dictionary {
     /// Asks for the slots that the row's terms will probably need.
     fn prefetch(&self, row: &RawRow) {
-        for &key in row.keys.iter().rev().take_while(|&&key| key >= self.by_index.len() as u64) {
+        for &key in &row.keys {
             let slot = self.slots.as_ptr().wrapping_add(range_of(key, self.slots.len()));
             rotamax_kernel::prefetch(slot, 1);
         }
@@ -148,22 +144,11 @@ impl Dictionary {
         while 8 * (self.name_ends.len() + row.keys.len()) >= 5 * self.slots.len() {
             self.grow();
         }
-        if !row.is_text() {
-            self.by_index.resize(self.slots.len(), (0, 0));
-        }
         local_numbers.clear();
         for (position, &key) in row.keys.iter().enumerate() {
-            if let Some((number @ 1.., rows)) = self.by_index.get_mut(key as usize) {
-                *rows += 1;
-                local_numbers.push(*number - 1);
-                continue;
-            }
             let place = self.find(key);
             if self.slots[place].group_and_rows == 0 {
                 self.slots[place] = self.new_term(row, position);
-            }
-            if let Some((number, _)) = self.by_index.get_mut(key as usize) {
-                *number = self.slots[place].local_number + 1;
             }
             self.slots[place].group_and_rows += 1;
             local_numbers.push(self.slots[place].local_number);
@@ -229,9 +214,7 @@ impl Dictionary {
             let term = slot.local_number as usize;
             let name_start = term.checked_sub(1).map_or(0, |before| self.name_ends[before]);
             let free = &mut next_free[range_of(slot.key, buckets as usize)];
-            let more_rows = self.by_index.get(slot.key as usize).map_or(0, |&(_, rows)| rows);
-            let slot = Slot { group_and_rows: slot.group_and_rows + more_rows, ..*slot };
-            entries[*free] = ListedTerm::new(&slot, self.name_ends[term] - name_start);
+            entries[*free] = ListedTerm::new(slot, self.name_ends[term] - name_start);
             local_numbers[*free] = slot.local_number;
             *free += 1;
         }
@@ -241,7 +224,6 @@ impl Dictionary {
     /// Keeps the table's size, since the next chunk will probably need as much.
     fn clear(&mut self) {
         self.slots.fill(Slot::default());
-        self.by_index.clear();
         self.name_ends.clear();
         self.names.clear();
     }
@@ -285,17 +267,16 @@ impl ChunkBuilder {
     /// Whether it has a row, and its rows and their dictionary take `max_bytes` of memory. One more
     /// row may be added after that.
     pub fn is_full(&self, max_bytes: usize) -> bool {
-        let Dictionary { by_index, name_ends, names, .. } = &self.dictionary;
-        let tables = TERM_BYTES * name_ends.len() + size_of_val(&by_index[..]);
-        let bytes = self.records.len() + names.len() + tables;
+        let Dictionary { name_ends, names, .. } = &self.dictionary;
+        let bytes = self.records.len() + names.len() + TERM_BYTES * name_ends.len();
         self.rows + 1 >= MOST_ROWS || (self.rows > 0 && bytes >= max_bytes)
     }
 
     /// About how much memory it keeps between chunks.
     pub fn memory_bytes(&self) -> usize {
-        let Dictionary { slots, by_index, name_ends, names } = &self.dictionary;
+        let Dictionary { slots, name_ends, names } = &self.dictionary;
         let buffers = self.records.capacity() + names.capacity() + 4 * name_ends.capacity();
-        buffers + size_of_val(&slots[..]) + 8 * by_index.capacity()
+        buffers + size_of_val(&slots[..])
     }
 
     /// The chunk of the rows that were added since the last call, if there are any.
