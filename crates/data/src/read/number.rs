@@ -11,9 +11,27 @@ pub fn plain_pair(line: &[u8], start: usize) -> Option<(u64, f32, usize)> {
     if !(1..=19).contains(&(at - start)) || line.get(at) != Some(&b':') {
         return None;
     }
+    if let Some((value, length)) = short_fraction(&line[at + 1..]) {
+        return Some((index, value as f32, at + length + 2));
+    }
     let (value, length) = fast_float2::parse_partial::<f64, _>(&line[at + 1..]).ok()?;
     let end = at + 1 + length;
     line.get(end).is_none_or(|&byte| byte == b' ').then_some((index, value as f32, end + 1))
+}
+
+/// A value such as `0.0914` that a space follows, and its length. Both numbers of the division are
+/// exact, so its result is the nearest `f64`.
+#[inline(always)]
+fn short_fraction(text: &[u8]) -> Option<(f64, usize)> {
+    let (mut numerator, mut denominator) = (0, 1);
+    for (places, &byte) in text.strip_prefix(b"0.")?.first_chunk::<9>()?.iter().enumerate() {
+        if !byte.is_ascii_digit() {
+            return (byte == b' ')
+                .then(|| (f64::from(numerator) / f64::from(denominator), 2 + places));
+        }
+        (numerator, denominator) = (10 * numerator + u32::from(byte - b'0'), 10 * denominator);
+    }
+    None
 }
 
 /// Values go through f64, as they do in scikit-learn's reader, so both give the same bits.
@@ -34,6 +52,12 @@ mod tests {
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        #[test]
+        fn so_are_short_fractions(value in "0\\.[0-9]{0,10}") {
+            let pair = plain_pair(format!("7:{value} 8:0.12345").as_bytes(), 0);
+            prop_assert_eq!(pair, Some((7, value.parse::<f64>().unwrap() as f32, value.len() + 3)));
+        }
 
         #[test]
         fn pairs_are_read_as_the_standard_library_reads_them(
