@@ -14,6 +14,7 @@ from blake3 import blake3
 
 from .record import Recorder, spawn
 
+_AT_FDCWD = -100
 _libc = ctypes.CDLL(None, use_errno=True)
 _CLOSE_WRITE, _MOVED_FROM, _MOVED_TO, _CREATE, _DELETE = 0x8, 0x40, 0x80, 0x100, 0x200
 _OVERFLOW = 0x4000
@@ -101,6 +102,14 @@ def _last_change(status: os.stat_result) -> float:
     return status.st_ctime if status.st_nlink else status.st_mtime
 
 
+def _created_at(path: Path) -> float:
+    """When the file was created, or 0 if that is not known. Only `statx` tells it."""
+    status, birth_time, birth_offset = ctypes.create_string_buffer(256), 0x800, 80
+    _libc.statx(_AT_FDCWD, bytes(path), 0, birth_time, status)
+    seconds, nanoseconds = struct.unpack_from("qI", status, birth_offset)
+    return seconds + nanoseconds / 1e9
+
+
 class DiskWatcher:
     """Uses inotify, because polling would miss the copies of a short epoch."""
 
@@ -185,7 +194,7 @@ class DiskWatcher:
             return None if mask & _CREATE and not pack else self._drained_at
         if status and pack and status.st_nlink < self._links[pack]:
             # So was another copy in its pack, and that removal has changed the pack's times.
-            return self._drained_at
+            return max(self._drained_at, _created_at(self._objects / name))
         return status and _last_change(status)
 
 

@@ -79,6 +79,24 @@ fn a_ring_is_formed_again_round_a_link_that_stays_cut() {
     });
 }
 
+/// Where slices have several holders, as above, laps may never need the link that is cut.
+#[test]
+fn a_cut_link_that_every_lap_needs_is_worked_round() {
+    tell(|| async {
+        let plan = JobPlan { rings: Some(1), ..JobPlan::default() };
+        let (cluster, job) = start_job(nodes_for_slices(7, &plan, 4), plan).await;
+        while holders(job).is_empty() {
+            Moment::Transfer.comes().await;
+        }
+        // A node that is cut off from the leader would simply be taken to be down.
+        let (ring, leader) = (holders(job).repeat(2), cluster.leader().await);
+        let link = ring.windows(2).find(|link| !link.contains(&leader)).unwrap();
+        let _cut = network::cut(&link[..1], &link[1..]);
+        assert_finishes(&cluster, job).await;
+        assert!(count_of("recovered: nodes worked round") > 0);
+    });
+}
+
 #[test]
 fn a_node_that_stays_cut_off_from_half_the_others_is_worked_round() {
     tell(|| async {
