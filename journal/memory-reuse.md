@@ -23,5 +23,8 @@ A large allocation is still a mapping of its own, but freed mappings of up to 16
 exact number of pages, so only the kept ones are waste. The limit comes out of the memory that admission already leaves to the process: about 500 MiB on a node of 27 GiB, and nothing below 768 MiB.
 Large nodes also get several heaps. `Buffer` and the global allocator had two ways of asking for huge pages, and now share one.
 
+The first version had two bugs, which `base/tests/allocator.rs` now reproduces. A process under `RLIMIT_DATA` could abort while it still kept freed mappings, so an allocation that fails now
+gives them up and tries again. And a child that was forked while another thread held their lock hung in its first large allocation, so a thread that finds the lock taken now does without them.
+
 **On its own, the gain was within the noise.** On eight other machines, with this change and those to where example blocks are stored, 50 million listings took 59.4 s against 60.5 s,
 and `kernel` 53.4 s against 53.3 s. The time to the end of scattering was 5.5 s against 6.3 s, and 2.7 s against 3.0 s.

@@ -287,6 +287,17 @@ mod tests {
         }
 
         #[test]
+        fn multiples_of_any_unit_come_back_exactly(
+            unit in prop_oneof![any::<u16>(), 0..0x100_u16, 0x7b00..0x8100_u16],
+            steps in prop::collection::vec(any::<i8>(), 1..8),
+        ) {
+            // The unit may be subnormal, zero, infinite or not a number.
+            let unit = f32::from_bits(u32::from(unit) << 16);
+            let values = Vec::from_iter(steps.iter().chain(&[127]).map(|&it| f32::from(it) * unit));
+            prop_assert!(round_trip(&vec![0; values.len()], &values) <= 6 * values.len());
+        }
+
+        #[test]
         fn any_row_comes_back_exactly(
             key_shift in 0..64_u32,
             scale in 0..10_i32,
