@@ -250,6 +250,12 @@ impl Cluster {
         self.circle.binary_search_by_key(&key(node), key)
     }
 
+    /// The node that is up and comes before this one on the hash ring.
+    pub fn predecessor(&self, node: &NodeName) -> Option<&NodeName> {
+        let (Ok(place) | Err(place)) = self.place_in_circle(node);
+        self.circle[..place].last().or(self.circle.last())
+    }
+
     pub fn end_session(&mut self, node: &NodeName, session: SessionId) {
         self.tickets.fail_session(session);
         self.copies_lost += 1;

@@ -561,12 +561,13 @@ impl EpochDriver {
                 turn += 1;
                 let (peer, accumulator) = &mergers[turn % mergers.len()];
                 let bytes = block_bytes * blocks.len() as u64;
-                let to = cluster.destination(
-                    &peer.name,
-                    bytes,
-                    inputs.normalizer_replicas,
-                    Durability::Fsynced,
-                );
+                // The node before it on the ring usually holds the slice too. If it has the second
+                // copy, it need not fetch the normalizers when the next epoch opens.
+                let before = cluster.predecessor(&peer.name);
+                let near =
+                    sources.iter().map(|(peer, _)| &peer.name).find(|&it| Some(it) == before);
+                let near = near.filter(|it| !placement.is_straggler(it)).unwrap_or(&peer.name);
+                let to = cluster.fixed_destination(near, bytes, inputs.normalizer_replicas);
                 let merge =
                     Merge { accumulator: *accumulator, blocks, sources: sources.clone(), to };
                 cluster.start(&peer.name, Task::Merge(merge), 0)
