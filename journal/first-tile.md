@@ -66,6 +66,11 @@ In most steps a few tasks took 0.2 to 0.4 s longer than the rest. One machine co
 With a least timeout of 10 ms for the whole machine, the time from an epoch's last stage to its commit was 0.2 s in three epochs of one run, against 0.3 s in the run before. That is weak evidence,
 but the change is one socket option. The program asks for 20 ms. CUBIC in place of BBR made no difference that we could see.
 
+In many runs one stage of an epoch took 1.05 to 1.16 s, where the usual one takes 0.05 s. A connection whose first packet is lost waits exactly one second, and one machine had counted 15 of those.
+A caller now begins a second attempt after 40 ms, and a third after 250. We did not see a stage of that length again, but we looked at only three epochs, and one of them had a merge of 0.93 s.
+
+The second copy of a slice's normalizers now goes to the slice's other replica, which had to fetch them before. Opening an epoch fell from 0.08-0.09 s to 0.03-0.04 s.
+
 ## A trap in measuring
 
 A node keeps a job's indexed example blocks after the job ends. The same job submitted again loads in 0.03 s, where a new one takes 0.55 s, so repeated runs flatter the cluster by a tenth on a small job.

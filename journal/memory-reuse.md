@@ -26,5 +26,6 @@ Large nodes also get several heaps. `Buffer` and the global allocator had two wa
 The first version had two bugs, which `base/tests/allocator.rs` now reproduces. A process under `RLIMIT_DATA` could abort while it still kept freed mappings, so an allocation that fails now
 gives them up and tries again. And a child that was forked while another thread held their lock hung in its first large allocation, so a thread that finds the lock taken now does without them.
 
-**On its own, the gain was within the noise.** On eight other machines, with this change and those to where example blocks are stored, 50 million listings took 59.4 s against 60.5 s,
-and `kernel` 53.4 s against 53.3 s. The time to the end of scattering was 5.5 s against 6.3 s, and 2.7 s against 3.0 s.
+The first comparison showed no gain: 59.4 s against 60.5 s for 50 million listings on eight machines, with another change mixed in. So we later timed one program
+on one set of eight machines, with the reuse switched on and off in turns. With it the job took **34.8, 39.2, 34.5 and 33.2 s, and without it 41.7, 38.2 and 36.1 s.**
+The first two runs with it and the first without were of a slightly earlier build.
