@@ -80,12 +80,17 @@ impl Exchange {
     ) {
         let (mut moved, mut stranded) = (Vec::new(), Vec::new());
         for (position, object) in objects {
+            // Jobs that read the same files make the same objects. Each keeps to the copy that was
+            // newest when it first looked, which is usually its own, so that they use different links.
+            let before = self.last_seen.get(&position);
             let holders = cluster.holders(object).map(|node| &cluster.members[node]);
-            let rank = |it: &&Member| (cluster.is_benched(it), is_hard_to_reach(cluster, it));
-            let Some(holder) = holders.min_by_key(rank) else { continue };
+            let rank = |it: &&Member| {
+                let is_in_use = before.is_some_and(|(_, at)| *at == it.spec.peer);
+                (!cluster.is_benched(it), !is_hard_to_reach(cluster, it), is_in_use)
+            };
+            let Some(holder) = holders.max_by_key(rank) else { continue };
             stranded.extend(is_hard_to_reach(cluster, holder).then_some(*object));
             let (digest, peer) = (object.digest, &holder.spec.peer);
-            let before = self.last_seen.get(&position);
             if before.is_some_and(|(seen, at)| *seen == digest && at == peer) {
                 continue;
             }

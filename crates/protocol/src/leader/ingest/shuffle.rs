@@ -265,7 +265,7 @@ fn largest_page_bytes(data: &NumberedData) -> u64 {
     (2 * data.page_bytes + 12 * u64::from(data.shape.features)) / u64::from(pages.max(1))
 }
 
-/// Starts scattering a piece's chunks on the node that has them, unless that node is suspected or
+/// Starts scattering a piece's chunks on a node that has them, unless that node is suspected or
 /// too small. `start` is how many chunks and how many rows come before the piece.
 fn start_scatter(
     cx: &mut Context,
@@ -283,11 +283,14 @@ fn start_scatter(
             && !is_hard_to_reach(cluster, member)
             && !steps.outgrows(cluster, node, memory_bytes)
     };
-    let holder = cluster.holders(&parsed.chunks[0].rows).find(suits).cloned();
-    let picked = match &holder {
-        Some(holder) if !cluster.spread(data.numbering, holder) => None,
-        Some(holder) => steps.pick(cluster, [holder], memory_bytes),
-        None => steps.pick_any(cluster, memory_bytes),
+    // Jobs that read the same files make the same chunks, so several nodes may have them.
+    let mut holders =
+        Vec::from_iter(cluster.holders(&parsed.chunks[0].rows).filter(suits).cloned());
+    let picked = if holders.is_empty() {
+        steps.pick_any(cluster, memory_bytes)
+    } else {
+        holders.retain(|holder| cluster.spread(data.numbering, holder));
+        steps.pick(cluster, &holders, memory_bytes)
     };
     let Some(on) = picked else { return };
     let step = Scatter {
