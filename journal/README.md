@@ -26,6 +26,7 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 | [ingest-at-scale.md](ingest-at-scale.md) | What happens between submission and the first tile |
 | [text-on-clusters.md](text-on-clusters.md) | How much faster a cluster is than one machine from raw text, and where the rest of the time goes |
 | [vocabulary.md](vocabulary.md) | Terms are counted in shards, so that no step holds the whole vocabulary |
+| [before-the-shuffle.md](before-the-shuffle.md) | Chunks grow to the free memory, no node holds every index, and what six jobs at once cost |
 | [small-objects.md](small-objects.md) | Thousands of small class blocks are read and saved in batches, and share pack files through hard links |
 | [first-tile.md](first-tile.md) | Rows take fewer bytes, example blocks are stored where they will be used, and the classes are ordered sooner |
 | [memory-reuse.md](memory-reuse.md) | A node keeps a bounded amount of freed memory for reuse |

@@ -147,7 +147,6 @@ These three were made with the old constants, which affect only the ratio of the
   both for two epochs. Most of that is the bound on the weights. A normalizer is reserved at 8 bytes and usually takes 2, because one that is out of range is stored in full.
 - With few classes and very many features, a block may use most of the features, and combining a split lap takes 472 bytes for each. The warm start
   in the first table needs 609 MiB, and peaks at 135.
-- With numbered features, unlike text, ingest still has every index on one node, at 40 bytes each. 30 million are refused on nodes of 1 GiB, though `plan` accepts them.
 - Parquet's pages in held-out rows are measured only when they are read.
 - `plan` does not count a parent, held-out rows or the parsed chunks, so admission may ask for more than it says.
 

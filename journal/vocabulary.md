@@ -36,7 +36,7 @@ The catalogue is stored as a header and its pages, so no task of ingest or train
   on that only by exchanging the keys. Ordering them by the hash that chooses the shard needs no exchange, and still
   depends on the rows alone. It changed the bits once, with recipe 4.
 - **The shards' results are saved twice.** Every scatter task needs every shard's result. With one copy, losing any node
-  would have meant reading every term list again.
+  would have meant reading every term list again. That turned out to be cheap, and they now usually have one copy.
 - **The leader's side was rewritten.** It was one struct whose methods were spread over nine files. It is now a few
   components with private state, and each step names the type of its output.
 
@@ -50,6 +50,7 @@ runs the same steps on its threads, and its whole ingest takes 1.3 s.
 (50,000 features, 24 nodes of 256 MiB) the time to the first tile rose from 3.1 to 4.2 s, and on `many` from 4.8 to 6.6 s; see
 [fault-costs.md](fault-costs.md#measured-on-processes). In one further pair of runs of `small`, parsing took 0.2 s longer, counting 0.5 s and scattering 0.4 s, and the nodes
 sent 400 MB more. A small node makes small chunks, and each of them lists many of the same features. Such data needs no shards, because its summary already has a count for every index.
+Larger chunks later removed that cost, and the shards stayed: see [before-the-shuffle.md](before-the-shuffle.md).
 
 The code did not shrink, although we had hoped that it would. These are lines, with unit tests:
 
