@@ -97,6 +97,21 @@ fn a_cut_link_that_every_lap_needs_is_worked_round() {
     });
 }
 
+/// A step prefers the node that has its main input, and its other inputs may have only one copy.
+#[test]
+fn ingest_works_round_any_one_link_that_stays_cut() {
+    for seed in 0..30 {
+        let story = async move {
+            let cluster = Cluster::start(NodePlan::roomy(4)).await;
+            let nodes = cluster.others(&[cluster.leader().await]);
+            let _cut = network::cut(&[nodes[seed % 3]], &[nodes[(seed + 1) % 3]]);
+            let plan = JobPlan { parts: 2, epochs: 1, ..JobPlan::default() };
+            assert_finishes(&cluster, cluster.submit(&plan.prepare()).await.unwrap()).await;
+        };
+        simulate(seed as u64, story).assert_clean();
+    }
+}
+
 #[test]
 fn a_node_that_stays_cut_off_from_half_the_others_is_worked_round() {
     tell(|| async {

@@ -97,6 +97,11 @@ pub(super) struct StepScheduler {
     last_fault: Option<String>,
 }
 
+/// Whether this node gets a step only if no other node can run it.
+fn is_spared(cluster: &Cluster, member: &Member) -> bool {
+    cluster.is_benched(member) || cluster.is_full_time_leader(member.name())
+}
+
 impl StepScheduler {
     pub fn new(is_admitted: bool) -> Self {
         Self {
@@ -150,13 +155,11 @@ impl StepScheduler {
         let bytes = self.grant_bytes(cluster, memory_bytes);
         let mut nodes = Vec::from_iter(nodes.into_iter().map(|node| &cluster.members[node]));
         nodes.retain(|member| task_budget_bytes(member.spec.memory_bytes) >= bytes);
-        let is_spared =
-            |it: &Member| cluster.is_benched(it) || cluster.is_full_time_leader(it.name());
-        let any_sound = nodes.iter().any(|member| !is_spared(member));
+        let any_sound = nodes.iter().any(|member| !is_spared(cluster, member));
         let free = nodes.into_iter().filter(|member| {
             member.ingest_tasks <= member.spec.threads
                 && member.free_memory_bytes() >= bytes
-                && !(any_sound && is_spared(member))
+                && !(any_sound && is_spared(cluster, member))
         });
         // The tie is broken differently each time, so that a retry goes elsewhere.
         let load = |member: &&Member| {
@@ -173,9 +176,10 @@ impl StepScheduler {
         self.pick(cluster, &cluster.circle, memory_bytes)
     }
 
-    /// The same, but it prefers a node that has this object.
+    /// The same, but it prefers a sound node that has this object.
     pub fn pick_near(&self, cluster: &Cluster, object: &Object, bytes: u64) -> Option<Picked> {
-        self.pick(cluster, cluster.holders(object), bytes).or_else(|| self.pick_any(cluster, bytes))
+        let near = cluster.holders(object).filter(|it| !is_spared(cluster, &cluster.members[*it]));
+        self.pick(cluster, near, bytes).or_else(|| self.pick_any(cluster, bytes))
     }
 
     /// Whether the node could not run such a step even if it were idle.
