@@ -10,8 +10,8 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 | [calibration.md](calibration.md) | Why a temperature is not enough, and how sure answers get the right probability |
 | [columns.md](columns.md) | Columns that are out of scale are rescaled while they are learnt from |
 | [tile-speed.md](tile-speed.md) | Rows are scored in batches, and a job scores fewer of them early |
-| [row-weights.md](row-weights.md) | Uneven class weights get a smaller step, and the default `C` ignores the weights' units |
-| [update-rule.md](update-rule.md) | Earlier: the update that the exact recipe still uses |
+| [row-weights.md](row-weights.md) | Heavy rows are learnt as copies, uneven class weights get a smaller step, and the default `C` ignores the weights' units |
+| [update-rule.md](update-rule.md) | The update that both recipes use, and the step of a warm start's new classes |
 | [kernel.md](kernel.md), [grid.md](grid.md), [mass.md](mass.md) | Earlier: the dense kernel, weights as multiples of a unit, and mass in fixed point |
 | [normalizers.md](normalizers.md) | A normalizer takes two bytes, and how normalizers are merged, written and fetched |
 | [peers.md](peers.md) | How other learners were measured |

@@ -188,3 +188,18 @@ Each row takes one rule away. Cells have top-1 and log-loss, from one run. The t
 
 Dropping, the gate, admission and the sampling of own rows are there for size and speed, and each costs 0.2 points at most. The weakest rules for accuracy are the
 intercepts' own step and the two corrections to the margin. Each is within the noise on most sets and gains about 0.3 on some, so none was removed.
+
+## Long rows, checked on other text
+
+The rule for long rows was tuned on the poems. These four sets played no part in it. A row is 72 words as tf-idf of words and pairs, which gives 92 to 100 non-zeros.
+The prototype ran with its own defaults.
+
+| Data | Rows | Classes | Median rows in a class | The prototype | bdad449 |
+|---|---|---|---|---|---|
+| Debian's change logs → their author | 9,092 | 140 | 4.5 | 87.7 | 88.8 |
+| Comments in Rust crates → their folder | 48,054 | 1,255 | 14 | 76.0 | 77.5 |
+| Python's docstrings → their folder | 89,468 | 1,581 | 14 | 71.4 | 73.5 |
+| Manual pages → the page | 104,045 | 16,367 | 3 | 27.4 | 28.7 |
+
+The rules that were added after 1b2846f, and what each costs when it is taken away, are in [row-weights.md](row-weights.md#a-heavy-row-is-learnt-as-its-copies-would-be),
+[update-rule.md](update-rule.md#when-a-block-outgrows-the-normalizer), [calibration.md](calibration.md#more-held-out-rows-at-no-cost) and [table-scaling.md](table-scaling.md#the-best-step-again).

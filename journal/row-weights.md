@@ -31,4 +31,40 @@ step times an estimate of the objective's curvature. With equal weights `d` is 1
 The default recipe keeps its step. With balanced weights on `wordnet`, `lopsided` and `short-rows`, the smaller step moved macro recall by +0.4, −0.1 and −0.1 points,
 and lost 0.4 to 1.2 points of top-1.
 
-The schedule knows only each class's total weight. So it does not see sample weights that are uneven within a class, and those are still clipped.
+The schedule knows only each class's total weight. So it does not see sample weights that are uneven within a class.
+
+## A heavy row is learnt as its copies would be
+
+With the smaller step, the test log-loss on a set of 20,000 rows was still 11% above scikit-learn's. A plain C++ copy of the learner, which is not in the
+repository, let us change one thing at a time. Fresh normalizers did not help, nor did any of eight schedules on all the sets. Removing the cap made it far
+worse. The cause was **overshoot**. In the first epochs, one row of weight 100 moved its own scores by up to 8, however little loss it had left, and a
+weak penalty takes many epochs to bring such weights back.
+
+| The prototype: objective and test log-loss | Dense, 20,000 rows | Another | Dense, 5,000 | Text, 20,000 |
+|---|---|---|---|---|
+| scikit-learn | 0.411, 0.565 | 0.841, 1.087 | 0.768, 0.946 | 0.265, 1.157 |
+| One clipped step | 0.430, 0.635 | 0.857, 1.187 | 0.784, 0.966 | 0.269, 1.200 |
+| The same with fresh normalizers | 0.426, 0.634 | 0.849, 1.154 | 0.774, 0.952 | 0.266, 1.178 |
+| One step, not clipped | 0.527, 0.852 | 0.948, 1.488 | 0.853, 1.117 | 0.581, 1.777 |
+| Copies of the row, spread through its tile | 0.413, 0.561 | 0.842, 1.104 | 0.775, 0.910 | 0.266, 1.136 |
+| **Copies of the row, one after another** | 0.414, 0.559 | 0.842, 1.102 | 0.776, 0.901 | 0.266, 1.132 |
+| Infinitely many copies, without the smaller step | 0.601, 0.702 | 1.065, 1.521 | 0.994, 1.203 | 0.284, 1.169 |
+
+So both are needed: the copies, and the smaller step. A row's update moves only along that row, so the copies are followed in the block's 32 scores, and the
+weights are written once (bdad449). No weight is clipped any more, whether it is a class's or a row's.
+
+The product's balanced test log-loss follows, after 10 epochs of `--exact -C 1`. Each set has two classes of 0.2%. The text is WordNet's definitions by topic.
+
+| Data | Rows | Classes | scikit-learn | Before | Now |
+|---|---|---|---|---|---|
+| Gaussian | 20,000 | 5 | 0.565 | 0.629 | 0.565 |
+| Gaussian, with closer classes | 20,000 | 5 | 1.087 | 1.167 | 1.134 |
+| Gaussian | 200,000 | 5 | 0.486 | 0.491 | 0.490 |
+| Gaussian | 50,000 | 3 | 0.528 | 0.553 | 0.548 |
+| Gaussian | 50,000 | 10 | 0.457 | 0.466 | 0.454 |
+| Gaussian | 50,000 | 20 | 0.410 | 0.413 | 0.410 |
+| Gaussian | 5,000 | 5 | 0.946 | 0.945 | 0.926 |
+| Text | 20,000 | 5 | 1.157 | 1.188 | 1.158 |
+| Text | about 70,000 | 20 | 0.991 | 0.996 | 0.994 |
+
+Two sets are still 4% above. In the prototype, fresh normalizers closed the rest of the gap on the one with 3 classes, and 30 epochs nearly closed it on both.

@@ -100,6 +100,9 @@ misses were 1.5 and 1.0 points, and no other was over 0.8.
   which [table-scaling.md](table-scaling.md) describes, removes most of the loss. The rule's first and fifth lines cover the rest.
 - **One statistic, the words in a class.** It would have been simpler than the fifth line's two. But `wordnet` at 3,000 rows has as few as
   `function-names` at 20,000, and wants words as much as the other wants none.
+- **Punctuation as words,** which we emulated by rewriting the text and did not build. On 2.3 million lines of `kernel`, pairs gave 60.6, pairs and runs of 3 gave 62.7 in 2.2 times
+  the time, and pairs with each run of punctuation as a word gave 61.9 in 1.3 times. Those are single runs on a busy machine, with 4,800 test rows. So it may meet both aims above a million rows.
+  It needs a new option in the catalogue, and a test on large text that is not code.
 - **Runs of 3 to 5.** They never beat runs of 2 to 4 by more than 0.3 points when joined with pairs, and lose 3.6 on `places`.
 
 ## Counting against hashing

@@ -92,3 +92,26 @@ step 1 gave 1.9205, where L-BFGS gives 1.9189.
 A parent has weights but no normalizers for this week's rows. So a warm start's first epoch runs with a
 step of zero, and only measures them. It is an ordinary epoch, and a cluster needs no special phase for it.
 From a parent trained on 90% of WordNet's rows (top-1 51.83), two further epochs reached 52.96.
+
+## When a block outgrows the normalizer
+
+Each wrong class's gradient used to be capped at 1 on its own. With few classes or a large step, several can reach the cap at once, and then a row pushes
+down by far more than it pulls up. We tried four ways of using what the block itself has just measured. Each cell is the mean change in top-1 and in log-loss against
+the cap. The losers were switches in a build for experiments, and were not committed.
+
+| | 25 small tables | 15 sets of text and `synth` | 11 small sets at `--step 8` |
+|---|---|---|---|
+| Raise `R` to the block's own sum, and recompute `Z` from it | +0.3, −1.5% | +0.1, −0.8% | **−3.9, +58%** |
+| Where that sum is over `R`, give the wrong classes the block's own softmax | +0.2, −2.0% | 0.0, −0.6% | +0.9, −13% |
+| Divide by the wrong classes' sum where it is over 1 | +0.1, −1.5% | 0.0, −0.4% | +0.7, −10% |
+| **The same, with the true class in the sum** (bdad449) | +0.2, −2.2% | 0.0, −0.6% | +0.8, −14% |
+
+The first looked best until we raised the step. Its gradients can sum to zero, and our reading is that nothing then holds the scores near the stale `Z`, so they drift out of
+the range of `exp`. The one that we chose is the simplest, and replaces the cap. With `--exact`, WordNet's objective went from 0.7922 to 0.7896, and long runs
+on digits, iris, wine and Gaussian classes end within 0.05% of where they did.
+
+## New classes in a warm start
+
+A short cold start takes up to four times the step, and a warm start does not. But its blocks of new classes start from nothing. After one epoch on 12,000 rows
+of `synth`, with a seventh of the classes new, those had a top-1 of 42% against a cold start's 61%, and the whole model was behind a cold start. Such blocks now
+take the cold start's step (bdad449), which raised the whole model from 57.9 to 60.6%, against 58.6% from nothing.
