@@ -202,4 +202,4 @@ The prototype ran with its own defaults.
 | Manual pages → the page | 104,045 | 16,367 | 3 | 27.4 | 28.7 |
 
 The rules that were added after 1b2846f, and what each costs when it is taken away, are in [row-weights.md](row-weights.md#a-heavy-row-is-learnt-as-its-copies-would-be),
-[update-rule.md](update-rule.md#when-a-block-outgrows-the-normalizer), [calibration.md](calibration.md#more-held-out-rows-at-no-cost) and [table-scaling.md](table-scaling.md#the-best-step-again).
+[update-rule.md](update-rule.md#when-a-block-outgrows-the-normalizer), [calibration.md](calibration.md#more-held-out-rows) and [table-scaling.md](table-scaling.md#the-best-step-again).
