@@ -243,6 +243,35 @@ fn chunks_are_large_on_idle_nodes_and_are_made_smaller_if_another_job_takes_the_
     assert_eq!(chunk_sizes_after(scheduling, scheduled), [(16 << 20, 16 << 20)]);
 }
 
+/// How many of eight nodes a job takes, while another job of this shape is loading.
+fn nodes_taken_beside(other: Shape) -> usize {
+    let shape = Shape::new(1_000_000, 40_000_000, 50_000, 8000);
+    let mut records = records(0, shape.example_blocks);
+    let data = &records[&Key::Job(1, JobKey::Data)];
+    let data = DataRecord { shape, ..serde_json::from_slice(data).unwrap() };
+    let submission = Submission { rings: None, config: Config::default(), ..submission(10) };
+    records.extend([record(JobKey::Data, &data), record(JobKey::Submission, &submission)]);
+    records.insert(Key::Job(2, JobKey::Submission), serde_json::to_vec(&submission).unwrap());
+    for (job, shape) in [(1, shape), (2, other)] {
+        let progress = Progress { shape: Some(shape), started: true, ..Progress::default() };
+        records.insert(Key::Job(job, JobKey::Progress), serde_json::to_vec(&progress).unwrap());
+    }
+    let mut leader =
+        Leader::new("node-0".into(), 1, records, Timeouts::default(), Duration::ZERO, 0).unwrap();
+    let (session, ticket, _) = started_steps(&mut leader, (0..8).flat_map(joining).collect())[0];
+    let layout = Layout::estimate(&submission.config, shape).into();
+    let output = Outcome::Step(ReadSchedule::wrap(Scheduled { schedule: object(), layout }));
+    tell(&mut leader, [Event::Reported(session, Report::Finished(ticket, Ok(output)))]);
+    let Ok(Answer::Cluster(view)) = ask(&mut leader, Question::Cluster) else { panic!() };
+    view.nodes.iter().filter(|node| node.job == Some(1)).count()
+}
+
+#[test]
+fn a_job_leaves_nodes_for_a_similar_job_that_is_loading_but_not_for_a_tiny_one() {
+    assert_eq!(nodes_taken_beside(Shape::new(1_200_000, 48_000_000, 50_000, 8000)), 4);
+    assert_eq!(nodes_taken_beside(shape(1)), 8);
+}
+
 #[test]
 fn a_model_of_a_hundred_epochs_on_a_thousand_nodes_is_described_briefly() {
     let mut leader = leader_of_two(records(100, 1000));
