@@ -13,7 +13,6 @@ use rotamax_protocol::{Failure, Merge, Outcome, Peer, Pull, Ticket};
 use crate::{
     Node,
     accumulator::{Accumulator, Sum},
-    sections,
     transfer::staggered,
 };
 
@@ -51,7 +50,7 @@ impl Node {
                 Err(problem) => return Ok(Outcome::Miscounted(problem)),
             }
         }
-        let span = self.runtime.blocking(move || sections::joined(packed)).await;
+        let span = self.runtime.blocking(move || rotamax_data::sections::join(packed)).await;
         Ok(Outcome::Merged { normalizers: self.save(Arc::new(span), &to, ticket).await?, loss })
     }
 

@@ -1,51 +1,14 @@
-//! Objects with a section for each of a run of example blocks: normalizers, and ingest's runs.
-//! They begin with the offset of each section and of the end, as little-endian `u64`, so that a
-//! reader can fetch just the sections that it needs.
+//! Reads a span of normalizers, which has a section for each of a run of example blocks. Its layout
+//! is that of [`rotamax_data::sections`].
 
 use std::ops::Range;
 
 use bytemuck::cast_slice;
 use rotamax_base::{Buffer, Error, Result};
+use rotamax_data::sections::index_range;
 use rotamax_protocol::{Failure, Located, Span};
 
 use crate::Node;
-
-pub(crate) const OFFSET_BYTES: usize = size_of::<u64>();
-
-/// Where the offsets of these sections are, and of their end.
-pub(crate) fn index_range(sections: Range<u32>) -> Range<u64> {
-    u64::from(sections.start) * OFFSET_BYTES as u64
-        ..(u64::from(sections.end) + 1) * OFFSET_BYTES as u64
-}
-
-/// An object whose sections, all zeros, start at these offsets from the first. The last is their end.
-fn zeroed(starts: &[usize]) -> Buffer {
-    let index_bytes = starts.len() * OFFSET_BYTES;
-    let mut object = Buffer::zeroed(index_bytes + starts[starts.len() - 1] - starts[0]);
-    let index: &mut [u64] = bytemuck::cast_slice_mut(&mut object[..index_bytes]);
-    index
-        .iter_mut()
-        .zip(starts)
-        .for_each(|(offset, start)| *offset = (index_bytes + start - starts[0]) as u64);
-    object
-}
-
-/// All the sections, end to end.
-fn body_mut(object: &mut Buffer) -> &mut [u8] {
-    let first: u64 = bytemuck::pod_read_unaligned(&object[..OFFSET_BYTES]);
-    &mut object[first as usize..]
-}
-
-/// An object that has these sections.
-pub(crate) fn joined(sections: Vec<Vec<u8>>) -> Buffer {
-    let mut starts = vec![0];
-    sections.iter().for_each(|section| starts.push(starts[starts.len() - 1] + section.len()));
-    let mut object = zeroed(&starts);
-    for (section, start) in sections.into_iter().zip(starts) {
-        body_mut(&mut object)[start..][..section.len()].copy_from_slice(&section);
-    }
-    object
-}
 
 /// Some consecutive sections that have been read from an object.
 pub(crate) struct Sections {

@@ -60,6 +60,13 @@ fn damaged() -> Error {
     Error::damaged("the index of an object that ingest made is damaged")
 }
 
+/// An object that has these sections.
+pub fn join(sections: Vec<Vec<u8>>) -> Vec<u8> {
+    let mut object = SectionWriter::new(sections.len() as u32, sections.iter().map(Vec::len).sum());
+    (0..).zip(sections).for_each(|(number, section)| object.section(number).extend(section));
+    object.finish()
+}
+
 /// Writes an object's sections in ascending order.
 pub(crate) struct SectionWriter {
     bytes: Vec<u8>,
