@@ -19,7 +19,10 @@ kept overloaded, so differences under a tenth mean nothing. The builds also diff
 | A quarter of `kernel`, 4 epochs | 7c7bb4c | 14.3 | 22.6 | 36.3 |
 | | dbe01d1 | 11.2 | 14.1 | 20.7 |
 
-So the cluster's excess over `train` fell to about a third. It is not gone.
+So the cluster's excess over `train` fell to between 0.32 and 0.43 of what it was. It is not gone.
+
+A whole `train` on `kernel` with single words took 750 processor seconds at dbe01d1, with a top-1 of 43.19%. Beside it, ef6f374 took 1,768. They had 2 and 6 threads, so that they
+would end at about the same time. That ratio of 0.42 was 0.56 in [tile-speed.md](tile-speed.md), where it is of wall time. **The aim of one third is still missed.**
 
 No change here altered a bit. We checked each against the digests of the blocks and the mass of some hundred real laps, and against the fingerprints of five learner sets.
 
