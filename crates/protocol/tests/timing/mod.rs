@@ -134,14 +134,18 @@ fn nodes_that_restart_get_their_places_back() {
 }
 
 /// `MEMORY=448 EPOCHS=3 FAULT_EVERY=0.5` choose the nodes' mebibytes, the job's length, and the
-/// epochs between two faults, which are kills and pauses in turn.
+/// epochs between two faults, which are kills and pauses in turn. With `SPREAD=2` the slowest node
+/// takes twice as long as the fastest.
 #[test]
 #[ignore = "it only prints, and takes minutes"]
 fn listings_on_a_thousand_nodes() {
     let setting =
         |name, default: f64| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let job = Job::listings(setting("EPOCHS", 3.0) as u32);
-    let trial = Trial::new(job, machines(1000, 1, setting("MEMORY", 448.0) as u64), 0);
+    let mut trial = Trial::new(job, machines(1000, 1, setting("MEMORY", 448.0) as u64), 0);
+    for (number, machine) in (0..).zip(&mut trial.machines) {
+        machine.speed /= 1.0 + (setting("SPREAD", 1.0) - 1.0) * fraction(number);
+    }
     let gap = 2.0 * setting("FAULT_EVERY", f64::INFINITY);
     let timing = trial.every(gap, Fault::Killed(2.0)).every(1.1 * gap, Fault::Silent(8.0)).run();
     let Timing { seconds, cuts, messages, leader_time, longest_decision, .. } = timing;
@@ -220,6 +224,7 @@ fn report() {
         ("text on 5 x 8", Job::text(10), machines(5, 8, 32 << 10)),
         ("text on 8 x 8", Job::text(10), machines(8, 8, 32 << 10)),
         ("text on 52", Job::text(10), machines(52, 1, 4 << 10)),
+        ("listings on 64 x 8", Job::listings(10), machines(64, 8, 32 << 10)),
         ("full on 64 x 8", Job::full(10), machines(64, 8, 32 << 10)),
     ];
     let only = std::env::var("ONLY").unwrap_or_default();
@@ -229,7 +234,7 @@ fn report() {
             if !only.split('|').any(|it| format!("{name} {trouble}").contains(it)) {
                 continue;
             }
-            let seeds = if trouble == "calm" || name.starts_with("full") {
+            let seeds = if trouble == "calm" || machines.len() == 64 {
                 0..1
             } else {
                 0..std::env::var("SEEDS").map_or(3, |it| it.parse().unwrap())
