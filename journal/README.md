@@ -23,6 +23,7 @@ Entries marked "earlier" describe the program as it was at 655cc66 or before, an
 | [overlapping-slices.md](overlapping-slices.md) | Why nodes' slices overlap, and how laps are routed round slow and lost nodes |
 | [fault-costs.md](fault-costs.md) | What slow, paused and lost nodes cost, and how stages and slices are chosen to keep that small |
 | [full.md](full.md) | The full-size job, 1,008 processes, and a bad day on separate machines |
+| [thousand-nodes.md](thousand-nodes.md) | What held back 1,000 small nodes: the leader's stages, TLS handshakes and broken links |
 | [ingest-at-scale.md](ingest-at-scale.md) | What happens between submission and the first tile |
 | [text-on-clusters.md](text-on-clusters.md) | How much faster a cluster is than one machine from raw text, and where the rest of the time goes |
 | [vocabulary.md](vocabulary.md) | Terms are counted in shards, so that no step holds the whole vocabulary |

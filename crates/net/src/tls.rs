@@ -16,7 +16,7 @@ use crate::{Credentials, Holder, Identity, credentials::read_user_certificate};
 
 /// Every class block is encrypted at every hop, so there is one cipher: the cheapest. Ingest on a
 /// large cluster makes a million connections, so the key exchange is also the cheapest that both ends
-/// know. The library's first choice, P-384, made a handshake three times as costly.
+/// know. The library's first choice, P-384, took over half of its processor time.
 #[allow(
     deprecated,
     reason = "ring lacks post-quantum key exchange, but is small and quick to build"

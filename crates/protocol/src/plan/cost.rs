@@ -296,3 +296,18 @@ struct Seconds {
     /// One after another.
     alone: f64,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_ring_gets_no_more_groups_than_its_leader_can_order() {
+        assert_eq!(group_count(280.0, 64, 4), 64 * GROUPS_PER_THREAD);
+        let (stage_seconds, threads, slices) = (4000.0, 900, 450);
+        let groups = group_count(stage_seconds, threads, slices) as f64;
+        let leader_seconds = groups * slices as f64 * LEADER_SECONDS_PER_STAGE;
+        let thread_seconds = stage_seconds / threads as f64 * (1.0 + threads as f64 / groups);
+        assert!((leader_seconds / thread_seconds - 1.0).abs() < 0.02, "{groups} groups");
+    }
+}

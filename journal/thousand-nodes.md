@@ -1,0 +1,59 @@
+# Preparing the full job for 1,000 small nodes
+
+The job is 400 million listings from raw text, on 1,000 one-core nodes whose memory holds neither the data nor the weights. Such a
+cluster is too costly to debug on, so this entry records how we looked for its problems on one machine. **None of these figures is from
+separate machines.**
+
+## How large the job is
+
+The weights take 55 MiB for 2.5 million listings and 250 MiB for 50 million. To go further we trained a twentieth of the classes, with a
+twentieth of the rows and of `--max-features`. That gave 13.9 MB for the equivalent of 50 million rows and 28.4 MB for 400 million. So we expect about
+510 MiB, and chose nodes of 448 MiB. A row has about 14.5 non-zeros, which makes 6,667 example blocks and 366 slices.
+
+## Three ways to rehearse
+
+- **The timing model** drives the real leader with modelled nodes, at full size. It now charges the leader for each message (d56cdae).
+- **1,000 processes** ran a build whose constants were changed so that 2 million rows gave the full job's *counts*: 6,667 example blocks,
+  600 shards, thousands of chunks and hundreds of slices. The bytes were a two-hundredth.
+- **23 processes** had the full job's *bytes* on each node: 870,000 rows, 16 million features and a limit of 448 MiB. The largest peak was 292 MiB.
+
+## What they found
+
+**The leader ordered too many stages.** Each class block travelled alone, so 445 slices made 1.1 million stages an epoch, and a stage costs
+the real leader about 50 µs. The groups of laps are now as many as the leader can order in the time that the threads need. A finished
+stage is also released with its node's next task, which saves a write (8e8bac8). In the model an epoch fell from 56 s to 23, at which
+point the time of one lap through all the slices binds. Later work on stages and slices brought that to 17 s.
+
+| Tried in the model | An epoch, s | Messages in three epochs |
+|---|---|---|
+| As chosen | 23 | 2.5 million |
+| Groups of at most an eighth of a buffer, as before, in place of a quarter | 25 | 3.0 million |
+| Groups 1.5 times as large | 22 to 23 | 2.0 million |
+| One group for each route | 24 | 2.0 million |
+
+The last two gain too little to be worth another constant. Laps that start in different slices cannot share a group, so a larger gain
+needs nodes that pass class blocks on without the leader.
+
+**Over half of ingest's processor time was one elliptic curve.** Every step that counts or assembles calls every node, which is about two million
+connections in all. With 250 processes, a profile showed that the TLS library's first choice of key exchange was P-384. Nodes now use X25519 (49e6a8b).
+
+**One node with broken links could hold up ingest for minutes.** A step waited five failure timeouts for a source that it could not reach. It was
+then given to an idle node, and those were the nodes that could not reach the source either. Now a read that times out fails its step at once,
+unless the leader has also stopped hearing that node. The leader then has the node's objects copied elsewhere (d3e7408). In the simulator, three of 160 nodes were cut off
+from half of the others. Over 8 seeds ingest took 68 to 288 s before, and 25 to 55 s after.
+
+**The leader's node took steps of ingest** that could lease all its memory, although the leader's own state is not in that budget. We found
+this by reading, and saw no crash. From 100 nodes up it now gets only the steps that no other node can run (e8b0080).
+
+## 1,000 processes
+
+RESULTS
+
+## What we left
+
+- A node reads the index of each source and then its sections, and on a large cluster that takes two connections. We estimate 10 s for
+  the 128 nodes that read, in the whole of ingest.
+- A slice's memory is reserved by a bound, and a full node used under two thirds of its limit. A tighter bound would mean fewer slices, and an epoch
+  takes time in proportion to them.
+- A new leader starts ingest again, so the rehearsals did not kill the leader.
+- Training needs a second holder for each slice, or every pause stops the whole ring. For this job that takes nodes of at least 384 MiB.
