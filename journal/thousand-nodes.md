@@ -47,7 +47,17 @@ this by reading, and saw no crash. From 100 nodes up it now gets only the steps 
 
 ## 1,000 processes
 
-RESULTS
+They shared 14 cores with other work, so the times say little about real machines. Each job had two epochs and `train`'s fingerprint. A node was killed, or
+paused for 8 s, about every 10 s. Each node's text was on its own disk alone.
+
+| Build | Faults | First tile, s | Whole job, s | The leader's peak, MiB |
+|---|---|---|---|---|
+| 49e6a8b, with all the counts above and 582 slices | About 60 | 285 | 513 | 79 |
+| 4307214, with only the example blocks and slices changed | None | 81 | 154 | 61 |
+| The same | 18 | 98 | 203 | 83 |
+
+In the first run the leader used 22 s of processor for ingest and 105 s for 1.9 million stages. An etcd member used at most 13 s and 91 MiB.
+A slice's laps formed about two groups, where the planner had assumed one, so it now assumes two.
 
 ## What we left
 
@@ -55,5 +65,6 @@ RESULTS
   the 128 nodes that read, in the whole of ingest.
 - A slice's memory is reserved by a bound, and a full node used under two thirds of its limit. A tighter bound would mean fewer slices, and an epoch
   takes time in proportion to them.
+- A query goes to every node that has a class block. On the 1,000 processes `evaluate` failed, because some did not answer within the client's 2 s. `export` worked.
 - A new leader starts ingest again, so the rehearsals did not kill the leader.
 - Training needs a second holder for each slice, or every pause stops the whole ring. For this job that takes nodes of at least 384 MiB.

@@ -185,9 +185,10 @@ impl Problem<'_> {
         let run_share = |run: BlockRun| f64::from(run.count()) / all;
         let stages = holders().count() as f64 / holders().map(|it| run_share(it.1)).sum::<f64>();
         let stage_seconds = self.workload.core_seconds + stages * self.workload.hop_seconds(layout);
-        // Laps that start in different slices are never in one group.
+        // Laps that start in different slices are never in one group. Nor are those that start at a
+        // slice's first example block and the others, or the parts of split laps.
         let groups = group_count(stage_seconds, threads as u64, stages.ceil() as usize);
-        let groups = groups.max(slices.len() as u64).min(self.laps) as f64;
+        let groups = groups.max(2 * slices.len() as u64).min(self.laps) as f64;
         let cost = |node, run, share| self.holder_seconds(node, run, share, groups);
 
         let (mut slowest, mut lap_seconds, mut barrier) = (0.0, 0.0, 0.0);
