@@ -27,6 +27,10 @@ const MAX_READERS_OF_THE_SCHEDULE: usize = 64;
 /// A link is measured while it is shared, so that figure is used only for a straggler.
 const USUAL_PACE: Pace = Pace { speed: 1.0, link_bytes_per_second: f64::INFINITY };
 
+/// While only some nodes have moved to a new cut, the data has the slices of both cuts. With more
+/// slices than this the leader would need much longer for such an epoch.
+const MAX_SLICES_MOVED_IN_TURNS: usize = 128;
+
 /// What a holder loads.
 #[derive(Clone, Copy)]
 pub(super) struct Contents<'a> {
@@ -208,7 +212,7 @@ impl SlicePlacement {
     ///
     /// A node lets go of an example block only if another has it loaded and keeps it, so that it can
     /// still be copied if its disks are cut off meanwhile. Other nodes move when the plan is next
-    /// applied. Only if no node can move in that way do all move at once.
+    /// applied. All move at once only if no node can move in that way, or if the slices are very many.
     pub fn apply(
         &mut self,
         cluster: &Cluster,
@@ -238,7 +242,8 @@ impl SlicePlacement {
             dropped().for_each(|block| copies[block as usize] -= u32::from(is_safe));
             is_safe
         });
-        let moves = if safe.is_empty() || copies.contains(&0) { changes } else { safe };
+        let is_long = self.cut.len() > MAX_SLICES_MOVED_IN_TURNS;
+        let moves = if safe.is_empty() || copies.contains(&0) || is_long { changes } else { safe };
         let moves_any = moves.iter().any(|(node, _)| self.holders.contains_key(*node));
         for (node, &run) in moves {
             self.remove(node, "the data is being cut again");
