@@ -57,7 +57,11 @@ paused for 8 s, about every 10 s. Each node's text was on its own disk alone.
 | The same | 18 | 98 | 203 | 83 |
 
 In the first run the leader used 22 s of processor for ingest and 105 s for 1.9 million stages. An etcd member used at most 13 s and 91 MiB.
-A slice's laps formed about two groups, where the planner had assumed one, so it now assumes two.
+
+In the last run the planner cut the data again after the first epoch, and only half of the nodes moved, so that every example block stayed in some node's memory.
+That left 705 slices, and the second epoch took 66 s where the first had taken 38. A job with over 128 slices now moves all its nodes at once.
+A slice's laps also form about two groups, where the planner had assumed one. In the model, with nodes of 400 MiB and uneven speeds, the old assumption
+ended on 732 slices and five epochs took 134 s. The new one ended on 367 slices and took 117 s. These two changes were tried only in the model.
 
 ## What we left
 

@@ -1,5 +1,5 @@
 //! Times single-row queries until stdin is closed, and then checks every answer against the
-//! exported model. `benches/retrain` runs it while a job trains and nodes die.
+//! exported model. `benches/cluster` runs it while a job trains and nodes die.
 //!
 //!     query_latency CLUSTER JOB ROWS
 //!
