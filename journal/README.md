@@ -2,6 +2,7 @@
 
 Each entry records one design decision: the problem, the options that were tried with their numbers, and why one was chosen.
 Entries marked "earlier" describe the program as it was at 655cc66 or before, and use its vocabulary.
+Some entries name `benches/retrain`, whose scenarios are now run by [benches/cluster](../benches/cluster/README.md).
 
 | The learner | Decision |
 |---|---|

@@ -74,7 +74,7 @@ impl Trial {
         (0..count).fold(self, |it, turn| it.strike((f64::from(turn) + 0.5) * epochs, 1, fault))
     }
 
-    /// The day of `benches/retrain/bad_day.py`. A small cluster gets a third of it.
+    /// The bad day of `benches/cluster`. A small cluster gets a third of it.
     fn bad_day(self) -> Self {
         let (epochs, is_small) = (f64::from(self.job.config.epochs), self.machines.len() < 16);
         let (day, several) = if is_small { (self, 1) } else { (self.slow_node(), 3) };
