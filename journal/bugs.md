@@ -73,3 +73,8 @@ Neither was met by 5,000 seeds, nor by the tests on real processes. Each story w
 |---|---|---|---|
 | A job with many repeated rows failed with "a tile out of order" after a change of leader | A node found example blocks in its memory by their digest. Two blocks can have the same bytes, but each is indexed for its own number | The number is part of the key | `example_blocks_with_the_same_bytes_are_told_apart_in_memory` |
 | A job tried for ever to combine a part that no node had | Results were checked only when a copy was lost. This one's only copy was lost just before the leader heard of the result | They are also checked every few seconds | `a_result_whose_only_copy_is_gone_before_it_is_reported_is_made_again` |
+
+## A cut link that only saves used cost 3 s in every epoch
+
+A save that timed out fell back on another node and succeeded. So the leader heard of no failure, and sent the next epoch's saves over the same link.
+A node now remembers for a minute that a write to a peer has timed out, and asks other nodes first. In the story that tests it, the job had 7 commits 20 s after the cut, and now has all 40.

@@ -17,7 +17,7 @@ use rotamax_protocol::{
 use crate::{
     Node,
     store::{Batch, Traffic, split_objects},
-    transfer::{blame, write_copies},
+    transfer::blame,
 };
 
 /// How many batches one task reads or writes at once.
@@ -138,7 +138,7 @@ impl Node {
             durability: to.durability,
             pin: Pin::Ticket(ticket),
         };
-        write_copies(to, batch.objects[0], |peer| self.write_batch_to(peer, &batch, ticket))
+        self.write_copies(to, batch.objects[0], |peer| self.write_batch_to(peer, &batch, ticket))
             .await?;
         Ok(batch.objects)
     }

@@ -2,6 +2,9 @@
 //!
 //! A transfer to or from such a peer would otherwise wait for the whole failure timeout, counted
 //! from its own start. It fails at once instead, and its task tries the next copy or reports back.
+//!
+//! The leader cannot warn of a peer that only this node fails to reach. So a peer to which a write
+//! has timed out is also remembered here, and other nodes are asked to store copies first.
 
 use std::{collections::BTreeMap, pin::pin, sync::Mutex, time::Duration};
 
@@ -20,6 +23,8 @@ const WARNING_TIMEOUTS: u32 = 20;
 pub(crate) struct LatePeers {
     until: Mutex<BTreeMap<NodeName, Duration>>,
     changed: Notify,
+    /// The peers to which a write has timed out, and until when they are avoided.
+    avoided_until: Mutex<BTreeMap<NodeName, Duration>>,
 }
 
 impl LatePeers {
@@ -28,9 +33,15 @@ impl LatePeers {
         self.until.lock().unwrap().get(peer).is_some_and(|&until| now < until)
     }
 
+    /// Whether a write to this peer has lately timed out.
+    pub fn has_timed_out(&self, peer: &NodeName, now: Duration) -> bool {
+        self.avoided_until.lock().unwrap().get(peer).is_some_and(|&until| now < until)
+    }
+
     /// The leader has heard from this peer again.
     pub fn forget(&self, peer: &NodeName) {
         self.until.lock().unwrap().remove(peer);
+        self.avoided_until.lock().unwrap().remove(peer);
     }
 
     /// A new session would not be told when the peers of an earlier one are back.
@@ -48,6 +59,16 @@ impl Node {
         self.late_peers.changed.notify_waiters();
         // When the peer is back, TCP may take seconds to revive an old connection to it.
         self.dialer.close_idle();
+    }
+
+    /// A write that `began` at this time has failed. One that failed soon is cheap to try again.
+    pub(crate) fn note_failed_write(&self, peer: &NodeName, began: Duration) {
+        let now = self.runtime.now();
+        if now >= began + self.timeouts.silence {
+            let mut avoided = self.late_peers.avoided_until.lock().unwrap();
+            avoided.retain(|_, &mut until| now < until);
+            avoided.insert(peer.clone(), now + WARNING_TIMEOUTS * self.timeouts.silence);
+        }
     }
 
     /// Runs a transfer with `peer`, and gives it up if the leader warns of that peer.

@@ -36,28 +36,43 @@ pub(crate) fn staggered<T>(items: impl IntoIterator<Item = T>, ticket: Ticket) -
     items
 }
 
-/// Calls `write` for as many candidates as are asked for, and for the next whenever one fails. One
-/// copy is success. `object` names what is written, for the log.
-pub(crate) async fn write_copies<'a, F: Future<Output = Result<(), Failure>>>(
-    to: &'a Destination,
-    object: Object,
-    write: impl Fn(&'a Peer) -> F,
-) -> Result<(), Failure> {
-    let mut candidates = to.candidates.iter();
-    let mut writes: FuturesUnordered<_> =
-        candidates.by_ref().take(to.copies.into()).map(&write).collect();
-    let mut result = Err(Error::no_room("no node has room on its disk").into());
-    while let Some(written) = writes.next().await {
-        if let Err(failure) = &written {
-            tracing::warn!("a copy of {:?} was not saved: {}", object.digest, failure.error);
-            writes.extend(candidates.next().map(&write));
-        }
-        result = result.or(written);
-    }
-    result
-}
-
 impl Node {
+    /// Calls `write` for as many candidates as are asked for, and for the next whenever one fails. One
+    /// copy is success. `object` names what is written, for the log.
+    pub(crate) async fn write_copies<'a, F: Future<Output = Result<(), Failure>>>(
+        &self,
+        to: &'a Destination,
+        object: Object,
+        write: impl Fn(&'a Peer) -> F,
+    ) -> Result<(), Failure> {
+        let attempt = |peer: &'a Peer| {
+            let (began, writing) = (self.runtime.now(), write(peer));
+            async move {
+                writing.await.inspect_err(|failure| {
+                    tracing::warn!(
+                        "a copy of {:?} was not saved: {}",
+                        object.digest,
+                        failure.error
+                    );
+                    self.note_failed_write(&peer.name, began);
+                })
+            }
+        };
+        let (mut candidates, now) = (Vec::from_iter(&to.candidates), self.runtime.now());
+        candidates.sort_by_key(|peer| self.late_peers.has_timed_out(&peer.name, now));
+        let mut candidates = candidates.into_iter();
+        let mut writes: FuturesUnordered<_> =
+            candidates.by_ref().take(to.copies.into()).map(&attempt).collect();
+        let mut result = Err(Error::no_room("no node has room on its disk").into());
+        while let Some(written) = writes.next().await {
+            if written.is_err() {
+                writes.extend(candidates.next().map(&attempt));
+            }
+            result = result.or(written);
+        }
+        result
+    }
+
     /// How many peers one task may be calling, when it wants a little from each of very many.
     /// Such calls are mostly waiting, but each connection has buffers.
     pub(crate) fn calls_at_once(&self) -> usize {
@@ -198,7 +213,7 @@ impl Node {
         let object = self.runtime.blocking(move || Object::of(&hashed)).await;
         let write =
             |peer| self.write_to(peer, bytes.clone(), object, to.durability, Pin::Ticket(ticket));
-        write_copies(to, object, write).await.map(|()| object)
+        self.write_copies(to, object, write).await.map(|()| object)
     }
 
     async fn write_to<B>(

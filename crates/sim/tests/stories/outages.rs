@@ -77,3 +77,27 @@ fn no_query_fails_while_an_eighth_of_the_nodes_are_cut_off() {
     };
     (0..3).for_each(|seed| simulate(seed, story()).assert_clean());
 }
+
+/// A save that falls back on another node succeeds, so the leader never hears of the broken link.
+#[test]
+fn a_cut_link_that_only_saves_use_is_not_waited_for_in_every_epoch() {
+    for unreachable in [2, 3] {
+        let story = async move {
+            let quick = |node| NodePlan { longest_work: Duration::from_millis(2), ..node };
+            let mut nodes = Vec::from_iter(NodePlan::roomy(4).into_iter().map(quick));
+            [0, 2, 3].into_iter().for_each(|node| nodes[node].seat_bytes = 0);
+            let cluster = Cluster::start(nodes).await;
+            (1..4).for_each(|node| cluster.crash(node));
+            cluster.eventually("a small node leads", async || cluster.leader().await == 0).await;
+            (1..4).for_each(|node| cluster.boot(node));
+            sleep(seconds(5)).await;
+            let plan = JobPlan { rows: 400, classes: 48, epochs: 40, ..JobPlan::default() };
+            let job = cluster.submit(&plan.prepare()).await.unwrap();
+            as_soon_as("an epoch is committed", async || counter(job) > 0).await;
+            let _cut = network::cut(&[1], &[unreachable]);
+            sleep(seconds(20)).await;
+            assert_eq!(counter(job), 40);
+        };
+        simulate(0, story).assert_clean();
+    }
+}
