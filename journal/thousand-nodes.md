@@ -34,7 +34,7 @@ point the time of one lap through all the slices binds. Later work on stages and
 The last two gain too little to be worth another constant. Laps that start in different slices cannot share a group, so a larger gain
 needs nodes that pass class blocks on without the leader.
 
-**Over half of ingest's processor time was one elliptic curve.** Every step that counts or assembles calls every node, which is about two million
+**Over half of ingest's processor time was one elliptic curve.** Every step that counts or assembles calls every node, which by our count is two million
 connections in all. With 250 processes, a profile showed that the TLS library's first choice of key exchange was P-384. Nodes now use X25519 (49e6a8b).
 
 **One node with broken links could hold up ingest for minutes.** A step waited five failure timeouts for a source that it could not reach. It was
