@@ -259,9 +259,9 @@ impl SlicePlacement {
         }
     }
 
-    /// Gives up to `most` of the `free` nodes a vacant run: the one that a node has in memory, or
-    /// else the one whose slices have the fewest holders. A slice that still has no holder then
-    /// takes one that can be spared.
+    /// Gives up to `most` of the `free` nodes a vacant run: one that has a slice with no holder, or
+    /// else the one that the node has in memory, or has most of on its disk. A slice that still has
+    /// no holder then takes one that can be spared.
     pub fn fill_vacancies(
         &mut self,
         cluster: &Cluster,
@@ -276,7 +276,16 @@ impl SlicePlacement {
         for member in free.iter().take(most).map(|node| &cluster.members[node]) {
             let counts = self.counts(self.holders.values());
             let rank = |&run: &BlockRun| {
-                (member.slice_of(contents.schedule) != Some(run), self.fewest(&counts, run))
+                let blocks = run.blocks().map(|block| &contents.example_blocks[block as usize]);
+                let to_fetch =
+                    blocks.filter(|it| !cluster.holders(it).any(|it| it == member.name()));
+                let must_load = member.slice_of(contents.schedule) != Some(run);
+                (
+                    self.fewest(&counts, run) > 0,
+                    must_load,
+                    to_fetch.count(),
+                    self.fewest(&counts, run),
+                )
             };
             let best =
                 self.vacancies.iter().copied().filter(|&run| fits(member, run)).min_by_key(rank);

@@ -15,6 +15,9 @@ const WORTH_WAITING: f64 = 1.25;
 /// A lap that needs this share of the time that is left goes ahead of the others on its holders.
 const URGENT_SHARE: f64 = 0.5;
 
+/// How long a group waits between two stages on a busy cluster.
+const HOP_DELAY_SECONDS: f64 = 0.01;
+
 impl<T> StageQueue<T> {
     /// Starts every stage that should start now. `can_begin` says whether a group's weights can be
     /// read. `context` is passed on to both functions.
@@ -214,7 +217,8 @@ impl<T> StageQueue<T> {
         if counts {
             progress.counted_by[steps.clone()].fill(Some(holder));
             let stake = self.stakes.entry(holder).or_default();
-            let lap_seconds = group.seconds(0..steps.end);
+            let hops = (steps.start / steps.len()) as f64;
+            let lap_seconds = group.seconds(0..steps.end) + hops * HOP_DELAY_SECONDS;
             stake.stage_seconds += cost;
             stake.longest_lap_seconds = stake.longest_lap_seconds.max(lap_seconds);
         }
