@@ -31,6 +31,55 @@ The price of the first is that, with two copies in memory, the two nodes that ha
 We had expected routing to make new cuts needless. It does not: the neighbours of a lost node run more and shorter stages, so the extra load fades
 over about three runs and does not spread evenly.
 
+## In the model
+
+Seconds from the stored data to the last commit, for the commit before 4307214 and then for 4307214. Both use the same model, in which a stage costs 5 ns for each
+byte. Runs with faults are the mean of three choices of victims, but for `full`.
+
+| | `small`, 40 epochs, 24 nodes | `many`, 24 nodes | `text`, 5 × 8 cores | `text`, 8 × 8 cores | `text`, 52 nodes | `full`, 64 × 8 cores |
+|---|---|---|---|---|---|---|
+| Calm | 35.7 → 33.8 | 28.4 → 26.9 | 76.2 → 74.7 | 53.5 → 52.7 | 68.2 → 66.7 | 69.7 → 68.0 |
+| Slow node | 38.6 → 36.3 | 31.6 → 29.2 | 90.8 → 86.9 | 57.0 → 53.6 | 68.8 → 68.2 | 73.5 → 74.0 |
+| One killed for good | 40.7 → 36.5 | 33.1 → 29.6 | 95.3 → 90.5 | 58.6 → 55.2 | 70.1 → 69.3 | 79.7 → 73.3 |
+| One slow, and one destroyed in epoch 1 | 40.4 → 38.8 | 32.7 → 33.2 | 126.6 → 121.5 | 65.6 → 61.6 | 72.1 → 71.0 | 77.6 → 77.5 |
+| Two kills an epoch | 80.4 → 70.9 | 54.8 → 51.4 | 111.4 → 107.2 | 74.9 → 66.9 | 88.3 → 84.1 | 128.0 → 113.6 |
+| Bad day | 55.9 → 50.1 | 53.1 → 48.4 | 131.9 → 124.8 | 75.7 → 68.1 | 85.9 → 76.9 | 101.2 → 99.4 |
+
+The calm gain comes mostly from having more groups in flight. With that change alone, runs that do not overlap were within 3% of those that do, either way.
+`text` on 8 machines is near the limit that its longest lap sets, which hides part of what a fault costs there.
+
+## On processes
+
+These compare 7c7bb4c (old) with 705eade and one later commit (new), in turns, on `small` with 24 one-thread nodes on a virtual machine of 32 cores. Every run had
+`train`'s fingerprint. The two builds also differ in ingest, the recipe and the cost of a stage. **The machine was noisy:** calm epochs of one run took from 1.0 to 2.1 s.
+
+| Scenario | Old, seconds | New, seconds | Times the calm median, old → new | Target |
+|---|---|---|---|---|
+| Calm, 6 epochs | 10.8, 12.1, 10.6 | 9.4, 10.3, 9.3 | | |
+| One slow node | 13.9, 13.3, 13.1 | 12.6, 11.3, 11.5 | 1.23 → 1.22 | 1.15, **missed** |
+| Two kills an epoch | 17.9, 19.2, 19.4 | 14.0, 15.9, 16.3 | 1.78 → 1.69 | 1.5, **missed** |
+| Calm, 40 epochs | 53.3 | 50.6, 53.3, 43.8 | | |
+| Bad day, 40 epochs | 72.9 | 65.4, 61.7, 68.0 | 1.37 → 1.29 | 1.3, **not shown** |
+
+- The bad day's 1.29 rests on calm runs that noise had slowed. Against the fastest calm run it is 1.49. In the third bad day the partition cut off every holder
+  of a slice, and one epoch took 9.6 s.
+- The slow node got 0.14 to 0.24 of a core, and not the third that the target assumes. It delayed the first tile by about 1 s, which is half of its cost.
+- With two kills an epoch, waiting fell from 0.93–1.20 s an epoch to 0.44–0.68 s. The busiest link's bytes rose from 58–63 MB to 74–93 MB.
+- **Calm epochs are no faster,** at 1.0 to 1.2 s in both builds. The whole calm gain comes before the first tile. The tail rose from 0.10 to 0.17 s and waiting fell by as much.
+  The busiest link carries 40 MB in place of 33. We have not separated the router's part in that from the new recipe's.
+
+## The planner's choices
+
+`cluster_sizes` in `tests/timing` runs two jobs on 2 to 200 machines of 8 cores, and on 24 to 1,000 of one core. It leaves out ingest. A job of 10 s on one machine
+took from 6.3 s on two machines to 3.0 s on 64, and none was slower than one machine. Given the measured work, the planner's epoch was within 20% up to 64 threads.
+Beyond that it was **32 to 46% too low.** For `text` the longest lap then sets the pace, and the planner guesses its cost from its rows until an epoch has been measured.
+
+## What is left
+
+- A silent node is noticed after 1.1 s, which is a whole epoch of `small`.
+- A lost node's mass is counted again by running its laps from their start.
+- A new cut waits for a gain of 4%, and on nodes with little memory it often cannot leave the slow nodes out.
+
 ## Two older observations
 
 **No commit for 9.3 s in a partition into halves.** In the simulator, with 16 nodes, the half that has etcd commits again after 17 to 18 s on ten seeds.
