@@ -72,7 +72,7 @@ These compare 7c7bb4c (old) with 705eade and one later commit (new), in turns, o
 
 `cluster_sizes` in `tests/timing` runs two jobs on 2 to 200 machines of 8 cores, and on 24 to 1,000 of one core. It leaves out ingest. A job of 10 s on one machine
 took from 6.3 s on two machines to 3.0 s on 64, and none was slower than one machine. Given the measured work, the planner's epoch was within 20% up to 64 threads.
-Beyond that it was **32 to 46% too low.** For `text` the longest lap then sets the pace, and the planner guesses its cost from its rows until an epoch has been measured.
+Beyond that it was **34 to 46% too low.** For `text` the longest lap then sets the pace, and the planner guesses its cost from its rows until an epoch has been measured.
 
 ## What is left
 
