@@ -16,7 +16,7 @@ use rotamax_base::{Result, Sabotage};
 use super::{
     costs::{LapCosts, LapTimer},
     decisions::{Decisions, Writer},
-    groups::{Group, GroupLimits, Lap},
+    groups::{Group, GroupLimits, Lap, laps_of},
     merges::Merges,
     placement::SlicePlacement,
     results::Results,
@@ -24,8 +24,8 @@ use super::{
     stopwatch::Spent,
 };
 use crate::{
-    BlockRun, Combine, Durability, JobId, LapTiles, Merge, NodeName, Object, Open, Outcome, Peer,
-    SavedBlock, Span, Stage, StageInput, Task, Ticket,
+    BlockRun, Combine, Durability, JobId, Merge, NodeName, Object, Open, Outcome, Peer, SavedBlock,
+    Span, Stage, StageInput, Task, Ticket,
     leader::{
         cluster::Cluster,
         history::{Goal, Inputs},
@@ -574,29 +574,4 @@ impl EpochDriver {
             });
         }
     }
-}
-
-/// The laps and parts of these class blocks.
-fn laps_of(
-    class_blocks: &BTreeSet<u32>,
-    layout: &Layout,
-    costs: &LapCosts,
-    by_bounds: bool,
-) -> Vec<Lap> {
-    let mut laps = Vec::new();
-    for &class_block in class_blocks {
-        let parts = layout.block(class_block).parts;
-        let cost = ((1e9 * costs.part_seconds(layout, class_block)) as u64).max(1);
-        for part in 0..parts {
-            let mut example_blocks = layout.tiles(class_block, part);
-            let first = example_blocks.next().expect("a part has a tile");
-            let tiles =
-                LapTiles { class_block, part, first, count: 1 + example_blocks.len() as u32 };
-            let bound_bytes = layout.max_transfer_bytes(class_block);
-            let stored_bytes = layout.block(class_block).max_stored_bytes;
-            let usual_bytes = if by_bounds { bound_bytes } else { stored_bytes };
-            laps.push(Lap { tiles, is_part: parts > 1, cost, usual_bytes, bound_bytes });
-        }
-    }
-    laps
 }

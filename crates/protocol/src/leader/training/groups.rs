@@ -5,8 +5,14 @@
 //! laps that visit the same slices in the same order form a **group**, which is run as one task and
 //! transferred as one message. Grouping changes no result, because laps do not affect each other.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
+use rotamax_algorithm::Layout;
+
+use super::costs::LapCosts;
 use crate::LapTiles;
 
 /// More laps than this in a group save nothing that can be measured.
@@ -128,6 +134,31 @@ impl Group {
         };
         self.laps.iter().map(cut).collect()
     }
+}
+
+/// The laps and parts of these class blocks.
+pub(super) fn laps_of(
+    class_blocks: &BTreeSet<u32>,
+    layout: &Layout,
+    costs: &LapCosts,
+    by_bounds: bool,
+) -> Vec<Lap> {
+    let mut laps = Vec::new();
+    for &class_block in class_blocks {
+        let parts = layout.block(class_block).parts;
+        let cost = ((1e9 * costs.part_seconds(layout, class_block)) as u64).max(1);
+        for part in 0..parts {
+            let mut example_blocks = layout.tiles(class_block, part);
+            let first = example_blocks.next().expect("a part has a tile");
+            let tiles =
+                LapTiles { class_block, part, first, count: 1 + example_blocks.len() as u32 };
+            let bound_bytes = layout.max_transfer_bytes(class_block);
+            let stored_bytes = layout.block(class_block).max_stored_bytes;
+            let usual_bytes = if by_bounds { bound_bytes } else { stored_bytes };
+            laps.push(Lap { tiles, is_part: parts > 1, cost, usual_bytes, bound_bytes });
+        }
+    }
+    laps
 }
 
 /// The slice of each stage, and the share of the tiles before each. With one slice, a lap is one
