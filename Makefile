@@ -33,6 +33,7 @@ lint: tools .venv/ready
 	ruff format --check python scripts tests/faults
 	ruff check python scripts tests/faults
 	mypy
+	python scripts/check_imports.py
 
 build-tests: tools
 	cargo test --workspace $(FEATURES) --no-run

@@ -10,8 +10,6 @@
 use rotamax_kernel::{WeightTable, exp, mix};
 use serde::{Deserialize, Serialize};
 
-use crate::Shape;
-
 /// A column that example blocks hold in other units than the user's.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Column {
@@ -24,9 +22,9 @@ pub struct Column {
 }
 
 impl Column {
-    /// Whether the column could belong to a data set of this shape.
-    pub fn is_sound(&self, shape: Shape) -> bool {
-        self.feature < shape.features
+    /// Whether the column could belong to a data set with this many features.
+    pub fn is_sound(&self, features: u32) -> bool {
+        self.feature < features
             && self.centre.is_finite()
             && self.factor > 0.0
             && self.factor <= 1.0

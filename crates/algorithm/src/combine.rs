@@ -12,45 +12,9 @@
 use std::borrow::Borrow;
 
 use rotamax_base::{Error, Result};
-use rotamax_kernel::{LANES, ScreenState, WeightRow, exp};
+use rotamax_kernel::{ScreenState, WeightRow, exp};
 
-use crate::{ClassBlock, Schedule, class_block::Header};
-
-/// What the parts so far did to one feature's weights, in multiples of the starting block's unit.
-#[derive(Clone, Copy, Default)]
-struct Changes {
-    before: WeightRow,
-    /// `ΣΔ`.
-    sum: [f32; LANES],
-    /// `Σ|Δ|`.
-    size: [f32; LANES],
-    /// `max|Δ|`.
-    largest: [f32; LANES],
-}
-
-impl Changes {
-    /// `factor` turns the multiples in `after` into the starting block's.
-    #[inline]
-    fn add(&mut self, after: &WeightRow, factor: f32) {
-        for lane in 0..LANES {
-            let change = f32::from(after.0[lane]) * factor - f32::from(self.before.0[lane]);
-            self.sum[lane] += change;
-            self.size[lane] += change.abs();
-            let largest = self.largest[lane];
-            self.largest[lane] = if change.abs() > largest { change.abs() } else { largest };
-        }
-    }
-
-    /// The weights after the combined change, times `factor`.
-    #[inline]
-    fn result(&self, factor: f32) -> WeightRow {
-        WeightRow(std::array::from_fn(|lane| {
-            let change = self.sum[lane] * (self.largest[lane] / (self.size[lane] + 1e-20));
-            let weight = (f32::from(self.before.0[lane]) + change) * factor;
-            (weight + 0.5_f32.copysign(weight)) as i16
-        }))
-    }
-}
+use crate::{ClassBlock, Schedule, changes::Changes, class_block::Header};
 
 /// Makes the finished block of a split lap from the results of its parts, taken one at a time.
 ///
@@ -158,9 +122,6 @@ impl<S: Borrow<Schedule>> Combiner<S> {
         })
     }
 }
-
-/// The memory that a [`Combiner`] takes for each feature that its block may use.
-pub(crate) const BYTES_PER_FEATURE: u64 = size_of::<Changes>() as u64 + 3 * 8;
 
 fn wrong_parts(class_block: u32) -> Error {
     Error::damaged(format!(

@@ -10,9 +10,8 @@ use rotamax_kernel::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Config, Shape,
+    Config, Shape, changes,
     class_block::{HEADER_BYTES, ScaledColumn},
-    combine,
     encoding::max_row_bytes,
 };
 
@@ -235,7 +234,7 @@ impl Layout {
     /// The most memory that a [`crate::Combiner`] takes, with one part and its result.
     pub fn combine_bytes(&self, class_block: u32) -> u64 {
         let block = self.block(class_block);
-        u64::from(block.max_features) * combine::BYTES_PER_FEATURE + 3 * block.max_stored_bytes
+        u64::from(block.max_features) * changes::BYTES_PER_FEATURE + 3 * block.max_stored_bytes
     }
 
     /// The most memory that the [`crate::Examples`] of one example block of this size take.

@@ -17,7 +17,9 @@
 
 #![warn(missing_docs)]
 
+mod block_members;
 mod block_stream;
+mod changes;
 mod class_block;
 mod columns;
 mod combine;
@@ -37,6 +39,7 @@ mod shrinkage;
 pub mod varint;
 mod warm_start;
 
+pub use block_members::ParentBlock;
 pub use block_stream::{BlockStream, STREAM_PIECE_BYTES};
 pub use class_block::{ClassBlock, FeatureWeights, fingerprint};
 pub use columns::Column;
@@ -55,7 +58,6 @@ pub use shape::{
     ClassStats, DataStats, MAX_EXAMPLE_BLOCKS, Shape, example_block_count, example_block_of,
     shuffle_key,
 };
-pub use warm_start::ParentBlock;
 
 #[cfg(target_endian = "big")]
 compile_error!("blocks are stored as they lie in memory, which must be little-endian");

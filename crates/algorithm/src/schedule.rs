@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ClassBlock, ClassOrder, ClassWeight, Column, Config, DataStats, ExampleBlock, Layout,
     Normalizer, ParentBlock, RECIPE, Tally,
+    block_members::{Group, group_classes},
     class_block::{FINISHED, HEADER_BYTES, Header, ScaledColumn},
     config::STORED_RECIPE,
     encoding::RowWriter,
@@ -17,7 +18,6 @@ use crate::{
     recipe::{ClassRule, Recipe, RowWeights},
     shape::label_key,
     shrinkage::Shrinkage,
-    warm_start::{Group, group_classes},
 };
 
 /// The `ln Z` that a warm start measures its first masses against. A sum of masses then spans `ln R`

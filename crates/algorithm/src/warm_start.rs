@@ -1,61 +1,11 @@
-//! Cutting the classes into class blocks, and making a warm start's first blocks from a parent model.
+//! Makes a warm start's first class blocks from a parent model.
 
-use rotamax_base::{Error, Result};
 use rotamax_kernel::{Calibration, LANES, WeightRow};
-use serde::{Deserialize, Serialize};
 
-use crate::{ClassBlock, ClassOrder, Schedule};
+use crate::{ClassBlock, Schedule};
 
 /// An inherited block's unit is chosen so that its largest weight is at most this multiple of it.
 const LARGEST_INHERITED_WEIGHT: f64 = 16_000.0;
-
-/// What a warm start needs to know of one class block of its parent model.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ParentBlock {
-    /// Those of its classes that the new data still has, in order, by their numbers in the new data.
-    pub classes: Vec<u32>,
-    /// Its stored size.
-    pub bytes: u64,
-    /// Its [`ClassBlock::calibration`], which is the same for all of a model's blocks.
-    pub calibration: Calibration,
-}
-
-/// The classes of one class block.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Group {
-    pub classes: Vec<u32>,
-    /// The parent's class block that had these classes, if any did.
-    pub parent: Option<u32>,
-}
-
-/// Classes that shared a block in the parent still do. The others follow in new blocks, in `order`.
-pub(crate) fn group_classes(
-    order: &ClassOrder,
-    parent: &[ParentBlock],
-    classes: u32,
-    width: u32,
-) -> Result<Vec<Group>> {
-    if order.classes().len() != classes as usize {
-        return Err(Error::damaged("the order of the classes belongs to another data set"));
-    }
-    let (mut groups, mut is_placed) = (Vec::new(), vec![false; classes as usize]);
-    let mut add = |classes: &[u32], parent| {
-        let chunks = classes.chunks(width as usize);
-        groups.extend(chunks.map(|chunk| Group { classes: chunk.to_vec(), parent }));
-    };
-    for (index, block) in parent.iter().enumerate() {
-        for &class in &block.classes {
-            match is_placed.get_mut(class as usize) {
-                Some(is_placed @ false) => *is_placed = true,
-                _ => return Err(Error::damaged("the parent model's list of classes is damaged")),
-            }
-        }
-        add(&block.classes, Some(index as u32));
-    }
-    let new_classes = order.classes().iter().filter(|&&class| !is_placed[class as usize]);
-    add(&Vec::from_iter(new_classes.copied()), None);
-    Ok(groups)
-}
 
 impl Schedule {
     /// The parent's class block that had this block's classes. A block of new classes has none, and

@@ -4,7 +4,7 @@ use std::num::NonZero;
 
 use rotamax_algorithm::Kernel;
 use rotamax_base::ByteSize;
-use rotamax_train::Machine;
+use rotamax_local::Machine;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "This machine (these never change the bits)")]

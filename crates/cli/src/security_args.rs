@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use rotamax_base::Result;
-use rotamax_net::Credentials;
-use rotamax_node::{Address, refuse_open_address};
+use rotamax_server::{Address, refuse_open_address};
+use rotamax_transport::Credentials;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Security")]

@@ -9,7 +9,7 @@ use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressState, Progress
 use rotamax_algorithm::Shape;
 use rotamax_base::Result;
 use rotamax_data::Step;
-use rotamax_train::{EpochReport, Event};
+use rotamax_local::{EpochReport, Event};
 
 const INGEST_TICKS: f64 = 1000.0;
 

@@ -8,10 +8,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rotamax_host::{Compare, Etcd, Operation, Transaction};
-use rotamax_launch::local::LocalCluster;
-use rotamax_net::Holder;
-use rotamax_node::{EtcdCluster, EtcdTls, connect_to_member};
+use rotamax_runtime::{Compare, Etcd, Operation, Transaction};
+use rotamax_server::{EtcdCluster, EtcdTls, connect_to_member, local_cluster::LocalCluster};
+use rotamax_transport::Holder;
 use tempfile::TempDir;
 use tokio::time::sleep;
 

@@ -5,7 +5,7 @@ use std::{ops::Deref, path::Path, sync::Arc, time::Duration};
 use rotamax_base::{Error, Result};
 use rotamax_data::Catalogue;
 use rotamax_model::{BlockWeights, Partial, Parts, Provenance, Query, Scorer};
-use rotamax_net::{ConnectionFile, TokioRuntime};
+use rotamax_transport::{ConnectionFile, TokioRuntime};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::{Client, Model, ModelName};

@@ -10,8 +10,8 @@ use std::{
 };
 
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_host::{Dialer, Network, Runtime};
-use rotamax_protocol::{Answer, Question, RecoverOptions, Recovery, Request, versions::PROTOCOL};
+use rotamax_runtime::{Dialer, Network, Runtime};
+use rotamax_wire::{Answer, Question, RecoverOptions, Recovery, Request, versions::PROTOCOL};
 
 use crate::hedge::{Backoff, first_answer, is_passing};
 

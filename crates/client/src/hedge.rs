@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_host::Runtime;
+use rotamax_runtime::Runtime;
 
 /// Whether another node, or the same one later, might do better.
 pub fn is_passing(error: &Error) -> bool {

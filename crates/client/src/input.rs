@@ -9,9 +9,9 @@ use std::{
 
 use rotamax_base::{Error, Hasher, Result};
 use rotamax_data::{Format, Piece, ReadOptions, cut_pieces, list_parts};
-use rotamax_host::PIECE_BYTES;
 use rotamax_model::{Folder, StoredBlock};
-use rotamax_protocol::Object;
+use rotamax_runtime::PIECE_BYTES;
+use rotamax_wire::Object;
 use tempfile::NamedTempFile;
 
 /// A submission lists its pieces, and may take at most 1 MiB.

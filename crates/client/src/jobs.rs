@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rotamax_base::{Error, Result};
-use rotamax_protocol::{
+use rotamax_wire::{
     AdminChange, Answer, AuditEvent, ClusterView, JobId, JobState, JobView, LONGEST_WAIT, Policy,
     Question, Until, UserView, Validation,
 };

@@ -6,8 +6,8 @@ use std::{
 };
 
 use rotamax_base::{Buffer, Digest, Error, Result};
-use rotamax_host::{PIECE_BYTES, Spawned};
-use rotamax_protocol::{Answer, Located, ModelView, Object, Peer, Question, READ_LEASE, Request};
+use rotamax_runtime::{PIECE_BYTES, Spawned};
+use rotamax_wire::{Answer, Located, ModelView, Object, Peer, Question, READ_LEASE, Request};
 
 use crate::{
     Client, ModelName,

@@ -1,6 +1,6 @@
 //! A user's side of a cluster: submit, watch, query and export.
 //!
-//! [`Client`] reaches the world only through the traits of `rotamax-host`, so the simulator runs
+//! [`Client`] reaches the world only through the traits of `rotamax-runtime`, so the simulator runs
 //! it too. [`Blocking`] puts it on real sockets for the command line and Python.
 
 mod blocking;
@@ -11,6 +11,7 @@ mod input;
 mod jobs;
 mod lease;
 mod model;
+mod model_name;
 mod names;
 mod normalizers;
 mod query;
@@ -20,7 +21,8 @@ pub use blocking::{Blocking, ClusterModel};
 pub use client::Client;
 pub use input::Input;
 pub use jobs::outcome;
-pub use model::{Model, ModelName};
+pub use model::Model;
+pub use model_name::ModelName;
 pub use names::SharedName;
-pub use rotamax_protocol::Until;
+pub use rotamax_wire::Until;
 pub use submit::{Data, NewJob};

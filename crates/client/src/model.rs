@@ -1,43 +1,17 @@
 //! One committed epoch of one job.
 
-use std::{fmt, str::FromStr, sync::Arc};
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::{Layout, Schedule};
-use rotamax_base::{Buffer, Error, Result};
+use rotamax_base::{Buffer, Result};
 use rotamax_data::Catalogue;
 use rotamax_model::Provenance;
-use rotamax_protocol::JobId;
 
-use crate::{Client, lease::Lease};
+use crate::{Client, ModelName, lease::Lease};
 
 /// How many parts of a catalogue are fetched at once.
 const PARALLEL_PAGES: usize = 8;
-
-/// `JOB` for the latest committed epoch, or `JOB@EPOCH`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ModelName {
-    pub job: JobId,
-    pub epoch: Option<u32>,
-}
-
-impl FromStr for ModelName {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let bad = |_| Error::bad_input(format!("`{text}` is not a job's number, or JOB@EPOCH"));
-        let (job, epoch) = text.split_once('@').map_or((text, None), |(a, b)| (a, Some(b)));
-        let epoch = epoch.map(str::parse).transpose().map_err(bad)?;
-        Ok(Self { job: job.parse().map_err(bad)?, epoch })
-    }
-}
-
-impl fmt::Display for ModelName {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "job {}", self.job)?;
-        self.epoch.map_or(Ok(()), |epoch| write!(f, " at epoch {epoch}"))
-    }
-}
 
 /// It answers from the same epoch however far its job moves on. Open it again for a newer one.
 pub struct Model {

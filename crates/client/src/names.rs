@@ -1,7 +1,7 @@
 //! Finds a job by its number or by its name.
 
 use rotamax_base::{Error, Result};
-use rotamax_protocol::{JobId, JobState, JobView};
+use rotamax_wire::{JobId, JobState, JobView};
 
 use crate::{Blocking, ModelName};
 

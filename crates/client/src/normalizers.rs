@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Mutex, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_protocol::{Answer, Located, Question, Span};
+use rotamax_wire::{Answer, Located, Question, Span};
 
 use crate::{
     client::{ASK_LIMIT, unexpected},

@@ -13,7 +13,7 @@ use futures::{
 };
 use rotamax_base::{Error, Result};
 use rotamax_model::{Partial, Query, row_bytes};
-use rotamax_protocol::{
+use rotamax_wire::{
     BATCH_BYTES, ModelView, NodeName, Peer, Request, ScoreRequest, ScoreWork, Scores,
 };
 

@@ -10,7 +10,7 @@ use rotamax_algorithm::Config;
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
 use rotamax_data::{Bounds, LeastSize, ReadOptions, ReadingNeeds, number_lines};
 use rotamax_model::Folder;
-use rotamax_protocol::{
+use rotamax_wire::{
     Answer, Destination, JobView, Object, Peer, Pin, Priority, Question, Request, Source,
     Submission, record::ParentRecord,
 };

@@ -15,71 +15,52 @@
 //! The catalogue and the example blocks depend on the rows and their order alone: not on files,
 //! pieces, chunks, shards or formats. [`ingest`] runs the steps on one machine, and a cluster runs
 //! the same.
+//!
+//! Each module uses only those before it: `support`, `options`, `row`, `features`, `read`,
+//! `catalogue` and `ingest`. [`synth`] makes up data sets, and uses none of them.
 
-mod allowance;
-mod bad_rows;
-mod bounds;
 mod catalogue;
-mod cell;
-mod census;
-mod columns;
-mod csr;
-mod estimate;
 mod features;
-mod file_name;
 mod ingest;
-mod key_map;
-mod labels;
-mod message;
-mod names;
 mod options;
-mod parser;
-mod part;
-mod piece;
-mod place;
 mod read;
-mod record;
-mod rescaler;
 mod row;
-mod row_reader;
-mod s3;
-mod sample;
-mod shelf;
-mod shuffle;
-mod store;
-mod summary;
+mod support;
 pub mod synth;
-mod term_memory;
-mod warnings;
 
-pub use allowance::{Allowance, StoredBytes};
-pub use bad_rows::{BadRow, BadRows};
-pub use bounds::{Bounds, ExcessSearch};
 pub use catalogue::{
     Catalogue, CatalogueHeader, FeatureMatcher, NO_MATCH, PagedEncoder, Pages, Renumbering,
-    UnseenValues, ValueCounts, catalogue_digest, data_hash,
+    UnseenValues, catalogue_digest, data_hash,
+    row_reader::{QueryOptions, RowReader},
 };
-pub use cell::standard_label;
-pub use csr::CsrRows;
-pub use estimate::LeastSize;
-pub use file_name::compare_names;
 pub use ingest::{
     Dataset, IngestOptions, Spill, Step,
+    bounds::{Bounds, ExcessSearch},
     chunk::{Chunk, bucket_count},
+    estimate::LeastSize,
     ingest, ingest_rows,
     numbering::{Counts, Numbered, NumberedFeatures, Numbering},
+    parser::Parser,
     sections,
     shard::{count_terms, counting_memory_bytes, rank_bytes},
+    shelf::Shelf,
+    shuffle::{Run, Scatterer, assemble, assemble_page},
+    summary::{FeatureChoice, Summary},
+    warnings::ReadReport,
 };
 pub use options::{CharNgrams, Format, ReadOptions, TextFeatures};
-pub use parser::Parser;
-pub use part::{Part, cut_pieces, list_parts};
-pub use piece::{Piece, number_lines};
-pub use read::needs::ReadingNeeds;
-pub use read::sniff::decompressor_bytes;
-pub use row::{EncodedRow, RawRow, RowId};
-pub use row_reader::{QueryOptions, RowReader};
-pub use shelf::Shelf;
-pub use shuffle::{Run, Scatterer, assemble, assemble_page};
-pub use summary::{FeatureChoice, Summary};
-pub use warnings::ReadReport;
+pub use read::{
+    bad_rows::{BadRow, BadRows},
+    csr::CsrRows,
+    needs::ReadingNeeds,
+    part::{Part, cut_pieces, list_parts},
+    piece::{Piece, number_lines},
+    sniff::decompressor_bytes,
+};
+pub use row::{
+    EncodedRow, RawRow, RowId,
+    allowance::{Allowance, StoredBytes},
+    cell::standard_label,
+    value_counts::ValueCounts,
+};
+pub use support::file_name::compare_names;

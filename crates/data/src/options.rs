@@ -409,7 +409,7 @@ impl ReadOptions {
         let names_a_table = self.has_feature_columns()
             || self.given_column_flag().is_some()
             || self.id_column.is_some();
-        let has_tsv_name = crate::file_name::extension(name) == "tsv";
+        let has_tsv_name = crate::support::file_name::extension(name) == "tsv";
         match (self.format, seen) {
             (Format::Tsv, _) | (Format::Auto, Format::Auto | Format::Tsv) if names_a_table => {
                 Format::Csv

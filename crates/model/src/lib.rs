@@ -20,7 +20,7 @@ mod threads;
 mod validation;
 
 pub use block_weights::{BlockWeights, Weight};
-pub use compact::{CompactModel, Compaction, DEFAULT_PRUNE, compact};
+pub use compact::{CompactModel, DEFAULT_PRUNE, compact};
 pub use coverage::{Coverage, CoverageCurve};
 pub use evaluate::{
     ClassMetrics, Confusion, EVALUATED_TOP, Evaluation, Metrics, Report, ReportOptions, evaluate,
@@ -33,7 +33,9 @@ pub use folder::{
 pub use inherit::Inheritance;
 pub use local::{LocalModel, default_memory};
 pub use predict::{Abstention, Prediction, predict};
-pub use scorer::{Answer, Answers, Batch, BatchRow, Batches, Scorer, row_bytes, score_all_classes};
+pub use scorer::{
+    Answer, Answers, Batch, BatchRow, Batches, Compaction, Scorer, row_bytes, score_all_classes,
+};
 pub use scoring::{
     BlockSummary, Partial, Query, ReadAt, Row, ScoreTable, Scored, Selection, TableSize, Weights,
     score, squared_norm, streamed_squared_norm,

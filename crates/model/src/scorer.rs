@@ -2,12 +2,13 @@
 
 use std::path::Path;
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Digest, Error, Result};
 use rotamax_data::{
     Catalogue, EncodedRow, QueryOptions, RawRow, RowId, RowReader, UnseenValues, ValueCounts,
 };
+use serde::Serialize;
 
-use crate::{BlockWeights, Compaction, Partial, Provenance, Query, Scored};
+use crate::{BlockWeights, Partial, Provenance, Query, Scored};
 
 /// One epoch of one model: a folder or a compact file on this machine, or a job on a cluster.
 pub trait Scorer {
@@ -219,4 +220,19 @@ impl<'a> Answers<'a> {
         self.ready = Box::new(batch.answered(partials));
         Ok(self.ready.next())
     }
+}
+
+/// What distinguishes a compact file from its source model, and from other files made from it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Compaction {
+    /// The checksum of the whole file.
+    pub checksum: Digest,
+    /// The size of the file.
+    pub bytes: u64,
+    /// How many weights the source has that are not zero.
+    pub source_weights: u64,
+    /// How many of those the file keeps.
+    pub kept_weights: u64,
+    /// The largest share of the source's squared weights that could be dropped.
+    pub prune: f64,
 }

@@ -11,9 +11,9 @@ use pyo3::prelude::*;
 use rotamax_base::{Error, Result};
 use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
 use rotamax_data::{CsrRows, RawRow, ReadOptions};
+use rotamax_local::Source;
 use rotamax_model::Folder;
-use rotamax_protocol::{JobId, JobState, JobView};
-use rotamax_train::Source;
+use rotamax_wire::{JobId, JobState, JobView};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
@@ -93,13 +93,13 @@ impl Submission {
     }
 
     /// Where the nodes find the data, unless it is to be streamed to them.
-    fn place(&self, source: Source) -> Option<rotamax_protocol::Source> {
+    fn place(&self, source: Source) -> Option<rotamax_wire::Source> {
         let Source::Files(paths) = source else { return None };
         let paths = paths.iter().map(|path| path.to_string_lossy().into_owned()).collect();
         match (self.data_of, self.local_parts) {
-            (Some(job), _) => Some(rotamax_protocol::Source::SameAs(job)),
-            (_, Some(parts)) => Some(rotamax_protocol::Source::Local { paths, parts }),
-            _ => self.shared.then_some(rotamax_protocol::Source::Shared(paths)),
+            (Some(job), _) => Some(rotamax_wire::Source::SameAs(job)),
+            (_, Some(parts)) => Some(rotamax_wire::Source::Local { paths, parts }),
+            _ => self.shared.then_some(rotamax_wire::Source::Shared(paths)),
         }
     }
 }

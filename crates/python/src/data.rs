@@ -5,7 +5,7 @@ use std::{fs::File, path::PathBuf};
 use numpy::PyReadonlyArray1;
 use pyo3::prelude::*;
 use rotamax_data::CsrRows;
-use rotamax_train::Source;
+use rotamax_local::Source;
 
 use crate::exception;
 

@@ -6,7 +6,7 @@ use pyo3::prelude::*;
 use rotamax_algorithm::Config;
 use rotamax_base::{Error, Result};
 use rotamax_data::{Bounds, ReadOptions};
-use rotamax_train::{Event, Machine, Options};
+use rotamax_local::{Event, Machine, Options};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -69,7 +69,7 @@ pub fn train(
             show(task, event, &epochs);
             task.carry_on()
         };
-        rotamax_train::train(source, &config, &options, &progress).map(|report| to_json(&report))
+        rotamax_local::train(source, &config, &options, &progress).map(|report| to_json(&report))
     })
 }
 

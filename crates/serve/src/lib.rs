@@ -14,6 +14,7 @@
 #![warn(missing_docs)]
 
 mod budget;
+mod identity;
 mod inference;
 mod listener;
 mod metrics;

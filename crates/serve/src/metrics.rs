@@ -14,7 +14,7 @@ use prometheus_client::{
 };
 use rotamax_data::UnseenValues;
 
-use crate::served::Identity;
+use crate::identity::Identity;
 
 type Label<T> = [(&'static str, T); 1];
 

@@ -16,15 +16,16 @@ use std::{
 };
 
 use rayon::prelude::*;
-use rotamax_base::{ByteSize, Digest, Error, Result};
+use rotamax_base::{ByteSize, Error, Result};
 use rotamax_data::{EncodedRow, UnseenValues, ValueCounts};
 use rotamax_model::{
     Abstention, CompactModel, LocalModel, Prediction, Query, Scorer, Taxonomy, predict,
     score_all_classes,
 };
-use serde::Serialize;
 
-use crate::{budget::Reservation, metrics::Metrics, pools::Pool, refusal::Refusal};
+use crate::{
+    budget::Reservation, identity::Identity, metrics::Metrics, pools::Pool, refusal::Refusal,
+};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// A model's folder has files, and folders of files.
@@ -56,16 +57,6 @@ pub struct Model {
     taxonomy: Mutex<Option<Arc<Taxonomy>>>,
     /// Whether the last [`probe`](Self::probe) succeeded.
     is_answering: AtomicBool,
-}
-
-/// What every answer says about the model that gave it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-pub(crate) struct Identity {
-    pub fingerprint: Digest,
-    pub epoch: u32,
-    /// The compact file's, if it is one.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub checksum: Option<Digest>,
 }
 
 /// What a request asks of each row.

@@ -4,10 +4,9 @@ use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
 use rotamax_base::{FormatVersion, Result};
 use rotamax_client::Client;
-use rotamax_host::{Connection, Dialer};
-use rotamax_protocol::{
-    NodeSpec, Peer, RecoverOptions, Recovery, Timeouts, plan::seat_budget_bytes,
-};
+use rotamax_planner::seat_budget_bytes;
+use rotamax_runtime::{Connection, Dialer};
+use rotamax_wire::{NodeSpec, Peer, RecoverOptions, Recovery, Timeouts};
 use rotamax_worker::{Host, Machine, Node};
 
 use crate::{
@@ -124,7 +123,7 @@ impl Cluster {
 
     /// The same with a node's credentials.
     pub async fn dial_as_a_node(&self, node: usize) -> Result<Connection> {
-        self.dial_from(network::OPERATOR, node, rotamax_protocol::versions::PROTOCOL).await
+        self.dial_from(network::OPERATOR, node, rotamax_wire::versions::PROTOCOL).await
     }
 
     async fn dial_from(

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::{LocalBoxFuture, join_all};
 use rotamax_base::ErrorKind;
-use rotamax_protocol::Object;
+use rotamax_wire::Object;
 
 use crate::{
     Cluster, JobRecords, Moment, diary, promises,

@@ -14,10 +14,8 @@ use rotamax_data::{
 };
 use rotamax_kernel::mix;
 use rotamax_model::{Inheritance, Partial, Query, score};
-use rotamax_protocol::{
-    Object,
-    plan::{Footprint, Measured, Needs, StepMemory},
-};
+use rotamax_planner::{Footprint, Needs, StepMemory};
+use rotamax_wire::{Measured, Object};
 
 use crate::promises;
 

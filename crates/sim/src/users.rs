@@ -4,7 +4,7 @@ use std::{cell::Cell, time::Duration};
 
 use rotamax_base::{ErrorKind, Result};
 use rotamax_client::{Data, ModelName, NewJob};
-use rotamax_protocol::{JobId, JobView, Source};
+use rotamax_wire::{JobId, JobView, Source};
 
 use crate::{
     Cluster, TinyJob,

@@ -13,7 +13,7 @@ use rotamax_algorithm::{
     Mass, Normalizers, Tally, add_packed_tallies, pack_tallies, unpack_normalizers,
 };
 use rotamax_base::{Arena, ArenaArray, Error, Result, Sabotage};
-use rotamax_protocol::{Failure, Located, Open, Span, Ticket};
+use rotamax_wire::{Failure, Located, Open, Span, Ticket};
 
 use crate::{Node, slice::HeldSlice, transfer::staggered};
 

@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_base::{Buffer, Result};
-use rotamax_host::{Connection, PIECE_BYTES};
-use rotamax_protocol::{
+use rotamax_runtime::{Connection, PIECE_BYTES};
+use rotamax_wire::{
     Destination, Durability, Failure, Located, NodeName, Object, Peer, Pin, Request, Ticket,
     limits::{MAX_BATCH_BYTES, MAX_BATCH_OBJECTS},
 };

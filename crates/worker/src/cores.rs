@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use rotamax_host::Runtime;
+use rotamax_runtime::Runtime;
 use tokio::sync::oneshot;
 
 type Work = Box<dyn FnOnce() + Send>;

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use rotamax_base::{Error, Result, Sabotage};
-use rotamax_host::{Compare, LeaseId, Operation, Transaction};
-use rotamax_protocol::Peer;
+use rotamax_runtime::{Compare, LeaseId, Operation, Transaction};
+use rotamax_wire::Peer;
 
 use crate::{
     Node,
@@ -19,9 +19,9 @@ use crate::{
 pub(crate) const KEY_PREFIX: &str = "rotamax/";
 /// Its value is the leader's name and address.
 pub const LEADER_KEY: &str = "rotamax/leader";
-/// The records of [`rotamax_protocol::record`] are below this.
+/// The records of [`rotamax_wire::record`] are below this.
 pub const STATE_PREFIX: &str = "rotamax/state/";
-/// The records' version and [`History`](rotamax_protocol::History). It changes with every record.
+/// The records' version and [`History`](rotamax_wire::History). It changes with every record.
 pub const HISTORY_KEY: &str = "rotamax/history";
 /// Who made the last transaction, and that transaction's number. See [`Fence`].
 const SEQUENCE_KEY: &str = "rotamax/sequence";

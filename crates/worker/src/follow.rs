@@ -3,8 +3,8 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
-use rotamax_host::{Connection, Receiver, Sender};
-use rotamax_protocol::{BlockRun, Hello, JobId, Peer, Report, Request, Term, Users, Welcome};
+use rotamax_runtime::{Connection, Receiver, Sender};
+use rotamax_wire::{BlockRun, Hello, JobId, Peer, Report, Request, Term, Users, Welcome};
 use tokio::sync::mpsc;
 
 use crate::{Node, election::Revision};

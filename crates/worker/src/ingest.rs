@@ -7,7 +7,7 @@ use std::{
 
 use rotamax_base::{Error, ErrorKind};
 use rotamax_data::{Part, Summary, list_parts};
-use rotamax_protocol::{
+use rotamax_wire::{
     Destination, Failure, IngestStep, ListParts, Object, Sources, Step, StepOutput, StoredSummary,
     Ticket,
 };

@@ -8,9 +8,8 @@ use rotamax_algorithm::{ClassBlock, ParentBlock, Schedule};
 use rotamax_base::{Buffer, Error};
 use rotamax_data::{CatalogueHeader, FeatureMatcher};
 use rotamax_model::Inheritance;
-use rotamax_protocol::{
-    Failure, Inherit, Located, Object, ParentModel, Ticket, plan::PAGES_AT_ONCE,
-};
+use rotamax_planner::PAGES_AT_ONCE;
+use rotamax_wire::{Failure, Inherit, Located, Object, ParentModel, Ticket};
 
 use crate::{Node, memory::Lease};
 

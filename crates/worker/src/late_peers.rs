@@ -9,7 +9,7 @@
 use std::{collections::BTreeMap, pin::pin, sync::Mutex, time::Duration};
 
 use rotamax_base::{Error, Result};
-use rotamax_protocol::{NodeName, Peer};
+use rotamax_wire::{NodeName, Peer};
 use tokio::sync::Notify;
 
 use crate::Node;

@@ -11,11 +11,10 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::Fuse, stream::FuturesUnordered};
 use rotamax_base::{Caller, Error, ErrorKind, Result};
-use rotamax_host::{Connection, LeaseId, MAX_FRAME_BYTES, Receiver, Sender, check_message_size};
-use rotamax_protocol::{
-    Answer, Hello, History, Order, Position, Question, Report, Welcome,
-    leader::{Action, Attendance, Event, Leader, QuestionId, SessionId},
-    limits::MAX_MESSAGE_BYTES,
+use rotamax_leader::{Action, Attendance, Event, Leader, QuestionId, SessionId};
+use rotamax_runtime::{Connection, LeaseId, MAX_FRAME_BYTES, Receiver, Sender, check_message_size};
+use rotamax_wire::{
+    Answer, Hello, History, Order, Position, Question, Report, Welcome, limits::MAX_MESSAGE_BYTES,
 };
 use tokio::sync::{mpsc, oneshot};
 

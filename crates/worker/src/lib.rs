@@ -1,5 +1,5 @@
 //! All that a node does: it follows a leader, runs its tasks, serves its peers, and leads when it
-//! wins an election. It knows no socket, file, clock or thread, only the traits of `rotamax-host`,
+//! wins an election. It knows no socket, file, clock or thread, only the traits of `rotamax-runtime`,
 //! so the simulator runs exactly this code.
 
 mod accumulator;

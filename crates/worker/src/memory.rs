@@ -8,10 +8,8 @@ use std::{
 use rotamax_algorithm::Examples;
 use rotamax_base::{ByteSize, Digest, Error, Result};
 use rotamax_data::Allowance;
-use rotamax_protocol::{
-    Failure,
-    plan::{memory_for_task, seat_budget_bytes, task_budget_bytes},
-};
+use rotamax_planner::{memory_for_task, seat_budget_bytes, task_budget_bytes};
+use rotamax_wire::Failure;
 use tokio::sync::Notify;
 
 /// An example block in memory. It outlives its slice until the memory is needed, so that a node

@@ -8,7 +8,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use rotamax_algorithm::{LossSum, pack_normalizers};
 use rotamax_base::{Buffer, Error};
-use rotamax_protocol::{Failure, Merge, Outcome, Peer, Pull, Ticket};
+use rotamax_wire::{Failure, Merge, Outcome, Peer, Pull, Ticket};
 
 use crate::{
     Node,

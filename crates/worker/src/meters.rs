@@ -2,7 +2,7 @@
 
 use std::{sync::Mutex, time::Duration};
 
-use rotamax_protocol::{Meters, Rate};
+use rotamax_wire::{Meters, Rate};
 
 use crate::Node;
 

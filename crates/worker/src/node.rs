@@ -6,10 +6,8 @@ use std::{
 };
 
 use rotamax_base::{Caller, Error, ErrorKind, Result, Sabotage};
-use rotamax_host::{Connection, Dialer, Disk, Etcd, Network, Runtime, Stream};
-use rotamax_protocol::{
-    Answer, JobId, NodeSpec, Pin, Question, Request, Timeouts, versions::PROTOCOL,
-};
+use rotamax_runtime::{Connection, Dialer, Disk, Etcd, Network, Runtime, Stream};
+use rotamax_wire::{Answer, JobId, NodeSpec, Pin, Question, Request, Timeouts, versions::PROTOCOL};
 use tokio::sync::Semaphore;
 
 use crate::{

@@ -6,7 +6,7 @@ use rotamax_base::{Error, Result};
 use rotamax_data::{
     Counts, ExcessSearch, FeatureChoice, Numbered, Summary, count_terms, counting_memory_bytes,
 };
-use rotamax_protocol::{
+use rotamax_wire::{
     CountTerms, Destination, Excess, Failure, FindExcess, Located, MergeSummaries, NumberFeatures,
     NumberedData, NumberingResult, Object, OrderNeeds, StoredSummary,
 };

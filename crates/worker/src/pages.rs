@@ -2,7 +2,7 @@
 //! vouches for all of it, and the pages let any part be read, and checked, alone.
 
 use rotamax_base::{Error, Result};
-use rotamax_host::OpenFile;
+use rotamax_runtime::OpenFile;
 
 use crate::CopyFile;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rotamax_base::{Error, Result};
 use rotamax_data::{Chunk, ExcessSearch, Parser, StoredBytes, decompressor_bytes};
-use rotamax_protocol::{Failure, Object, Parse, Parsed, StoredChunk, StoredCopy, Ticket};
+use rotamax_wire::{Failure, Object, Parse, Parsed, StoredChunk, StoredCopy, Ticket};
 
 use crate::{
     Node,

@@ -1,8 +1,8 @@
 //! Reading from another holder's memory, and that holder's side of it.
 
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_host::Connection;
-use rotamax_protocol::{Failure, Peer, Pull, Request};
+use rotamax_runtime::Connection;
+use rotamax_wire::{Failure, Peer, Pull, Request};
 
 use crate::{Node, memory::ResidentKey, meters::Direction, store::Traffic, transfer::blame};
 

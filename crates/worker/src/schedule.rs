@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rotamax_algorithm::{ClassOrder, DataStats, Schedule};
 use rotamax_base::{Error, Result};
-use rotamax_protocol::{Failure, Located, MakeSchedule, Scheduled, Ticket};
+use rotamax_wire::{Failure, Located, MakeSchedule, Scheduled, Ticket};
 
 use crate::{Node, memory::Lease};
 

@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use rotamax_algorithm::BlockStream;
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_host::Connection;
 use rotamax_model::{Partial, Query, ReadAt, Selection, row_bytes, streamed_squared_norm};
-use rotamax_protocol::{Object, ScoreRequest, ScoreWork, Scores, plan::side_bytes};
+use rotamax_planner::side_bytes;
+use rotamax_runtime::Connection;
+use rotamax_wire::{Object, ScoreRequest, ScoreWork, Scores};
 
 use crate::{Node, memory::Lease, store::ObjectStore};
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytemuck::cast_slice;
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_data::sections::index_range;
-use rotamax_protocol::{Failure, Located, Span};
+use rotamax_wire::{Failure, Located, Span};
 
 use crate::Node;
 

@@ -8,7 +8,7 @@ use rayon::ThreadPoolBuilder;
 use rotamax_algorithm::{ClassOrder, DataStats, Sampler};
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_data::{Numbering, Run, Scatterer, assemble_page};
-use rotamax_protocol::{
+use rotamax_wire::{
     Assemble, Assembled, Failure, Located, Object, OrderClasses, ProfileClasses, Scatter,
 };
 

@@ -8,7 +8,7 @@ use std::{
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use rotamax_algorithm::{ExampleBlock, Examples, LapRunner, Schedule};
 use rotamax_base::{Buffer, Error};
-use rotamax_protocol::{BlockRun, Failure, Hold, JobId, Located, Pull, Ticket};
+use rotamax_wire::{BlockRun, Failure, Hold, JobId, Located, Pull, Ticket};
 
 use crate::{
     Node,

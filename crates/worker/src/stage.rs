@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use rotamax_algorithm::{ClassBlock, Combiner, LapPart, LapRunner, MassList};
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_protocol::{
+use rotamax_wire::{
     Combine, Destination, Failure, LapTiles, Object, Outcome, Pull, Stage, StageInput, Ticket,
 };
 

@@ -6,8 +6,8 @@ use std::{
 };
 
 use rotamax_base::{Error, JobScope, Sabotage};
-use rotamax_host::{MAX_FRAME_BYTES, Spawned, check_message_size};
-use rotamax_protocol::{Failure, Object, Order, Outcome, Report, Task, Ticket};
+use rotamax_runtime::{MAX_FRAME_BYTES, Spawned, check_message_size};
+use rotamax_wire::{Failure, Object, Order, Outcome, Report, Task, Ticket};
 
 use crate::{
     Node, accumulator::Accumulator, exchange::MovedSources, follow::Reports, slice::HeldSlice,

@@ -7,10 +7,8 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use rotamax_base::{Buffer, Digest, Error, Result};
-use rotamax_host::{Connection, PIECE_BYTES};
-use rotamax_protocol::{
-    Destination, Durability, Failure, Located, Object, Peer, Pin, Request, Ticket,
-};
+use rotamax_runtime::{Connection, PIECE_BYTES};
+use rotamax_wire::{Destination, Durability, Failure, Located, Object, Peer, Pin, Request, Ticket};
 
 use crate::{
     Node,

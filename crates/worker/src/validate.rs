@@ -7,10 +7,8 @@ use rotamax_algorithm::{ClassBlock, Schedule};
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_data::{CatalogueHeader, PagedEncoder, StoredBytes, decompressor_bytes};
 use rotamax_model::{EVALUATED_TOP, Evaluation, LabelledRows, Metrics, ScoringPass, row_bytes};
-use rotamax_protocol::{
-    Failure, Located, Validate,
-    plan::{VALIDATION_GROUP_BYTES, VALIDATION_TABLE_BYTES},
-};
+use rotamax_planner::{VALIDATION_GROUP_BYTES, VALIDATION_TABLE_BYTES};
+use rotamax_wire::{Failure, Located, Validate};
 
 use crate::{
     Node,

@@ -12,8 +12,8 @@ use std::{
 };
 
 use rotamax_base::{Error, Result};
-use rotamax_host::{Disk, NewFile, OpenFile, Runtime};
-use rotamax_protocol::Timeouts;
+use rotamax_runtime::{Disk, NewFile, OpenFile, Runtime};
+use rotamax_wire::Timeouts;
 
 /// An operation is allowed this many silences, and time to write its file this slowly.
 const PATIENCE_IN_SILENCES: u32 = 5;

@@ -6,8 +6,8 @@ use std::{
 
 use rotamax_base::Result;
 use rotamax_data::Format;
+use rotamax_local::{AuditOptions, AuditReport, Sample, Source, audit};
 use rotamax_model::Parts;
-use rotamax_train::{AuditOptions, AuditReport, Sample, Source, audit};
 use serde::Serialize;
 use tempfile::TempDir;
 

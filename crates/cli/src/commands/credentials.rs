@@ -1,8 +1,8 @@
 use std::path::PathBuf;
 
 use rotamax_base::Result;
-use rotamax_net::{ConnectionFile, Credentials, Holder};
-use rotamax_node::Address;
+use rotamax_server::Address;
+use rotamax_transport::{ConnectionFile, Credentials, Holder};
 use serde_json::json;
 
 use crate::Global;

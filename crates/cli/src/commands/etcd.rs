@@ -1,8 +1,10 @@
 use std::{net::IpAddr, path::PathBuf, time::Duration};
 
 use rotamax_base::Result;
-use rotamax_launch::member::{self, Settings};
-use rotamax_node::Address;
+use rotamax_server::{
+    Address,
+    etcd_member::{self, Settings},
+};
 
 use crate::{Global, security_args::SecurityArgs};
 
@@ -44,5 +46,5 @@ pub fn run(args: Args, _: &Global) -> Result<()> {
         listen,
         election_timeout: args.election_timeout,
     };
-    rotamax_node::process::prepare(1, 0)?.block_on(member::run(settings))
+    rotamax_server::process::prepare(1, 0)?.block_on(etcd_member::run(settings))
 }

@@ -1,6 +1,6 @@
 use rotamax_base::Result;
 use rotamax_client::SharedName;
-use rotamax_protocol::AuditEvent;
+use rotamax_wire::AuditEvent;
 use serde_json::json;
 
 use crate::{

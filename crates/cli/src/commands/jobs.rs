@@ -1,6 +1,6 @@
 use console::{Alignment, Term, measure_text_width, pad_str, truncate_str};
 use rotamax_base::Result;
-use rotamax_protocol::{JobState, JobView, Validation};
+use rotamax_wire::{JobState, JobView, Validation};
 use serde::Serialize;
 
 use crate::{

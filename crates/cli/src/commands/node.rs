@@ -1,9 +1,9 @@
 use std::{num::NonZeroU32, path::PathBuf, time::Duration};
 
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_net::{BitRate, Credentials, Holder, Identity};
-use rotamax_node::{Address, EtcdTls, Settings, process};
-use rotamax_protocol::Timeouts;
+use rotamax_server::{Address, EtcdTls, Settings, process};
+use rotamax_transport::{BitRate, Credentials, Holder, Identity};
+use rotamax_wire::Timeouts;
 
 use crate::{Global, security_args::SecurityArgs};
 
@@ -106,7 +106,7 @@ fn positive_time(text: &str) -> Result<Duration> {
 }
 
 pub fn run(args: Args, _: &Global) -> Result<()> {
-    match rotamax_node::run(args.settings()?)? {}
+    match rotamax_server::run(args.settings()?)? {}
 }
 
 impl Args {

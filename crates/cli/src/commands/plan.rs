@@ -3,14 +3,13 @@ use std::{fmt, sync::Arc};
 use rotamax_algorithm::{Config, Layout, Sampler, Shape};
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::SharedName;
-use rotamax_net::BitRate;
-use rotamax_protocol::{
-    NodeSpec, Peer,
-    plan::{
-        Candidate, Footprint, Measured, Needs, ORDERING_STEP, Pace, Placement, Problem, StepMemory,
-        Taken, Verdict, Workload, admit, check_step_fits, process_bytes, task_budget_bytes,
-    },
+use rotamax_planner::{
+    Candidate, Footprint, Needs, ORDERING_STEP, Pace, Placement, Problem, StepMemory, Taken,
+    Verdict, admit, check_step_fits, plausible_workloads, process_bytes, rescaled_workload,
+    task_budget_bytes,
 };
+use rotamax_transport::BitRate;
+use rotamax_wire::{Measured, NodeSpec, Peer, Workload};
 use serde::Serialize;
 
 use super::submit::RoomArgs;
@@ -138,7 +137,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let mut problem = Problem::new(footprint, replicas, needs.epochs, rings);
     if let Some(earlier) = &earlier {
         let from = Layout::worst_case(&config, earlier.shape, 0, &[]);
-        problem = problem.with_workload(earlier.work.rescaled(&from, footprint.layout()));
+        problem = problem.with_workload(rescaled_workload(earlier.work, &from, footprint.layout()));
     }
     if let Some(size) = args.model_size {
         let workload = Workload { model_bytes: size.0 as f64, ..problem.workload() };
@@ -151,7 +150,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     };
     let mut report = Report::new(&needs, &nodes, &problem, &place(&problem)?);
     if earlier.is_none() && footprint.layout().screened {
-        let [easy, hard] = problem.workload().plausible_range().map(|workload| {
+        let [easy, hard] = plausible_workloads(problem.workload()).map(|workload| {
             place(&Problem::new(footprint, replicas, needs.epochs, rings).with_workload(workload))
         });
         report.epoch_seconds_range = Some([easy?.epoch_seconds, hard?.epoch_seconds]);

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_protocol::{AdminChange, Policy};
+use rotamax_wire::{AdminChange, Policy};
 
 use crate::Global;
 

@@ -7,7 +7,7 @@ use indicatif::ProgressBar;
 use rotamax_base::{Error, Result};
 use rotamax_client::{Blocking, Data, Input, NewJob, SharedName, Until, outcome};
 use rotamax_model::Folder;
-use rotamax_protocol::{Priority, Source};
+use rotamax_wire::{Priority, Source};
 
 use crate::{
     Global,

@@ -1,7 +1,7 @@
 use std::{fmt, path::PathBuf};
 
 use rotamax_base::Result;
-use rotamax_train::{Options, Report, Source, train};
+use rotamax_local::{Options, Report, Source, train};
 use serde::Serialize;
 
 use crate::{

@@ -6,8 +6,8 @@ use std::{
 
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::Blocking;
-use rotamax_net::{ConnectionFile, Credentials, Holder};
-use rotamax_protocol::{AdminChange, UserView};
+use rotamax_transport::{ConnectionFile, Credentials, Holder};
+use rotamax_wire::{AdminChange, UserView};
 use serde_json::json;
 
 use crate::{

@@ -7,8 +7,8 @@ use std::{
     process::{Child, Stdio},
 };
 
-use rotamax_host::Network;
-use rotamax_net::{Credentials, Holder, Link, TcpNetwork};
+use rotamax_runtime::Network;
+use rotamax_transport::{Credentials, Holder, Link, TcpNetwork};
 use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 

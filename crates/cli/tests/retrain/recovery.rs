@@ -99,8 +99,7 @@ fn a_node_refuses_a_folder_of_another_version_and_leaves_it_alone() {
     let cluster = Cluster::start(TINY, 1, "--memory 64MiB");
     cluster.json("cluster down");
     let folder = cluster.path("cluster/nodes/node-0/objects");
-    let format =
-        folder.join(format!("format.{}", rotamax_protocol::versions::NODE_FOLDER.number()));
+    let format = folder.join(format!("format.{}", rotamax_wire::versions::NODE_FOLDER.number()));
     fs::rename(format, folder.join("format.77")).unwrap();
     for version in [77, 1] {
         let before = BTreeSet::from_iter(files_under(&folder));

@@ -4,9 +4,9 @@ use std::{fs, time::Duration};
 
 use rotamax_base::{Caller, Digest, ErrorKind, Result};
 use rotamax_client::Blocking;
-use rotamax_host::Dialer;
-use rotamax_net::{ConnectionFile, Credentials, TokioRuntime};
-use rotamax_protocol::{Answer, Durability, Object, Pin, Question, Request, versions::PROTOCOL};
+use rotamax_runtime::Dialer;
+use rotamax_transport::{ConnectionFile, Credentials, TokioRuntime};
+use rotamax_wire::{Answer, Durability, Object, Pin, Question, Request, versions::PROTOCOL};
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, MEDIUM, TINY, eventually};

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ReadOptions,
     features::{FeatureGroups, Featuriser},
-    names::Names,
-    summary::{LabelKey, label_key},
+    row::{LabelKey, label_key},
+    support::names::Names,
 };
 
 /// The stored form starts with this, and then with one byte for its version.
@@ -182,7 +182,7 @@ impl CatalogueHeader {
             None => run.group == 0,
         };
         [labels.len(), stats.classes.len()] == [shape.classes as usize; 2]
-            && stats.columns.iter().all(|column| column.is_sound(shape))
+            && stats.columns.iter().all(|column| column.is_sound(shape.features))
             && (1..=MAX_EXAMPLE_BLOCKS).contains(&shape.example_blocks.into())
             && groups.as_ref().is_none_or(FeatureGroups::is_sound)
             && runs.iter().all(run_is_sound)

@@ -5,6 +5,7 @@ mod matching;
 mod old_versions;
 mod paged;
 mod query;
+pub(crate) mod row_reader;
 mod unseen;
 
 use std::{iter::repeat_n, sync::OnceLock};
@@ -21,13 +22,13 @@ pub use self::{
     header::{CatalogueHeader, Pages, catalogue_digest},
     matching::{FeatureMatcher, NO_MATCH, Renumbering},
     paged::PagedEncoder,
-    unseen::{UnseenValues, ValueCounts},
+    unseen::UnseenValues,
 };
 use crate::{
     EncodedRow, RawRow, ReadOptions,
     features::{FeatureGroups, Featuriser, NumberedRow},
-    key_map::KeyMap,
-    summary::{LabelKey, label_key},
+    row::{LabelKey, label_key},
+    support::key_map::KeyMap,
 };
 
 /// The labels and features of a data set, and all that is needed to featurise a new row as the

@@ -12,7 +12,7 @@ use super::header::{
 use crate::{
     CharNgrams, Format, ReadOptions,
     features::{FeatureGroups, Group},
-    names::Names,
+    support::names::Names,
 };
 
 #[derive(Deserialize)]

@@ -4,7 +4,7 @@ use rotamax_base::{Error, Result};
 use serde_json::{Map, Value};
 
 use super::Catalogue;
-use crate::{EncodedRow, RawRow, cell::Cell, message::excerpt, read};
+use crate::{EncodedRow, RawRow, read, row::cell::Cell, support::message::excerpt};
 
 impl Catalogue {
     /// Makes the features of one row. A JSON string is read by [`encode_line`](Self::encode_line).

@@ -10,7 +10,7 @@ use std::{fmt, ops::Range};
 use serde::Serialize;
 
 use super::Catalogue;
-use crate::{RawRow, warnings::NOT_UTF8};
+use crate::{RawRow, ValueCounts, row::value_counts::ColumnCounts, support::message::NOT_UTF8};
 
 /// A share of unseen values is far above the expected one if its odds are this many times as high,
 /// and it is also higher by this much.
@@ -20,20 +20,6 @@ const FAR_DIFFERENCE: f64 = 0.1;
 /// that should have had at least this many.
 const EMPTIED_SHARE: f64 = 0.1;
 const EMPTIED_LEAST_EXPECTED: f64 = 100.0;
-
-/// How many values some rows have in each of a model's columns, and how many of those are unseen.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct ValueCounts {
-    rows: u64,
-    by_column: Vec<ColumnCounts>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-struct ColumnCounts {
-    values: u64,
-    unseen: u64,
-    rows_not_utf8: u64,
-}
 
 /// How much of one column a model has never seen.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -50,25 +36,6 @@ pub struct UnseenValues {
     pub expected: Option<f64>,
     /// Says what is wrong, if the column is not UTF-8, or is plainly unlike the one in the training data.
     pub warning: Option<String>,
-}
-
-impl ValueCounts {
-    /// Adds the counts of other rows, which were made by the same model.
-    pub fn add(&mut self, other: &Self) {
-        self.rows += other.rows;
-        self.by_column
-            .resize(self.by_column.len().max(other.by_column.len()), ColumnCounts::default());
-        for (sum, more) in self.by_column.iter_mut().zip(&other.by_column) {
-            sum.values += more.values;
-            sum.unseen += more.unseen;
-            sum.rows_not_utf8 += more.rows_not_utf8;
-        }
-    }
-
-    /// About how much memory it takes.
-    pub fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + size_of_val(&*self.by_column)
-    }
 }
 
 impl Catalogue {

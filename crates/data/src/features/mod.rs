@@ -28,9 +28,8 @@ pub(crate) use self::{
 use self::{order::KeySorter, tokens::Tokeniser};
 use crate::{
     CharNgrams, RawRow, ReadOptions, TextFeatures,
-    cell::Cell,
-    message::name_list,
-    row::{Terms, TextSize},
+    row::{Terms, TextSize, cell::Cell},
+    support::message::name_list,
 };
 
 /// The way in which features are made from a column.

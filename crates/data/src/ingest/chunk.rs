@@ -13,7 +13,7 @@ use rotamax_base::Result;
 use rotamax_kernel::mix;
 
 use super::sections::SectionWriter;
-use crate::{RawRow, catalogue::index_name, record};
+use crate::{RawRow, catalogue::index_name, row::record};
 
 /// A term list stores how many of the chunk's rows have a term in this many bits.
 const ROW_COUNT_BITS: u32 = 19;

@@ -18,8 +18,8 @@ use super::{
 use crate::{
     Bounds, ReadOptions, ReadReport, Summary,
     catalogue::{CatalogueHeader, Contents, FeatureRun, TermCounts, frequency_steps, push_run},
-    columns::{ColumnSearch, KeptIndex, Rescaling},
     features::{FeatureGroups, Featuriser},
+    ingest::columns::{ColumnSearch, KeptIndex, Rescaling},
 };
 
 /// The shards' indices are read for about this many features at a time.
@@ -68,7 +68,7 @@ impl Numbering {
         let is_sound = |it: &Self| {
             let groups = it.groups.as_ref().map_or(1, FeatureGroups::len);
             it.groups.as_ref().is_none_or(FeatureGroups::is_sound)
-                && it.stats.columns.iter().all(|column| column.is_sound(it.stats.shape))
+                && it.stats.columns.iter().all(|column| column.is_sound(it.stats.shape.features))
                 && it.stats.classes.len() == it.stats.shape.classes as usize
                 && it.shards.iter().flatten().all(|ranks| {
                     let end = ranks.first.number.checked_add(ranks.count);

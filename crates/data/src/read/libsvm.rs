@@ -3,7 +3,7 @@
 use rotamax_base::{Error, Result};
 
 use super::{Decoder, Position, ReadError, lines::Lines, number};
-use crate::{RawRow, ReadOptions, cell::Cell, message::excerpt};
+use crate::{RawRow, ReadOptions, row::cell::Cell, support::message::excerpt};
 
 pub struct Libsvm<'a> {
     lines: Lines<'a>,

@@ -5,7 +5,7 @@ use std::io::{ErrorKind, Read};
 use rotamax_base::{ByteSize, Error, Result};
 
 use super::read_error;
-use crate::{bad_rows::ReadError, store::Stream};
+use crate::read::{bad_rows::ReadError, store::Stream};
 
 pub const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 /// The buffer starts small, for tiny inputs, and stops at a size that stays in the L2 cache.

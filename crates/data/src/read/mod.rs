@@ -1,13 +1,20 @@
 //! Readers: bytes in some format go in, and tidy rows come out.
 
+pub(crate) mod bad_rows;
+pub(crate) mod csr;
 pub(crate) mod libsvm;
 mod lines;
 pub(crate) mod needs;
 mod number;
 pub(crate) mod parquet;
+pub(crate) mod part;
+pub(crate) mod piece;
 mod piece_bytes;
+pub(crate) mod place;
 pub(crate) mod rows_file;
+pub(crate) mod s3;
 pub(crate) mod sniff;
+pub(crate) mod store;
 pub(crate) mod table;
 pub(crate) mod text;
 
@@ -15,17 +22,16 @@ use std::{io, sync::Arc};
 
 use rotamax_base::{Error, ErrorKind, Result};
 
+use self::{
+    bad_rows::{BadRowLog, ReadError},
+    place::Place,
+    store::Stream,
+};
 use crate::{
     Allowance, Format, Piece, RawRow, ReadOptions, StoredBytes,
-    allowance::InOrder,
-    bad_rows::{BadRowLog, ReadError},
-    cell::Cell,
     features::Featuriser,
-    file_name,
-    message::name_list,
-    names::Names,
-    place::{self, Place},
-    store::{self, Stream},
+    row::{allowance::InOrder, cell::Cell},
+    support::{file_name, message::name_list, names::Names},
 };
 
 const LONGEST_LINE_BYTES: usize = 256 << 20;

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Decoder, LONGEST_LINE_BYTES, read_error, rows_file::RowsFile, sniff};
 use crate::{
-    Format, Piece, RawRow, ReadOptions, bad_rows::ReadError, features::Featuriser,
-    term_memory::FOUND_TERM_BYTES,
+    Format, Piece, RawRow, ReadOptions, features::Featuriser, read::bad_rows::ReadError,
+    row::term_memory::FOUND_TERM_BYTES,
 };
 
 /// Lines up to this length are always allowed for.

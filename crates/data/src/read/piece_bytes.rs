@@ -7,7 +7,7 @@ use rotamax_base::{Error, Result};
 use super::{parquet, table};
 use crate::{
     Format, Piece,
-    store::{self, Stream},
+    read::store::{self, Stream},
 };
 
 impl Piece {

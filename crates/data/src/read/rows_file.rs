@@ -8,10 +8,12 @@ use rotamax_base::{Error, FormatVersion, Result};
 use super::{Decoder, Position, ReadError, read_error};
 use crate::{
     RawRow,
-    cell::Cell,
-    names::Names,
-    record::{self, Record},
-    store::Stream,
+    read::store::Stream,
+    row::{
+        cell::Cell,
+        record::{self, Record},
+    },
+    support::names::Names,
 };
 
 pub const MAGIC: &[u8; 16] = b"\0rotamax rows 3\n";

@@ -10,9 +10,11 @@ use rotamax_base::Result;
 use super::{libsvm, lines::BYTE_ORDER_MARK, read_error, rows_file, text::LABEL_PREFIX};
 use crate::{
     Format,
-    file_name::extension,
-    s3,
-    store::{self, Stream},
+    read::{
+        s3,
+        store::{self, Stream},
+    },
+    support::file_name::extension,
 };
 
 const HEAD_BYTES: u64 = 16 << 10;

@@ -3,7 +3,9 @@
 use rotamax_base::{Error, Result};
 
 use super::{Decoder, Position, Purpose, ReadError, lines::Lines, number::any_value};
-use crate::{Format, RawRow, ReadOptions, cell::Cell, features::Featuriser, message::excerpt};
+use crate::{
+    Format, RawRow, ReadOptions, features::Featuriser, row::cell::Cell, support::message::excerpt,
+};
 
 pub const LABEL_PREFIX: &[u8] = b"__label__";
 /// A field with more words than this is taken for text.

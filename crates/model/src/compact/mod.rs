@@ -9,25 +9,7 @@ mod reader;
 mod scoring;
 mod writer;
 
-use rotamax_base::Digest;
-use serde::Serialize;
-
 pub use self::{
     reader::CompactModel,
     writer::{DEFAULT_PRUNE, compact},
 };
-
-/// What distinguishes a compact file from its source model, and from other files made from it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-pub struct Compaction {
-    /// The checksum of the whole file.
-    pub checksum: Digest,
-    /// The size of the file.
-    pub bytes: u64,
-    /// How many weights the source has that are not zero.
-    pub source_weights: u64,
-    /// How many of those the file keeps.
-    pub kept_weights: u64,
-    /// The largest share of the source's squared weights that could be dropped.
-    pub prune: f64,
-}

@@ -14,12 +14,11 @@ use rotamax_base::{Buffer, Digest, Error, FormatVersion, Result};
 use rotamax_data::Catalogue;
 
 use super::{
-    Compaction,
     format::{Description, Header, MAGIC, Sections, VERSION, Vocabulary, checksum},
     scoring::Table,
     writer::replace,
 };
-use crate::{BlockWeights, Partial, Provenance, Query, Scorer};
+use crate::{BlockWeights, Compaction, Partial, Provenance, Query, Scorer};
 
 /// A task scores at least this many pairs of row and class, so that it is worth handing out.
 const SCORES_PER_TASK: usize = 200_000;

@@ -2,7 +2,7 @@
 
 use rotamax_base::Digest;
 use rotamax_model::Partial;
-use rotamax_protocol::{JobId, JobView};
+use rotamax_wire::{JobId, JobView};
 
 use super::{JobRecords, LEDGER, Ledger};
 use crate::diary::{self, require};

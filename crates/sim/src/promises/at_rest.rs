@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::Digest;
-use rotamax_protocol::{
+use rotamax_wire::{
     JobId, Pin,
     record::{JobKey, Key},
 };

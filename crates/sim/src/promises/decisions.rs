@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use rotamax_protocol::{JobId, SavedBlock};
+use rotamax_wire::{JobId, SavedBlock};
 
 use super::LEDGER;
 use crate::diary::require;

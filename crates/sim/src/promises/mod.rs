@@ -20,7 +20,7 @@ pub(crate) use at_rest::{unfinished_job, untidy_copy, untidy_record};
 pub(crate) use decisions::see_log_line;
 pub(crate) use recovery::{check_recovery, checkpoint, keeps_checkpoints};
 use rotamax_base::Digest;
-use rotamax_protocol::{
+use rotamax_wire::{
     JobId, Object, SavedBlock, Span,
     record::{DataRecord, Progress},
 };

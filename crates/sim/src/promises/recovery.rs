@@ -6,7 +6,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap};
 
-use rotamax_protocol::JobId;
+use rotamax_wire::JobId;
 
 use super::{JobRecords, LEDGER};
 use crate::diary::{self, require};

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rotamax_protocol::{Object, Order, Outcome, Report, SavedBlock, Ticket};
+use rotamax_wire::{Object, Order, Outcome, Report, SavedBlock, Ticket};
 
 use super::LEDGER;
 use crate::Moment;

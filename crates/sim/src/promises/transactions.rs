@@ -6,7 +6,7 @@ use std::{
 };
 
 use rotamax_base::ErrorKind;
-use rotamax_protocol::{
+use rotamax_wire::{
     EpochView, JobId, NodeName, Object, Source, Submission, Term,
     record::{DataRecord, JobKey, Key, ParentRecord, PlacementRecord, Progress},
 };

@@ -2,10 +2,8 @@
 
 use std::{rc::Rc, time::Duration};
 
-use rotamax_protocol::{
-    NodeSpec,
-    plan::{Booking, Needs, Taken, Verdict, admit},
-};
+use rotamax_planner::{Booking, Needs, Taken, Verdict, admit};
+use rotamax_wire::NodeSpec;
 
 use crate::{
     JobPlan, NodePlan, TinyJob, Values,

@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 use futures::future::join_all;
 use rotamax_base::{Error, ErrorKind};
 use rotamax_client::ModelName;
-use rotamax_protocol::{JobId, Source};
+use rotamax_wire::{JobId, Source};
 use tempfile::TempDir;
 
 use crate::{

@@ -8,8 +8,8 @@ use std::{
 };
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
-use rotamax_host::{Disk, NewFile, OpenFile};
-use rotamax_protocol::{Durability, StoredCopy, Term};
+use rotamax_runtime::{Disk, NewFile, OpenFile};
+use rotamax_wire::{Durability, StoredCopy, Term};
 use rotamax_worker::CopyFile;
 
 use super::{Weather, etcd};

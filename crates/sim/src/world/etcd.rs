@@ -5,12 +5,12 @@ use std::{cell::RefCell, collections::BTreeMap, ops::Bound, time::Duration};
 
 use futures::channel::oneshot;
 use rotamax_base::{Error, Result};
-use rotamax_host::{
+use rotamax_leader::Write;
+use rotamax_runtime::{
     Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict, async_trait,
 };
-use rotamax_protocol::{
+use rotamax_wire::{
     History, Position, Term,
-    leader::Write,
     pages::Pages,
     record::{JobKey, Key},
 };

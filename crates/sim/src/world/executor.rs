@@ -17,7 +17,7 @@ use std::{
 };
 
 use futures::future::{BoxFuture, Either, LocalBoxFuture, select};
-use rotamax_host::Runtime;
+use rotamax_runtime::Runtime;
 use slab::Slab;
 
 use crate::{diary, random};

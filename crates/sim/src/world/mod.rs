@@ -1,4 +1,4 @@
-//! The simulated implementations of `rotamax-host`'s traits, and the levers that break them.
+//! The simulated implementations of `rotamax-runtime`'s traits, and the levers that break them.
 
 pub mod disk;
 pub mod etcd;

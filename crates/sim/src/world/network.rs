@@ -14,8 +14,8 @@ use std::{
 
 use futures::FutureExt;
 use rotamax_base::{Caller, Error, Result, UserCertificate};
-use rotamax_host::{Network, Stream, async_trait};
-use rotamax_protocol::{Pull, Request};
+use rotamax_runtime::{Network, Stream, async_trait};
+use rotamax_wire::{Pull, Request};
 use rotamax_worker::Node;
 use slab::Slab;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};

@@ -2,9 +2,9 @@
 
 use futures::future::join_all;
 use rotamax_base::FormatVersion;
-use rotamax_host::{LONGEST_WAIT, PIECE_BYTES};
-use rotamax_protocol::{Durability, Object, Pin, Question, Request, versions::PROTOCOL};
+use rotamax_runtime::{LONGEST_WAIT, PIECE_BYTES};
 use rotamax_sim::{now, sleep};
+use rotamax_wire::{Durability, Object, Pin, Question, Request, versions::PROTOCOL};
 
 use crate::*;
 

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use rotamax_base::ErrorKind;
-use rotamax_protocol::plan::Needs;
+use rotamax_planner::Needs;
 use rotamax_sim::{Moment, TinyJob, count_of, network, sleep};
 
 use crate::{

@@ -102,7 +102,7 @@ fn training_goes_on_from_memory_when_both_copies_of_some_data_are_cut_off() {
         cluster.eventually("every slice has been loaded", async || counter(job) > 0).await;
         let leader = cluster.leader().await;
         let blocks = records(job).unwrap().data.unwrap().example_blocks;
-        let disks = |it: &rotamax_protocol::Object| {
+        let disks = |it: &rotamax_wire::Object| {
             Vec::from_iter(disk::saved_copies(it.digest).iter().map(|copy| copy.node))
         };
         let far = blocks.iter().map(disks).find(|nodes| !nodes.contains(&leader)).unwrap();

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use rotamax_base::ErrorKind;
-use rotamax_protocol::{Durability, Pin, Question};
 use rotamax_sim::{Moment, count_of, sleep};
+use rotamax_wire::{Durability, Pin, Question};
 
 use crate::*;
 

@@ -18,8 +18,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use rotamax_base::Digest;
 use rotamax_client::ModelName;
-use rotamax_protocol::{BlockRun, JobId};
 use rotamax_sim::{Cluster, JobPlan, NodePlan, disk, now, records, simulate, sleep};
+use rotamax_wire::{BlockRun, JobId};
 
 /// A story must hold however its tasks happen to interleave, so it is told on several seeds.
 fn tell<F: Future<Output = ()> + 'static>(story: fn() -> F) {

@@ -1,7 +1,7 @@
 //! What the rest of a cluster can still do while some nodes are silent.
 
-use rotamax_protocol::{Durability, Object, Pin, Request};
 use rotamax_sim::network;
+use rotamax_wire::{Durability, Object, Pin, Request};
 
 use crate::*;
 

@@ -1,7 +1,7 @@
 //! Nodes that die, sleep or are cut off while they own something.
 
-use rotamax_protocol::Source;
 use rotamax_sim::{JobPlan, Moment, count_of, etcd, network, records, sleep};
+use rotamax_wire::Source;
 
 use crate::*;
 

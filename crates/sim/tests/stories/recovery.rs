@@ -2,8 +2,8 @@
 
 use futures::future::join;
 use rotamax_base::ErrorKind;
-use rotamax_protocol::{Question, RecoverOptions, StoredCopy, record::Key};
 use rotamax_sim::{Moment, Weather, count_of, etcd, sleep};
+use rotamax_wire::{Question, RecoverOptions, StoredCopy, record::Key};
 
 use crate::*;
 
@@ -22,7 +22,7 @@ async fn assert_stops(cluster: &Cluster, words: &str) {
 
 fn saved_files() -> Vec<(usize, u64)> {
     let is_saved =
-        |(_, copy): &(usize, StoredCopy)| copy.durability != rotamax_protocol::Durability::Scratch;
+        |(_, copy): &(usize, StoredCopy)| copy.durability != rotamax_wire::Durability::Scratch;
     disk::all_copies()
         .into_iter()
         .filter(is_saved)

@@ -1,8 +1,8 @@
 //! Requests at the edge of what is allowed.
 
 use rotamax_model::Query;
-use rotamax_protocol::{IngestPhase, Until};
 use rotamax_sim::Values;
+use rotamax_wire::{IngestPhase, Until};
 
 use crate::*;
 

@@ -3,11 +3,9 @@
 use std::collections::BTreeSet;
 
 use rotamax_base::ErrorKind;
-use rotamax_protocol::{
-    Durability, Pin, Source,
-    plan::{Needs, Taken, Verdict, admit},
-};
+use rotamax_planner::{Needs, Taken, Verdict, admit};
 use rotamax_sim::{Moment, network, sleep};
+use rotamax_wire::{Durability, Pin, Source};
 
 use crate::*;
 

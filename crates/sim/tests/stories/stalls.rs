@@ -1,7 +1,7 @@
 //! The state of a job that cannot move.
 
-use rotamax_protocol::JobState;
 use rotamax_sim::{network, now, sleep};
+use rotamax_wire::JobState;
 
 use crate::*;
 

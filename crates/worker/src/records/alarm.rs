@@ -5,8 +5,8 @@
 //! won while it is there. Only a recovery removes it.
 
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_host::{Compare, Operation, Transaction};
-use rotamax_protocol::{History, NodeName, Position, Term};
+use rotamax_runtime::{Compare, Operation, Transaction};
+use rotamax_wire::{History, NodeName, Position, Term};
 use serde::{Deserialize, Serialize};
 
 use super::Records;

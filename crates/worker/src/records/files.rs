@@ -11,8 +11,8 @@
 use std::sync::{Arc, Mutex};
 
 use rotamax_base::{Error, Result};
-use rotamax_host::{Disk, NewFile, OpenFile};
-use rotamax_protocol::{DiskPositions, Position};
+use rotamax_runtime::{Disk, NewFile, OpenFile};
+use rotamax_wire::{DiskPositions, Position};
 
 use super::Change;
 

@@ -19,8 +19,8 @@ pub(crate) use alarm::Alarm;
 pub(crate) use files::RecordFiles;
 pub(crate) use replicator::Replicator;
 use rotamax_base::{Error, Result};
-use rotamax_host::KeyValue;
-use rotamax_protocol::{
+use rotamax_runtime::KeyValue;
+use rotamax_wire::{
     History,
     record::{ClusterRecord, Key},
     versions::RECORDS,

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_host::{Operation, Transaction};
-use rotamax_protocol::{
+use rotamax_runtime::{Operation, Transaction};
+use rotamax_wire::{
     DiskPositions, History, NodeName, NodeSpec, Position, Question, RecoverOptions, Recovery,
 };
 

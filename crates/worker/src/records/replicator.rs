@@ -13,10 +13,8 @@ use std::{
 };
 
 use rotamax_base::Result;
-use rotamax_protocol::{
-    Hello, History, NodeSpec, Position, Term, Timeouts,
-    leader::{SessionId, Write},
-};
+use rotamax_leader::{SessionId, Write};
+use rotamax_wire::{Hello, History, NodeSpec, Position, Term, Timeouts};
 
 use super::{Change, Records, alarm::Alarm, into_pages};
 use crate::election::{HISTORY_KEY, STATE_PREFIX};

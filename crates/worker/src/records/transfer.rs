@@ -2,8 +2,8 @@
 //! ends them.
 
 use rotamax_base::{Error, Result};
-use rotamax_host::Connection;
-use rotamax_protocol::{DiskPositions, NodeName, Position, Request};
+use rotamax_runtime::Connection;
+use rotamax_wire::{DiskPositions, NodeName, Position, Request};
 
 use super::{Change, Records, replicator::Update};
 use crate::Node;

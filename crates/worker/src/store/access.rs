@@ -3,8 +3,8 @@
 use std::{io, sync::Arc};
 
 use rotamax_base::{Digest, Error, Hasher, Result, Sabotage};
-use rotamax_host::{NewFile, OpenFile, PIECE_BYTES};
-use rotamax_protocol::{Durability, Object, Pin, StoredCopy};
+use rotamax_runtime::{NewFile, OpenFile, PIECE_BYTES};
+use rotamax_wire::{Durability, Object, Pin, StoredCopy};
 
 use super::{CopyFile, ObjectStore};
 use crate::pages;

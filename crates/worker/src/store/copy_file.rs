@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rotamax_protocol::{Durability, Object, Pin, StoredCopy};
+use rotamax_wire::{Durability, Object, Pin, StoredCopy};
 
 use crate::pages;
 

@@ -10,8 +10,8 @@ use std::{
 };
 
 use rotamax_base::{Digest, Error, Result};
-use rotamax_host::{NewFile, Runtime};
-use rotamax_protocol::{Durability, Object, Pin};
+use rotamax_runtime::{NewFile, Runtime};
+use rotamax_wire::{Durability, Object, Pin};
 use tokio::sync::oneshot;
 
 use super::{

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rotamax_base::{ByteSize, Digest, Error, Result};
-use rotamax_protocol::{Report, StoredCopy};
+use rotamax_wire::{Report, StoredCopy};
 
 use super::CopyFile;
 use crate::follow::Reports;

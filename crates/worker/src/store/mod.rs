@@ -22,8 +22,8 @@ use std::{
 };
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
-use rotamax_host::{Disk, Runtime};
-use rotamax_protocol::{Durability, StoredCopy, Timeouts, versions::NODE_FOLDER};
+use rotamax_runtime::{Disk, Runtime};
+use rotamax_wire::{Durability, StoredCopy, Timeouts, versions::NODE_FOLDER};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub use self::copy_file::CopyFile;

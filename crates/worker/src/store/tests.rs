@@ -2,9 +2,12 @@
 
 use std::{collections::BTreeMap, ops::Range, pin::pin};
 
-use futures::{FutureExt, future::BoxFuture, future::join_all};
-use rotamax_host::{NewFile, OpenFile};
-use rotamax_protocol::{Object, Pin, Report};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, join_all},
+};
+use rotamax_runtime::{NewFile, OpenFile};
+use rotamax_wire::{Object, Pin, Report};
 
 use super::*;
 

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use rotamax_base::{Error, Result};
 use rotamax_client::Blocking;
-use rotamax_launch::local::LocalCluster;
-use rotamax_protocol::Question;
+use rotamax_server::local_cluster::LocalCluster;
+use rotamax_wire::Question;
 use serde_json::json;
 
 use crate::Global;

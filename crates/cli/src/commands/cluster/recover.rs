@@ -7,9 +7,9 @@ use std::{
 
 use rotamax_base::{Error, Result};
 use rotamax_client::Client;
-use rotamax_launch::local::LocalCluster;
-use rotamax_net::{ConnectionFile, Credentials, Holder, Link, TcpNetwork, TokioRuntime};
-use rotamax_protocol::{RecoverOptions, Recovery};
+use rotamax_server::local_cluster::LocalCluster;
+use rotamax_transport::{ConnectionFile, Credentials, Holder, Link, TcpNetwork, TokioRuntime};
+use rotamax_wire::{RecoverOptions, Recovery};
 
 use super::block_on;
 use crate::Global;

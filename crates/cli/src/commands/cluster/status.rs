@@ -6,10 +6,9 @@ use std::{fmt::Write, path::Path, time::Duration};
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::Client;
 use rotamax_data::compare_names;
-use rotamax_launch::local::LocalCluster;
-use rotamax_net::{ConnectionFile, Holder, TokioRuntime};
-use rotamax_node::{Address, EtcdTls, process};
-use rotamax_protocol::{ClusterView, JobId, NodeView};
+use rotamax_server::{Address, EtcdTls, local_cluster::LocalCluster, process};
+use rotamax_transport::{ConnectionFile, Holder, TokioRuntime};
+use rotamax_wire::{ClusterView, JobId, NodeView};
 use serde::Serialize;
 use tokio::time::timeout;
 

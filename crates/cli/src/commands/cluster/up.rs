@@ -3,8 +3,8 @@ use std::{iter, path::Path, time::Duration};
 use clap::Parser;
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_client::Client;
-use rotamax_launch::local::{LocalCluster, Settings};
-use rotamax_net::{BitRate, ConnectionFile, Holder, TokioRuntime};
+use rotamax_server::local_cluster::{LocalCluster, Settings};
+use rotamax_transport::{BitRate, ConnectionFile, Holder, TokioRuntime};
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -77,7 +77,7 @@ pub fn run(args: Args, folder: &Path, global: &Global) -> Result<()> {
 impl Args {
     fn apply(self, cluster: &mut LocalCluster) -> Result<()> {
         let share =
-            rotamax_node::usable_bytes(&cluster.folder)? / cluster.settings.nodes.len() as u64;
+            rotamax_server::usable_bytes(&cluster.folder)? / cluster.settings.nodes.len() as u64;
         let Settings { every_node, data_roots, .. } = &mut cluster.settings;
         every_node.entry("threads".into()).or_insert("1".into());
         every_node.entry("disk".into()).or_insert(share.to_string());

@@ -7,7 +7,7 @@ use rotamax_base::{Error, Result};
 use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
 use rotamax_data::ReadOptions;
 use rotamax_model::{Parts, Scorer};
-use rotamax_protocol::{JobId, Source};
+use rotamax_wire::{JobId, Source};
 
 use super::{
     Sweep,

@@ -13,8 +13,8 @@ use std::{
 
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_data::Dataset;
+use rotamax_local::{Event, Machine, Options, Source, read_data, train};
 use rotamax_model::{Folder, LabelledRows, LocalModel, ModelWriter, Parts, default_memory};
-use rotamax_train::{Event, Machine, Options, Source, read_data, train};
 
 use super::{
     Sweep,

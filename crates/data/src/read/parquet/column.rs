@@ -21,8 +21,8 @@ use super::{
     pages::{CheckedPages, Meter},
 };
 use crate::{
-    bad_rows::ReadError,
-    cell::{Cell, MICROSECONDS_IN_A_DAY},
+    read::bad_rows::ReadError,
+    row::cell::{Cell, MICROSECONDS_IN_A_DAY},
 };
 
 /// Long rows are read fewer at a time, so that a batch stays small.

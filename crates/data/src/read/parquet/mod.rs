@@ -20,7 +20,8 @@ use rotamax_base::{Error, Result};
 use self::{choice::Columns, column::Column};
 use super::{Decoder, Position, Purpose, ReadError, read_error, weight_of};
 use crate::{
-    Format, Piece, RawRow, ReadOptions, RowId, cell::Cell, features::Featuriser, store::Stream,
+    Format, Piece, RawRow, ReadOptions, RowId, features::Featuriser, read::store::Stream,
+    row::cell::Cell,
 };
 pub use source::Source;
 

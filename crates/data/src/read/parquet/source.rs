@@ -19,9 +19,10 @@ use rotamax_base::{Error, Result};
 use super::pages::{self, Meter};
 use crate::{
     Allowance, StoredBytes,
-    read::read_error,
-    s3,
-    store::{self, Stream},
+    read::{
+        read_error, s3,
+        store::{self, Stream},
+    },
 };
 
 /// One for each column that can be in use at once.

@@ -26,8 +26,10 @@ use super::{
 };
 use crate::{
     Piece,
-    read::read_error,
-    store::{self, Stream},
+    read::{
+        read_error,
+        store::{self, Stream},
+    },
 };
 
 pub(super) const LONGEST_HEADER_BYTES: usize = 1 << 20;

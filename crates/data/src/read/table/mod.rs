@@ -11,7 +11,7 @@ use self::{
     record::{Record, separator_of},
 };
 use super::{Decoder, Position, Purpose, ReadError, lines::Lines, no_such_column, text};
-use crate::{Format, Piece, RawRow, ReadOptions, RowId, cell::Cell, features::Featuriser};
+use crate::{Format, Piece, RawRow, ReadOptions, RowId, features::Featuriser, row::cell::Cell};
 
 pub(super) struct Table<'a> {
     lines: Lines<'a>,

@@ -3,7 +3,7 @@
 use csv_core::{ReadRecordResult, Reader, ReaderBuilder, Terminator};
 use rotamax_base::{Error, Result};
 
-use crate::file_name::extension;
+use crate::support::file_name::extension;
 
 /// The separator of a table with this header line.
 pub(super) fn separator_of(file_name: &str, header: &[u8]) -> u8 {

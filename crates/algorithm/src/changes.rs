@@ -1,0 +1,43 @@
+//! What the parts of a split lap have changed in one feature's weights.
+
+use rotamax_kernel::LANES;
+use rotamax_kernel::WeightRow;
+
+/// What the parts so far did to one feature's weights, in multiples of the starting block's unit.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Changes {
+    pub(crate) before: WeightRow,
+    /// `ΣΔ`.
+    pub(crate) sum: [f32; LANES],
+    /// `Σ|Δ|`.
+    pub(crate) size: [f32; LANES],
+    /// `max|Δ|`.
+    pub(crate) largest: [f32; LANES],
+}
+
+impl Changes {
+    /// `factor` turns the multiples in `after` into the starting block's.
+    #[inline]
+    pub(crate) fn add(&mut self, after: &WeightRow, factor: f32) {
+        for lane in 0..LANES {
+            let change = f32::from(after.0[lane]) * factor - f32::from(self.before.0[lane]);
+            self.sum[lane] += change;
+            self.size[lane] += change.abs();
+            let largest = self.largest[lane];
+            self.largest[lane] = if change.abs() > largest { change.abs() } else { largest };
+        }
+    }
+
+    /// The weights after the combined change, times `factor`.
+    #[inline]
+    pub(crate) fn result(&self, factor: f32) -> WeightRow {
+        WeightRow(std::array::from_fn(|lane| {
+            let change = self.sum[lane] * (self.largest[lane] / (self.size[lane] + 1e-20));
+            let weight = (f32::from(self.before.0[lane]) + change) * factor;
+            (weight + 0.5_f32.copysign(weight)) as i16
+        }))
+    }
+}
+
+/// The memory that a [`crate::Combiner`] takes for each feature that its block may use.
+pub(crate) const BYTES_PER_FEATURE: u64 = size_of::<Changes>() as u64 + 3 * 8;

@@ -1,0 +1,230 @@
+//! Reads rows for a trained model, in the numbers of its catalogue.
+
+mod parallel;
+
+use std::{ops::Deref, path::Path, sync::Arc};
+
+use rotamax_base::{Error, Result};
+
+use crate::{
+    Allowance, Catalogue, EncodedRow, Format, Piece, RawRow, ReadOptions, Renumbering, StoredBytes,
+    cut_pieces, list_parts,
+    read::{
+        PieceReader, Purpose, RowSource,
+        bad_rows::{BadRowLog, MOST_LISTED, ReadError},
+    },
+};
+
+/// What a user may choose about how a model reads rows. The other options are the model's own.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct QueryOptions {
+    /// The layout of every file.
+    pub format: Format,
+    /// How many rows that cannot be read are tolerated. By default, as many as in training.
+    pub max_bad_rows: Option<u64>,
+}
+
+impl From<Format> for QueryOptions {
+    fn from(format: Format) -> Self {
+        Self { format, max_bad_rows: None }
+    }
+}
+
+/// Streams rows to a model: the paths in the order given, and each folder's files by name.
+///
+/// A tolerated bad row is logged as a warning. If labels are needed it is then skipped. Otherwise
+/// it is given without features and with [`RawRow::is_bad`], so that every row can get an answer.
+pub struct RowReader<'a> {
+    catalogue: Arc<dyn Deref<Target = Catalogue> + Send + Sync + 'a>,
+    options: ReadOptions,
+    waiting: std::vec::IntoIter<Piece>,
+    current: Option<PieceReader<'static>>,
+    row: RawRow,
+    renumbering: Option<Renumbering>,
+    only_held_out: bool,
+    needs_labels: bool,
+    bad_rows: BadRowLog,
+    format_warning: Option<String>,
+    warns: bool,
+}
+
+impl<'a> RowReader<'a> {
+    pub fn open(paths: &[impl AsRef<Path>], catalogue: &'a Catalogue) -> Result<Self> {
+        let mut pieces = Vec::new();
+        for path in paths {
+            pieces.extend(cut_pieces(&list_parts(&[path])?, u64::MAX));
+        }
+        Ok(Self { waiting: pieces.into_iter(), ..Self::without_rows(Arc::new(catalogue)) })
+    }
+
+    fn without_rows(catalogue: Arc<dyn Deref<Target = Catalogue> + Send + Sync + 'a>) -> Self {
+        Self {
+            options: catalogue.options().clone(),
+            catalogue,
+            waiting: Vec::new().into_iter(),
+            current: None,
+            row: RawRow::default(),
+            renumbering: None,
+            only_held_out: false,
+            needs_labels: false,
+            bad_rows: BadRowLog::default(),
+            format_warning: None,
+            warns: true,
+        }
+    }
+
+    /// Reads a piece that a client has uploaded, and never touches the piece's path. It refuses a
+    /// line of more than `longest_line` bytes.
+    pub(crate) fn of_upload(
+        piece: &Piece,
+        upload: Arc<dyn StoredBytes>,
+        format: Format,
+        catalogue: Arc<Catalogue>,
+        allowance: Arc<dyn Allowance>,
+        longest_line: usize,
+    ) -> Result<Self> {
+        let options = ReadOptions { format, ..catalogue.options().clone() };
+        let purpose = Purpose::Query { text: catalogue.is_text() };
+        let mut reader = PieceReader::from_stored(piece, upload, &options, purpose, allowance)?;
+        reader.set_longest_line(longest_line);
+        Ok(Self { options, current: Some(reader), ..Self::without_rows(Arc::new(catalogue)) })
+    }
+
+    /// Reads the files in this way.
+    #[must_use]
+    pub fn with_options(mut self, options: impl Into<QueryOptions>) -> Self {
+        let QueryOptions { format, max_bad_rows } = options.into();
+        self.options.format = format;
+        self.options.max_bad_rows = max_bad_rows.or(self.options.max_bad_rows);
+        self
+    }
+
+    /// Counts on from the bad rows that other readers of the same data have met.
+    #[must_use]
+    pub fn after_bad_rows(self, count: u64) -> Self {
+        Self { bad_rows: BadRowLog::after(count), ..self }
+    }
+
+    /// Logs no warnings, because another reader of the same files does.
+    #[must_use]
+    pub fn without_warnings(self) -> Self {
+        Self { warns: false, ..self }
+    }
+
+    /// Reads each row's [`RawRow::id`] from this column, if there is one.
+    #[must_use]
+    pub fn with_id_column(mut self, name: Option<String>) -> Self {
+        self.options.id_column = name;
+        self
+    }
+
+    /// Makes a row without a label a bad row.
+    #[must_use]
+    pub fn labelled(self) -> Self {
+        Self { needs_labels: true, ..self }
+    }
+
+    /// Gives only the rows that the model's training left out. See [`ReadOptions::hold_out`].
+    #[must_use]
+    pub fn only_held_out(self) -> Self {
+        Self { only_held_out: true, ..self.labelled().without_warnings() }
+    }
+
+    /// Reads rows whose indices are those of another model. See [`Catalogue::renumbering_from`].
+    pub fn numbered_for(mut self, other: &Catalogue) -> Result<Self> {
+        self.renumbering = self.catalogue.renumbering_from(other)?;
+        Ok(self)
+    }
+
+    /// The next row, in the catalogue's numbers.
+    pub fn next_row(&mut self) -> Result<Option<EncodedRow>> {
+        self.advance()?.then(|| self.catalogue.encode(&self.row)).transpose()
+    }
+
+    /// Reads the next row into `self.row`, and checks it. It is false at the end of the data.
+    fn advance(&mut self) -> Result<bool> {
+        loop {
+            match self.read_row() {
+                Ok(true) if self.only_held_out && !self.row.is_held_out(self.options.hold_out) => {}
+                Ok(true) => return Ok(true),
+                Ok(false) => {
+                    let Some(piece) = self.waiting.next() else { return Ok(false) };
+                    let purpose = Purpose::Query { text: self.catalogue.is_text() };
+                    self.current = Some(PieceReader::open(&piece, &self.options, purpose, None)?);
+                }
+                Err(error) => {
+                    self.tolerate(error)?;
+                    if !self.needs_labels {
+                        self.row.make_bad(self.catalogue.is_text());
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Reads a row from the current file. It is false at the end of that file.
+    fn read_row(&mut self) -> Result<bool, ReadError> {
+        let (Some(reader), row) = (&mut self.current, &mut self.row) else { return Ok(false) };
+        if !reader.next_row(row)? {
+            return Ok(false);
+        }
+        if self.format_warning.is_none() {
+            // A line that starts with one of the model's labels and a tab is no header.
+            self.format_warning =
+                reader.take_warning().filter(|_| self.catalogue.class_of(&row.label).is_none());
+            if let (true, Some(warning)) = (self.warns, &self.format_warning) {
+                tracing::warn!("{warning}");
+            }
+        }
+        if row.is_text() != self.catalogue.is_text() {
+            return Err(ReadError::Fatal(Error::bad_input(match row.is_text() {
+                true => "the model reads numbers, but was given text",
+                // `monitor 16:9` is both, and only whoever wrote it knows which.
+                false => {
+                    "the model reads text, but this looks like LIBSVM; if it is text, use --format tsv"
+                }
+            })));
+        }
+        // Training would have taken a held-out row, even if its label is not in the model.
+        if !self.only_held_out {
+            self.catalogue.check_query_label(row).map_err(ReadError::BadRow)?;
+        }
+        if let Some(renumbering) = &self.renumbering {
+            renumbering.apply(&mut row.keys);
+        }
+        if self.needs_labels && row.label.is_empty() {
+            let problem = "the row has no label to check the model's answer against";
+            return Err(ReadError::BadRow(Error::bad_input(problem)));
+        }
+        Ok(true)
+    }
+
+    /// Fails unless the error is that of a bad row within the limit.
+    fn tolerate(&mut self, error: ReadError) -> Result<()> {
+        let reader = self.current.as_ref().expect("a file gave the error");
+        let (ReadError::BadRow(reason) | ReadError::Fatal(reason)) = &error;
+        let warning = reason.clone().at(reader.place());
+        reader.skip(error, &mut self.bad_rows, self.options.bad_row_limit())?;
+        if self.warns && self.bad_rows.count() <= MOST_LISTED as u64 {
+            tracing::warn!("{warning}");
+        }
+        Ok(())
+    }
+
+    /// How many rows so far could not be read.
+    pub fn bad_rows(&self) -> u64 {
+        self.bad_rows.count()
+    }
+
+    /// The warning that was logged for the first file that was read as plain lines of text,
+    /// although it may be a table.
+    pub fn format_warning(&self) -> Option<&str> {
+        self.format_warning.as_deref()
+    }
+
+    /// The last row as its file has it. Its label is empty if it has none.
+    pub fn raw_row(&self) -> &RawRow {
+        &self.row
+    }
+}

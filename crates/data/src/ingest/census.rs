@@ -1,0 +1,101 @@
+//! A summary in the making, laid out for adding one row at a time.
+
+use foldhash::HashMap;
+use rotamax_algorithm::ClassStats;
+
+use crate::{
+    RawRow, Summary,
+    ingest::{
+        summary::{LabelTotal, is_unit_length, norm_bucket},
+        warnings::Suspect,
+    },
+    read::{bad_rows::BadRowLog, place::Place},
+    row::{LabelKey, label_key},
+    support::names::Names,
+};
+
+/// Makes the [`Summary`] of the rows that are added to it.
+#[derive(Default)]
+pub(crate) struct SummaryBuilder {
+    /// All but the labels, the norms and the suspect rows.
+    summary: Summary,
+    /// For each label, its total and its [`ClassStats::label_key`].
+    labels: HashMap<LabelKey, (LabelTotal, u64)>,
+    label_names: Names,
+    norms: HashMap<u32, u64>,
+    suspects: Vec<(String, Suspect)>,
+    suspect_bytes: usize,
+}
+
+impl SummaryBuilder {
+    /// Counts a row, and returns its label's [`ClassStats::label_key`]. `place` gives the row's file
+    /// and line. It is seldom called.
+    pub fn add(&mut self, row: &RawRow, place: impl FnOnce() -> Place) -> u64 {
+        let (total, key) = self.labels.entry(label_key(row.label.as_bytes())).or_default();
+        if total.rows == 0 {
+            *key = ClassStats::new(&row.label, 0, 0.0).label_key;
+            self.label_names.push(&row.label);
+            if let Some(suspect) = Suspect::of(row, place) {
+                self.suspect_bytes += row.label.len() + suspect.memory_bytes();
+                self.suspects.push((row.label.clone(), suspect));
+            }
+        }
+        total.add(LabelTotal::of_row(row.weight));
+        let key = *key;
+        if row.is_text() {
+            self.summary.text_rows += 1;
+            self.summary.irregular.add_row(row);
+            self.summary.numbers.offer(row);
+            self.summary.text_sizes.add_row(row);
+            self.summary.by_class.offer(row);
+        } else {
+            self.add_numbers(row);
+        }
+        key
+    }
+
+    /// Records a piece that has been read to its end. `end` is the place after its last row.
+    pub fn end_piece(&mut self, end: Option<Place>, bad_rows: BadRowLog) {
+        self.summary.irregular.add_piece(end, bad_rows);
+    }
+
+    /// Records that the rows come from a file that names its columns.
+    pub fn note_table(&mut self) {
+        self.summary.has_tables = true;
+    }
+
+    /// Records the names of a matrix's columns.
+    pub fn name_indices(&mut self, names: Names) {
+        self.summary.index_names = names;
+    }
+
+    fn add_numbers(&mut self, row: &RawRow) {
+        self.summary.numeric_rows += 1;
+        let Some(&highest_index) = row.keys.last() else { return };
+        self.summary.highest_index = self.summary.highest_index.max(highest_index);
+        let bucket = norm_bucket(&row.values);
+        *self.norms.entry(bucket).or_default() += 1;
+        if !is_unit_length(bucket) {
+            self.summary.sample.offer(&row.keys, &row.values);
+        }
+    }
+
+    /// About how much memory it takes.
+    pub fn memory_bytes(&self) -> usize {
+        let labels = self.labels.len() * 128 + self.label_names.memory_bytes();
+        labels + self.suspect_bytes + self.summary.memory_bytes()
+    }
+
+    /// The summary of all the rows that were added.
+    pub fn finish(self) -> Summary {
+        let total_of = |name| self.labels[&label_key(str::as_bytes(name))].0;
+        let mut summary = Summary {
+            labels: self.label_names.iter().map(|name| (name, total_of(name))).collect(),
+            norms: self.norms.into_iter().collect(),
+            suspects: self.suspects.into_iter().collect(),
+            ..self.summary
+        };
+        summary.clear_suspects();
+        summary
+    }
+}

@@ -1,0 +1,348 @@
+//! Finds the columns that are out of scale with the rest, from the summary's sample of rows.
+//!
+//! Only exactly rounded arithmetic is used, in a fixed order. The constants are measured in
+//! journal/columns.md.
+
+use std::{f64::consts::SQRT_2, ops::Range};
+
+use foldhash::{HashMap, HashSet};
+use rotamax_algorithm::Column;
+
+use crate::{
+    Summary,
+    ingest::{rescaler::Rescaler, sample::SampledRow},
+};
+
+/// Fewer rows say too little about a column.
+const LEAST_SAMPLE_ROWS: usize = 16;
+/// This share of a column's values count as no more extreme than the next one.
+const OUTLIER_SHARE: f64 = 0.001;
+/// A column can be centred if this share of the rows have it. The others must then be given it.
+const DENSE_SHARE: f64 = 0.875;
+/// A column is out of scale at twice the usual size if this share of the rows have it. A rarer
+/// one does less harm and is known less well, so it must be four times the size.
+const FREQUENT_SHARE: f64 = 1.0 / 32.0;
+/// Rescaled columns may add these shares to the others' mean `‖x‖²`: each, and all together.
+const SHARE_OF_EACH: f64 = 0.05;
+const SHARE_OF_ALL: f64 = 0.5;
+/// Nothing is rescaled unless that halves `‖x‖²` in this share of the rows.
+const WORTHWHILE_SHARE: f64 = 0.005;
+/// A column that varies by less than this share of its size is as good as constant. Its weights
+/// could not be much larger, or they and the intercepts would cancel beyond an `f32`'s precision.
+const LEAST_SPREAD: f64 = 1.0 / 4096.0;
+const LEAST_FACTOR: f64 = 1e-19;
+/// Each rescaled column costs every tile about as much as a few non-zeros do.
+const MOST_GUESSES: usize = 1 << 15;
+
+pub(crate) struct Rescaling {
+    pub columns: Vec<Column>,
+    /// `q`, once they are rescaled.
+    pub typical_norm: f32,
+    /// How many non-zeros centring adds.
+    pub filled_nonzeros: u64,
+}
+
+/// A numbered feature that is kept.
+#[derive(Clone, Copy)]
+pub(crate) struct KeptIndex {
+    pub index: u64,
+    pub feature: u32,
+    /// How many of all the rows have it.
+    pub rows: u64,
+}
+
+/// Chooses the columns to rescale, in memory that does not grow with the number of features.
+///
+/// It makes up to two passes over all the features. While it [`is_searching`](Self::is_searching),
+/// [`add`](Self::add) each feature in any order, and then call [`end_pass`](Self::end_pass).
+pub(crate) enum ColumnSearch {
+    /// The first pass finds the features that the sample has.
+    Sampled { indices: HashSet<u64>, found: Vec<KeptIndex> },
+    /// The second finds those that the sample missed, and that are probably large too.
+    Unsampled { rescaling: Rescaling, guesser: Guesser },
+    /// It is `None` if nothing is to be rescaled.
+    Done(Option<Rescaling>),
+}
+
+impl ColumnSearch {
+    /// For the rows that `summary` covers. Text and rows of unit length need no pass.
+    pub fn new(summary: &Summary) -> Self {
+        if summary.sample.rows.len() < LEAST_SAMPLE_ROWS {
+            return Self::Done(None);
+        }
+        let cells = summary.sample.rows.iter().flat_map(SampledRow::nonzeros);
+        Self::Sampled { indices: cells.map(|(index, _)| index).collect(), found: Vec::new() }
+    }
+
+    /// Whether it needs another pass.
+    pub fn is_searching(&self) -> bool {
+        !matches!(self, Self::Done(_))
+    }
+
+    /// Considers one feature.
+    #[inline]
+    pub fn add(&mut self, kept: KeptIndex) {
+        match self {
+            Self::Sampled { indices, found } => {
+                found.extend(indices.get(&kept.index).map(|_| kept))
+            }
+            Self::Unsampled { guesser, .. } => guesser.add(kept),
+            Self::Done(_) => {}
+        }
+    }
+
+    /// Call it when every feature has been added.
+    pub fn end_pass(&mut self, summary: &Summary) {
+        *self = match std::mem::replace(self, Self::Done(None)) {
+            Self::Sampled { mut found, .. } => {
+                found.sort_unstable_by_key(|kept| kept.feature);
+                let Some(rescaling) = choose(summary, &found) else { return };
+                let guesser = Guesser::new(&rescaling.columns, &found, summary.rows());
+                match guesser.gaps.is_empty() {
+                    true => Self::Done(Some(rescaling)),
+                    false => Self::Unsampled { rescaling, guesser },
+                }
+            }
+            Self::Unsampled { mut rescaling, mut guesser } => {
+                guesser.keep_commonest();
+                rescaling.columns.append(&mut guesser.guesses);
+                rescaling.columns.sort_unstable_by_key(|column| column.feature);
+                Self::Done(Some(rescaling))
+            }
+            done => done,
+        };
+    }
+
+    /// What is to be rescaled, if anything.
+    pub fn finish(self) -> Option<Rescaling> {
+        let Self::Done(rescaling) = self else { panic!("the search has a pass still to make") };
+        rescaling
+    }
+}
+
+/// Columns of one kind usually have neighbouring indices. So a rare one that the sample missed is
+/// taken to be large if it lies between two sparse ones that are.
+pub(crate) struct Guesser {
+    /// The ranges of indices that lie between two such columns, in order, each with its factor.
+    gaps: Vec<(Range<u64>, f32)>,
+    /// A feature in fewer rows than this is rare.
+    frequent_rows: f64,
+    guesses: Vec<Column>,
+}
+
+impl Guesser {
+    fn new(columns: &[Column], sampled: &[KeptIndex], rows: u64) -> Self {
+        let factor_of = |feature: u32| {
+            let place = columns.binary_search_by_key(&feature, |column| column.feature).ok();
+            place.map(|i| columns[i]).filter(|it| it.centre == 0.0).map_or(1.0, |it| it.factor)
+        };
+        let mut sampled =
+            Vec::from_iter(sampled.iter().map(|it| (it.index, factor_of(it.feature))));
+        sampled.sort_unstable_by_key(|&(index, _)| index);
+        let gap_before = |next: usize| {
+            let start = next.checked_sub(1).map_or(0, |before| sampled[before].0.saturating_add(1));
+            let end = sampled.get(next).map_or(u64::MAX, |&(index, _)| index);
+            let neighbours = sampled[next.saturating_sub(1)..].iter().take(2);
+            let factor = neighbours.map(|&(_, factor)| factor).reduce(f32::max)?;
+            (start < end && factor < 1.0).then_some((start..end, factor))
+        };
+        let gaps = (0..=sampled.len()).filter_map(gap_before).collect();
+        Self { gaps, frequent_rows: FREQUENT_SHARE * rows as f64, guesses: Vec::new() }
+    }
+
+    fn add(&mut self, KeptIndex { index, feature, rows }: KeptIndex) {
+        let gap = self.gaps.get(self.gaps.partition_point(|(gap, _)| gap.end <= index));
+        let Some(&(_, factor)) = gap.filter(|(gap, _)| gap.contains(&index)) else { return };
+        if (rows as f64) < self.frequent_rows {
+            self.guesses.push(Column { feature, centre: 0.0, factor });
+        }
+        if self.guesses.len() == 2 * MOST_GUESSES {
+            self.keep_commonest();
+        }
+    }
+
+    fn keep_commonest(&mut self) {
+        self.guesses.sort_unstable_by_key(|column| column.feature);
+        self.guesses.truncate(MOST_GUESSES);
+    }
+}
+
+/// `sampled` has the features that are in the summary's sample, in order.
+fn choose(summary: &Summary, sampled: &[KeptIndex]) -> Option<Rescaling> {
+    let survey = Survey::new(summary, sampled);
+    let scale = Scale::of(&survey.profiles)?;
+    let columns = |wanted: &dyn Fn(&Profile) -> bool| {
+        let all = survey.profiles.iter().filter(|p| wanted(p)).map(|p| scale.column(p));
+        Vec::from_iter(all.filter(|column| column.factor < 1.0 || column.centre != 0.0))
+    };
+    let norms = survey.norms(&[]).zip(survey.norms(&columns(&|p| p.exceeds(scale.usual_size))));
+    let halved = norms.filter(|(before, after)| *before > 2.0 * after).count();
+    if halved as f64 * survey.row_weight() < WORTHWHILE_SHARE * summary.rows() as f64 {
+        return None;
+    }
+    // Once any column is rescaled, it costs nothing to centre every one that can be.
+    let columns = columns(&|p| p.exceeds(scale.usual_size) || p.centre != 0.0);
+    let rescaler = Rescaler::new(&columns);
+    let missing = |column: &Column| summary.rows().saturating_sub(survey.rows_with(column.feature));
+    Some(Rescaling {
+        typical_norm: survey.typical_norm(&columns),
+        filled_nonzeros: rescaler.filled().iter().map(missing).fold(0, u64::saturating_add),
+        columns,
+    })
+}
+
+/// The sample, column by column.
+struct Survey<'a> {
+    summary: &'a Summary,
+    /// By key, for the features that are kept.
+    numbers: HashMap<u64, u32>,
+    /// In feature order.
+    profiles: Vec<Profile>,
+}
+
+impl<'a> Survey<'a> {
+    fn new(summary: &'a Summary, sampled: &[KeptIndex]) -> Self {
+        let mut cells = Vec::from_iter(summary.sample.rows.iter().flat_map(SampledRow::nonzeros));
+        cells.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+        let by_key: HashMap<_, _> =
+            cells.chunk_by(|a, b| a.0 == b.0).map(|cells| (cells[0].0, cells)).collect();
+        let profile = |kept: &KeptIndex| {
+            let values = Vec::from_iter(by_key[&kept.index].iter().map(|it| f64::from(it.1)));
+            Profile::new(kept.feature, kept.rows, summary.rows(), &values)
+        };
+        let numbers = sampled.iter().map(|kept| (kept.index, kept.feature)).collect();
+        let profiles = sampled.iter().map(profile).collect();
+        Self { summary, numbers, profiles }
+    }
+
+    /// How many rows a sampled one stands for.
+    fn row_weight(&self) -> f64 {
+        self.summary.sample.offered as f64 / self.summary.sample.rows.len() as f64
+    }
+
+    fn rows_with(&self, feature: u32) -> u64 {
+        self.profiles[self.profiles.partition_point(|profile| profile.feature < feature)].rows
+    }
+
+    /// Each sampled row's `‖x‖²`, were these columns rescaled.
+    fn norms(&self, columns: &[Column]) -> impl Iterator<Item = f64> + use<'_, 'a> {
+        let rescaler = Rescaler::new(columns);
+        self.summary.sample.rows.iter().map(move |row| {
+            let known = row.nonzeros().filter_map(|(key, x)| Some((*self.numbers.get(&key)?, x)));
+            let (mut features, mut values) = known.unzip();
+            rescaler.apply(&mut features, &mut values);
+            values.iter().map(|&value| f64::from(value) * f64::from(value)).sum()
+        })
+    }
+
+    /// The median, counting the rows of unit length, which were never offered to the sample.
+    fn typical_norm(&self, columns: &[Column]) -> f32 {
+        let rows: f64 = self.summary.norms.values().map(|&rows| rows as f64).sum();
+        let sampled = self.norms(columns).filter(|&norm| norm > 0.0);
+        let mut norms = Vec::from_iter(sampled.map(|norm| (norm, self.row_weight())));
+        norms.push((1.0, rows - self.summary.sample.offered as f64));
+        norms.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let mut left = norms.iter().map(|&(_, rows)| rows).sum::<f64>() / 2.0;
+        let median = norms.iter().find(|&&(_, rows)| {
+            left -= rows;
+            left <= 0.0
+        });
+        median.map_or(1.0, |&(norm, _)| norm.min(1e38) as f32)
+    }
+}
+
+/// What the sample says of one column.
+struct Profile {
+    feature: u32,
+    /// How many of all the rows have it, and what share that is.
+    rows: u64,
+    density: f64,
+    /// The root mean square of its non-zeros.
+    size: f64,
+    /// Its mean if it is dense, and otherwise zero.
+    centre: f32,
+    /// Its size once it is centred.
+    spread: f64,
+}
+
+impl Profile {
+    /// `values` are ascending.
+    fn new(feature: u32, rows: u64, all_rows: u64, values: &[f64]) -> Self {
+        let (density, size) = (rows as f64 / all_rows as f64, mean_square(values, 0.0).sqrt());
+        if density < DENSE_SHARE {
+            return Self { feature, rows, density, size, centre: 0.0, spread: size };
+        }
+        let outliers = (values.len() as f64 * OUTLIER_SHARE) as usize;
+        let (low, high) = (values[outliers], values[values.len() - 1 - outliers]);
+        let sum: f64 = values.iter().map(|value| value.clamp(low, high)).sum();
+        let centre = density * sum / values.len() as f64;
+        let variance = density * mean_square(values, centre) + (1.0 - density) * centre * centre;
+        let spread = variance.sqrt().max(size * LEAST_SPREAD);
+        Self { feature, rows, density, size, centre: centre as f32, spread }
+    }
+
+    fn exceeds(&self, usual_size: f64) -> bool {
+        self.size > usual_size * if self.density > FREQUENT_SHARE { 2.0 } else { 4.0 }
+    }
+
+    /// What it adds to the mean `‖x‖²`, once it is centred.
+    fn energy(&self) -> f64 {
+        self.spread * self.spread * if self.centre == 0.0 { self.density } else { 1.0 }
+    }
+}
+
+fn mean_square(values: &[f64], centre: f64) -> f64 {
+    let mut squares = Vec::from_iter(values.iter().map(|v| (v - centre) * (v - centre)));
+    squares.sort_unstable_by(f64::total_cmp);
+    let limit = quantile(&squares, 1.0 - OUTLIER_SHARE);
+    squares.iter().map(|square| square.min(limit)).sum::<f64>() / squares.len() as f64
+}
+
+fn quantile(ascending: &[f64], share: f64) -> f64 {
+    ascending[((ascending.len() - 1) as f64 * share) as usize]
+}
+
+/// What large columns are brought down to.
+struct Scale {
+    usual_size: f64,
+    /// A column that most rows have is learnt from far more often than a word, so it is made
+    /// smaller than one.
+    most_energy: f64,
+}
+
+impl Scale {
+    fn of(profiles: &[Profile]) -> Option<Self> {
+        let varied = profiles.iter().filter(|p| p.spread > p.size * LEAST_SPREAD);
+        let mut spreads = Vec::from_iter(varied.map(|profile| profile.spread));
+        spreads.sort_unstable_by(f64::total_cmp);
+        let usual_size = (!spreads.is_empty()).then(|| usual_size(&spreads))?;
+
+        let (large, rest): (Vec<_>, Vec<_>) = profiles.iter().partition(|p| p.exceeds(usual_size));
+        let large_in_a_row: f64 = large.iter().map(|profile| profile.density).sum();
+        let share = SHARE_OF_EACH.min(SHARE_OF_ALL / large_in_a_row);
+        let allowance = share * rest.iter().map(|profile| profile.energy()).sum::<f64>();
+        // Where all columns are dense, the large ones need only be made like the small ones.
+        let small = profiles.iter().filter(|profile| profile.spread <= usual_size);
+        Some(Self { usual_size, most_energy: small.map(Profile::energy).fold(allowance, f64::max) })
+    }
+
+    fn column(&self, profile: &Profile) -> Column {
+        let wanted = match profile.exceeds(self.usual_size) {
+            true => {
+                (self.usual_size / profile.spread).min((self.most_energy / profile.energy()).sqrt())
+            }
+            false => 1.0,
+        };
+        // Clearing the mantissa then gives the nearest power of two.
+        let raised = (wanted * SQRT_2).clamp(LEAST_FACTOR, 1.0) as f32;
+        let factor = f32::from_bits(raised.to_bits() & 0x7f80_0000);
+        Column { feature: profile.feature, centre: profile.centre, factor }
+    }
+}
+
+/// The median column's, unless most columns are large and would drown a few, such as flags. It is
+/// never lowered under 1 for them: at any usual `C` the penalty leaves smaller ones little to say.
+fn usual_size(spreads: &[f64]) -> f64 {
+    let (small, median) = (quantile(spreads, 0.1), quantile(spreads, 0.5));
+    if median > 8.0 * small { small.max(1.0).min(median) } else { median }
+}

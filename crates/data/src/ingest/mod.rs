@@ -1,0 +1,549 @@
+//! The steps of ingest on one machine, on the threads of the current rayon pool.
+
+pub(crate) mod bounds;
+mod census;
+pub(crate) mod chunk;
+mod columns;
+pub(crate) mod estimate;
+mod labels;
+pub(crate) mod numbering;
+pub(crate) mod parser;
+mod rescaler;
+mod sample;
+pub mod sections;
+pub(crate) mod shard;
+pub(crate) mod shelf;
+pub(crate) mod shuffle;
+pub(crate) mod summary;
+pub(crate) mod warnings;
+
+use std::{
+    fs::File,
+    io::Seek,
+    path::{Path, PathBuf},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use rayon::prelude::*;
+use rotamax_algorithm::{ClassOrder, DataStats, ExampleBlock, Sampler};
+use rotamax_base::{Buffer, ByteSize, Digest, Error, Result};
+
+use self::shelf::{Item, Shelf};
+use crate::{
+    Bounds, Catalogue, CatalogueHeader, Counts, CsrRows, ExcessSearch, FeatureChoice, Format,
+    Numbered, Numbering, Pages, Parser, Piece, ReadOptions, ReadReport, Run, Scatterer, Summary,
+    assemble, assemble_page, bucket_count, count_terms, counting_memory_bytes, cut_pieces,
+    data_hash, list_parts, read::store,
+};
+
+/// A larger chunk lists fewer terms for each row, but its dictionary fits the cache less well.
+const CHUNK_BYTES: u64 = 16 << 20;
+/// The least that one thread needs to parse or to scatter.
+const THREAD_BYTES: u64 = 16 << 20;
+/// Each thread gets about this many pieces or shards, so that the threads finish together.
+const TASKS_OF_A_THREAD: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Parse,
+    Scatter,
+    Assemble,
+}
+
+/// Told the share of a step that is done, from any thread. An error from it stops the ingest.
+type Progress<'a> = &'a (dyn Fn(Step, f64) -> Result<()> + Sync);
+
+#[derive(Clone, Default)]
+pub struct IngestOptions<'a> {
+    pub read: ReadOptions,
+    /// Data that passes one of these is an error.
+    pub bounds: Bounds,
+    /// Without it, everything stays in memory: briefly about twice the example blocks' size.
+    pub spill: Option<Spill>,
+    pub progress: Option<Progress<'a>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Spill {
+    /// For scratch files, which have no names and vanish with the [`Dataset`].
+    pub folder: PathBuf,
+    /// The most that ingest may use while it runs. Too many features for it are an error.
+    pub memory_bytes: u64,
+    /// The example blocks stay in memory afterwards only if they take no more than this.
+    pub resident_bytes: u64,
+}
+
+pub struct Dataset {
+    catalogue: Catalogue,
+    class_order: ClassOrder,
+    hash: Digest,
+    blocks: Vec<Block>,
+    shelf: Shelf,
+    report: ReadReport,
+}
+
+struct Block {
+    rows: usize,
+    nonzeros: u64,
+    bytes: usize,
+    digest: Digest,
+    place: Place,
+}
+
+enum Place {
+    Memory(Arc<ExampleBlock>),
+    /// With its offset in the scratch file.
+    Shelf(u64),
+}
+
+impl std::fmt::Debug for Dataset {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Dataset({})", self.hash.short())
+    }
+}
+
+impl Dataset {
+    pub fn catalogue(&self) -> &Catalogue {
+        &self.catalogue
+    }
+
+    /// The classes, with similar ones next to each other.
+    pub fn class_order(&self) -> &ClassOrder {
+        &self.class_order
+    }
+
+    pub fn hash(&self) -> Digest {
+        self.hash
+    }
+
+    /// What looks like a mistake in the rows, and which were skipped. Show it to the user.
+    pub fn report(&self) -> &ReadReport {
+        &self.report
+    }
+
+    /// Shared if it is in memory, and otherwise read from disk afresh.
+    pub fn block(&self, example_block: u32) -> Result<Arc<ExampleBlock>> {
+        let Block { place, bytes, .. } = &self.blocks[example_block as usize];
+        match place {
+            Place::Memory(block) => Ok(block.clone()),
+            Place::Shelf(offset) => {
+                let mut buffer = Buffer::zeroed(*bytes);
+                self.shelf.read_at(*offset, &mut buffer)?;
+                ExampleBlock::from_buffer(buffer).map(Arc::new)
+            }
+        }
+    }
+
+    pub fn block_rows(&self, example_block: u32) -> usize {
+        self.blocks[example_block as usize].rows
+    }
+
+    /// The most non-zeros that one example block has.
+    pub fn most_block_nonzeros(&self) -> u64 {
+        self.blocks.iter().map(|block| block.nonzeros).max().unwrap_or(0)
+    }
+
+    pub fn largest_block_bytes(&self) -> usize {
+        self.blocks.iter().map(|block| block.bytes).max().unwrap_or(0)
+    }
+
+    /// How much of the example blocks is in memory: all or none.
+    pub fn resident_bytes(&self) -> u64 {
+        let resident = self.blocks.iter().filter(|block| matches!(block.place, Place::Memory(_)));
+        resident.map(|block| block.bytes as u64).sum()
+    }
+}
+
+/// Reads files and folders.
+pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dataset> {
+    options.read.validate()?;
+    let parts = Vec::from_iter(list_parts(paths)?.into_iter().map(|p| p.read_with(&options.read)));
+    let job = Ingest::new(options);
+    let total_bytes: u64 = parts.iter().map(|part| part.bytes).sum();
+    let tasks = (TASKS_OF_A_THREAD * job.threads) as u64;
+    let pieces = cut_pieces(&parts, (total_bytes / tasks).clamp(1 << 20, 256 << 20));
+    let copies: Vec<_> = pieces.iter().map(|it| job.copy_if_pipe(it)).collect::<Result<_>>()?;
+    let open = |piece: usize, read: &ReadOptions| match &copies[piece] {
+        None => Parser::open(&pieces[piece], read),
+        Some(copy) => {
+            let mut copy = copy.try_clone()?;
+            copy.rewind()?;
+            Parser::from_reader(&pieces[piece], copy, read)
+        }
+    };
+    // A pipe has no size, and may be large.
+    let has_pipe = pieces.iter().any(|piece| store::is_pipe(&piece.name));
+    let input_bytes = total_bytes + if has_pipe { 256 << 20 } else { 0 };
+    let names: Vec<_> = paths.iter().take(3).map(|p| p.as_ref().display().to_string()).collect();
+    let name = names.join(", ") + if paths.len() > names.len() { ", ..." } else { "" };
+    job.run(
+        &Input { name: Some(name), bytes: input_bytes, pieces: pieces.len(), open },
+        &options.read,
+    )
+}
+
+/// Gives the same data set as the same rows in files would.
+pub fn ingest_rows(rows: CsrRows, options: &IngestOptions) -> Result<Dataset> {
+    options.read.validate()?;
+    options.read.check_applies_to(Format::Rows)?;
+    if options.read.format != Format::Auto {
+        return Err(Error::bad_input("--format does not apply to a matrix"));
+    }
+    let job = Ingest::new(options);
+    let share = rows.rows().div_ceil(job.threads).max(4096);
+    let open = |piece: usize, read: &ReadOptions| {
+        Ok(Parser::new(rows.source(piece * share..rows.rows().min((piece + 1) * share)), read))
+    };
+    let (bytes, pieces) = (8 * rows.indices.len() as u64, rows.rows().div_ceil(share));
+    job.run(&Input { name: None, bytes, pieces, open }, &options.read)
+}
+
+/// Where the rows come from.
+struct Input<F> {
+    /// For errors that concern all the rows.
+    name: Option<String>,
+    /// Roughly how large it is.
+    bytes: u64,
+    pieces: usize,
+    /// Opens the piece with this number.
+    open: F,
+}
+
+struct Ingest<'a> {
+    options: &'a IngestOptions<'a>,
+    /// What all the threads together may use, beside what is kept between the steps.
+    working_bytes: u64,
+    threads: usize,
+    chunk_bytes: usize,
+}
+
+/// What parsing makes of all the pieces.
+struct Parsed {
+    store: Shelf,
+    buckets: u32,
+    pieces: Vec<ParsedPiece>,
+}
+
+struct ParsedPiece {
+    chunks: Vec<StoredChunk>,
+    /// Kept only if the data has declared bounds.
+    summary: Option<Item>,
+}
+
+struct StoredChunk {
+    rows: u64,
+    bytes: Item,
+    term_list: Item,
+}
+
+impl Parsed {
+    fn chunks(&self) -> impl Iterator<Item = &StoredChunk> {
+        self.pieces.iter().flat_map(|piece| &piece.chunks)
+    }
+}
+
+/// The runs, and where they are kept.
+struct Runs {
+    store: Shelf,
+    runs: Vec<Item>,
+}
+
+impl Runs {
+    /// Calls `make` with one section of every run.
+    fn join<T>(&self, section: u32, make: impl FnOnce(Vec<&[u8]>) -> Result<T>) -> Result<T> {
+        let read = |run| self.store.sections(run, section..section + 1);
+        let sections: Vec<_> = self.runs.iter().map(read).collect::<Result<_>>()?;
+        make(sections.iter().map(|section| section.get(0)).collect())
+    }
+}
+
+impl<'a> Ingest<'a> {
+    fn new(options: &'a IngestOptions<'a>) -> Self {
+        // Half of the memory is for the threads to work in, and a quarter for each of two stores.
+        let working_bytes = options.spill.as_ref().map_or(u64::MAX, |spill| spill.memory_bytes / 2);
+        let threads = (working_bytes / THREAD_BYTES).clamp(1, rayon::current_num_threads() as u64);
+        let chunk_bytes = (working_bytes / threads / 6).clamp(64 << 10, CHUNK_BYTES);
+        Self {
+            options,
+            working_bytes,
+            threads: threads as usize,
+            chunk_bytes: chunk_bytes as usize,
+        }
+    }
+
+    fn store(&self) -> Shelf {
+        match &self.options.spill {
+            Some(spill) => Shelf::new(spill.memory_bytes / 4, &spill.folder),
+            None => Shelf::new(u64::MAX, Path::new("")),
+        }
+    }
+
+    /// A pipe can be read only once, so it is copied to a scratch file if it may be needed again.
+    fn copy_if_pipe(&self, piece: &Piece) -> Result<Option<File>> {
+        let may_read_twice =
+            !self.options.bounds.is_empty() || self.options.read.may_choose_features();
+        if !(may_read_twice && store::is_pipe(&piece.name)) {
+            return Ok(None);
+        }
+        let folder = self.options.spill.as_ref().map(|spill| spill.folder.clone());
+        let copy = || -> Result<File> {
+            let mut file = tempfile::tempfile_in(folder.unwrap_or_else(std::env::temp_dir))?;
+            std::io::copy(&mut piece.open()?, &mut file)?;
+            Ok(file)
+        };
+        copy().map(Some).map_err(|error| error.at(&piece.name))
+    }
+
+    fn run<'p, F>(&self, input: &Input<F>, read: &ReadOptions) -> Result<Dataset>
+    where
+        F: Fn(usize, &ReadOptions) -> Result<Parser<'p>> + Sync,
+    {
+        let (parsed, summary) = self.parse(input, read)?;
+        summary.check_bad_rows(read)?;
+        let read = &match summary.choose_features(read) {
+            FeatureChoice::AsRead(options) => options,
+            FeatureChoice::ReadAgain(options) => {
+                drop((parsed, summary));
+                return self.run(input, &options);
+            }
+        };
+        let shards = self.count(&parsed, read)?;
+        let last = parsed.chunks().count() as u32;
+        let read_summary = |shard| parsed.store.sections(shard, last..last + 1);
+        let summaries: Vec<_> = shards.iter().map(read_summary).collect::<Result<_>>()?;
+        let counts = Counts::new(summary, summaries.iter().map(|it| it.get(0)), read)?;
+        drop(summaries);
+        if counts.pass(&self.options.bounds) {
+            return Err(self.find_excess(input, &parsed, read).unwrap_or_else(|error| error));
+        }
+        self.check_room(counts.memory_bytes(), "numbering the features")?;
+        let indices_of = |shard: usize| {
+            Ok(parsed.store.sections(&shards[shard], last + 1..last + 2)?.get(0).to_vec())
+        };
+        let Numbered { header, page_bytes, numbering, report } = counts
+            .number_features()
+            .and_then(|it| it.finish_with(indices_of))
+            .map_err(|error| match &input.name {
+                Some(name) => error.at(name),
+                None => error,
+            })?;
+        let features = header.stats().shape.features;
+        self.check_room(
+            // The pages are briefly held twice, while they are joined.
+            header.memory_bytes() as u64 + 2 * page_bytes,
+            &format!("the {features} features"),
+        )?;
+        let runs = self.scatter(parsed, shards, numbering)?;
+        Ok(Dataset { report, ..self.assemble(runs, header)? })
+    }
+
+    fn parse<'p, F>(&self, input: &Input<F>, read: &ReadOptions) -> Result<(Parsed, Summary)>
+    where
+        F: Fn(usize, &ReadOptions) -> Result<Parser<'p>> + Sync,
+    {
+        let (store, buckets, merged) = (self.store(), bucket_count(input.bytes), Mutex::new(None));
+        let pieces = self.each(Some(Step::Parse), THREAD_BYTES, 0..input.pieces, |piece| {
+            let (mut parser, mut chunks) = ((input.open)(piece, read)?, Vec::new());
+            while let Some(chunk) = parser.next_chunk(self.chunk_bytes, buckets)? {
+                let (bytes, term_list) = (store.put(chunk.bytes)?, store.put(chunk.term_list)?);
+                chunks.push(StoredChunk { rows: chunk.rows, bytes, term_list });
+            }
+            let summary = parser.finish();
+            let stored = (!self.options.bounds.is_empty()).then(|| store.put(summary.to_bytes()));
+            merge_into(&merged, summary);
+            Ok(ParsedPiece { chunks, summary: stored.transpose()? })
+        })?;
+        let summary = merged.into_inner().expect("no thread panicked").unwrap_or_default();
+        Ok((Parsed { store, buckets, pieces }, summary))
+    }
+
+    /// Each shard's result, which is kept beside the chunks.
+    fn count(&self, parsed: &Parsed, read: &ReadOptions) -> Result<Vec<Item>> {
+        let Parsed { store, buckets, .. } = parsed;
+        let list_bytes: u64 = parsed.chunks().map(|chunk| chunk.term_list.len() as u64).sum();
+        let all_bytes = list_bytes + counting_memory_bytes(list_bytes);
+        let to_fit = all_bytes.div_ceil((self.working_bytes / self.threads as u64).max(1));
+        let shards = to_fit.max((TASKS_OF_A_THREAD * self.threads) as u64).min((*buckets).into());
+        let first_bucket = |shard: u32| (u64::from(shard) * u64::from(*buckets) / shards) as u32;
+        self.each(None, all_bytes / shards, 0..shards as u32, |shard| {
+            let buckets = first_bucket(shard)..first_bucket(shard + 1);
+            let lists = parsed.chunks().map(|it| store.sections(&it.term_list, buckets.clone()));
+            let lists: Vec<_> = lists.collect::<Result<_>>()?;
+            store.put(count_terms(&Vec::from_iter(lists.iter().map(|list| list.all())), read)?)
+        })
+    }
+
+    /// The error that names the first row with which the data passes a declared bound.
+    fn find_excess<'p, F>(
+        &self,
+        input: &Input<F>,
+        parsed: &Parsed,
+        read: &ReadOptions,
+    ) -> Result<Error>
+    where
+        F: Fn(usize, &ReadOptions) -> Result<Parser<'p>>,
+    {
+        let (store, mut search) = (&parsed.store, ExcessSearch::new(self.options.bounds, read));
+        for (number, ParsedPiece { chunks, summary }) in parsed.pieces.iter().enumerate() {
+            let summary = store.get_all(summary.as_ref().expect("there are bounds"))?;
+            let lists = chunks.iter().map(|chunk| store.get_all(&chunk.term_list));
+            let lists: Vec<_> = lists.collect::<Result<_>>()?;
+            let lists = Vec::from_iter(lists.iter().map(|list| &list[..]));
+            if !search.skip_piece(&Summary::from_bytes(&summary)?, &lists, parsed.buckets)? {
+                return Ok(search.find_row(&mut (input.open)(number, read)?));
+            }
+        }
+        Err(Error::damaged("rows went missing from the scratch files"))
+    }
+
+    fn scatter(&self, parsed: Parsed, shards: Vec<Item>, numbering: Numbering) -> Result<Runs> {
+        let mut rows_before = 0;
+        let chunks = parsed.pieces.into_iter().flat_map(|piece| piece.chunks);
+        let chunks = Vec::from_iter((0..).zip(chunks).map(|(number, chunk)| {
+            rows_before += chunk.rows;
+            (number, rows_before - chunk.rows, chunk.bytes)
+        }));
+        let (scatterer, store) = (Scatterer::new(numbering), self.store());
+        let scatter = |(number, first_row, chunk): (u32, u64, Item)| {
+            let ranks = shards.iter().map(|shard| parsed.store.sections(shard, number..number + 1));
+            let ranks: Vec<_> = ranks.collect::<Result<_>>()?;
+            let ranks = Vec::from_iter(ranks.iter().map(|section| section.get(0)));
+            store.put(scatterer.scatter(&parsed.store.get_all(&chunk)?, first_row, &ranks)?.bytes)
+        };
+        let runs = self.each(Some(Step::Scatter), THREAD_BYTES, chunks.into_iter(), scatter)?;
+        Ok(Runs { store, runs })
+    }
+
+    /// Makes the example blocks, the catalogue and the order of the classes.
+    fn assemble(&self, runs: Runs, header: CatalogueHeader) -> Result<Dataset> {
+        let (stats, shelf) = (header.stats().clone(), self.store());
+        let (shape, sampler) = (stats.shape, Sampler::new(&stats));
+        let profiles =
+            self.each(None, sampler.profile_memory_bytes(), 0..sampler.ranges(), |range| {
+                let section = Run::first_sample_section(shape) + range;
+                runs.join(section, |sections| sampler.profiles(range, sections))
+            })?;
+        let is_roomy = self.has_room_to_order_in_parallel(&sampler, shape.classes)?;
+        let make_order = || ClassOrder::from_profiles(&stats, profiles, is_roomy);
+        let make_catalogue = || -> Result<_> {
+            let pages =
+                self.each(None, THREAD_BYTES, 0..Pages::new(shape.features).count(), |page| {
+                    runs.join(shape.example_blocks + page, |names| {
+                        assemble_page(shape, page, names)
+                    })
+                })?;
+            let catalogue = Catalogue::new(header, pages.concat())?;
+            Ok((catalogue.digest(), catalogue))
+        };
+        let make_blocks = || self.assemble_blocks(&runs, &stats, &shelf);
+        // The order and the catalogue have little to share out, so the other threads assemble.
+        let (class_order, (catalogue, blocks)) = match is_roomy {
+            true => rayon::join(make_order, || rayon::join(make_catalogue, make_blocks)),
+            false => {
+                let (order, blocks) = (make_order(), make_blocks());
+                (order, (make_catalogue(), blocks))
+            }
+        };
+        let (class_order, (catalogue_digest, catalogue), blocks) =
+            (class_order?, catalogue?, blocks?);
+        if blocks.iter().map(|block| block.rows as u64).sum::<u64>() != shape.rows {
+            return Err(Error::damaged("rows went missing from the scratch files"));
+        }
+        // Giving gigabytes back to the system is slow enough to share among the threads.
+        runs.runs.into_par_iter().for_each(drop);
+        let digests: Vec<_> = blocks.iter().map(|block| block.digest).collect();
+        let hash = data_hash(catalogue_digest, &digests);
+        Ok(Dataset { catalogue, class_order, hash, blocks, shelf, report: ReadReport::default() })
+    }
+
+    fn assemble_blocks(&self, runs: &Runs, stats: &DataStats, shelf: &Shelf) -> Result<Vec<Block>> {
+        let shape = stats.shape;
+        let fits =
+            |spill: &Spill| shape.data_bytes() <= spill.resident_bytes.min(spill.memory_bytes / 4);
+        let resident = self.options.spill.as_ref().is_none_or(fits);
+        let block_bytes = 3 * shape.data_bytes() / u64::from(shape.example_blocks);
+        self.each(Some(Step::Assemble), block_bytes, 0..shape.example_blocks, |index| {
+            let block = runs.join(index, |sections| assemble(stats, sections))?;
+            let (rows, nonzeros, bytes) = (block.rows(), block.nonzeros(), block.as_bytes().len());
+            let digest = Digest::of(block.as_bytes());
+            let place = match resident {
+                true => Place::Memory(Arc::new(block)),
+                false => Place::Shelf(shelf.put_on_disk(block.as_bytes())?),
+            };
+            Ok(Block { rows, nonzeros, bytes, digest, place })
+        })
+    }
+
+    /// Fails if the classes cannot be put in order even on one thread.
+    fn has_room_to_order_in_parallel(&self, sampler: &Sampler, classes: u32) -> Result<bool> {
+        let needed_bytes = sampler.order_memory_bytes();
+        if needed_bytes > self.working_bytes.max(THREAD_BYTES) {
+            return Err(Error::no_room(format!(
+                "grouping the {classes} classes needs {} of memory, and ingest has {} to work in; \
+                 raise --memory",
+                ByteSize(needed_bytes),
+                ByteSize(self.working_bytes)
+            )));
+        }
+        Ok(needed_bytes.saturating_mul(rayon::current_num_threads() as u64)
+            < self.working_bytes / 2)
+    }
+
+    /// Starts tasks in order and none after a failure, so the error is always the earliest one.
+    /// As many run at once as there is memory for, if each takes `task_bytes`.
+    fn each<T: Send, R: Send>(
+        &self,
+        step: Option<Step>,
+        task_bytes: u64,
+        tasks: impl ExactSizeIterator<Item = T> + Send,
+        work: impl Fn(T) -> Result<R> + Sync,
+    ) -> Result<Vec<R>> {
+        let total = tasks.len();
+        let threads =
+            (self.working_bytes / task_bytes.max(1)).clamp(1, self.threads as u64) as usize;
+        let queue = Mutex::new(tasks.enumerate());
+        let next = || queue.lock().expect("no thread panicked").next();
+        let (done, failures) = (AtomicUsize::new(0), AtomicU64::new(0));
+        let run = |(index, task)| {
+            let result = work(task).and_then(|result| {
+                let share = (done.fetch_add(1, Relaxed) + 1) as f64 / total as f64;
+                let report = self.options.progress.zip(step);
+                report.map_or(Ok(()), |(report, step)| report(step, share)).map(|()| result)
+            });
+            failures.fetch_add(result.is_err().into(), Relaxed);
+            (index, result)
+        };
+        let worker = |_| std::iter::from_fn(|| (failures.load(Relaxed) == 0).then(next)?).map(run);
+        let mut results: Vec<_> =
+            (0..threads.min(total)).into_par_iter().flat_map_iter(worker).collect();
+        results.sort_unstable_by_key(|&(index, _)| index);
+        results.into_iter().map(|(_, result)| result).collect()
+    }
+
+    /// Refuses something that ingest must hold whole, if it is larger than the threads' share of the
+    /// memory.
+    fn check_room(&self, needed_bytes: u64, what: &str) -> Result<()> {
+        if needed_bytes <= self.working_bytes.max(THREAD_BYTES) {
+            return Ok(());
+        }
+        Err(Error::no_room(format!(
+            "{what} would take {} of memory, and ingest has {} to work in; raise --memory, or keep \
+             fewer features with --min-count or --max-features",
+            ByteSize(needed_bytes),
+            ByteSize(self.working_bytes)
+        )))
+    }
+}
+
+/// Merges outside the lock, so that threads which finish together do not queue.
+fn merge_into(merged: &Mutex<Option<Summary>>, mut summary: Summary) {
+    loop {
+        let mut slot = merged.lock().expect("no thread panicked");
+        let Some(other) = slot.take() else { return *slot = Some(summary) };
+        drop(slot);
+        summary.merge(other);
+    }
+}

@@ -1,0 +1,173 @@
+//! The first step of ingest: a piece becomes chunks of rows, and a summary of them.
+
+use std::{io::Read, sync::Arc};
+
+use rotamax_base::{Error, Result};
+
+use crate::{
+    Allowance, Piece, RawRow, ReadOptions, StoredBytes, Summary,
+    features::Featuriser,
+    ingest::{
+        census::SummaryBuilder,
+        chunk::{Chunk, ChunkBuilder},
+    },
+    read::{
+        PieceReader, Purpose, RowSource,
+        bad_rows::{BadRowLog, ReadError},
+    },
+    row::term_memory::{DISTINCT_TERM_BYTES, FOUND_TERM_BYTES},
+};
+
+/// A row with more terms is added to its chunk at once, so that two such rows are never in memory.
+const MOST_TERMS_HELD_BACK: usize = 256;
+
+/// Reads one piece. Call [`next_chunk`](Self::next_chunk) until it has no more, and then
+/// [`finish`](Self::finish).
+pub struct Parser<'a> {
+    source: Box<dyn RowSource + 'a>,
+    row: Box<RawRow>,
+    previous_row: Box<RawRow>,
+    /// See [`ReadOptions::hold_out`].
+    hold_out: Option<u32>,
+    bad_rows: BadRowLog,
+    bad_row_limit: u64,
+    chunk: ChunkBuilder,
+    summary: SummaryBuilder,
+}
+
+impl<'a> Parser<'a> {
+    /// Reads the piece from where it is stored.
+    pub fn open(piece: &Piece, options: &ReadOptions) -> Result<Self> {
+        Ok(Self::new(PieceReader::open(piece, options, Purpose::Training, None)?, options))
+    }
+
+    /// Reads what [`Piece::open`] gave on another machine, and never touches the piece's path.
+    /// Errors name the file's own lines if that machine has used [`crate::number_lines`].
+    pub fn from_reader(
+        piece: &Piece,
+        bytes: impl Read + Send + 'a,
+        options: &ReadOptions,
+    ) -> Result<Self> {
+        Ok(Self::new(
+            PieceReader::from_stream(piece, Box::new(bytes), options, Purpose::Training, None)?,
+            options,
+        ))
+    }
+
+    /// Reads `upload`, or else the piece's path, and makes no temporary file.
+    pub fn within(
+        allowance: Arc<dyn Allowance>,
+        piece: &Piece,
+        upload: Option<Arc<dyn StoredBytes>>,
+        options: &ReadOptions,
+    ) -> Result<Self> {
+        Ok(Self::new(
+            match upload {
+                Some(upload) => {
+                    PieceReader::from_stored(piece, upload, options, Purpose::Training, allowance)?
+                }
+                None => PieceReader::open(piece, options, Purpose::Training, Some(allowance))?,
+            },
+            options,
+        ))
+    }
+
+    pub(crate) fn new(source: impl RowSource + 'a, options: &ReadOptions) -> Self {
+        Self {
+            source: Box::new(source),
+            row: Box::default(),
+            previous_row: Box::default(),
+            hold_out: options.hold_out,
+            bad_rows: BadRowLog::default(),
+            bad_row_limit: options.bad_row_limit(),
+            chunk: ChunkBuilder::default(),
+            summary: SummaryBuilder::default(),
+        }
+    }
+
+    /// Refuses a line longer than this. Parsing one takes up to about eight times its length, besides
+    /// the memory for its terms, which is asked of the allowance.
+    #[must_use]
+    pub fn with_longest_line(mut self, bytes: usize) -> Self {
+        self.source.set_longest_line(bytes);
+        self
+    }
+
+    /// The next rows: at least one, and at most one more once they and their terms take `max_bytes` of
+    /// memory. For `buckets`, see [`crate::bucket_count`].
+    pub fn next_chunk(&mut self, max_bytes: usize, buckets: u32) -> Result<Option<Chunk>> {
+        if let Some(names) = self.source.take_index_names() {
+            self.summary.name_indices(names);
+        }
+        if self.source.is_table() {
+            self.summary.note_table();
+        }
+        // A row is added only once the next has been read, when its terms' slots are in the cache.
+        let mut previous_label = None;
+        while !self.chunk.is_full(max_bytes) && self.next_row()? {
+            self.chunk.prefetch(&self.row);
+            let label_key = self.summary.add(&self.row, || self.source.place());
+            previous_label.take().inspect(|&key| self.chunk.add(&self.previous_row, key));
+            if self.row.keys.len() > MOST_TERMS_HELD_BACK {
+                self.chunk.add(&self.row, label_key);
+            } else {
+                std::mem::swap(&mut self.row, &mut self.previous_row);
+                previous_label = Some(label_key);
+            }
+        }
+        previous_label.inspect(|&key| self.chunk.add(&self.previous_row, key));
+        Ok(self.chunk.finish(buckets))
+    }
+
+    /// Gives `check` every remaining row, in place of making chunks. If it fails, its error is
+    /// returned with the row's file and line.
+    pub(crate) fn check_rows(
+        &mut self,
+        mut check: impl FnMut(&RawRow) -> Result<()>,
+    ) -> Result<()> {
+        while self.next_row()? {
+            check(&self.row).map_err(|error| self.source.blame(error))?;
+        }
+        Ok(())
+    }
+
+    /// Reads the remaining rows without cutting their texts, and returns the most memory that the terms
+    /// of any one of them could take. It stops at a fault of the whole file.
+    pub fn most_term_bytes(mut self, options: &ReadOptions) -> u64 {
+        let mut longest = 0;
+        self.row.deferred_texts = Some(Vec::new());
+        while let Ok(true) | Err(ReadError::BadRow(_)) = self.source.next_row(&mut self.row) {
+            let texts = self.row.deferred_texts.iter().flatten();
+            longest = longest.max(texts.map(|(_, text)| text.len() as u64).sum());
+        }
+        Featuriser::most_terms(options, longest) * (FOUND_TERM_BYTES + DISTINCT_TERM_BYTES)
+    }
+
+    /// Reads on to the next row that is to be trained on. It is false at the end of the piece.
+    fn next_row(&mut self) -> Result<bool> {
+        loop {
+            let error = match self.source.next_row(&mut self.row) {
+                Ok(true) if self.row.label.is_empty() => {
+                    ReadError::BadRow(Error::bad_input("the row has no label"))
+                }
+                Ok(true) if self.row.is_held_out(self.hold_out) => continue,
+                Ok(true) => return Ok(true),
+                Ok(false) => break,
+                Err(error) => error,
+            };
+            self.source.skip(error, &mut self.bad_rows, self.bad_row_limit)?;
+        }
+        self.summary.end_piece(self.source.end_of_piece(), std::mem::take(&mut self.bad_rows));
+        Ok(false)
+    }
+
+    /// About how much memory it keeps between chunks, with room to finish the summary.
+    pub fn memory_bytes(&self) -> usize {
+        self.chunk.memory_bytes() + 2 * self.summary.memory_bytes()
+    }
+
+    /// The summary of the chunks given out so far.
+    pub fn finish(self) -> Summary {
+        self.summary.finish()
+    }
+}

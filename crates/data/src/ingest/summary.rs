@@ -1,0 +1,177 @@
+//! What some rows contribute to the catalogue, apart from their terms. It adds only integers, so the
+//! order in which summaries are merged does not matter.
+
+use std::collections::BTreeMap;
+
+use rotamax_base::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ReadOptions,
+    features::{ClassSample, Featuriser, NumberSamples, TextSizes},
+    ingest::{
+        labels::Labels,
+        sample::Sample,
+        warnings::{Irregularities, Suspect},
+    },
+    support::names::Names,
+};
+
+/// Sample weights are added in units of 2^-48.
+const WEIGHT_ONE: f64 = (1_u64 << 48) as f64;
+/// Squared norms are counted in buckets: their f32 bits, rounded to 7 bits of mantissa.
+const NORM_BITS_DROPPED: u32 = 16;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LabelTotal {
+    pub rows: u64,
+    weight: u128,
+}
+
+impl LabelTotal {
+    pub fn of_row(weight: f32) -> Self {
+        Self { rows: 1, weight: (f64::from(weight) * WEIGHT_ONE) as u128 }
+    }
+
+    pub fn weight(&self) -> f64 {
+        self.weight as f64 / WEIGHT_ONE
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.rows = self.rows.saturating_add(other.rows);
+        self.weight = self.weight.saturating_add(other.weight);
+    }
+}
+
+/// The result of [`Summary::choose_features`]. Its options leave nothing open.
+#[derive(Clone, Debug)]
+pub enum FeatureChoice {
+    /// The rows have been read with the right features, and ingest goes on with these options.
+    AsRead(ReadOptions),
+    /// Ingest must start again, with these options.
+    ReadAgain(ReadOptions),
+}
+
+/// The default is the summary of no rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub(crate) numeric_rows: u64,
+    pub(crate) text_rows: u64,
+    /// Whether some of the rows come from a file that names its columns.
+    pub(crate) has_tables: bool,
+    pub(crate) labels: Labels,
+    /// The highest index of a numbered feature.
+    pub(crate) highest_index: u64,
+    pub(crate) norms: BTreeMap<u32, u64>,
+    /// Of the numeric rows that are neither empty nor of unit length.
+    pub(crate) sample: Sample,
+    pub(crate) numbers: NumberSamples,
+    pub(crate) text_sizes: TextSizes,
+    /// Of the rows that have several groups of features.
+    pub(crate) by_class: ClassSample,
+    /// The name of each index, if the rows came from a matrix whose columns have names.
+    pub(crate) index_names: Names,
+    /// By label, for labels that only one row has.
+    pub(crate) suspects: BTreeMap<String, Suspect>,
+    pub(crate) irregular: Irregularities,
+}
+
+impl Summary {
+    pub fn rows(&self) -> u64 {
+        self.numeric_rows.saturating_add(self.text_rows)
+    }
+
+    /// Associative and commutative.
+    pub fn merge(&mut self, other: Self) {
+        if other == Self::default() {
+            return;
+        }
+        if *self == Self::default() {
+            return *self = other;
+        }
+        self.highest_index = self.highest_index.max(other.highest_index);
+        self.numeric_rows = self.numeric_rows.saturating_add(other.numeric_rows);
+        self.text_rows = self.text_rows.saturating_add(other.text_rows);
+        self.has_tables |= other.has_tables;
+        self.labels.merge(&other.labels);
+        for (bucket, rows) in other.norms {
+            let total = self.norms.entry(bucket).or_default();
+            *total = total.saturating_add(rows);
+        }
+        self.sample.merge(other.sample);
+        self.numbers.merge(other.numbers);
+        self.text_sizes.merge(other.text_sizes);
+        self.by_class.merge(other.by_class);
+        if other.index_names > self.index_names {
+            self.index_names = other.index_names;
+        }
+        self.irregular.merge(other.irregular);
+        self.suspects.extend(other.suspects);
+        self.clear_suspects();
+    }
+
+    /// Chooses the features of the text columns for which `options` leaves them open. The summary
+    /// must cover all the rows, and they must have been read with `options`.
+    pub fn choose_features(&self, options: &ReadOptions) -> FeatureChoice {
+        let is_text = self.text_rows > 0 && self.numeric_rows == 0;
+        let chosen = self.text_sizes.choose(options, self.rows(), self.labels.len() as u64);
+        match chosen.filter(|_| is_text) {
+            None => FeatureChoice::AsRead(options.clone()),
+            Some(chosen) if Featuriser::new(&chosen).is_same_as(&Featuriser::new(options)) => {
+                FeatureChoice::AsRead(chosen)
+            }
+            Some(chosen) => FeatureChoice::ReadAgain(chosen),
+        }
+    }
+
+    /// Forgets the suspect rows whose label has turned out to have other rows.
+    pub(crate) fn clear_suspects(&mut self) {
+        self.suspects.retain(|label, _| self.labels.get(label).is_some_and(|it| it.rows == 1));
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a summary can be serialized")
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let summary = postcard::from_bytes(bytes).ok().filter(|it: &Self| it.labels.is_sound());
+        summary.ok_or_else(|| Error::damaged("the summary of the rows is damaged"))
+    }
+
+    /// About how much memory it takes. A merge briefly needs as much again as both sides.
+    pub fn memory_bytes(&self) -> usize {
+        let labels = self.labels.memory_bytes();
+        let tables = labels + self.norms.len() * 24;
+        let names = self.index_names.memory_bytes();
+        let suspects: usize = self.suspects.values().map(Suspect::memory_bytes).sum();
+        tables
+            + names
+            + suspects
+            + self.irregular.memory_bytes()
+            + self.sample.memory_bytes()
+            + self.numbers.memory_bytes()
+            + self.by_class.memory_bytes()
+    }
+
+    /// The median squared norm of the rows that are not empty, to within 0.4%.
+    pub(crate) fn typical_norm(&self) -> f32 {
+        let half = self.norms.values().map(|&rows| u128::from(rows)).sum::<u128>().div_ceil(2);
+        let mut seen = 0;
+        let median = self.norms.iter().find(|&(_, &rows)| {
+            seen += u128::from(rows);
+            seen >= half
+        });
+        median.map_or(1.0, |(&bucket, _)| f32::from_bits(bucket << NORM_BITS_DROPPED))
+    }
+}
+
+/// Such a row has been prepared already, and says nothing about columns that have not.
+pub(crate) fn is_unit_length(bucket: u32) -> bool {
+    (0.98..=1.02).contains(&f32::from_bits(bucket << NORM_BITS_DROPPED))
+}
+
+pub(crate) fn norm_bucket(values: &[f32]) -> u32 {
+    let squared: f64 = values.iter().map(|&value| f64::from(value) * f64::from(value)).sum();
+    let bits = (squared.clamp(1e-37, 1e38) as f32).to_bits();
+    (bits + (1 << (NORM_BITS_DROPPED - 1))) >> NORM_BITS_DROPPED
+}

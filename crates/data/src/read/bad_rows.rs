@@ -1,0 +1,148 @@
+//! Rows that cannot be read, of which `--max-bad-rows` lets a few be skipped.
+//!
+//! Whether a row is bad depends on the file's bytes alone, and never on where the file is cut or on
+//! a machine's memory. So every cluster skips the same rows.
+
+use std::fmt;
+
+use rotamax_base::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::read::place::{LineCounts, Place, Position};
+
+/// How many bad rows are reported one by one.
+pub(crate) const MOST_LISTED: usize = 100;
+
+/// Why a reader gave no row. Its error does not yet say where it happened.
+#[derive(Debug)]
+pub(crate) enum ReadError {
+    /// One row cannot be read, and the reader can go on with the next.
+    BadRow(Error),
+    /// The reader cannot go on.
+    Fatal(Error),
+}
+
+impl ReadError {
+    /// For a caller that cannot skip rows.
+    pub fn into_error(self) -> Error {
+        let (Self::BadRow(error) | Self::Fatal(error)) = self;
+        error
+    }
+}
+
+impl From<Error> for ReadError {
+    fn from(error: Error) -> Self {
+        Self::Fatal(error)
+    }
+}
+
+/// A row that was skipped.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BadRow {
+    /// The file that it is in.
+    pub file: String,
+    /// The line that it starts on or, in Parquet, its row. Both count from 1.
+    pub line: u64,
+    /// Why it cannot be read.
+    pub reason: String,
+}
+
+impl fmt::Display for BadRow {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}: {}", self.file, self.line, self.reason)
+    }
+}
+
+/// The rows of a data set that were skipped.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BadRows {
+    /// How many there are.
+    #[serde(rename = "bad_rows")]
+    pub count: u64,
+    /// The first hundred, in order.
+    #[serde(rename = "first_bad_rows")]
+    pub first: Vec<BadRow>,
+}
+
+impl BadRows {
+    /// Lines for a user: one for each of the first rows, and then one with the total.
+    pub fn lines(&self) -> impl Iterator<Item = String> {
+        let total = match self.count {
+            0 => None,
+            1 => Some("1 bad row was skipped".to_owned()),
+            count => Some(format!("{count} bad rows were skipped")),
+        };
+        self.first.iter().map(BadRow::to_string).chain(total)
+    }
+}
+
+/// The bad rows of some pieces, while they are being read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct BadRowLog {
+    count: u64,
+    /// In order, each with its reason.
+    first: Vec<(Place, String)>,
+}
+
+impl BadRowLog {
+    /// A log that starts after `count` bad rows which were read elsewhere.
+    pub fn after(count: u64) -> Self {
+        Self { count, first: Vec::new() }
+    }
+
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    /// Counts the next bad row, unless `limit` have been counted already. The error then says what
+    /// to do, but not where the row is.
+    pub fn add(&mut self, place: Place, error: Error, limit: u64) -> Result<()> {
+        if self.count >= limit {
+            return Err(one_too_many(&error.message, limit));
+        }
+        self.count += 1;
+        if self.first.len() < MOST_LISTED {
+            self.first.push((place, error.message));
+        }
+        Ok(())
+    }
+
+    /// Associative and commutative.
+    pub fn merge(&mut self, other: Self) {
+        self.count = self.count.saturating_add(other.count);
+        self.first.extend(other.first);
+        self.first.sort_unstable();
+        self.first.truncate(MOST_LISTED);
+    }
+
+    /// Fails if the pieces together have more than `limit` bad rows.
+    pub fn check(&self, limit: u64, lines: &LineCounts) -> Result<()> {
+        let named = self.first.get(limit as usize).or(self.first.last());
+        match named.filter(|_| self.count > limit) {
+            Some((place, reason)) => Err(one_too_many(reason, limit).at(lines.locate(place))),
+            None => Ok(()),
+        }
+    }
+
+    /// The rows with their lines counted from the tops of their files.
+    pub fn report(&self, lines: &LineCounts) -> BadRows {
+        let describe = |(place, reason): &(Place, String)| {
+            let Place { file, position } = lines.locate(place);
+            let (Position::Line { line, .. } | Position::Row(line)) = position;
+            BadRow { file, line, reason: reason.clone() }
+        };
+        BadRows { count: self.count, first: self.first.iter().map(describe).collect() }
+    }
+
+    /// About how much memory it takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.first.iter().map(|(place, reason)| place.file.len() + reason.len() + 128).sum()
+    }
+}
+
+fn one_too_many(reason: &str, limit: u64) -> Error {
+    Error::bad_input(match limit {
+        0 => format!("{reason} (--max-bad-rows N skips up to N such rows)"),
+        _ => format!("{reason} (there are more bad rows than --max-bad-rows {limit} allows)"),
+    })
+}

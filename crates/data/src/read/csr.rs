@@ -1,0 +1,130 @@
+//! Rows that are already in memory, as SciPy keeps them.
+
+use std::{
+    io::{BufWriter, Write},
+    ops::Range,
+};
+
+use rotamax_base::{Error, Result};
+
+use crate::{
+    RawRow,
+    read::{
+        RowSource,
+        bad_rows::ReadError,
+        place::{Place, Position},
+        rows_file::MAGIC,
+    },
+    row::{cell::Cell, record},
+    support::names::Names,
+};
+
+/// A compressed sparse row matrix with labels. Indices may be unsorted, and zeros explicit.
+#[derive(Clone, Copy, Debug)]
+pub struct CsrRows<'a> {
+    /// SciPy's `indptr`: one more than there are rows.
+    pub row_starts: &'a [u64],
+    pub indices: &'a [u32],
+    pub values: &'a [f32],
+    /// The names of the classes, in any order. One that no row has gets no class.
+    pub labels: &'a [String],
+    /// Each row's place in `labels`. Empty if the rows have no labels.
+    pub row_labels: &'a [u32],
+    pub weights: Option<&'a [f32]>,
+    /// The name of each index, or nothing. The model keeps them, and is matched with another by them.
+    pub index_names: &'a [String],
+}
+
+impl<'a> CsrRows<'a> {
+    pub fn rows(&self) -> usize {
+        self.row_starts.len().saturating_sub(1)
+    }
+
+    /// Overwrites `row` with the row at `index`.
+    pub fn read_row(&self, index: usize, row: &mut RawRow) -> Result<()> {
+        self.decode(index, row).map_err(|error| error.at(format_args!("row {index}")))
+    }
+
+    fn decode(&self, index: usize, row: &mut RawRow) -> Result<()> {
+        row.clear();
+        row.text = None;
+        let label = self.fill(index, row);
+        let label = label.ok_or_else(|| Error::bad_input("the arrays do not fit together"));
+        label?.write_label(&mut row.label)?;
+        row.tidy()
+    }
+
+    /// Fills in all but the label, and returns that.
+    fn fill(&self, index: usize, row: &mut RawRow) -> Option<Cell<'a>> {
+        let span = *self.row_starts.get(index)? as usize..*self.row_starts.get(index + 1)? as usize;
+        row.keys.extend(self.indices.get(span.clone())?.iter().map(|&key| u64::from(key)));
+        row.values.extend_from_slice(self.values.get(span)?);
+        if let Some(weights) = self.weights {
+            row.weight = *weights.get(index)?;
+        }
+        if self.row_labels.is_empty() {
+            return Some(Cell::Missing);
+        }
+        Some(Cell::Text(self.labels.get(*self.row_labels.get(index)? as usize)?.as_bytes()))
+    }
+
+    /// Writes a part that any reader recognises, and that gives back exactly these rows.
+    pub fn write_to(&self, out: impl Write) -> Result<()> {
+        let mut out = BufWriter::new(out);
+        out.write_all(MAGIC)?;
+        out.write_all(&(self.rows() as u64).to_le_bytes())?;
+        let names = postcard::to_stdvec(&self.names()).expect("names can be serialized");
+        out.write_all(&(names.len() as u64).to_le_bytes())?;
+        out.write_all(&names)?;
+        let (mut row, mut bytes) = (RawRow::default(), Vec::new());
+        for index in 0..self.rows() {
+            self.read_row(index, &mut row)?;
+            bytes.clear();
+            record::write(&mut bytes, row.label.as_bytes(), row.weight, &row.keys, &row.values);
+            out.write_all(&bytes)?;
+        }
+        Ok(out.flush()?)
+    }
+
+    fn names(&self) -> Names {
+        self.index_names.iter().map(String::as_str).collect()
+    }
+
+    /// The rows in `range`, sharing these arrays. Each can be written as a part of its own. Only
+    /// the first keeps the names of the indices, since a data set needs them once.
+    pub fn slice(&self, range: Range<usize>) -> Self {
+        Self {
+            index_names: if range.start == 0 { self.index_names } else { &[] },
+            row_starts: self.row_starts.get(range.start..=range.end).unwrap_or_default(),
+            row_labels: self.row_labels.get(range.clone()).unwrap_or_default(),
+            weights: self.weights.map(|weights| weights.get(range).unwrap_or_default()),
+            ..*self
+        }
+    }
+
+    pub(crate) fn source(self, range: Range<usize>) -> impl RowSource + 'a {
+        CsrSource { rows: self, range }
+    }
+}
+
+struct CsrSource<'a> {
+    rows: CsrRows<'a>,
+    range: Range<usize>,
+}
+
+impl RowSource for CsrSource<'_> {
+    fn next_row(&mut self, row: &mut RawRow) -> Result<bool, ReadError> {
+        let Some(index) = self.range.next() else { return Ok(false) };
+        self.rows.decode(index, row)?;
+        Ok(true)
+    }
+
+    fn place(&self) -> Place {
+        let position = Position::Row(self.range.start as u64 - 1);
+        Place { file: String::new(), position }
+    }
+
+    fn take_index_names(&mut self) -> Option<Names> {
+        (self.range.start == 0).then(|| self.rows.names())
+    }
+}

@@ -1,0 +1,50 @@
+//! A piece is one parser's share of a part.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Format, read::place::Position};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// The part's name.
+    pub name: String,
+    /// The piece is the lines or row groups that start in this range of bytes. `None` is the whole part.
+    pub range: Option<(u64, u64)>,
+    /// About how many stored bytes it covers.
+    pub bytes: u64,
+    /// What the start of the part suggests, since a piece from the middle cannot look.
+    pub format: Format,
+    /// How many lines of the part come before it, if they have been counted. See [`number_lines`].
+    pub lines_before: Option<u64>,
+}
+
+impl Piece {
+    pub fn whole(name: &str, bytes: u64) -> Self {
+        Self { name: name.to_owned(), range: None, bytes, format: Format::Auto, lines_before: None }
+    }
+
+    pub(crate) fn start(&self) -> u64 {
+        self.range.map_or(0, |(start, _)| start)
+    }
+
+    /// The position of a line that is counted from 1 at the piece's first.
+    pub(crate) fn position_of(&self, line: u64) -> Position {
+        match self.lines_before {
+            Some(before) => Position::Line { from_byte: 0, line: line.saturating_add(before) },
+            None => Position::Line { from_byte: self.start(), line },
+        }
+    }
+}
+
+/// Fills in [`Piece::lines_before`], so that a machine which cannot open the files can still name
+/// their lines. The pieces are in order, each with the number of line feeds that it gave when opened.
+pub fn number_lines<'a>(pieces: impl IntoIterator<Item = (&'a mut Piece, u64)>) {
+    let mut lines = 0;
+    for (piece, line_feeds) in pieces {
+        let is_first = piece.start() == 0;
+        lines = if is_first { 0 } else { lines };
+        piece.lines_before = piece.range.map(|_| lines);
+        let has_copy_of_header = !is_first && piece.format == Format::Csv;
+        lines += line_feeds.saturating_sub(has_copy_of_header.into());
+    }
+}

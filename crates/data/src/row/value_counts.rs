@@ -1,0 +1,34 @@
+//! Counts the values in some rows, and those of them that a model has never seen.
+
+/// How many values some rows have in each of a model's columns, and how many of those are unseen.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ValueCounts {
+    pub(crate) rows: u64,
+    pub(crate) by_column: Vec<ColumnCounts>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct ColumnCounts {
+    pub(crate) values: u64,
+    pub(crate) unseen: u64,
+    pub(crate) rows_not_utf8: u64,
+}
+
+impl ValueCounts {
+    /// Adds the counts of other rows, which were made by the same model.
+    pub fn add(&mut self, other: &Self) {
+        self.rows += other.rows;
+        self.by_column
+            .resize(self.by_column.len().max(other.by_column.len()), ColumnCounts::default());
+        for (sum, more) in self.by_column.iter_mut().zip(&other.by_column) {
+            sum.values += more.values;
+            sum.unseen += more.unseen;
+            sum.rows_not_utf8 += more.rows_not_utf8;
+        }
+    }
+
+    /// About how much memory it takes.
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + size_of_val(&*self.by_column)
+    }
+}

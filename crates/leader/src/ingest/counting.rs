@@ -1,0 +1,209 @@
+//! The terms are counted in shards, and the features are numbered from the shards' histograms.
+//!
+//! Every step that scatters rows needs every shard's result, so losing one must not mean parsing
+//! everything again. While the disks have room to spare, the term lists are kept, and a result that
+//! is lost is counted again from its sections of them. Otherwise each result has two copies.
+
+use std::ops::Range;
+
+use rotamax_base::Result;
+use rotamax_data::{counting_memory_bytes, rank_bytes};
+use rotamax_planner::side_bytes;
+use rotamax_wire::{CountTerms, Durability, NumberFeatures, NumberingResult, Sources};
+
+use super::{
+    Context,
+    exchange::{Exchange, MAX_READING_NODES, readers_wait, reading_nodes},
+    parsing::Parsing,
+    steps::Slot,
+};
+use crate::{
+    cluster::Cluster,
+    tickets::Claim,
+    upkeep::{Want, Wanted},
+};
+
+/// A shard is worth a task of its own if its sections of the term lists take this much.
+const LEAST_SHARD_BYTES: u64 = 1 << 20;
+/// Even tiny data is cut into this many shards, so that small jobs take the same paths as large ones.
+const FEWEST_SHARDS: u64 = 2;
+/// Every step that scatters reads from every shard, so there are no more unless memory demands it.
+const USUAL_MOST_SHARDS: u64 = 2 * MAX_READING_NODES as u64;
+
+/// Counts a job's terms, and numbers its features.
+#[derive(Default)]
+pub(super) struct Counting {
+    /// Each shard's buckets. They are chosen once every piece has been parsed.
+    shards: Vec<(Range<u32>, Slot<CountTerms>)>,
+    term_lists: Exchange,
+    ranks: Exchange,
+    numbering: Slot<NumberFeatures>,
+}
+
+impl Counting {
+    /// Collects the steps that have ended, and forgets the outputs that have been lost.
+    pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
+        for (_, slot) in &mut self.shards {
+            cx.steps.collect(cx.cluster, slot)?;
+            slot.keep_output_if(|ranks| cx.cluster.has(ranks));
+        }
+        cx.steps.collect(cx.cluster, &mut self.numbering)?;
+        self.numbering.keep_output_if(|result| match result {
+            NumberingResult::Done(data, _) => data.objects().iter().all(|it| cx.cluster.has(it)),
+            _ => true,
+        });
+        Ok(())
+    }
+
+    /// What numbering the features has given, if that is known.
+    pub fn result(&self) -> Option<&NumberingResult> {
+        self.numbering.output()
+    }
+
+    /// Whether every shard has its result.
+    pub fn is_counted(&self) -> bool {
+        !self.shards.is_empty() && self.shards.iter().all(|(_, slot)| slot.output().is_some())
+    }
+
+    /// Starts all that leads to the [`result`](Self::result), unless that is there.
+    pub fn require_result(&mut self, cx: &mut Context, parsing: &mut Parsing) -> Result<()> {
+        if self.numbering.output().is_some() {
+            return Ok(());
+        }
+        let summary = parsing.require_summary(cx)?;
+        let shards = self.require_ranks(cx, parsing, [])?;
+        let Some((summary, shards)) = summary.zip(shards).filter(|_| self.numbering.is_idle())
+        else {
+            return Ok(());
+        };
+        let memory_bytes = 4 * summary.memory_bytes + summary.object.bytes;
+        let Some(on) = cx.steps.pick_near(cx.cluster, &summary.object, memory_bytes) else {
+            return Ok(());
+        };
+        let (bytes, replicas) = (summary.object.bytes, cx.submission.replicas);
+        let step = NumberFeatures {
+            summary: cx.cluster.locate(summary.object),
+            // The step is short, so it is better run again than left waiting.
+            shards: Sources { may_wait: false, ..shards },
+            chunks: parsing.chunks().count() as u32,
+            options: parsing.options().clone(),
+            bounds: cx.submission.bounds,
+            to: cx.cluster.destination(&on.node, bytes, replicas, Durability::Fsynced),
+        };
+        cx.steps.start(cx.cluster, &mut self.numbering, on, step);
+        Ok(())
+    }
+
+    /// Where the shards' results are, if they are all there. Otherwise all that leads to them is
+    /// started. `readers` are the running steps that read them.
+    pub fn require_ranks<'a>(
+        &mut self,
+        cx: &mut Context,
+        parsing: &mut Parsing,
+        readers: impl IntoIterator<Item = &'a Claim>,
+    ) -> Result<Option<Sources>> {
+        let made = (0..).zip(&self.shards).filter_map(|(i, (_, slot))| Some((i, slot.output()?)));
+        self.ranks.follow(cx.cluster, made, readers);
+        if self.is_counted() {
+            return Ok(Some(self.ranks.sources(cx.cluster)));
+        }
+        if self.require_term_lists(cx, parsing)? {
+            self.start_shards(cx, parsing);
+        }
+        Ok(None)
+    }
+
+    /// Parses the pieces whose term lists are missing. True if shards may start: either every list
+    /// is there, or steps wait and every missing list is already being made again.
+    fn require_term_lists(&mut self, cx: &mut Context, parsing: &mut Parsing) -> Result<bool> {
+        let mut may_start = true;
+        for piece in 0..parsing.piece_count() {
+            let parsed = parsing.require(cx, piece, |cluster, parsed| {
+                parsed.chunks.iter().all(|chunk| cluster.has(&chunk.term_list))
+            })?;
+            may_start &=
+                parsed.is_some() || (readers_wait(cx.cluster) && parsing.is_running(piece));
+        }
+        if !parsing.is_complete() {
+            return Ok(false);
+        }
+        let lists = (0..).zip(parsing.chunks().map(|chunk| &chunk.term_list));
+        let readers = self.shards.iter().flat_map(|(_, slot)| slot.task());
+        self.term_lists.follow(cx.cluster, lists, readers);
+        Ok(may_start && self.term_lists.seen() == parsing.chunks().count())
+    }
+
+    fn start_shards(&mut self, cx: &mut Context, parsing: &Parsing) {
+        let list_bytes: u64 = parsing.chunks().map(|chunk| chunk.term_list.bytes).sum();
+        if self.shards.is_empty() {
+            let shards = share_buckets(cx.cluster, parsing.buckets(), list_bytes);
+            self.shards = shards.map(|buckets| (buckets, Slot::default())).collect();
+        }
+        let nodes = reading_nodes(cx.cluster);
+        for (buckets, slot) in self.shards.iter_mut().filter(|(_, slot)| slot.is_idle()) {
+            let share = list_bytes / u64::from(parsing.buckets()) * buckets.len() as u64;
+            let Some(on) = cx.steps.pick(cx.cluster, &nodes, shard_memory_bytes(share)) else {
+                return;
+            };
+            // In a large cluster some node is nearly always away, and all scattering would wait for it.
+            let copies =
+                if readers_wait(cx.cluster) || !cx.cluster.has_disk_to_spare() { 2 } else { 1 };
+            let step = CountTerms {
+                buckets: buckets.clone(),
+                term_lists: self.term_lists.sources(cx.cluster),
+                options: parsing.options().clone(),
+                to: cx.cluster.destination(
+                    &on.node,
+                    rank_bytes(share),
+                    copies,
+                    Durability::Scratch,
+                ),
+            };
+            cx.steps.start(cx.cluster, slot, on, step);
+        }
+    }
+
+    /// Says which objects are to be kept, of its own and of those that it is made from.
+    pub fn want(&self, cluster: &Cluster, wanted: &mut Wanted, parsing: &Parsing, replicas: u8) {
+        wanted.add(self.shards.iter().flat_map(|(_, slot)| slot.output()), Want::KEPT);
+        let is_done = self.is_counted() && matches!(self.result(), Some(NumberingResult::Done(..)));
+        if !is_done || cluster.has_disk_to_spare() {
+            wanted.add(parsing.chunks().map(|chunk| &chunk.term_list), Want::KEPT);
+        }
+        if let Some(NumberingResult::Done(data, _)) = self.result() {
+            // The copies that were spread to other nodes are kept too.
+            wanted.add([&data.numbering, &data.stats], Want::KEPT);
+            wanted.add(data.objects(), Want::urgently(replicas));
+        } else {
+            parsing.want_summaries(wanted);
+        }
+    }
+}
+
+/// The memory for a shard whose sections of the term lists take about this much.
+fn shard_memory_bytes(input_bytes: u64) -> u64 {
+    let input_bytes = input_bytes + input_bytes / 16;
+    input_bytes + counting_memory_bytes(input_bytes)
+}
+
+/// Cuts the buckets into one shard for each thread that may count, or into more if those would not
+/// fit in the memory that the nodes have free.
+fn share_buckets(
+    cluster: &Cluster,
+    buckets: u32,
+    list_bytes: u64,
+) -> impl Iterator<Item = Range<u32>> + use<> {
+    let nodes = reading_nodes(cluster);
+    let members = || nodes.iter().map(|node| &cluster.members[node]);
+    let threads: u64 = members().map(|member| u64::from(member.spec.threads)).sum();
+    let task_bytes = members().map(|member| {
+        let share = member.free_memory_bytes() / u64::from(member.spec.threads + 1);
+        share.max(side_bytes(member.spec.memory_bytes))
+    });
+    let to_fit = shard_memory_bytes(list_bytes).div_ceil(task_bytes.min().unwrap_or(u64::MAX));
+    let for_speed =
+        threads.min(list_bytes / LEAST_SHARD_BYTES).clamp(FEWEST_SHARDS, USUAL_MOST_SHARDS);
+    let shards = for_speed.max(to_fit).min(buckets.into());
+    let first_bucket = move |shard: u64| (shard * u64::from(buckets) / shards) as u32;
+    (0..shards).map(move |shard| first_bucket(shard)..first_bucket(shard + 1))
+}

@@ -1,0 +1,155 @@
+//! A warm start's first weights, made from its parent's.
+//!
+//! Only the parent is recorded. These follow from it, so they are made whenever the first epoch is
+//! to be run and they are not there: at the start, under a new leader, and for a rebuild.
+
+use std::ops::Range;
+
+use rotamax_base::{Error, Result};
+use rotamax_planner::{Needs, StepMemory};
+use rotamax_wire::{
+    Durability, Inherit, Object, ParentModel, SavedBlock, Submission,
+    record::{DataRecord, ParentRecord},
+};
+
+use super::steps::{Slot, StepScheduler};
+use crate::{
+    cluster::Cluster,
+    upkeep::{Want, Wanted},
+};
+
+pub(crate) struct Inheriting {
+    steps: StepScheduler,
+    schedule: Object,
+    /// The most that any class block takes.
+    block_bytes: u64,
+    memory: StepMemory,
+    shares: Vec<Share>,
+}
+
+/// The class blocks that one step makes.
+struct Share {
+    class_blocks: Range<u32>,
+    slot: Slot<Inherit>,
+    /// Empty until the step has run, and again if one of them is lost.
+    made: Vec<SavedBlock>,
+}
+
+impl Inheriting {
+    pub fn new(cluster: &Cluster, schedule: Object, needs: &Needs, parent: &ParentRecord) -> Self {
+        let layout = needs.footprint.layout();
+        let class_blocks = layout.class_blocks();
+        // Each step reads both catalogues, so it is given at least as many bytes of weights.
+        let worthwhile =
+            Object::total_bytes(&parent.blocks) / Object::total_bytes(&parent.catalogue).max(1);
+        let steps = worthwhile.min(cluster.circle.len() as u64).max(1);
+        let each = class_blocks.div_ceil(steps as u32);
+        let share = |start: u32| Share {
+            class_blocks: start..class_blocks.min(start + each),
+            slot: Slot::default(),
+            made: Vec::new(),
+        };
+        Self {
+            steps: StepScheduler::new(true),
+            schedule,
+            memory: needs.steps,
+            block_bytes: layout.blocks().iter().map(|it| it.max_stored_bytes).max().unwrap_or(0),
+            shares: (0..class_blocks).step_by(each as usize).map(share).collect(),
+        }
+    }
+
+    /// Every class block of epoch 0, for as long as each has a copy.
+    pub fn advance(
+        &mut self,
+        cluster: &mut Cluster,
+        submission: &Submission,
+        data: &DataRecord,
+        parent: &ParentRecord,
+    ) -> Result<Option<Vec<SavedBlock>>> {
+        for Share { slot, made, .. } in &mut self.shares {
+            let writer = slot.task().map(|task| task.ticket);
+            self.steps.collect(cluster, slot)?;
+            if let Some((objects, writer)) = slot.take_output().zip(writer) {
+                *made = objects.into_iter().map(|object| SavedBlock { object, writer }).collect();
+            }
+            if !made.iter().all(|block| cluster.has(&block.object)) {
+                made.clear();
+            }
+        }
+        if self.shares.iter().all(|share| !share.made.is_empty()) {
+            return Ok(Some(self.made().copied().collect()));
+        }
+        check_parent(cluster, parent)?;
+        if parent.objects().chain(&data.catalogue).chain([&self.schedule]).all(|it| cluster.has(it))
+        {
+            self.start_steps(cluster, submission, data, parent);
+        }
+        Ok(None)
+    }
+
+    fn start_steps(
+        &mut self,
+        cluster: &mut Cluster,
+        submission: &Submission,
+        data: &DataRecord,
+        parent: &ParentRecord,
+    ) {
+        let (block_bytes, memory_bytes) = (self.block_bytes, self.memory.inheriting_bytes);
+        for Share { class_blocks, slot, made } in &mut self.shares {
+            if !slot.is_idle() || !made.is_empty() {
+                continue;
+            }
+            let Some(on) = self.steps.pick_any(cluster, memory_bytes) else { return };
+            let step = Inherit {
+                schedule: cluster.locate(self.schedule),
+                class_blocks: class_blocks.clone(),
+                parent: locate_parent(cluster, data, parent, self.memory),
+                to: cluster.destination(
+                    &on.node,
+                    block_bytes,
+                    submission.replicas,
+                    Durability::Fsynced,
+                ),
+            };
+            self.steps.start(cluster, slot, on, step);
+        }
+    }
+
+    fn made(&self) -> impl Iterator<Item = &SavedBlock> {
+        self.shares.iter().flat_map(|share| &share.made)
+    }
+
+    pub fn want(&self, wanted: &mut Wanted, replicas: u8) {
+        wanted.add(self.made().map(|block| &block.object), Want::saved(replicas));
+    }
+
+    pub fn waiting_for(&self) -> String {
+        let usual = || "its first weights to be made from its parent's".to_owned();
+        self.steps.last_fault().unwrap_or_else(usual)
+    }
+}
+
+/// Fails if part of the parent model is gone, and no node that is down could have it.
+pub(super) fn check_parent(cluster: &Cluster, parent: &ParentRecord) -> Result<()> {
+    match parent.objects().find(|object| cluster.is_lost(object)) {
+        Some(lost) if cluster.members.values().all(|member| member.up) => {
+            Err(Error::not_found(format!("every copy of {}, of its parent, is gone", lost.digest)))
+        }
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn locate_parent(
+    cluster: &mut Cluster,
+    data: &DataRecord,
+    parent: &ParentRecord,
+    memory: StepMemory,
+) -> ParentModel {
+    ParentModel {
+        headers_bytes: memory.headers_bytes,
+        child_catalogue: cluster.locate_all(&data.catalogue),
+        catalogue: cluster.locate_all(&parent.catalogue),
+        schedule: cluster.locate(parent.schedule),
+        blocks: cluster.locate_all(&parent.blocks),
+    }
+}

@@ -1,0 +1,185 @@
+//! From a job's source to its pieces, in the order that numbers the rows.
+
+use std::collections::BTreeMap;
+
+use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_data::{Part, Piece, compare_names, cut_pieces};
+use rotamax_wire::{ListParts, NodeName, Source};
+
+use super::{
+    Context,
+    exchange::MAX_READING_NODES,
+    parsing::{Origin, chunk_bytes},
+    steps::Slot,
+};
+use crate::cluster::Cluster;
+
+/// Smaller pieces would cost more in tasks and summaries than they gain by running side by side.
+const LEAST_PIECE_BYTES: u64 = 2 << 20;
+/// The later steps call every node that has parsed a piece, and a large cluster runs more of them. So
+/// small data is left to few nodes: a piece has at least this much for each node that may call.
+const PIECE_BYTES_FOR_A_CALLER: u64 = 128 << 10;
+/// A thread that has several times this much to read gets it in several pieces, so that no thread is
+/// left with much when the others have finished.
+const USUAL_PIECE_BYTES: u64 = 24 << 20;
+const MOST_PIECES_OF_A_THREAD: u64 = 6;
+
+/// Finds a job's files.
+#[derive(Default)]
+pub(super) struct Listing {
+    /// If every node can read them, one node lists them.
+    shared: Slot<ListParts>,
+    /// If each machine has its own, every node does.
+    local: BTreeMap<NodeName, Slot<ListParts>>,
+    /// The nodes that could not list their own, with their reasons. They contribute nothing.
+    refusals: BTreeMap<NodeName, Error>,
+}
+
+impl Listing {
+    /// Returns the pieces once they are known. There is at least one.
+    pub fn advance(&mut self, cx: &mut Context) -> Result<Option<Vec<(Piece, Origin)>>> {
+        let pieces = match &cx.submission.source {
+            Source::Uploaded(pieces) => Some(
+                pieces.iter().map(|(it, upload)| (it.clone(), Origin::Upload(*upload))).collect(),
+            ),
+            Source::Shared(paths) => self.list_shared(cx, paths)?.map(|parts| cut(cx, parts)),
+            Source::Local { paths, parts } => {
+                self.list_local(cx, paths, *parts as usize)?.map(|parts| cut(cx, parts))
+            }
+            Source::SameAs(_) => unreachable!("such a job has its data from the start"),
+        };
+        match pieces.as_deref() {
+            Some([]) => Err(Error::bad_input("the data has no rows")),
+            _ => Ok(pieces),
+        }
+    }
+
+    fn list_shared(
+        &mut self,
+        cx: &mut Context,
+        paths: &[String],
+    ) -> Result<Option<Vec<(Part, Origin)>>> {
+        cx.steps.collect(cx.cluster, &mut self.shared)?;
+        if let Some(on) = cx.steps.pick_any(cx.cluster, 0).filter(|_| self.shared.is_idle()) {
+            cx.steps.start(cx.cluster, &mut self.shared, on, ListParts { paths: paths.to_vec() });
+        }
+        let parts = self.shared.take_output();
+        Ok(parts.map(|parts| parts.into_iter().map(|part| (part, Origin::Anywhere)).collect()))
+    }
+
+    /// True once every node that is up has said which parts it has.
+    fn ask_every_node(&mut self, cx: &mut Context, paths: &[String]) -> Result<bool> {
+        let mut all_answered = true;
+        for node in cx.cluster.circle.clone() {
+            let slot = self.local.entry(node.clone()).or_default();
+            match cx.steps.collect(cx.cluster, slot) {
+                Err(error) if error.kind == ErrorKind::BadInput => {
+                    self.refusals.insert(node.clone(), error);
+                }
+                collected => drop(collected?),
+            }
+            if slot.output().is_some() || self.refusals.contains_key(&node) {
+                continue;
+            }
+            all_answered = false;
+            if let Some(on) = cx.steps.pick(cx.cluster, [&node], 0).filter(|_| slot.is_idle()) {
+                cx.steps.start(cx.cluster, slot, on, ListParts { paths: paths.to_vec() });
+            }
+        }
+        Ok(all_answered)
+    }
+
+    fn list_local(
+        &mut self,
+        cx: &mut Context,
+        paths: &[String],
+        expected: usize,
+    ) -> Result<Option<Vec<(Part, Origin)>>> {
+        if !self.ask_every_node(cx, paths)? {
+            return Ok(None);
+        }
+        let parts = self.distinct_parts(cx.cluster)?;
+        if parts.len() == expected {
+            return Ok(Some(parts));
+        }
+        let has_answered = |node: &&NodeName| {
+            self.refusals.contains_key(*node)
+                || self.local.get(*node).and_then(Slot::output).is_some()
+        };
+        let unheard = cx.cluster.members.keys().find(|node| !has_answered(node));
+        if let Some(node) = unheard.filter(|_| parts.len() < expected) {
+            cx.waiting_for = Some(format!("{node}, which is down and may have the missing parts"));
+            return Ok(None);
+        }
+        let found = parts.len();
+        let problem =
+            if found < expected { "a part is missing" } else { "there are too many parts" };
+        let refusal = self.refusals.first_key_value();
+        let reason =
+            refusal.map(|(node, error)| format!(" ({node} says: {error})")).unwrap_or_default();
+        Err(Error::bad_input(format!(
+            "{problem}: {expected} were expected, and the nodes have {found}{reason}"
+        )))
+    }
+
+    /// The parts that the nodes have listed, in order. The nodes of one machine share its disk, so
+    /// each of them lists the same files.
+    fn distinct_parts(&self, cluster: &Cluster) -> Result<Vec<(Part, Origin)>> {
+        let mut listed: Vec<(&Part, &NodeName)> = Vec::new();
+        for (node, slot) in &self.local {
+            listed.extend(slot.output().into_iter().flatten().map(|part| (part, node)));
+        }
+        listed.sort_by(|a, b| compare_names(&a.0.name, &b.0.name));
+        let host = |node: &NodeName| cluster.members.get(node).map(|member| &member.spec.host);
+        let merge = |same_name: &[(&Part, &NodeName)]| {
+            let (part, first) = same_name[0];
+            let is_another_file = |it: &&(&Part, _)| it.0 != part || host(it.1) != host(first);
+            if let Some((_, second)) = same_name.iter().find(is_another_file) {
+                let problem = format!("the part is repeated, on {first} and on {second}");
+                return Err(Error::bad_input(problem).at(&part.name));
+            }
+            let nodes = same_name.iter().map(|&(_, node)| node.clone()).collect();
+            Ok((part.clone(), Origin::Machine(nodes)))
+        };
+        listed.chunk_by(|a, b| a.0.name == b.0.name).map(merge).collect()
+    }
+}
+
+/// The size of a piece, if each thread has this much to read, in at least so many pieces.
+fn piece_bytes(thread_bytes: u64, fewest_pieces: u64) -> u64 {
+    let even_bytes = thread_bytes
+        / (thread_bytes / USUAL_PIECE_BYTES).clamp(fewest_pieces, MOST_PIECES_OF_A_THREAD);
+    // A part that is only a little larger is not cut once more.
+    even_bytes + even_bytes / 8
+}
+
+/// Cuts the parts so that every thread that can read them has a piece.
+fn cut(cx: &Context, parts: Vec<(Part, Origin)>) -> Vec<(Piece, Origin)> {
+    let cluster = &*cx.cluster;
+    let threads = |nodes: &[NodeName]| {
+        let members = nodes.iter().filter_map(|node| cluster.members.get(node));
+        members.map(|member| u64::from(member.spec.threads)).sum::<u64>().max(1)
+    };
+    let (mut shared_bytes, mut machine_bytes) = (0, BTreeMap::new());
+    for (part, origin) in &parts {
+        match origin {
+            Origin::Machine(nodes) => *machine_bytes.entry(nodes).or_insert(0) += part.bytes,
+            _ => shared_bytes += part.bytes,
+        }
+    }
+    // Shared files are always cut finer, so that a slow node can take fewer pieces.
+    let shared_piece_bytes = piece_bytes(shared_bytes / threads(&cluster.circle), 2);
+    let callers = cluster.circle.len().min(MAX_READING_NODES) as u64;
+    let shared_piece_bytes = shared_piece_bytes.max(callers * PIECE_BYTES_FOR_A_CALLER);
+    let most_bytes = 4 * chunk_bytes(cluster);
+    let pieces_of = |(part, origin): &(Part, Origin)| {
+        let piece_bytes = match origin {
+            Origin::Machine(nodes) => piece_bytes(machine_bytes[nodes] / threads(nodes), 1),
+            _ => shared_piece_bytes,
+        };
+        let part = part.clone().read_with(&cx.submission.options);
+        let pieces = cut_pieces(&[part], piece_bytes.clamp(LEAST_PIECE_BYTES, most_bytes));
+        Vec::from_iter(pieces.into_iter().map(|piece| (piece, origin.clone())))
+    };
+    parts.iter().flat_map(pieces_of).collect()
+}

@@ -1,0 +1,264 @@
+//! Ingest on a cluster: the leader's side of the steps that `rotamax-data` describes.
+//!
+//! ```text
+//! list -> parse -> count the terms ---> number the features -> scatter -> assemble
+//!               -> merge the summaries ->                              -> profile -> order
+//! ```
+//!
+//! Most of what these steps make has one copy, on the disk of the node that made it, and is made
+//! again if that node goes. So the steps are driven as `make` drives them. Each part of this module
+//! has methods named `require_...`, which return what is asked for if it is there, and otherwise
+//! start whatever leads to it.
+
+mod counting;
+mod excess;
+mod exchange;
+mod homes;
+mod inherit;
+mod listing;
+mod order;
+mod parsing;
+mod scheduling;
+mod shuffle;
+mod steps;
+mod validate;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rotamax_algorithm::Shape;
+use rotamax_base::{Error, Result};
+use rotamax_data::{ReadReport, catalogue_digest, data_hash, rank_bytes};
+
+use self::{
+    counting::Counting,
+    excess::ExcessFinder,
+    listing::Listing,
+    parsing::Parsing,
+    shuffle::{Shuffle, Shuffled},
+    steps::StepScheduler,
+};
+pub(super) use self::{inherit::Inheriting, scheduling::Scheduling, validate::Validating};
+use rotamax_wire::{
+    IngestPhase, Measured, NumberedData, NumberingResult, Object, Submission,
+    record::{DataRecord, Progress},
+};
+
+use super::{cluster::Cluster, upkeep::Wanted};
+
+/// What the parts of ingest work with during one call of [`Ingest::advance`].
+struct Context<'a> {
+    cluster: &'a mut Cluster,
+    submission: &'a Submission,
+    steps: &'a mut StepScheduler,
+    /// What the job is waiting for, if a part finds that it cannot go on.
+    waiting_for: Option<String>,
+    /// The phases that the parts have found to be complete.
+    ended: Vec<IngestPhase>,
+}
+
+/// Turns one job's files into a stored data set.
+pub(super) struct Ingest {
+    steps: StepScheduler,
+    state: State,
+    /// When each phase was first complete.
+    ended_at: BTreeMap<IngestPhase, Duration>,
+    waiting_for: Option<String>,
+}
+
+enum State {
+    /// The pieces are not yet known.
+    Listing(Listing),
+    Reading(Box<Pipeline>),
+}
+
+/// All the steps that follow the listing.
+struct Pipeline {
+    parsing: Parsing,
+    counting: Counting,
+    excess: ExcessFinder,
+    shuffle: Shuffle,
+}
+
+impl Ingest {
+    pub fn new() -> Self {
+        Self {
+            steps: StepScheduler::new(false),
+            state: State::Listing(Listing::default()),
+            ended_at: BTreeMap::new(),
+            waiting_for: None,
+        }
+    }
+
+    fn pipeline(&self) -> Option<&Pipeline> {
+        match &self.state {
+            State::Listing(_) => None,
+            State::Reading(pipeline) => Some(pipeline),
+        }
+    }
+
+    /// The size of the data, once its features are numbered.
+    pub fn shape(&self) -> Option<Shape> {
+        self.pipeline()?.numbered().map(|(data, _)| data.shape)
+    }
+
+    /// How many rows have been parsed so far.
+    pub fn parsed_rows(&self) -> u64 {
+        self.pipeline().map_or(0, |it| it.parsing.outputs().map(|parsed| parsed.rows).sum())
+    }
+
+    /// What the user should be told about the data. It is known once the [`shape`](Self::shape) is.
+    pub fn report(&self) -> Option<&ReadReport> {
+        self.pipeline()?.numbered().map(|(_, report)| report)
+    }
+
+    /// Why it cannot go on, if it cannot.
+    pub fn waiting_for(&self) -> Option<String> {
+        self.waiting_for.clone()
+    }
+
+    /// The phases that have ended, each with the seconds from `start` to its end.
+    pub fn phases_since(&self, start: Duration) -> Vec<(IngestPhase, f64)> {
+        let since = |end: &Duration| end.saturating_sub(start).as_secs_f64();
+        self.ended_at.iter().map(|(&phase, end)| (phase, since(end))).collect()
+    }
+
+    /// The sizes that admission needs beside the shape, as far as they are known.
+    pub fn measured(&self) -> Measured {
+        let Some(pipeline) = self.pipeline() else { return Measured::default() };
+        let (parsing, data) = (&pipeline.parsing, pipeline.numbered().map(|(data, _)| data));
+        let chunks = parsing.chunks().map(|it| it.rows.file_bytes() + it.term_list.file_bytes());
+        let summaries = parsing.outputs().map(|parsed| parsed.summary.object.file_bytes());
+        let catalogue_bytes = data.map_or(0, |it| it.header.bytes + it.page_bytes + it.stats.bytes);
+        Measured {
+            scaled_columns: data.map_or(0, |data| data.scaled_columns),
+            header_bytes: data.map_or(0, |data| data.header.bytes + data.stats.bytes),
+            rank_bytes: rank_bytes(parsing.chunks().map(|chunk| chunk.term_list.bytes).sum()),
+            ..Measured::new(catalogue_bytes, &Vec::from_iter(chunks), &Vec::from_iter(summaries))
+        }
+    }
+
+    /// Collects the steps that have ended and starts others. Returns the data set once all of it is
+    /// saved.
+    pub fn advance(
+        &mut self,
+        cluster: &mut Cluster,
+        submission: &Submission,
+        progress: &Progress,
+    ) -> Result<Option<DataRecord>> {
+        if progress.shape.is_some() {
+            self.steps.admit();
+        }
+        let (waiting_for, steps) = (self.steps.last_fault(), &mut self.steps);
+        let mut cx = Context { cluster, submission, steps, waiting_for, ended: Vec::new() };
+        if let State::Listing(listing) = &mut self.state
+            && let Some(pieces) = listing.advance(&mut cx)?
+        {
+            let parsing = Parsing::new(cx.cluster, pieces, submission.options.clone());
+            self.state = State::Reading(Box::new(Pipeline::new(parsing)));
+            cx.ended.push(IngestPhase::List);
+        }
+        let data = match &mut self.state {
+            State::Listing(_) => None,
+            State::Reading(pipeline) => pipeline.advance(&mut cx, progress)?,
+        };
+        if !cx.ended.contains(&IngestPhase::Parse) {
+            // The rows may be being read a second time, with other features.
+            self.ended_at.retain(|&phase, _| phase == IngestPhase::List);
+        }
+        for phase in cx.ended {
+            self.ended_at.entry(phase).or_insert(cx.cluster.now);
+        }
+        self.waiting_for = cx.waiting_for;
+        Ok(data)
+    }
+
+    /// Says which objects are to be kept.
+    pub fn want(&self, cluster: &Cluster, wanted: &mut Wanted, replicas: u8) {
+        if let Some(Pipeline { parsing, counting, excess, shuffle, .. }) = self.pipeline() {
+            counting.want(cluster, wanted, parsing, replicas);
+            excess.want(wanted);
+            shuffle.want(wanted, parsing, self.steps.keeps_rows(), replicas);
+        }
+    }
+}
+
+impl Pipeline {
+    fn new(parsing: Parsing) -> Self {
+        Self {
+            parsing,
+            counting: Counting::default(),
+            excess: ExcessFinder::default(),
+            shuffle: Shuffle::default(),
+        }
+    }
+
+    /// What numbering the features has made, and its report.
+    fn numbered(&self) -> Option<(&NumberedData, &ReadReport)> {
+        match self.counting.result()? {
+            NumberingResult::Done(data, report) => Some((data, report)),
+            _ => None,
+        }
+    }
+
+    fn advance(&mut self, cx: &mut Context, progress: &Progress) -> Result<Option<DataRecord>> {
+        self.parsing.collect(cx)?;
+        self.counting.collect(cx)?;
+        self.shuffle.collect(cx)?;
+        if self.parsing.lacks_memory(cx.cluster, |piece| self.shuffle.has_runs_of(piece)) {
+            *self =
+                Self::new(self.parsing.restarted_with(cx.cluster, self.parsing.options().clone()));
+        }
+        cx.ended.extend(self.parsing.is_complete().then_some(IngestPhase::Parse));
+        cx.ended.extend(self.counting.is_counted().then_some(IngestPhase::Count));
+        let data = match self.counting.result() {
+            None => {
+                self.shuffle.cancel();
+                return self.counting.require_result(cx, &mut self.parsing).map(|()| None);
+            }
+            Some(NumberingResult::ReadAgain(options)) => {
+                *self = Self::new(self.parsing.restarted_with(cx.cluster, *options.clone()));
+                cx.ended.clear();
+                return self.advance(cx, progress);
+            }
+            Some(NumberingResult::PassedBounds) => {
+                return self.excess.advance(cx, &mut self.parsing).map(|()| None);
+            }
+            Some(NumberingResult::Done(data, _)) => **data,
+        };
+        cx.ended.push(IngestPhase::Catalogue);
+
+        match progress.shape {
+            Some(admitted) if admitted != data.shape => {
+                return Err(Error::bad_input("the files have changed since the job was admitted"));
+            }
+            Some(_) => {}
+            None => Shuffle::check_fits(cx.cluster, &self.parsing, &data)?,
+        }
+        if !progress.started {
+            return Ok(None);
+        }
+        let inputs = (&mut self.parsing, &mut self.counting);
+        let Some(shuffled) = self.shuffle.advance(cx, inputs, &data)? else { return Ok(None) };
+        let (record, replicas) = (data_record(&data, shuffled), cx.submission.replicas);
+        if record.objects().all(|object| cx.cluster.is_saved(object, replicas)) {
+            return Ok(Some(record));
+        }
+        cx.waiting_for = Some(format!("room for its data on {replicas} machines"));
+        Ok(None)
+    }
+}
+
+fn data_record(data: &NumberedData, shuffled: Shuffled) -> DataRecord {
+    let Shuffled { example_blocks, pages, order } = shuffled;
+    let digests = |objects: &[Object]| Vec::from_iter(objects.iter().map(|object| object.digest));
+    DataRecord {
+        hash: data_hash(catalogue_digest(data.digest, digests(&pages)), &digests(&example_blocks)),
+        catalogue_digest: catalogue_digest(data.prediction_digest, digests(&pages)),
+        catalogue: [data.header].into_iter().chain(pages).collect(),
+        shape: data.shape,
+        scaled_columns: data.scaled_columns,
+        stats: data.stats,
+        order,
+        example_blocks,
+    }
+}

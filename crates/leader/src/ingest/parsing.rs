@@ -1,0 +1,309 @@
+//! The pieces are parsed, and their summaries are merged up a tree.
+
+use std::sync::Arc;
+
+use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_data::{Piece, ReadOptions, bucket_count};
+use rotamax_planner::side_bytes;
+use rotamax_wire::{
+    Located, MergeSummaries, NodeName, Object, Parse, Parsed, SUMMARY_FAN_IN, StoredChunk,
+    StoredSummary,
+};
+
+use super::{
+    Context,
+    steps::{Picked, Slot},
+};
+use crate::{
+    cluster::Cluster,
+    members::Member,
+    upkeep::{Want, Wanted},
+};
+
+/// Where a piece's bytes can be read.
+#[derive(Clone)]
+pub(super) enum Origin {
+    /// At a path that every node can open.
+    Anywhere,
+    /// On the disk of one machine, which runs these nodes.
+    Machine(Arc<[NodeName]>),
+    /// In an object that the client has sent.
+    Upload(Object),
+}
+
+/// Scattering a chunk takes up to this many times its size, and parsing it takes less.
+const CHUNK_MEMORY_FACTOR: u64 = 6;
+/// Admission reserves a few chunks of disk on every node, which must stay a small share of it.
+const CHUNKS_OF_A_DISK: u64 = 256;
+const LARGEST_CHUNK_BYTES: u64 = 32 << 20;
+
+/// The size of a chunk that the smallest node can parse and scatter while it trains another job.
+fn small_chunk_bytes(cluster: &Cluster) -> u64 {
+    let side = cluster.up().map(|member| side_bytes(member.spec.memory_bytes)).min();
+    (side.unwrap_or(0) / 4).clamp(1 << 20, LARGEST_CHUNK_BYTES)
+}
+
+/// The memory at which a chunk is ended: as much as the nodes can spare now for each of their
+/// tasks. Every chunk lists its terms and becomes a run, so a few large ones cost far less than many
+/// small ones.
+pub(super) fn chunk_bytes(cluster: &Cluster) -> u64 {
+    let fitting_bytes = cluster.up().map(|member| {
+        let task_bytes = member.ingest_memory_bytes() / u64::from(member.spec.threads + 1);
+        (task_bytes / CHUNK_MEMORY_FACTOR).min(member.spec.disk_bytes / CHUNKS_OF_A_DISK)
+    });
+    fitting_bytes.min().unwrap_or(0).clamp(small_chunk_bytes(cluster), LARGEST_CHUNK_BYTES)
+}
+
+struct PieceState {
+    piece: Piece,
+    origin: Origin,
+    slot: Slot<Parse>,
+    /// The chunks that it gave at first. It must give the same whenever it is parsed again.
+    first_chunks: Option<Vec<StoredChunk>>,
+}
+
+/// Parses a job's pieces, and parses one again whenever a later step needs something of it that
+/// has been lost.
+pub(super) struct Parsing {
+    pieces: Vec<PieceState>,
+    options: ReadOptions,
+    chunk_bytes: u64,
+    /// It does not depend on what else the cluster is doing, because a longer line fails the job.
+    longest_line_bytes: u64,
+    buckets: u32,
+    /// A tree over the pieces' summaries, lowest level first.
+    merges: Vec<Vec<Slot<MergeSummaries>>>,
+    /// The first piece that is known to have bad input, and its error. The pieces before it are
+    /// still parsed, so that the job names the first bad row, as `train` does.
+    first_bad_piece: Option<(usize, Error)>,
+}
+
+impl Parsing {
+    /// `pieces` are in row order, and there is at least one.
+    pub fn new(cluster: &Cluster, pieces: Vec<(Piece, Origin)>, options: ReadOptions) -> Self {
+        let above = |&width: &usize| (width > 1).then(|| width.div_ceil(SUMMARY_FAN_IN));
+        let widths = std::iter::successors(Some(pieces.len()), above).skip(1);
+        let state = |(piece, origin)| PieceState {
+            piece,
+            origin,
+            slot: Slot::default(),
+            first_chunks: None,
+        };
+        Self {
+            merges: widths.map(|width| (0..width).map(|_| Slot::default()).collect()).collect(),
+            buckets: bucket_count(pieces.iter().map(|(piece, _)| piece.bytes).sum()),
+            pieces: pieces.into_iter().map(state).collect(),
+            options,
+            chunk_bytes: chunk_bytes(cluster),
+            longest_line_bytes: small_chunk_bytes(cluster),
+            first_bad_piece: None,
+        }
+    }
+
+    /// A new start on the same pieces, with other options.
+    pub fn restarted_with(&self, cluster: &Cluster, options: ReadOptions) -> Self {
+        let pieces = self.pieces.iter().map(|state| (state.piece.clone(), state.origin.clone()));
+        Self::new(cluster, pieces.collect(), options)
+    }
+
+    /// Whether slices have since taken the memory that it needs for the pieces that are still to be
+    /// scattered. It should then be restarted, which at least halves the chunks. Otherwise it might
+    /// have to wait until other jobs have finished.
+    pub fn lacks_memory(&self, cluster: &Cluster, is_scattered: impl Fn(usize) -> bool) -> bool {
+        let least_bytes = cluster.up().map(Member::ingest_memory_bytes).min().unwrap_or(u64::MAX);
+        let fitting_bytes = (least_bytes / CHUNK_MEMORY_FACTOR).max(small_chunk_bytes(cluster));
+        let is_too_large = |(piece, state): (usize, &PieceState)| match state.slot.output() {
+            _ if is_scattered(piece) => false,
+            Some(parsed) => parsed.chunks.iter().any(|chunk| chunk.rows.bytes > fitting_bytes),
+            None => state.most_chunk_bytes(self.chunk_bytes) > fitting_bytes,
+        };
+        self.chunk_bytes > fitting_bytes && self.pieces.iter().enumerate().any(is_too_large)
+    }
+
+    /// What the rows are read with.
+    pub fn options(&self) -> &ReadOptions {
+        &self.options
+    }
+
+    /// How many sections a term list has.
+    pub fn buckets(&self) -> u32 {
+        self.buckets
+    }
+
+    /// How many pieces there are.
+    pub fn piece_count(&self) -> usize {
+        self.pieces.len()
+    }
+
+    /// Whether every piece has been parsed at some time.
+    pub fn is_complete(&self) -> bool {
+        self.pieces.iter().all(|state| state.slot.output().is_some())
+    }
+
+    /// What the pieces that have been parsed gave, in order. Its objects may have been lost since.
+    pub fn outputs(&self) -> impl Iterator<Item = &Parsed> + Clone {
+        self.pieces.iter().flat_map(|state| state.slot.output())
+    }
+
+    /// The chunks in [`outputs`](Self::outputs).
+    pub fn chunks(&self) -> impl Iterator<Item = &StoredChunk> + Clone {
+        self.outputs().flat_map(|parsed| &parsed.chunks)
+    }
+
+    /// Whether this piece is being parsed now.
+    pub fn is_running(&self, piece: usize) -> bool {
+        self.pieces[piece].slot.task().is_some()
+    }
+
+    /// Collects the steps that have ended.
+    pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
+        for (index, PieceState { piece, slot, first_chunks, .. }) in
+            self.pieces.iter_mut().enumerate()
+        {
+            if self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= index) {
+                slot.cancel();
+            }
+            let is_new = match cx.steps.collect(cx.cluster, slot) {
+                Err(error) if error.kind == ErrorKind::BadInput => {
+                    self.first_bad_piece = Some((index, error));
+                    false
+                }
+                other => other?,
+            };
+            if is_new
+                && let Some(parsed) = slot.output()
+                && *first_chunks.get_or_insert_with(|| parsed.chunks.clone()) != parsed.chunks
+            {
+                return Err(Error::bad_input("it changed while it was being read").at(&piece.name));
+            }
+        }
+        if let Some((bad, error)) = &self.first_bad_piece
+            && self.pieces[..*bad].iter().all(|state| state.slot.output().is_some())
+        {
+            return Err(error.clone());
+        }
+        for slot in self.merges.iter_mut().flatten() {
+            cx.steps.collect(cx.cluster, slot)?;
+        }
+        Ok(())
+    }
+
+    /// A piece's output, if `is_usable` says that all which the caller needs of it is still there.
+    /// Otherwise the piece is parsed, or parsed again.
+    pub fn require(
+        &mut self,
+        cx: &mut Context,
+        piece: usize,
+        is_usable: impl FnOnce(&Cluster, &Parsed) -> bool,
+    ) -> Result<Option<&Parsed>> {
+        if self.pieces[piece].slot.output().is_some_and(|parsed| is_usable(cx.cluster, parsed)) {
+            return Ok(self.pieces[piece].slot.output());
+        }
+        self.parse(cx, piece, None).map(|()| None)
+    }
+
+    /// Starts parsing a piece if a node is free, unless that is under way. For `excess`, see [`Parse`].
+    pub fn parse(&mut self, cx: &mut Context, piece: usize, excess: Option<Located>) -> Result<()> {
+        let state = &mut self.pieces[piece];
+        let is_needless = self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= piece);
+        if state.slot.task().is_some() || is_needless {
+            return Ok(());
+        }
+        let memory_bytes = 3 * state.most_chunk_bytes(self.chunk_bytes) + (2 << 20);
+        let Some(on) = state.pick_reader(cx, memory_bytes)? else { return Ok(()) };
+        let step = Parse {
+            piece: state.piece.clone(),
+            upload: if let Origin::Upload(object) = state.origin { Some(object) } else { None },
+            options: self.options.clone(),
+            chunk_bytes: self.chunk_bytes,
+            longest_line_bytes: self.longest_line_bytes,
+            buckets: self.buckets,
+            keep_rows: cx.steps.keeps_rows(),
+            excess,
+            to: cx.steps.scratch(cx.cluster, &on.node),
+        };
+        cx.steps.start(cx.cluster, &mut state.slot, on, step);
+        Ok(())
+    }
+
+    /// The summary of all the rows, if it is there. Otherwise all that leads to it is started.
+    pub fn require_summary(&mut self, cx: &mut Context) -> Result<Option<StoredSummary>> {
+        self.require_summary_at(cx, self.merges.len(), 0)
+    }
+
+    /// The same for one summary of the tree. Level 0 has those of the pieces.
+    fn require_summary_at(
+        &mut self,
+        cx: &mut Context,
+        level: usize,
+        index: usize,
+    ) -> Result<Option<StoredSummary>> {
+        if level == 0 {
+            let parsed = self.require(cx, index, |cluster, it| cluster.has(&it.summary.object))?;
+            return Ok(parsed.map(|parsed| parsed.summary));
+        }
+        let slot = &mut self.merges[level - 1][index];
+        slot.keep_output_if(|summary| cx.cluster.has(&summary.object));
+        if !slot.is_idle() {
+            return Ok(slot.output().copied());
+        }
+        let below = if level == 1 { self.pieces.len() } else { self.merges[level - 2].len() };
+        let children = index * SUMMARY_FAN_IN..below.min((index + 1) * SUMMARY_FAN_IN);
+        let children = children.map(|child| self.require_summary_at(cx, level - 1, child));
+        let children: Vec<Option<StoredSummary>> = children.collect::<Result<_>>()?;
+        let Some(children): Option<Vec<_>> = children.into_iter().collect() else {
+            return Ok(None);
+        };
+        let memory_bytes = 6 * children.iter().map(|child| child.memory_bytes).max().unwrap_or(0);
+        if let Some(on) = cx.steps.pick_any(cx.cluster, memory_bytes) {
+            let summaries = children.iter().map(|child| cx.cluster.locate(child.object)).collect();
+            let step = MergeSummaries { summaries, to: cx.steps.scratch(cx.cluster, &on.node) };
+            cx.steps.start(cx.cluster, &mut self.merges[level - 1][index], on, step);
+        }
+        Ok(None)
+    }
+
+    /// Asks for every summary to be kept.
+    pub fn want_summaries(&self, wanted: &mut Wanted) {
+        let merged = self.merges.iter().flatten().flat_map(Slot::output);
+        let summaries = self.outputs().map(|parsed| &parsed.summary).chain(merged);
+        wanted.add(summaries.map(|summary| &summary.object), Want::KEPT);
+    }
+}
+
+impl PieceState {
+    /// About the most memory that one of its chunks takes, if they are ended at `chunk_bytes`.
+    fn most_chunk_bytes(&self, chunk_bytes: u64) -> u64 {
+        chunk_bytes.min(self.piece.bytes.saturating_mul(20))
+    }
+
+    /// A node that can read the piece and is free. It fails if the piece is gone for good.
+    fn pick_reader(&self, cx: &mut Context, memory_bytes: u64) -> Result<Option<Picked>> {
+        let (cluster, name) = (&*cx.cluster, &self.piece.name);
+        let awaited = match &self.origin {
+            Origin::Anywhere => return Ok(cx.steps.pick_any(cluster, memory_bytes)),
+            Origin::Machine(nodes) if nodes.iter().any(|node| cluster.is_up(node)) => {
+                let up = nodes.iter().filter(|node| cluster.is_up(node));
+                return Ok(cx.steps.pick(cluster, up, memory_bytes));
+            }
+            Origin::Upload(object) if cluster.has(object) => {
+                return Ok(cx.steps.pick(cluster, cluster.holders(object), memory_bytes));
+            }
+            Origin::Machine(nodes) if nodes.iter().any(|it| cluster.members.contains_key(it)) => {
+                format!("{}, which has {name} and is down", nodes[0])
+            }
+            Origin::Upload(object)
+                if !cluster.is_lost(object) || cluster.members.values().any(|it| !it.up) =>
+            {
+                format!("a node that has the upload of {name}")
+            }
+            _ => {
+                return Err(
+                    Error::not_found("every copy of it is gone. Submit the data again").at(name)
+                );
+            }
+        };
+        cx.waiting_for = Some(awaited);
+        Ok(None)
+    }
+}

@@ -1,0 +1,132 @@
+//! Making a job's schedule, and fetching its layout for the leader.
+//!
+//! The schedule follows from the configuration, the data and the parent model. It is saved as an
+//! object, and is made again if every copy is lost. Its layout is too large for a record, so a new
+//! leader has a node read it.
+
+use std::sync::Arc;
+
+use rotamax_algorithm::Layout;
+use rotamax_base::{Error, Result};
+use rotamax_planner::StepMemory;
+use rotamax_wire::{
+    Durability, MakeSchedule, Object, ReadSchedule, Scheduled, Submission,
+    record::{DataRecord, ParentRecord},
+};
+
+use super::{
+    inherit,
+    steps::{Slot, StepScheduler},
+};
+use crate::{
+    cluster::Cluster,
+    upkeep::{Want, Wanted},
+};
+
+/// Decoded, a schedule takes up to about this many times its stored size.
+const MEMORY_PER_STORED_BYTE: u64 = 8;
+
+/// The step that gives a job its schedule.
+pub(crate) struct Scheduling {
+    steps: StepScheduler,
+    memory: StepMemory,
+    /// At most one of these two is in use.
+    making: Slot<MakeSchedule>,
+    reading: Slot<ReadSchedule>,
+}
+
+impl Scheduling {
+    pub fn new(memory: StepMemory) -> Self {
+        Self {
+            steps: StepScheduler::new(true),
+            memory,
+            making: Slot::default(),
+            reading: Slot::default(),
+        }
+    }
+
+    /// Returns the schedule and its layout once they are known. `recorded` is the schedule that the
+    /// job has already, if it has one. A new one is returned only when it is saved.
+    pub fn advance(
+        &mut self,
+        cluster: &mut Cluster,
+        submission: &Submission,
+        (data, parent): (&DataRecord, Option<&ParentRecord>),
+        recorded: Option<Object>,
+    ) -> Result<Option<(Object, Arc<Layout>)>> {
+        self.steps.collect(cluster, &mut self.making)?;
+        self.steps.collect(cluster, &mut self.reading)?;
+        if self.output().zip(recorded).is_some_and(|(made, recorded)| made.schedule != recorded) {
+            let problem = "its schedule was lost, and came out different when it was made again";
+            return Err(Error::damaged(problem));
+        }
+        self.making.keep_output_if(|made| cluster.has(&made.schedule));
+        self.reading.keep_output_if(|read| cluster.has(&read.schedule));
+        if let Some(Scheduled { schedule, layout }) = self.output() {
+            let is_ready = recorded.is_some() || cluster.is_saved(schedule, submission.replicas);
+            return Ok(is_ready.then(|| (*schedule, layout.clone())));
+        }
+        if !self.is_idle() {
+            return Ok(None);
+        }
+        match recorded.filter(|schedule| cluster.has(schedule)) {
+            Some(schedule) => self.start_reading(cluster, schedule),
+            None => self.start_making(cluster, submission, data, parent)?,
+        }
+        Ok(None)
+    }
+
+    fn output(&self) -> Option<&Scheduled> {
+        self.making.output().or(self.reading.output())
+    }
+
+    fn is_idle(&self) -> bool {
+        self.making.task().is_none() && self.reading.task().is_none()
+    }
+
+    fn start_reading(&mut self, cluster: &mut Cluster, schedule: Object) {
+        if let Some(on) = self.steps.pick_any(cluster, MEMORY_PER_STORED_BYTE * schedule.bytes) {
+            let step = ReadSchedule { schedule: cluster.locate(schedule) };
+            self.steps.start(cluster, &mut self.reading, on, step);
+        }
+    }
+
+    fn start_making(
+        &mut self,
+        cluster: &mut Cluster,
+        submission: &Submission,
+        data: &DataRecord,
+        parent: Option<&ParentRecord>,
+    ) -> Result<()> {
+        let mut inputs = vec![&data.stats, &data.order];
+        if let Some(parent) = parent {
+            inherit::check_parent(cluster, parent)?;
+            inputs.extend(data.catalogue.iter().chain(&parent.catalogue).chain([&parent.schedule]));
+        }
+        let picked = self.steps.pick_any(cluster, self.memory.scheduling_bytes);
+        let Some(on) = picked.filter(|_| inputs.iter().all(|object| cluster.has(object))) else {
+            return Ok(());
+        };
+        let bytes = data.stats.bytes + data.order.bytes;
+        let step = MakeSchedule {
+            config: submission.config.clone(),
+            stats: cluster.locate(data.stats),
+            order: cluster.locate(data.order),
+            parent: parent.map(|parent| inherit::locate_parent(cluster, data, parent, self.memory)),
+            to: cluster.destination(&on.node, bytes, submission.replicas, Durability::Fsynced),
+        };
+        self.steps.start(cluster, &mut self.making, on, step);
+        Ok(())
+    }
+
+    /// Asks for the schedule to be saved.
+    pub fn want(&self, wanted: &mut Wanted, replicas: u8) {
+        wanted.add(self.output().map(|it| &it.schedule), Want::urgently(replicas));
+    }
+
+    /// What the job is waiting for, if the step is not simply running.
+    pub fn waiting_for(&self) -> Option<String> {
+        let idle = || self.is_idle().then(|| "its schedule to be made and saved".into());
+        self.steps.last_fault().or_else(idle)
+    }
+}

@@ -1,0 +1,305 @@
+//! Each node scatters the chunks that it parsed into runs. The example blocks and the pages of the
+//! catalogue are then assembled from their sections of all the runs.
+
+use std::ops::Range;
+
+use rotamax_base::{Error, Result};
+use rotamax_data::{Run, Scatterer};
+use rotamax_planner::{ORDERING_STEP, check_step_fits};
+use rotamax_wire::{
+    Assemble, Assembled, IngestPhase, NodeName, NumberedData, Object, Parsed, Scatter, Sources,
+};
+
+use super::{
+    Context,
+    counting::Counting,
+    exchange::{Exchange, MAX_READING_NODES, is_hard_to_reach, readers_wait, reading_nodes},
+    homes::Homes,
+    order::ClassOrdering,
+    parsing::Parsing,
+    steps::Slot,
+};
+use crate::{
+    cluster::Cluster,
+    upkeep::{Want, Wanted},
+};
+
+/// Decoded, the statistics of the classes take up to this many times their stored size.
+pub(super) const STATS_MEMORY_FACTOR: u64 = 4;
+
+/// What the shuffle makes.
+pub(super) struct Shuffled {
+    pub example_blocks: Vec<Object>,
+    pub pages: Vec<Object>,
+    pub order: Object,
+}
+
+/// The steps that follow the numbering of a job's features.
+#[derive(Default)]
+pub(super) struct Shuffle {
+    /// By piece.
+    scatters: Vec<Slot<Scatter>>,
+    runs: Exchange,
+    /// The steps that are running, each with its sections of the runs.
+    assembling: Vec<(Range<usize>, Slot<Assemble>)>,
+    /// By section: the example blocks, and then the pages.
+    assembled: Vec<Option<Assembled>>,
+    ordering: ClassOrdering,
+}
+
+impl Shuffle {
+    /// Refuses data if no node has the memory for one of these steps. Once a job is admitted, it
+    /// would wait for such a node for ever.
+    pub fn check_fits(cluster: &Cluster, parsing: &Parsing, data: &NumberedData) -> Result<()> {
+        let largest = cluster.largest_known_task_bytes();
+        let chunk_bytes = parsing.chunks().map(|chunk| chunk.rows.bytes).max().unwrap_or(0);
+        let to_scatter = Scatterer::memory_bytes(data.numbering.bytes, chunk_bytes);
+        check_step_fits("numbering the features of its rows", to_scatter, largest)?;
+        let block_bytes = data.shape.data_bytes() / u64::from(data.shape.example_blocks) * 9 / 8;
+        let section_bytes = block_bytes.max(largest_page_bytes(data));
+        let to_assemble = STATS_MEMORY_FACTOR * data.stats.bytes + 3 * section_bytes;
+        check_step_fits("assembling an example block", to_assemble, largest)?;
+        check_step_fits(ORDERING_STEP, ClassOrdering::least_memory_bytes(data), largest)
+    }
+
+    /// Collects the steps that have ended, and forgets the outputs that have been lost.
+    pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
+        for slot in &mut self.scatters {
+            cx.steps.collect(cx.cluster, slot)?;
+            slot.keep_output_if(|runs| runs.iter().all(|run| cx.cluster.has(run)));
+        }
+        for (sections, slot) in &mut self.assembling {
+            cx.steps.collect(cx.cluster, slot)?;
+            let places = self.assembled[sections.clone()].iter_mut();
+            places
+                .zip(slot.take_output().into_iter().flatten())
+                .for_each(|(to, it)| *to = Some(it));
+        }
+        self.assembling.retain(|(_, slot)| slot.task().is_some());
+        for assembled in &mut self.assembled {
+            assembled.take_if(|it| !cx.cluster.has(&it.object));
+        }
+        self.ordering.collect(cx)
+    }
+
+    /// Whether this piece has been scattered, and its runs are still there.
+    pub fn has_runs_of(&self, piece: usize) -> bool {
+        self.scatters.get(piece).and_then(Slot::output).is_some()
+    }
+
+    /// Stops every step. Call it if the numbering is lost, so that its nodes are free to make it again.
+    pub fn cancel(&mut self) {
+        self.scatters.iter_mut().for_each(Slot::cancel);
+        self.assembling.clear();
+        self.ordering.cancel();
+    }
+
+    /// Returns all that the shuffle makes, once it is there. Until then it starts the steps that
+    /// lead to it.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        (parsing, counting): (&mut Parsing, &mut Counting),
+        data: &NumberedData,
+    ) -> Result<Option<Shuffled>> {
+        self.scatters.resize_with(parsing.piece_count(), Slot::default);
+        self.assembled.resize(Run::first_sample_section(data.shape) as usize, None);
+        let assembled: Option<Vec<Assembled>> = self.assembled.iter().copied().collect();
+        cx.ended.extend(assembled.is_some().then_some(IngestPhase::Assemble));
+        cx.ended.extend(self.ordering.order().map(|_| IngestPhase::Order));
+        if let Some((assembled, order)) = assembled.zip(self.ordering.order()) {
+            if assembled.iter().map(|it| it.rows).sum::<u64>() != data.shape.rows {
+                return Err(Error::damaged(
+                    "the example blocks lack some of the rows that were read",
+                ));
+            }
+            let mut example_blocks = Vec::from_iter(assembled.iter().map(|it| it.object));
+            let pages = example_blocks.split_off(data.shape.example_blocks as usize);
+            return Ok(Some(Shuffled { example_blocks, pages, order }));
+        }
+        let nodes = reading_nodes(cx.cluster);
+        // Every step that reads the runs needs these, so the nodes get them while they scatter.
+        nodes.iter().for_each(|node| _ = cx.cluster.spread(data.stats, node));
+        if self.require_runs(cx, parsing, counting, data)? {
+            cx.ended.push(IngestPhase::Scatter);
+            let runs = self.runs.sources(cx.cluster);
+            // The order's last step runs on one node, so its first steps must start before the rest.
+            self.ordering.start_steps(cx, data, &nodes, &runs);
+            self.assemble(cx, data, &nodes, &runs);
+        }
+        Ok(None)
+    }
+
+    /// Starts making the runs that are missing. True if steps that read the runs may start: either
+    /// every run is there, or such steps wait and every missing run is already being made again.
+    fn require_runs(
+        &mut self,
+        cx: &mut Context,
+        parsing: &mut Parsing,
+        counting: &mut Counting,
+        data: &NumberedData,
+    ) -> Result<bool> {
+        // For each piece, the chunks and the rows before it. A piece with no rows has no runs to make.
+        let mut starts = vec![(0, 0)];
+        for parsed in parsing.outputs() {
+            let (chunks, rows) = starts[starts.len() - 1];
+            starts.push((chunks + parsed.chunks.len() as u32, rows + parsed.rows));
+        }
+        let lacks_runs = |&piece: &usize| {
+            self.scatters[piece].output().is_none() && starts[piece].0 < starts[piece + 1].0
+        };
+        let missing = Vec::from_iter((0..self.scatters.len()).filter(lacks_runs));
+        let shards = match missing.is_empty() {
+            true => None,
+            false => {
+                counting.require_ranks(cx, parsing, self.scatters.iter().flat_map(Slot::task))?
+            }
+        };
+        let mut may_start = true;
+        for piece in missing {
+            let slot = &mut self.scatters[piece];
+            let has_rows = |cluster: &Cluster, parsed: &Parsed| {
+                parsed.chunks.iter().all(|chunk| cluster.has(&chunk.rows))
+            };
+            if slot.is_idle()
+                && let Some((parsed, shards)) =
+                    parsing.require(cx, piece, has_rows)?.zip(shards.as_ref())
+            {
+                start_scatter(cx, slot, parsed, starts[piece], (data, shards));
+            }
+            may_start &=
+                readers_wait(cx.cluster) && (slot.task().is_some() || parsing.is_running(piece));
+        }
+
+        let pieces = self.scatters.iter().zip(&starts);
+        let runs =
+            pieces.flat_map(|(slot, start)| (start.0..).zip(slot.output().into_iter().flatten()));
+        let readers = self.assembling.iter().flat_map(|(_, slot)| slot.task());
+        self.runs.follow(cx.cluster, runs, readers.chain(self.ordering.readers()));
+        Ok(may_start && self.runs.seen() == starts[starts.len() - 1].0 as usize)
+    }
+
+    /// Starts steps for the sections that are neither assembled nor being assembled.
+    fn assemble(
+        &mut self,
+        cx: &mut Context,
+        data: &NumberedData,
+        nodes: &[NodeName],
+        runs: &Sources,
+    ) {
+        let mut wanted = Vec::from_iter(self.assembled.iter().map(Option::is_none));
+        self.assembling.iter().for_each(|(sections, _)| wanted[sections.clone()].fill(false));
+        let section_bytes = self.section_bytes(data);
+        let fixed_bytes = STATS_MEMORY_FACTOR * data.stats.bytes + 2 * section_bytes;
+
+        // Every task calls every node. Several each let a slow node take fewer, but in a large
+        // cluster the calls cost more than that saves.
+        let is_large = cx.cluster.circle.len() > MAX_READING_NODES;
+        let tasks_of =
+            |node| if is_large { 1 } else { 2 * (cx.cluster.members[node].spec.threads + 1) };
+        let tasks = (nodes.iter().map(tasks_of).sum::<u32>() as usize).max(1);
+        let homes = Homes::new(cx.cluster.circle.len(), data.shape, wanted.len());
+        let even_share = (data.shape.example_blocks as usize).div_ceil(tasks);
+
+        while wanted.contains(&true) {
+            let Some(mut on) = cx.steps.pick(cx.cluster, nodes, fixed_bytes + section_bytes) else {
+                return;
+            };
+            // A task with several sections builds two at once, which takes two more sections' worth.
+            let spare_bytes =
+                cx.cluster.members[&on.node].free_memory_bytes().saturating_sub(fixed_bytes);
+            let most = ((spare_bytes / 2 / section_bytes.max(1)).saturating_sub(1) as usize)
+                .clamp(1, even_share);
+            // In a large cluster only some nodes assemble, so they take the sections in order.
+            let place = cx.cluster.place_in_circle(&on.node).ok().filter(|_| !is_large);
+            let Range { start: first, end } = homes.next_sections(&wanted, place, most);
+            wanted[first..end].fill(false);
+            let count = (end - first) as u64;
+            on.memory_bytes = fixed_bytes + section_bytes * if count == 1 { 1 } else { count + 2 };
+            let destination = |section: usize| {
+                let near = if is_large { &cx.cluster.circle[homes.of(section)] } else { &on.node };
+                cx.cluster.fixed_destination(near, section_bytes, cx.submission.replicas)
+            };
+            let step = Assemble {
+                to: (first..end).map(destination).collect(),
+                sections: first as u32..end as u32,
+                runs: runs.clone(),
+                stats: cx.cluster.locate(data.stats),
+            };
+            let mut slot = Slot::default();
+            cx.steps.start(cx.cluster, &mut slot, on, step);
+            self.assembling.push((first..end, slot));
+        }
+    }
+
+    /// About how large one section is, once it is joined over all the runs.
+    fn section_bytes(&self, data: &NumberedData) -> u64 {
+        let made = Vec::from_iter(self.scatters.iter().flat_map(Slot::output).flatten());
+        let mean_run_bytes =
+            made.iter().map(|run| run.bytes).sum::<u64>() / made.len().max(1) as u64;
+        let run_bytes = mean_run_bytes * self.runs.seen() as u64;
+        let other_bytes = data.order.sample_bytes + data.page_bytes;
+        let row_bytes = run_bytes.saturating_sub(other_bytes).max(run_bytes / 4);
+        (row_bytes / u64::from(data.shape.example_blocks) * 9 / 8).max(largest_page_bytes(data))
+    }
+
+    /// Says which objects are to be kept, of its own and of those that it is made from.
+    pub fn want(&self, wanted: &mut Wanted, parsing: &Parsing, keeps_rows: bool, replicas: u8) {
+        for (piece, parsed) in parsing.outputs().enumerate() {
+            match self.scatters.get(piece).and_then(Slot::output) {
+                Some(runs) => wanted.add(runs, Want::KEPT),
+                None if keeps_rows => {
+                    wanted.add(parsed.chunks.iter().map(|it| &it.rows), Want::KEPT)
+                }
+                None => {}
+            }
+        }
+        wanted.add(self.assembled.iter().flatten().map(|it| &it.object), Want::urgently(replicas));
+        self.ordering.want(wanted, replicas);
+    }
+}
+
+/// About how much memory a page's section takes, with the table that its names are sorted in.
+fn largest_page_bytes(data: &NumberedData) -> u64 {
+    let pages = Run::first_sample_section(data.shape) - data.shape.example_blocks;
+    (2 * data.page_bytes + 12 * u64::from(data.shape.features)) / u64::from(pages.max(1))
+}
+
+/// Starts scattering a piece's chunks on a node that has them, unless that node is suspected or
+/// too small. `start` is how many chunks and how many rows come before the piece.
+fn start_scatter(
+    cx: &mut Context,
+    slot: &mut Slot<Scatter>,
+    parsed: &Parsed,
+    (first_chunk, first_row): (u32, u64),
+    (data, shards): (&NumberedData, &Sources),
+) {
+    let Context { cluster, steps, .. } = cx;
+    let chunk_bytes = parsed.chunks.iter().map(|chunk| chunk.rows.bytes).max().unwrap_or(0);
+    let memory_bytes = Scatterer::memory_bytes(data.numbering.bytes, chunk_bytes);
+    let suits = |node: &&NodeName| {
+        let member = &cluster.members[*node];
+        !cluster.is_benched(member)
+            && !is_hard_to_reach(cluster, member)
+            && !steps.outgrows(cluster, node, memory_bytes)
+    };
+    // Jobs that read the same files make the same chunks, so several nodes may have them.
+    let mut holders =
+        Vec::from_iter(cluster.holders(&parsed.chunks[0].rows).filter(suits).cloned());
+    let picked = if holders.is_empty() {
+        steps.pick_any(cluster, memory_bytes)
+    } else {
+        holders.retain(|holder| cluster.spread(data.numbering, holder));
+        steps.pick(cluster, &holders, memory_bytes)
+    };
+    let Some(on) = picked else { return };
+    let step = Scatter {
+        chunks: parsed.chunks.iter().map(|chunk| cluster.locate(chunk.rows)).collect(),
+        first_chunk,
+        first_row,
+        shards: shards.clone(),
+        numbering: cluster.locate(data.numbering),
+        to: steps.scratch(cluster, &on.node),
+    };
+    steps.start(cluster, slot, on, step);
+}

@@ -1,0 +1,263 @@
+//! Starts steps on nodes that have a core and the memory for them, and decides what their failures
+//! mean for the job.
+
+use std::time::Duration;
+
+use rotamax_base::{Error, ErrorKind, JobScope, Result};
+use rotamax_planner::task_budget_bytes;
+use rotamax_wire::{Destination, NodeName, Object, Outcome, Step, Task};
+
+use crate::{
+    cluster::Cluster,
+    members::Member,
+    retries::RetryLimit,
+    tickets::{Claim, Fault},
+};
+
+/// A job that is not yet admitted fails after this many failures in a row with no peer to blame.
+const MAX_OWN_FAULTS: u32 = 40;
+/// A failing disk gives that many in seconds, so it must also have failed for this many repair delays.
+const REPAIR_DELAYS_FOR_A_DISK: u32 = 20;
+
+/// One step: the task that is running it, if any, and its output once it has run.
+pub(super) struct Slot<S: Step> {
+    task: Option<Claim>,
+    output: Option<S::Output>,
+}
+
+impl<S: Step> Default for Slot<S> {
+    fn default() -> Self {
+        Self { task: None, output: None }
+    }
+}
+
+impl<S: Step> Slot<S> {
+    /// The latest output. It stays while the step is run again.
+    pub fn output(&self) -> Option<&S::Output> {
+        self.output.as_ref()
+    }
+
+    /// Removes the output, so that the step counts as not yet run.
+    pub fn take_output(&mut self) -> Option<S::Output> {
+        self.output.take()
+    }
+
+    /// Removes the output unless `is_kept` says that it can still be used.
+    pub fn keep_output_if(&mut self, is_kept: impl FnOnce(&S::Output) -> bool) {
+        self.output.take_if(|output| !is_kept(output));
+    }
+
+    /// The task that is running the step.
+    pub fn task(&self) -> Option<&Claim> {
+        self.task.as_ref()
+    }
+
+    /// Whether the step has neither an output nor a task, so that it is still to be started.
+    pub fn is_idle(&self) -> bool {
+        self.task.is_none() && self.output.is_none()
+    }
+
+    /// Stops the task, if there is one.
+    pub fn cancel(&mut self) {
+        self.task = None;
+    }
+}
+
+/// A node that [`StepScheduler::pick`] has found for a step, and the memory that the step gets.
+pub(super) struct Picked {
+    pub node: NodeName,
+    pub memory_bytes: u64,
+}
+
+/// Where steps keep what they make. Each fault of a disk moves a job one further down the list.
+#[derive(Clone, Copy, PartialEq)]
+enum Scratch {
+    OwnDisk,
+    AnyDisk,
+    /// Nobody knows yet whether the job fits. Its counts will tell, and its rows can wait.
+    CountsOnly,
+}
+
+/// Runs one job's steps. Call [`pick`](Self::pick) and [`start`](Self::start) to run one, and
+/// [`collect`](Self::collect) on its slot until it has ended.
+pub(super) struct StepScheduler {
+    /// An admitted job has been promised that it fits, so it waits for memory and disk, and does
+    /// not fail for lack of them.
+    is_admitted: bool,
+    /// No step gets less memory than this. It rises when one runs out.
+    least_memory_bytes: u64,
+    scratch: Scratch,
+    own_faults: u32,
+    first_own_fault_at: Duration,
+    retries: RetryLimit,
+    /// No step is started before this time.
+    backoff_until: Duration,
+    last_fault: Option<String>,
+}
+
+/// Whether this node gets a step only if no other node can run it.
+fn is_spared(cluster: &Cluster, member: &Member) -> bool {
+    cluster.is_benched(member) || cluster.is_full_time_leader(member.name())
+}
+
+impl StepScheduler {
+    pub fn new(is_admitted: bool) -> Self {
+        Self {
+            is_admitted,
+            least_memory_bytes: 1 << 20,
+            scratch: Scratch::OwnDisk,
+            own_faults: 0,
+            first_own_fault_at: Duration::ZERO,
+            retries: RetryLimit::default(),
+            backoff_until: Duration::ZERO,
+            last_fault: None,
+        }
+    }
+
+    /// Call it when the job has been admitted.
+    pub fn admit(&mut self) {
+        self.is_admitted = true;
+    }
+
+    /// What the job is waiting for, if the last step to end has failed.
+    pub fn last_fault(&self) -> Option<String> {
+        self.last_fault.clone()
+    }
+
+    /// False while the disks are too full for the parsed rows of a job that may not fit anyway.
+    pub fn keeps_rows(&self) -> bool {
+        self.is_admitted || self.scratch != Scratch::CountsOnly
+    }
+
+    /// Where a step on `node` saves what can be made again.
+    pub fn scratch(&self, cluster: &Cluster, node: &NodeName) -> Destination {
+        cluster.scratch_destination(node, self.scratch != Scratch::OwnDisk)
+    }
+
+    /// Asking for more than any node has would wait for ever. Running out of it gets an answer.
+    fn grant_bytes(&self, cluster: &Cluster, memory_bytes: u64) -> u64 {
+        memory_bytes.max(self.least_memory_bytes).min(cluster.largest_task_bytes)
+    }
+
+    /// The least busy of these nodes that has a core and the memory free. One task more than it has
+    /// threads keeps its cores busy while another waits for the disk or the network.
+    pub fn pick<'a>(
+        &self,
+        cluster: &Cluster,
+        nodes: impl IntoIterator<Item = &'a NodeName>,
+        memory_bytes: u64,
+    ) -> Option<Picked> {
+        if cluster.now < self.backoff_until {
+            return None;
+        }
+        let bytes = self.grant_bytes(cluster, memory_bytes);
+        let mut nodes = Vec::from_iter(nodes.into_iter().map(|node| &cluster.members[node]));
+        nodes.retain(|member| task_budget_bytes(member.spec.memory_bytes) >= bytes);
+        let any_sound = nodes.iter().any(|member| !is_spared(cluster, member));
+        let free = nodes.into_iter().filter(|member| {
+            member.ingest_tasks <= member.spec.threads
+                && member.free_memory_bytes() >= bytes
+                && !(any_sound && is_spared(cluster, member))
+        });
+        // The tie is broken differently each time, so that a retry goes elsewhere.
+        let load = |member: &&Member| {
+            let tie =
+                rotamax_kernel::mix(member.session.unwrap_or(0) ^ (cluster.turn as u64) << 20);
+            (member.ingest_tasks * 64 / member.spec.threads, tie)
+        };
+        let node = free.min_by_key(load)?.name().clone();
+        Some(Picked { node, memory_bytes: bytes })
+    }
+
+    /// The same, among all the nodes that are up.
+    pub fn pick_any(&self, cluster: &Cluster, memory_bytes: u64) -> Option<Picked> {
+        self.pick(cluster, &cluster.circle, memory_bytes)
+    }
+
+    /// The same, but it prefers a sound node that has this object.
+    pub fn pick_near(&self, cluster: &Cluster, object: &Object, bytes: u64) -> Option<Picked> {
+        let near = cluster.holders(object).filter(|it| !is_spared(cluster, &cluster.members[*it]));
+        self.pick(cluster, near, bytes).or_else(|| self.pick_any(cluster, bytes))
+    }
+
+    /// Whether the node could not run such a step even if it were idle.
+    pub fn outgrows(&self, cluster: &Cluster, node: &NodeName, memory_bytes: u64) -> bool {
+        task_budget_bytes(cluster.members[node].spec.memory_bytes)
+            < self.grant_bytes(cluster, memory_bytes)
+    }
+
+    /// Starts a step on the node that was picked for it.
+    pub fn start<S: Step>(&self, cluster: &mut Cluster, slot: &mut Slot<S>, on: Picked, step: S) {
+        let memory_bytes = self.grant_bytes(cluster, on.memory_bytes);
+        cluster.next_turn();
+        if let Some(job) = JobScope::current().job() {
+            // The fault tests aim at this line. `docs/records.md` describes it.
+            tracing::debug!(target: "decisions", "job {job}: starting step {} on {}", S::NAME, on.node);
+        }
+        let task = Task::Ingest { step: step.into(), memory_bytes };
+        slot.task = Some(cluster.start(&on.node, task, memory_bytes));
+    }
+
+    /// If the slot's task has ended, this frees its core and its memory, and keeps its output in the
+    /// slot. It returns whether there is a new output. An error means that no retry can help.
+    pub fn collect<S: Step>(&mut self, cluster: &mut Cluster, slot: &mut Slot<S>) -> Result<bool> {
+        let Some(task) = &slot.task else { return Ok(false) };
+        let Some(result) = cluster.tickets.poll(task).transpose() else { return Ok(false) };
+        let result = result.cloned();
+        slot.task = None;
+        cluster.release_retired();
+        let output = match result {
+            Ok(Outcome::Step(output)) => S::unwrap(output),
+            Ok(_) => None,
+            Err(fault) => return self.record_fault(cluster, &fault).map(|()| false),
+        };
+        slot.output =
+            Some(output.ok_or_else(|| Error::damaged("a node answered for another step"))?);
+        (self.own_faults, self.last_fault) = (0, None);
+        self.retries.reset();
+        Ok(true)
+    }
+
+    fn record_fault(&mut self, cluster: &mut Cluster, fault: &Fault) -> Result<()> {
+        let error = &fault.failure.error;
+        tracing::warn!("an ingest step failed on {}: {error}", fault.node);
+        cluster.blame(fault);
+        if error.kind == ErrorKind::BadInput {
+            return Err(error.clone());
+        }
+        self.retries.record_failure(cluster, fault)?;
+        if let Some(wanted_bytes) = fault.failure.memory_bytes {
+            if wanted_bytes > cluster.largest_known_task_bytes() && !self.is_admitted {
+                return Err(error.clone().at("the job cannot fit"));
+            }
+            self.least_memory_bytes = self.least_memory_bytes.max(wanted_bytes + wanted_bytes / 2);
+        } else if !matches!(error.kind, ErrorKind::Unavailable | ErrorKind::NotFound) {
+            // A peer that is down, or a copy that has just been moved, is not the job's fault.
+            if self.own_faults == 0 {
+                self.first_own_fault_at = cluster.now;
+            }
+            self.own_faults += 1;
+            let is_full = error.kind == ErrorKind::NoRoom && self.scratch != Scratch::OwnDisk;
+            self.scratch = if is_full { Scratch::CountsOnly } else { Scratch::AnyDisk };
+            if self.own_faults > MAX_OWN_FAULTS
+                && !self.is_admitted
+                && !self.may_pass(cluster, error)
+            {
+                return Err(error.clone().at(&fault.node));
+            }
+        }
+        self.last_fault = Some(format!("another try, after a fault on {}: {error}", fault.node));
+        if cluster.is_up(&fault.node) {
+            self.backoff_until = cluster.now + cluster.timeouts.beat() / 2;
+        }
+        Ok(())
+    }
+
+    /// The disk may recover, or a node that is down may return with a sound one.
+    fn may_pass(&self, cluster: &Cluster, error: &Error) -> bool {
+        let timeout = REPAIR_DELAYS_FOR_A_DISK * cluster.timeouts.grace();
+        error.kind == ErrorKind::Io
+            && (cluster.now < self.first_own_fault_at + timeout
+                || cluster.members.values().any(|member| !member.up))
+    }
+}

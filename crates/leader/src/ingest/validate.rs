@@ -1,0 +1,86 @@
+//! Has one node score a finished model on the held-out rows that were submitted with it.
+
+use rotamax_base::{Error, Result};
+use rotamax_model::Metrics;
+use rotamax_planner::StepMemory;
+use rotamax_wire::{
+    Object, Submission, Validate, Validation, limits::printable, record::DataRecord,
+};
+
+use super::steps::{Slot, StepScheduler};
+use crate::{cluster::Cluster, history::Committed};
+
+pub(crate) struct Validating {
+    steps: StepScheduler,
+    memory: StepMemory,
+    slot: Slot<Validate>,
+}
+
+impl Validating {
+    pub fn new(memory: StepMemory) -> Self {
+        // As for a job that is not admitted, a step that cannot fit or keeps failing is given up.
+        Self { steps: StepScheduler::new(false), memory, slot: Slot::default() }
+    }
+
+    /// Starts the step, or starts it again after a fault. Returns its result once there is one.
+    pub fn advance(
+        &mut self,
+        cluster: &mut Cluster,
+        submission: &Submission,
+        data: &DataRecord,
+        schedule: Object,
+        model: &Committed,
+    ) -> Option<Validation> {
+        match self.run(cluster, submission, data, schedule, model) {
+            Ok(metrics) => metrics.map(Validation::Done),
+            Err(error) => {
+                Some(Validation::Failed(Error::new(error.kind, printable(&error.message))))
+            }
+        }
+    }
+
+    fn run(
+        &mut self,
+        cluster: &mut Cluster,
+        submission: &Submission,
+        data: &DataRecord,
+        schedule: Object,
+        model: &Committed,
+    ) -> Result<Option<Metrics>> {
+        self.steps.collect(cluster, &mut self.slot)?;
+        if !self.slot.is_idle() {
+            return Ok(self.slot.take_output());
+        }
+        let rows = || submission.validation.iter().map(|(_, object)| object);
+        let blocks = || model.blocks.iter().map(|block| &block.object);
+        let inputs = || rows().chain(&data.catalogue).chain([&schedule]);
+        // Lost class blocks are rebuilt, so only the other inputs can be gone for good.
+        if inputs().any(|it| cluster.is_lost(it)) && cluster.members.values().all(|it| it.up) {
+            return Err(Error::not_found(
+                "every copy of the rows, the catalogue or the schedule is gone",
+            ));
+        }
+        if !inputs().chain(blocks()).all(|object| cluster.has(object)) {
+            return Ok(None);
+        }
+        let batch_bytes = self.memory.validation_batch_bytes(cluster.largest_task_bytes);
+        // Weights are usually far under their bound, so the step asks for more when it has seen them.
+        let memory_bytes = self.memory.validation_fixed_bytes + batch_bytes;
+        let Some(on) = self.steps.pick_any(cluster, memory_bytes) else {
+            return Ok(None);
+        };
+        let mut locate = |object: &Object| cluster.locate(*object);
+        let step = Validate {
+            schedule: locate(&schedule),
+            fixed_bytes: self.memory.validation_fixed_bytes,
+            batch_bytes,
+            reading: submission.validation_needs,
+            format: submission.options.format,
+            catalogue: data.catalogue.iter().map(&mut locate).collect(),
+            blocks: blocks().map(&mut locate).collect(),
+            pieces: submission.validation.iter().map(|(it, at)| (it.clone(), locate(at))).collect(),
+        };
+        self.steps.start(cluster, &mut self.slot, on, step);
+        Ok(None)
+    }
+}

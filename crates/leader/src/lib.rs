@@ -1,0 +1,390 @@
+//! The leader, as a state machine: give it [`Event`]s, then call [`Leader::advance`] and carry out
+//! the [`Action`]s. It is on no block's path, and holds nothing that a successor cannot read back
+//! from etcd, learn from the nodes, or have computed again.
+
+mod access;
+mod archive;
+mod audit;
+mod cluster;
+mod copies;
+mod early_refusal;
+mod health;
+mod history;
+mod ingest;
+mod job;
+mod log;
+mod members;
+mod pace;
+mod questions;
+mod queue;
+mod replicas;
+mod restore;
+mod retries;
+mod room;
+mod tickets;
+mod training;
+mod upkeep;
+mod uploads;
+mod views;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use rotamax_base::{Caller, Error, JobScope, Result};
+
+pub use self::log::Write;
+use rotamax_wire::{
+    Answer, Hello, JobId, NodeName, Order, Policy, Question, Report, Term, Ticket, Timeouts, Users,
+    Welcome,
+    record::{ClusterRecord, Key},
+};
+
+use self::{
+    audit::AuditLog, cluster::Cluster, job::Job, members::Member, questions::Waiter,
+    room::Shortage, tickets::Fault, upkeep::Wanted,
+};
+
+/// Chosen by the caller, and never repeated.
+pub type SessionId = u64;
+pub type QuestionId = u64;
+
+#[derive(Debug)]
+pub enum Event {
+    Joined(SessionId, Box<Hello>),
+    Reported(SessionId, Report),
+    /// The connection broke or fell silent.
+    Left(SessionId),
+    Asked(QuestionId, Caller, Question),
+    /// The last `Transact` was accepted.
+    Confirmed,
+}
+
+#[derive(Debug)]
+pub enum Action {
+    Welcome(SessionId, Result<Welcome>),
+    Order(SessionId, Order),
+    Close(SessionId),
+    Answer(QuestionId, Result<Answer>),
+    /// Apply these together, on condition that this term still leads and that no later transaction
+    /// has been applied. Try until etcd says yes or no. After a no, drop the leader.
+    Transact {
+        sequence: u64,
+        writes: Vec<Write>,
+    },
+}
+
+/// How many nodes are up, and how many the cluster knows.
+#[derive(Clone, Copy)]
+pub struct Attendance {
+    pub up: usize,
+    pub known: usize,
+    /// Half of them or more are away, and something that a job wants is on none of the others.
+    pub needs_the_rest: bool,
+    /// No job can run, and one could with data that only the absent nodes have.
+    pub is_stalled: bool,
+}
+
+pub struct Leader {
+    term: Term,
+    elected_at: Duration,
+    last_join: Duration,
+    record: ClusterRecord,
+    cluster: Cluster,
+    sessions: BTreeMap<SessionId, NodeName>,
+    jobs: BTreeMap<JobId, Job>,
+    users: Arc<Users>,
+    policy: Policy,
+    audit: AuditLog,
+    shortage: Option<Shortage>,
+    waiters: Vec<Waiter>,
+    /// Something has happened since jobs were last advanced.
+    stirred: bool,
+    next_review: Duration,
+    next_heartbeat_check: Duration,
+    rejections: u64,
+    reports: u64,
+}
+
+impl Leader {
+    /// `records` is the state that the election's own transaction read. `random` names the cluster
+    /// if it is new.
+    pub fn new(
+        name: NodeName,
+        term: Term,
+        records: BTreeMap<Key, Vec<u8>>,
+        timeouts: Timeouts,
+        now: Duration,
+        random: u64,
+    ) -> Result<Self> {
+        let mut leader = Self {
+            term,
+            elected_at: now,
+            last_join: now,
+            record: ClusterRecord { id: random, next_job: 1, deleted: Default::default() },
+            cluster: Cluster::new(name, term, timeouts, now),
+            sessions: BTreeMap::new(),
+            jobs: BTreeMap::new(),
+            users: Arc::default(),
+            policy: Policy::default(),
+            audit: AuditLog::default(),
+            shortage: None,
+            waiters: Vec::new(),
+            stirred: true,
+            next_review: now,
+            next_heartbeat_check: now,
+            rejections: 0,
+            reports: 0,
+        };
+        leader.restore(records)?;
+        Ok(leader)
+    }
+
+    /// False just after an election, while nodes that are up may not have been heard from yet.
+    pub fn is_settled(&self) -> bool {
+        self.cluster.settled
+    }
+
+    /// Tells a new leader the time since 1970, so that it can record when jobs start and end.
+    pub fn set_unix_time(&mut self, unix_time: Duration) {
+        self.cluster.unix_time_at_zero = unix_time.saturating_sub(self.cluster.now);
+    }
+
+    pub fn attendance(&self) -> Attendance {
+        let Cluster { circle, members, short_since, replicas, .. } = &self.cluster;
+        let (up, known) = (circle.len(), members.len());
+        let is_missing = |digest| replicas.of(digest).is_empty();
+        let needs_the_rest = 2 * up <= known && short_since.keys().any(is_missing);
+        let is_stalled = up < known
+            && self.trainings().all(|training| !training.is_placed())
+            && self.jobs.values().filter(|job| job.has_laps_to_run()).any(|job| {
+                job.data.iter().flat_map(|data| data.objects()).any(|it| self.cluster.is_lost(it))
+            });
+        Attendance { up, known, needs_the_rest, is_stalled }
+    }
+
+    pub fn handle(&mut self, now: Duration, event: Event) {
+        self.cluster.now = now;
+        self.stirred |= match &event {
+            Event::Reported(_, Report::Beat(_)) => false,
+            Event::Confirmed => !self.cluster.log.unrecorded_jobs().is_empty(),
+            Event::Asked(_, _, question) => {
+                matches!(question, Question::Submit(_) | Question::Cancel(_) | Question::Delete(_))
+            }
+            _ => true,
+        };
+        match event {
+            Event::Joined(session, hello) => {
+                let welcome = self.join(session, *hello);
+                self.cluster.log.once_confirmed(Action::Welcome(session, welcome));
+            }
+            Event::Reported(session, report) => self.take_report(session, report),
+            Event::Left(session) => self.leave(session),
+            Event::Asked(id, caller, question) => self.take_question(id, &caller, question),
+            Event::Confirmed => self.cluster.log.confirm(&mut self.cluster.actions),
+        }
+    }
+
+    /// Call it after each batch of events, and at least every half a beat.
+    pub fn advance(&mut self, now: Duration) -> Vec<Action> {
+        self.cluster.now = now;
+        self.settle();
+        if now >= self.next_heartbeat_check {
+            self.next_heartbeat_check = now + self.cluster.timeouts.beat() / 4;
+            self.stirred |= self.cluster.find_late_nodes();
+        }
+        let review_is_due = now >= self.next_review;
+        let rested = self
+            .trainings()
+            .any(|training| training.resting_until() + self.cluster.timeouts.beat() > now);
+        if self.cluster.settled && (std::mem::take(&mut self.stirred) || review_is_due || rested) {
+            self.advance_jobs(review_is_due);
+        } else if self.may_resume_training() {
+            self.resume_training();
+        }
+        self.answer_waiters();
+        let cluster = &mut self.cluster;
+        cluster.release_retired();
+        cluster.actions.extend(cluster.log.next_transaction());
+        std::mem::take(&mut cluster.actions)
+    }
+
+    fn advance_jobs(&mut self, review_is_due: bool) {
+        self.cluster.collect_copies(false);
+        // A job's work begins only once the job is in etcd. Otherwise, if that work crashed this
+        // leader, the next would have no job to count the crash against, and would take it again.
+        self.for_each_job(|job, cluster| {
+            if !cluster.log.unrecorded_jobs().contains(&job.id) {
+                job.collect(cluster);
+            }
+        });
+        self.admit_jobs();
+        if review_is_due {
+            self.refuse_partly_parsed_jobs();
+            self.review();
+        }
+        self.for_each_job(Job::finish);
+        self.dispatch_training();
+        if review_is_due {
+            self.find_stalled_jobs();
+        }
+    }
+
+    fn dispatch_training(&mut self) {
+        self.share_nodes();
+        self.for_each_job(|job, cluster| {
+            if let Some(training) = &mut job.training {
+                training.dispatch(cluster, &job.history);
+            }
+        });
+    }
+
+    /// A new leader has not settled, but half of the nodes have joined and no more are arriving.
+    fn may_resume_training(&self) -> bool {
+        let cluster = &self.cluster;
+        !cluster.settled
+            && 2 * cluster.circle.len() >= cluster.members.len()
+            && cluster.now >= self.last_join + 2 * cluster.timeouts.beat()
+    }
+
+    /// Runs the laps of jobs that were training, which is harmless whatever the missing nodes have.
+    /// Nothing is committed, removed or taken for lost until the leader has settled.
+    fn resume_training(&mut self) {
+        self.for_each_job(|job, cluster| {
+            if job.is_active() && job.progress.committed_epoch > 0 {
+                job.collect(cluster);
+            }
+        });
+        self.dispatch_training();
+    }
+
+    /// Runs one step for each job. The tasks that it starts, and any crash, are charged to that job.
+    fn for_each_job(&mut self, mut step: impl FnMut(&mut Job, &mut Cluster)) {
+        for job in self.jobs.values_mut() {
+            JobScope::enter(Some(job.id), || {
+                health::leader_failpoint(job);
+                step(job, &mut self.cluster)
+            });
+        }
+    }
+
+    /// Looks at every object, so it is done a few times a second, and less often if they are many.
+    fn review(&mut self) {
+        self.cluster.find_slow_links();
+        self.expire_jobs();
+        self.make_room();
+        let mut wanted = Wanted::default();
+        self.for_each_job(|job, cluster| job.review(cluster, &mut wanted));
+        self.end_unfinished_uploads();
+        let objects = self.cluster.keep_up(wanted);
+        let (now, timeouts) = (self.cluster.now, self.cluster.timeouts);
+        self.next_review =
+            now + (timeouts.beat() / 2).max(Duration::from_micros(20 * objects as u64));
+
+        let gone = |member: &&Member| {
+            member.session.is_none() && now >= member.down_since + timeouts.forget
+        };
+        let gone: Vec<NodeName> =
+            self.cluster.members.values().filter(gone).map(|m| m.name().clone()).collect();
+        gone.iter().for_each(|node| self.forget(node).expect("it is down"));
+    }
+
+    /// Nothing is admitted, and nothing taken for lost, until the nodes have had time to find this
+    /// leader. One that stays away is most likely the leader before.
+    fn settle(&mut self) {
+        let (up, known) = (self.cluster.circle.len(), self.cluster.members.len());
+        let timeouts = self.cluster.timeouts;
+        let patience = match known - up {
+            0 => Duration::ZERO,
+            1 => timeouts.beat(),
+            _ => timeouts.grace(),
+        };
+        self.cluster.settled |= up > 0 && self.cluster.now >= self.elected_at + patience;
+    }
+
+    fn join(&mut self, session: SessionId, hello: Hello) -> Result<Welcome> {
+        let Hello { spec, cluster, term, held, slice, epoch, crashed_by, .. } = hello;
+        let name = spec.peer.name.clone();
+        if cluster.is_some_and(|cluster| cluster != self.record.id) {
+            return Err(Error::bad_input(format!(
+                "the disk of {name} belongs to another cluster; point it at that cluster's etcd, \
+                 or empty it"
+            )));
+        }
+        if term > self.term {
+            return Err(Error::fenced(format!(
+                "term {} has been followed by term {term}",
+                self.term
+            )));
+        }
+        if spec.threads == 0 {
+            return Err(Error::bad_input("a node needs a thread"));
+        }
+        if let Some(old) = self.cluster.members.get(&name).and_then(|member| member.session) {
+            self.leave(old);
+            self.cluster.actions.push(Action::Close(old));
+        }
+        if let Some(job) = crashed_by {
+            self.count_crash(job, &spec);
+        }
+        held.into_iter().for_each(|ticket| self.reject(&name, ticket));
+        if let Some((job, epoch, age)) = epoch
+            && let Some(job) = self.jobs.get_mut(&job)
+        {
+            job.backdate(self.cluster.now, epoch, age);
+        }
+        let cluster = &mut self.cluster;
+        if cluster.members.get(&name).is_none_or(|known| known.spec != spec) {
+            cluster.log.put(Key::Node(name.clone()), &spec);
+        }
+        let member = Member { session: Some(session), slice, ..Member::new(spec, cluster.now) };
+        cluster.members.insert(name.clone(), member);
+        cluster.log.once_confirmed(Action::Order(session, Order::Users(self.users.clone())));
+        self.sessions.insert(session, name);
+        self.last_join = self.cluster.now;
+        Ok(Welcome { cluster: self.record.id, term: self.term })
+    }
+
+    fn leave(&mut self, session: SessionId) {
+        if let Some(node) = self.sessions.remove(&session) {
+            tracing::warn!("{node} is down");
+            self.cluster.end_session(&node, session);
+        }
+    }
+
+    fn take_report(&mut self, session: SessionId, report: Report) {
+        let Some(node) = self.sessions.get(&session).cloned() else { return };
+        self.reports += 1;
+        let cluster = &mut self.cluster;
+        let (ticket, result) = match report {
+            Report::Beat(meters) => {
+                let now = cluster.now;
+                self.stirred |= cluster.members[&node].is_late();
+                cluster.member_mut(&node).beat(meters, now);
+                cluster.announce_return(&node);
+                let fenced = cluster.release_held_back(&node);
+                return fenced.into_iter().for_each(|ticket| self.reject(&node, ticket));
+            }
+            Report::Stored(copies) => return cluster.add_copies(&node, copies),
+            Report::InventoryDone => return cluster.mark_up(&node),
+            Report::Lost(copy) => return cluster.drop_copies(&node, &[copy]),
+            Report::Finished(ticket, result) => (ticket, result),
+        };
+        tracing::debug!(target: "tasks", "{ticket} has ended");
+        if let Err(failure) = &result {
+            self.fail_job_if_panicked(ticket, &node, failure);
+        }
+        let cluster = &mut self.cluster;
+        let succeeded = result.is_ok();
+        let result = result.map_err(|failure| Fault { node: node.clone(), failure });
+        if !cluster.tickets.settle(ticket, session, result) && succeeded {
+            self.reject(&node, ticket);
+        }
+    }
+
+    /// Promise 3: work under a retired ticket is never merged.
+    fn reject(&mut self, node: &NodeName, ticket: Ticket) {
+        self.rejections += 1;
+        tracing::warn!(
+            "rejected the work of {node} under ticket {ticket}, which has been fenced off"
+        );
+    }
+}

@@ -1,0 +1,577 @@
+//! Runs one epoch on a placement: opens it on each holder, starts stages, has their results saved,
+//! and has the mass merged.
+//!
+//! Nothing here is written to etcd. If the leader changes, the epoch starts again.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+
+use rotamax_algorithm::{Layout, LossSum, Normalizer};
+use rotamax_base::{Result, Sabotage};
+use rotamax_planner::{Allowance, group_count, hop_seconds_workload};
+use rotamax_wire::{
+    BlockRun, Combine, Durability, JobId, Merge, NodeName, Object, Open, Outcome, Peer, SavedBlock,
+    Span, Stage, StageInput, Task, Ticket, Workload,
+};
+
+use super::{
+    costs::{LapCosts, LapTimer},
+    decisions::{Decisions, Writer},
+    groups::{Group, GroupLimits, Lap, laps_of},
+    merges::Merges,
+    placement::SlicePlacement,
+    results::Results,
+    stages::{Assignment, Capacity, Health, HolderId, HopCost, SliceRun, StageQueue},
+    stopwatch::Spent,
+};
+use crate::{
+    cluster::Cluster,
+    history::{Goal, Inputs},
+    tickets::{Claim, Fault},
+    upkeep::{Want, Wanted},
+};
+
+/// So many groups of the largest size fit in the smallest buffer, unless a single lap is larger.
+const GROUPS_PER_BUFFER: u64 = 4;
+
+/// A holder with many rows merges them in several tasks, so that its threads, its link and its disk
+/// all work at once. Each task makes a span of at least this size.
+const LEAST_MERGED_BYTES: u64 = 4 << 20;
+pub(crate) const MAX_MERGES_PER_HOLDER: u64 = 8;
+
+/// One holder's normalizers and mass for this epoch. Dropping `claim` frees them.
+struct Accumulator {
+    peer: Peer,
+    /// The ticket under which the node holds its slice.
+    hold: Ticket,
+    run: BlockRun,
+    capacity: Capacity,
+    claim: Claim,
+    is_open: bool,
+    /// Of its threads, where a usual one has 1.
+    speed: f64,
+}
+
+/// A split lap whose parts are being combined.
+struct Combining {
+    claim: Claim,
+    holder: HolderId,
+}
+
+/// All that an epoch has made.
+pub(super) struct EpochResult {
+    pub blocks: Vec<SavedBlock>,
+    pub normalizers: Vec<Span>,
+    pub loss: LossSum,
+}
+
+/// One epoch, or some laps of one. Call [`Self::collect`] and then [`Self::dispatch`] until
+/// [`Self::result`] gives something. Dropping it stops all its tasks.
+pub(super) struct EpochDriver {
+    job: JobId,
+    goal: Goal,
+    layout: Arc<Layout>,
+    cut: Vec<Range<u32>>,
+    accumulators: BTreeMap<HolderId, Accumulator>,
+    stages: StageQueue<Claim>,
+    /// By group, with the holder that is doing the saving.
+    saves: BTreeMap<usize, (HolderId, Claim)>,
+    /// By class block.
+    combining: BTreeMap<u32, Combining>,
+    results: Results,
+    merges: Merges,
+    spent: Spent,
+    timer: LapTimer,
+    log: Decisions,
+    /// The cluster's count of lost copies when the results were last checked.
+    copies_lost: u64,
+    /// They are also checked at this time, since one may be reported after its last copy was lost.
+    next_check: Duration,
+}
+
+impl EpochDriver {
+    /// With `by_bounds`, laps are grouped as if every class block were as large as it can be.
+    pub fn new(
+        job: JobId,
+        goal: Goal,
+        layout: Arc<Layout>,
+        costs: &LapCosts,
+        work: Workload,
+        by_bounds: bool,
+        placement: &SlicePlacement,
+    ) -> Self {
+        let laps = laps_of(&goal.class_blocks, &layout, costs, by_bounds);
+        let (cut, cost) = (placement.cut().to_vec(), laps.iter().map(|lap| lap.cost).sum());
+        let groups = group_count(
+            Group::seconds_of(cost),
+            placement.threads().into(),
+            placement.stages_in_a_lap(),
+        );
+        let limits = GroupLimits {
+            cost: cost / groups,
+            usual_bytes: placement.least_buffer_bytes() / GROUPS_PER_BUFFER,
+        };
+        let groups = Group::form(laps, &cut, limits);
+        let log = Decisions::start(job, goal.epoch, goal.class_blocks.len(), cut.len());
+        let blocks = f64::from(layout.class_blocks());
+        let hop_cost = HopCost {
+            seconds: hop_seconds_workload(work, &layout) / blocks,
+            bytes: work.model_bytes / blocks,
+        };
+        Self {
+            job,
+            log,
+            layout,
+            accumulators: BTreeMap::new(),
+            stages: StageQueue::new(
+                groups,
+                cut.len(),
+                goal.merge,
+                placement.least_buffer_bytes(),
+                hop_cost,
+            ),
+            saves: BTreeMap::new(),
+            combining: BTreeMap::new(),
+            results: Results::new(log),
+            merges: Merges::new(&cut),
+            spent: Spent::default(),
+            timer: LapTimer::new(costs.clone()),
+            copies_lost: 0,
+            next_check: Duration::ZERO,
+            goal,
+            cut,
+        }
+    }
+
+    /// False if the placement has changed so much that the epoch must start again.
+    pub fn suits(&self, placement: &SlicePlacement) -> bool {
+        self.cut == placement.cut()
+            && self.stages.least_buffer_bytes() <= placement.least_buffer_bytes()
+            || placement.is_whole_with(|run, allowance| self.slices_of(run, allowance).is_some())
+    }
+
+    /// Which of this epoch's slices a holder has. If `None`, it must wait for the next epoch.
+    fn slices_of(&self, run: BlockRun, allowance: Allowance) -> Option<SliceRun> {
+        let mut slices = run.slices(&self.cut)?;
+        let run = SliceRun { count: slices.len(), first: slices.next()? };
+        (allowance.buffer_bytes >= self.stages.least_buffer_bytes()).then_some(run)
+    }
+
+    /// True if the epoch must start again, with its laps grouped by their bounds.
+    pub fn has_oversized_group(&self) -> bool {
+        self.stages.has_oversized_group()
+    }
+
+    /// Whether it will make all that `goal` asks for.
+    pub fn covers(&self, goal: &Goal) -> bool {
+        (self.goal.epoch, self.goal.merge) == (goal.epoch, goal.merge)
+            && goal.class_blocks.is_subset(&self.goal.class_blocks)
+    }
+
+    pub fn epoch(&self) -> u32 {
+        self.goal.epoch
+    }
+
+    pub fn spent(&self) -> &Spent {
+        &self.spent
+    }
+
+    /// What the laps have been found to cost.
+    pub fn costs(&self) -> LapCosts {
+        self.timer.costs(self.layout.shape.example_blocks)
+    }
+
+    /// Whether to keep a node that has been suspected for this long, for the work that it holds.
+    pub fn is_worth_waiting_for(&self, node: &NodeName, waited: Duration) -> bool {
+        let mut held = self.accumulators.iter().filter(|(_, it)| it.peer.name == *node);
+        held.any(|(&id, _)| self.stages.is_worth_waiting_for(id, waited))
+    }
+
+    /// The class blocks that have been saved so far.
+    pub fn blocks(&self) -> impl ExactSizeIterator<Item = (u32, &SavedBlock)> {
+        self.results.blocks()
+    }
+
+    pub fn has_queued_laps(&self) -> bool {
+        self.stages.has_queued()
+    }
+
+    pub fn laps_in_flight(&self) -> usize {
+        self.stages.laps_in_flight()
+    }
+
+    /// True if no stage, save or merge is under way.
+    pub fn is_idle(&self) -> bool {
+        self.stages.is_idle() && self.merges.is_idle()
+    }
+
+    /// True if it can do no more until some of last epoch's objects are back.
+    pub fn is_blocked(&self, cluster: &Cluster, inputs: Inputs) -> bool {
+        let lacks = |object: &Object| !cluster.has(object);
+        let objects = inputs.blocks.iter().map(|block| &block.object);
+        let mut objects = objects.chain(inputs.normalizers.iter().map(|span| &span.object));
+        let is_done =
+            self.blocks().len() == self.goal.class_blocks.len() && self.merges.result().is_some();
+        self.is_idle() && !is_done && objects.any(lacks)
+    }
+
+    /// Frees the buffers of an idle epoch for another's use. Its mass and its results are kept.
+    pub fn free_buffers(&mut self) {
+        self.stages.drop_waiting();
+    }
+
+    /// Present once every class block and every span of normalizers has at least one copy.
+    pub fn result(&self) -> Option<EpochResult> {
+        if self.blocks().len() < self.layout.class_blocks() as usize {
+            return None;
+        }
+        let (normalizers, loss) = self.merges.result()?;
+        Some(EpochResult { blocks: self.blocks().map(|(_, it)| *it).collect(), normalizers, loss })
+    }
+
+    pub fn want(&self, wanted: &mut Wanted, block_copies: u8, replicas: u8) {
+        wanted.add(self.blocks().map(|(_, block)| &block.object), Want::urgently(block_copies));
+        wanted.add(self.merges.objects(), Want::urgently(replicas));
+        wanted.add(self.results.part_objects(), Want::KEPT);
+    }
+
+    /// Takes in what the holders have finished. Failures that a retry may get past are added to
+    /// `faults`. An error means that the job must fail.
+    pub fn collect(
+        &mut self,
+        cluster: &mut Cluster,
+        placement: &SlicePlacement,
+        faults: &mut Vec<Fault>,
+    ) -> Result<()> {
+        self.stages.set_time(cluster.now);
+        self.follow(placement);
+        self.poll_opens(cluster, faults);
+        self.poll_stages(cluster, faults);
+        self.poll_saves(cluster, faults);
+        self.merges.poll(cluster, faults)?;
+        if self.copies_lost != cluster.copies_lost || cluster.now >= self.next_check {
+            self.copies_lost = cluster.copies_lost;
+            self.next_check = cluster.now + cluster.timeouts.grace();
+            self.forget_lost_results(cluster);
+        }
+        for slice in 0..self.cut.len() {
+            self.stages.set_needs_mass(slice, self.goal.merge && !self.merges.is_merged(slice));
+        }
+        Ok(())
+    }
+
+    /// Drops the accumulators of nodes that are holders no longer.
+    fn follow(&mut self, placement: &SlicePlacement) {
+        let gone = self.accumulators.iter().filter(|(_, it)| {
+            let is_kept = Sabotage::FencedHolderKept.is_on()
+                && self.saves.values().any(|save| save.0 == it.claim.ticket);
+            !placement.holds(&it.peer.name, it.hold) && !is_kept
+        });
+        for id in Vec::from_iter(gone.map(|(&id, _)| id)) {
+            self.drop_accumulator(id);
+        }
+    }
+
+    fn drop_accumulator(&mut self, id: HolderId) {
+        let Some(accumulator) = self.accumulators.remove(&id) else { return };
+        self.saves.retain(|_, (holder, _)| *holder != id);
+        self.combining.retain(|_, combining| combining.holder != id);
+        accumulator.capacity.run.slices(self.cut.len()).for_each(|slice| self.merges.cancel(slice));
+        let (job, stages) = (self.job, self.stages.remove_holder(id));
+        if stages > 0 {
+            let node = &accumulator.peer.name;
+            tracing::warn!("job {job}: running {stages} stages again, whose mass {node} had");
+        }
+    }
+
+    fn poll_opens(&mut self, cluster: &Cluster, faults: &mut Vec<Fault>) {
+        self.accumulators.retain(|&id, accumulator| {
+            if accumulator.is_open {
+                return true;
+            }
+            match cluster.tickets.poll(&accumulator.claim) {
+                Ok(None) => {}
+                Ok(Some(_)) => {
+                    accumulator.is_open = true;
+                    self.stages.add_holder(id, accumulator.capacity);
+                }
+                Err(fault) => {
+                    faults.push(fault);
+                    return false;
+                }
+            }
+            true
+        });
+    }
+
+    fn poll_stages(&mut self, cluster: &Cluster, faults: &mut Vec<Fault>) {
+        let polls = self
+            .stages
+            .running()
+            .map(|(group, holder, claim)| (group, holder, cluster.tickets.poll(claim)));
+        let ended = Vec::from_iter(
+            polls.filter_map(|(group, holder, poll)| Some((group, holder, poll.transpose()?))),
+        );
+        let mut spoilt = BTreeSet::new();
+        for (group, holder, outcome) in ended {
+            let Accumulator { peer: Peer { name: node, .. }, speed, .. } =
+                &self.accumulators[&holder];
+            match outcome {
+                Ok(&Outcome::Ran { bytes, seconds }) => {
+                    let steps = self.stages.steps_of(group);
+                    let laps = self.stages.groups()[group].tiles_of(steps, &self.cut);
+                    self.spent.add_stage(node, &laps, bytes, seconds);
+                    self.timer.add_stage(&laps, f64::from(seconds) * speed);
+                    self.stages.finished(group, bytes);
+                }
+                Ok(Outcome::NotStarted(failure)) => {
+                    faults.push(Fault { node: node.clone(), failure: failure.clone() });
+                    self.stages.not_started(group);
+                }
+                Ok(other) => panic!("a stage cannot end with {other:?}"),
+                // Some of the stage's mass may be in the accumulator, so all of it must go.
+                Err(fault) => {
+                    faults.push(fault);
+                    spoilt.insert(holder);
+                }
+            }
+        }
+        spoilt.into_iter().for_each(|holder| self.drop_accumulator(holder));
+    }
+
+    fn poll_saves(&mut self, cluster: &Cluster, faults: &mut Vec<Fault>) {
+        self.saves.retain(|&group, (holder, claim)| {
+            match cluster.tickets.poll(claim) {
+                Ok(Some(Outcome::Saved(objects))) => {
+                    let writer =
+                        Writer { task: claim.ticket, hold: self.accumulators[holder].hold };
+                    self.results.add_group(&self.stages.groups()[group], objects, writer);
+                    self.stages.saved(group);
+                }
+                Ok(_) => return true,
+                Err(fault) => faults.push(fault),
+            }
+            false
+        });
+        self.combining.retain(|&class_block, Combining { claim, holder }| {
+            match cluster.tickets.poll(claim) {
+                Ok(Some(Outcome::Saved(objects))) => {
+                    let writer =
+                        Writer { task: claim.ticket, hold: self.accumulators[holder].hold };
+                    self.results.add_block(class_block, objects[0], writer);
+                }
+                Ok(_) => return true,
+                Err(fault) => faults.push(fault),
+            }
+            self.stages.release(*holder, self.layout.combine_bytes(class_block));
+            false
+        });
+    }
+
+    /// Running laps again is quicker than waiting for a node that may not return.
+    fn forget_lost_results(&mut self, cluster: &Cluster) {
+        self.results.retain(|object| cluster.has(object));
+        self.merges.forget_lost(cluster);
+        for group in 0..self.stages.groups().len() {
+            let lacks = self.results.lacks(&self.stages.groups()[group]);
+            self.stages.set_needs_result(group, lacks);
+        }
+    }
+
+    /// Gives the holders all the work that they should have now.
+    pub fn dispatch(&mut self, cluster: &mut Cluster, placement: &SlicePlacement, inputs: Inputs) {
+        self.follow(placement);
+        self.open_accumulators(cluster, placement, inputs);
+        self.follow_health(cluster, placement);
+        self.start_saves(cluster, inputs);
+        self.start_combining(cluster, inputs);
+        self.start_stages(cluster, inputs);
+        if self.goal.merge {
+            self.start_merges(cluster, placement, inputs);
+        }
+    }
+
+    /// Tells the queue how fast each holder is now, and which are still to come.
+    fn follow_health(&mut self, cluster: &Cluster, placement: &SlicePlacement) {
+        self.stages.set_time(cluster.now);
+        let opening = self.accumulators.values().filter(|it| !it.is_open);
+        let opening = opening.map(|it| (it.capacity.run, it.capacity.threads));
+        self.stages.set_expected(opening, placement.threads());
+        for (&id, accumulator) in &mut self.accumulators {
+            let node = &accumulator.peer.name;
+            let pace = placement.pace_of(node);
+            accumulator.speed = pace.speed;
+            let is_late = cluster.members.get(node).is_none_or(|member| member.is_late());
+            let health = if is_late { Health::Suspected } else { Health::Working(pace) };
+            self.stages.set_health(id, health);
+        }
+    }
+
+    /// Like [`Self::dispatch`], but only finishes what is under way, so that it becomes idle.
+    pub fn wind_down(&mut self, cluster: &mut Cluster, placement: &SlicePlacement, inputs: Inputs) {
+        self.follow(placement);
+        self.start_saves(cluster, inputs);
+    }
+
+    fn open_accumulators(
+        &mut self,
+        cluster: &mut Cluster,
+        placement: &SlicePlacement,
+        inputs: Inputs,
+    ) {
+        if placement.loaded().count() == self.accumulators.len() {
+            return;
+        }
+        let opened = BTreeSet::from_iter(self.accumulators.values().map(|it| it.hold));
+        for holder in placement.loaded().filter(|holder| !opened.contains(&holder.ticket)) {
+            let Some(run) = self.slices_of(holder.run, holder.allowance) else { continue };
+            let is_needed = |span: &&Span| holder.run.intersect(span.blocks.clone()).count() > 0;
+            let normalizers = cluster.locate_spans(inputs.normalizers.iter().filter(is_needed));
+            if normalizers.iter().any(|span| !cluster.can_read(&span.object.object)) {
+                continue;
+            }
+            let open = Open { hold: holder.ticket, epoch: self.goal.epoch, normalizers };
+            let claim = cluster.start(&holder.peer.name, Task::Open(open), 0);
+            let Allowance { threads, window, buffer_bytes, .. } = holder.allowance;
+            let accumulator = Accumulator {
+                peer: holder.peer.clone(),
+                hold: holder.ticket,
+                run: holder.run,
+                capacity: Capacity { run, threads, window, buffer_bytes },
+                claim,
+                is_open: false,
+                speed: 1.0,
+            };
+            self.accumulators.insert(accumulator.claim.ticket, accumulator);
+        }
+    }
+
+    fn start_stages(&mut self, cluster: &mut Cluster, inputs: Inputs) {
+        let start_block =
+            |lap: &Lap| Some(inputs.blocks.get(lap.tiles.class_block as usize)?.object);
+        let (accumulators, cut) = (&self.accumulators, &self.cut);
+        let can_begin = |cluster: &Cluster, group: &Group| {
+            group.laps().iter().filter_map(start_block).all(|object| cluster.can_read(&object))
+        };
+        let start = |cluster: &mut Cluster, assignment: Assignment<Claim>| {
+            let Assignment { group, steps, holder, counts, room_bytes, priority, input } =
+                assignment;
+            let input = match input {
+                Some(output) => StageInput::Output {
+                    from: accumulators[&output.holder].peer.clone(),
+                    stage: output.task.ticket,
+                },
+                None if inputs.blocks.is_empty() => StageInput::Initial,
+                None => {
+                    let objects = group.laps().iter().filter_map(start_block);
+                    StageInput::Stored(cluster.locate_together(objects))
+                }
+            };
+            let laps = group.tiles_of(steps, cut);
+            let task = Task::Stage(Stage {
+                accumulator: holder,
+                laps,
+                counts,
+                room_bytes,
+                priority,
+                input,
+            });
+            cluster.start(&accumulators[&holder].peer.name, task, 0)
+        };
+        self.stages.dispatch(cluster, can_begin, start);
+    }
+
+    fn start_saves(&mut self, cluster: &mut Cluster, inputs: Inputs) {
+        for (index, output) in self.stages.saving() {
+            if self.saves.contains_key(&index) {
+                continue;
+            }
+            let node = &self.accumulators[&output.holder].peer.name;
+            let (copies, durability) = match self.stages.groups()[index].is_part() {
+                true => (1, Durability::Scratch),
+                false => (inputs.replicas + inputs.spare_copies, Durability::Fsynced),
+            };
+            let to = cluster.destination(node, output.bytes, copies, durability);
+            let claim = cluster.start(node, Task::Save { stage: output.task.ticket, to }, 0);
+            self.saves.insert(index, (output.holder, claim));
+        }
+    }
+
+    fn start_combining(&mut self, cluster: &mut Cluster, inputs: Inputs) {
+        for (class_block, parts) in self.results.parts() {
+            let layout = self.layout.block(class_block);
+            let start = inputs.blocks.get(class_block as usize).map(|block| block.object);
+            if parts.len() < layout.parts as usize
+                || self.combining.contains_key(&class_block)
+                || !start.iter().chain(parts.values()).all(|object| cluster.can_read(object))
+            {
+                continue;
+            }
+            let Some(holder) = self.stages.reserve(self.layout.combine_bytes(class_block)) else {
+                continue;
+            };
+            let Accumulator { peer, hold, .. } = &self.accumulators[&holder];
+            let bytes = parts.values().map(|part| part.bytes).max().unwrap_or(0);
+            let copies = inputs.replicas + inputs.spare_copies;
+            let combine = Combine {
+                hold: *hold,
+                class_block,
+                start: start.map(|object| cluster.locate(object)),
+                parts: parts.values().map(|&part| cluster.locate(part)).collect(),
+                to: cluster.destination(&peer.name, bytes, copies, Durability::Fsynced),
+            };
+            let claim = cluster.start(&peer.name, Task::Combine(Box::new(combine)), 0);
+            self.combining.insert(class_block, Combining { claim, holder });
+        }
+    }
+
+    fn start_merges(&mut self, cluster: &mut Cluster, placement: &SlicePlacement, inputs: Inputs) {
+        let shape = self.layout.shape;
+        let block_bytes =
+            shape.rows.div_ceil(shape.example_blocks.into()) * size_of::<Normalizer>() as u64;
+        for slice in 0..self.cut.len() {
+            if !self.stages.is_counted(slice) || !self.merges.has_gaps(slice) {
+                continue;
+            }
+            let holders = self
+                .accumulators
+                .values()
+                .filter(|it| it.is_open && it.run.contains(self.cut[slice].start));
+            if holders.clone().any(|it| cluster.members[&it.peer.name].is_late()) {
+                continue;
+            }
+            let source = |it: &Accumulator| (it.peer.clone(), it.claim.ticket);
+            let sources = Vec::from_iter(holders.clone().map(source));
+            // The commit waits for the slowest merge, so stragglers do none if others can. Each of
+            // the others merges the first slice of its run.
+            let rank = |it: &Accumulator| {
+                (placement.is_straggler(&it.peer.name), it.capacity.run.first != slice)
+            };
+            let best = holders.clone().map(rank).min();
+            let mergers = Vec::from_iter(holders.filter(|it| Some(rank(it)) == best).map(source));
+            self.log.merging(slice);
+            let mut turn = cluster.next_turn();
+            let bytes = block_bytes * self.cut[slice].len() as u64 / mergers.len() as u64;
+            let merges_each = (bytes / LEAST_MERGED_BYTES).clamp(1, MAX_MERGES_PER_HOLDER) as usize;
+            self.merges.start(slice, merges_each * mergers.len(), |blocks| {
+                turn += 1;
+                let (peer, accumulator) = &mergers[turn % mergers.len()];
+                let bytes = block_bytes * blocks.len() as u64;
+                // The node before it on the ring usually holds the slice too. If it has the second
+                // copy, it need not fetch the normalizers when the next epoch opens.
+                let before = cluster.predecessor(&peer.name);
+                let near =
+                    sources.iter().map(|(peer, _)| &peer.name).find(|&it| Some(it) == before);
+                let near = near.filter(|it| !placement.is_straggler(it)).unwrap_or(&peer.name);
+                let to = cluster.fixed_destination(near, bytes, inputs.normalizer_replicas);
+                let merge =
+                    Merge { accumulator: *accumulator, blocks, sources: sources.clone(), to };
+                cluster.start(&peer.name, Task::Merge(merge), 0)
+            });
+        }
+    }
+}

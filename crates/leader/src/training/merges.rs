@@ -1,0 +1,123 @@
+//! The end of an epoch: each slice's accumulators are added up to make the next normalizers.
+//!
+//! The holders of a slice share that work. Each takes a run of its example blocks, fetches the
+//! others' mass for them, and saves one span of normalizers.
+
+use std::ops::Range;
+
+use rotamax_algorithm::LossSum;
+use rotamax_base::{Error, Result};
+use rotamax_wire::{Object, Outcome, Span};
+
+use crate::{
+    cluster::Cluster,
+    tickets::{Claim, Fault},
+};
+
+#[derive(Default)]
+struct Slice {
+    example_blocks: Range<u32>,
+    running: Vec<(Range<u32>, Claim)>,
+    merged: Vec<(Span, LossSum)>,
+}
+
+impl Slice {
+    fn merged_blocks(&self) -> usize {
+        self.merged.iter().map(|(span, _)| span.blocks.len()).sum()
+    }
+}
+
+/// Which example blocks have been merged, and which are being.
+pub(super) struct Merges(Vec<Slice>);
+
+impl Merges {
+    pub fn new(cut: &[Range<u32>]) -> Self {
+        let slice =
+            |blocks: &Range<u32>| Slice { example_blocks: blocks.clone(), ..Slice::default() };
+        Self(cut.iter().map(slice).collect())
+    }
+
+    pub fn is_merged(&self, slice: usize) -> bool {
+        self.0[slice].merged_blocks() == self.0[slice].example_blocks.len()
+    }
+
+    /// True if some of the slice's example blocks are neither merged nor being merged.
+    pub fn has_gaps(&self, slice: usize) -> bool {
+        let slice = &self.0[slice];
+        let running: usize = slice.running.iter().map(|(blocks, _)| blocks.len()).sum();
+        slice.merged_blocks() + running < slice.example_blocks.len()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.0.iter().all(|slice| slice.running.is_empty())
+    }
+
+    pub fn objects(&self) -> impl Iterator<Item = &Object> {
+        self.0.iter().flat_map(|slice| &slice.merged).map(|(span, _)| &span.object)
+    }
+
+    /// The spans in order, and the epoch's loss, once every slice is merged.
+    pub fn result(&self) -> Option<(Vec<Span>, LossSum)> {
+        if !(0..self.0.len()).all(|slice| self.is_merged(slice)) {
+            return None;
+        }
+        let (mut spans, mut loss) = (Vec::new(), LossSum::default());
+        for (span, part) in self.0.iter().flat_map(|slice| &slice.merged) {
+            spans.push(span.clone());
+            loss.add(*part);
+        }
+        spans.sort_by_key(|span| span.blocks.start);
+        Some((spans, loss))
+    }
+
+    /// Starts a merge for each of the slice's example blocks that has none, in about `shares` runs.
+    pub fn start(
+        &mut self,
+        slice: usize,
+        shares: usize,
+        mut start: impl FnMut(Range<u32>) -> Claim,
+    ) {
+        let slice = &mut self.0[slice];
+        let Range { start: mut next, end } = slice.example_blocks;
+        let length = slice.example_blocks.len().div_ceil(shares) as u32;
+        let merged = slice.merged.iter().map(|(span, _)| span.blocks.clone());
+        let mut covered = Vec::from_iter(merged.chain(slice.running.iter().map(|it| it.0.clone())));
+        covered.push(end..end);
+        covered.sort_by_key(|blocks| blocks.start);
+        for after_gap in covered {
+            for first in (next..after_gap.start).step_by(length as usize) {
+                let blocks = first..(first + length).min(after_gap.start);
+                slice.running.push((blocks.clone(), start(blocks)));
+            }
+            next = after_gap.end;
+        }
+    }
+
+    /// Stops the slice's merges, because one of its accumulators is gone. Finished ones are right.
+    pub fn cancel(&mut self, slice: usize) {
+        self.0[slice].running.clear();
+    }
+
+    /// Takes in the merges that have ended. An error means that the mass was wrongly counted, which
+    /// only a bug can cause.
+    pub fn poll(&mut self, cluster: &Cluster, faults: &mut Vec<Fault>) -> Result<()> {
+        for slice in &mut self.0 {
+            for (blocks, claim) in std::mem::take(&mut slice.running) {
+                match cluster.tickets.poll(&claim) {
+                    Ok(Some(&Outcome::Merged { normalizers: object, loss })) => {
+                        slice.merged.push((Span { blocks, object }, loss));
+                    }
+                    Ok(Some(Outcome::Miscounted(how))) => return Err(Error::damaged(how)),
+                    Ok(_) => slice.running.push((blocks, claim)),
+                    Err(fault) => faults.push(fault),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Forgets the spans of which no copy is left.
+    pub fn forget_lost(&mut self, cluster: &Cluster) {
+        self.0.iter_mut().for_each(|it| it.merged.retain(|(span, _)| cluster.has(&span.object)));
+    }
+}

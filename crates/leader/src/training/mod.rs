@@ -1,0 +1,451 @@
+//! A job's training on the cluster: its placement, the epoch that is being run, and the commit.
+//!
+//! `placement` says who holds each slice, `epoch` drives one epoch on them, and `stages` decides who
+//! runs what. `choice` asks the planner which nodes to use.
+
+mod choice;
+mod costs;
+mod decisions;
+mod epoch;
+mod groups;
+mod merges;
+mod placement;
+mod results;
+mod stages;
+mod stopwatch;
+
+use std::{collections::BTreeSet, time::Duration};
+
+use rotamax_algorithm::{Config, fingerprint};
+use rotamax_base::{Error, Result};
+use rotamax_planner::estimated_workload;
+
+pub(super) use self::{choice::Offer, epoch::MAX_MERGES_PER_HOLDER};
+use rotamax_planner::Footprint;
+use rotamax_wire::{
+    EpochView, JobId, NodeName, Object, SavedBlock, SliceView, Submission,
+    record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, Progress},
+};
+
+use self::{
+    costs::LapCosts,
+    epoch::{EpochDriver, EpochResult},
+    placement::{Contents, SlicePlacement},
+    stopwatch::Stopwatch,
+};
+use super::{
+    cluster::Cluster,
+    history::{Committed, Goal, History, Inputs},
+    log::put,
+    retries::RetryLimit,
+    tickets::Fault,
+    upkeep::{Want, Wanted},
+};
+
+/// Laps that are to be run, and their driver once there are nodes to run them on.
+struct Pass {
+    goal: Goal,
+    driver: Option<EpochDriver>,
+}
+
+/// A job that has laps to run: the next epoch's, or those that rebuild something lost.
+pub(super) struct Training {
+    job: JobId,
+    config: Config,
+    data: DataRecord,
+    schedule: Object,
+    footprint: Footprint,
+    /// From `--rings`.
+    holders_each: Option<u32>,
+    placement: SlicePlacement,
+    /// The next epoch.
+    forward: Option<Pass>,
+    /// A committed epoch, to rebuild what is lost of it. It goes first.
+    replay: Option<Pass>,
+    stopwatch: Stopwatch,
+    costs: LapCosts,
+    /// How many nodes are worth having, and how many were up when that was worked out.
+    useful_nodes: Option<(usize, usize)>,
+    /// An epoch has just been committed, so the placement can be changed without losing work.
+    is_between_epochs: bool,
+    /// Class blocks are saved on one more machine than a commit needs. An epoch stops if every copy
+    /// of one is cut off, and with two copies that is likely whenever a few nodes fail together.
+    has_spare_copies: bool,
+    /// A group of laps has outgrown its buffer, so no more is assumed than the layout's bounds.
+    groups_by_bounds: bool,
+    /// After a fault that a retry may meet again, nothing new starts until then.
+    resting_until: Duration,
+    last_fault: Option<String>,
+    retries: RetryLimit,
+}
+
+impl Training {
+    pub fn new(
+        job: JobId,
+        submission: &Submission,
+        data: DataRecord,
+        schedule: Object,
+        footprint: Footprint,
+    ) -> Self {
+        Self {
+            job,
+            config: submission.config.clone(),
+            data,
+            schedule,
+            costs: LapCosts::estimated(footprint.layout()),
+            placement: SlicePlacement::new(job, footprint.example_blocks()),
+            footprint,
+            holders_each: submission.rings,
+            forward: None,
+            replay: None,
+            stopwatch: Stopwatch::default(),
+            useful_nodes: None,
+            is_between_epochs: false,
+            has_spare_copies: false,
+            groups_by_bounds: false,
+            resting_until: Duration::ZERO,
+            last_fault: None,
+            retries: RetryLimit::default(),
+        }
+    }
+
+    pub fn job(&self) -> JobId {
+        self.job
+    }
+
+    pub fn data(&self) -> &DataRecord {
+        &self.data
+    }
+
+    pub fn footprint(&self) -> &Footprint {
+        &self.footprint
+    }
+
+    pub fn resting_until(&self) -> Duration {
+        self.resting_until
+    }
+
+    /// When this leader saw its first lap start, or the present epoch.
+    pub fn began(&self) -> Option<Duration> {
+        self.stopwatch.began
+    }
+
+    /// A node has been working on the next epoch for `age`, perhaps under an earlier leader.
+    pub fn backdate(&mut self, now: Duration, age: Duration) {
+        self.stopwatch.backdate(now, age);
+    }
+
+    /// The nodes that hold its slices.
+    pub fn nodes(&self) -> impl ExactSizeIterator<Item = &NodeName> {
+        self.placement.nodes()
+    }
+
+    pub fn slices(&self) -> Vec<SliceView> {
+        self.placement.view()
+    }
+
+    /// True if every slice has a holder.
+    pub fn is_placed(&self) -> bool {
+        self.placement.is_whole()
+    }
+
+    fn pass(&self) -> Option<&Pass> {
+        self.replay.as_ref().or(self.forward.as_ref())
+    }
+
+    fn drivers(&self) -> impl Iterator<Item = &EpochDriver> {
+        self.forward.iter().chain(&self.replay).filter_map(|pass| pass.driver.as_ref())
+    }
+
+    fn forward_driver(&self) -> Option<&EpochDriver> {
+        self.forward.as_ref()?.driver.as_ref()
+    }
+
+    pub fn has_laps_to_run(&self) -> bool {
+        self.pass().is_some()
+    }
+
+    pub fn laps_in_flight(&self) -> usize {
+        self.drivers().map(EpochDriver::laps_in_flight).sum()
+    }
+
+    /// Of the epoch that is being run.
+    pub fn laps_done(&self) -> usize {
+        self.pass().and_then(|pass| pass.driver.as_ref()).map_or(0, |driver| driver.blocks().len())
+    }
+
+    /// The laps to run are a warm start's first, which must not begin from blank weights.
+    pub fn inherits(&self) -> bool {
+        self.config.parent.is_some() && self.pass().is_some_and(|pass| pass.goal.epoch == 1)
+    }
+
+    /// The next epoch's class blocks that have been saved so far.
+    pub fn next_blocks(&self) -> impl Iterator<Item = &SavedBlock> {
+        self.forward_driver().into_iter().flat_map(EpochDriver::blocks).map(|(_, block)| block)
+    }
+
+    /// True if the next epoch can go no further without objects of the last that are out of reach.
+    pub fn is_blocked(&self, cluster: &Cluster, history: &History) -> bool {
+        self.forward_driver()
+            .is_some_and(|it| it.is_blocked(cluster, history.inputs_of(it.epoch())))
+    }
+
+    /// Sets the next epoch to run, if there is one.
+    pub fn aim_at(&mut self, epoch: Option<u32>) {
+        let all = 0..self.footprint.layout().class_blocks();
+        let goal = |epoch| Goal { epoch, class_blocks: all.collect(), merge: true };
+        self.forward = epoch.map(|epoch| Pass { goal: goal(epoch), driver: None });
+    }
+
+    /// Sets the laps to run again, if any. The next epoch keeps its progress in the meantime.
+    pub fn rebuild(&mut self, goal: Option<Goal>) {
+        let before = self.replay.take();
+        let Some(goal) = goal else { return };
+        let step = |goal: &Goal| (goal.epoch, goal.merge);
+        if before.as_ref().is_none_or(|before| step(&before.goal) != step(&goal)) {
+            let (job, count, epoch) = (self.job, goal.class_blocks.len(), goal.epoch);
+            tracing::warn!("job {job}: rebuilding {count} class blocks of epoch {epoch}");
+        }
+        let driver = before.and_then(|before| before.driver).filter(|driver| driver.covers(&goal));
+        self.replay = Some(Pass { goal, driver });
+    }
+
+    /// Says which objects it wants, and has its holders sent the schedule.
+    pub fn review(&mut self, cluster: &mut Cluster, wanted: &mut Wanted, history: &History) {
+        self.placement.measure_speeds(cluster);
+        self.has_spare_copies =
+            self.forward.is_some() && cluster.can_spare_a_copy(history.replicas);
+        if self.has_spare_copies {
+            let last = history.epochs.last().into_iter().flat_map(|last| &last.blocks);
+            wanted.add(last.chain(self.next_blocks()).map(|block| &block.object), Want::SPARE);
+        }
+        self.placement.spread_schedule(cluster, self.schedule);
+        wanted.add([&self.schedule], Want::KEPT);
+        for driver in self.drivers() {
+            driver.want(wanted, history.copies_for(driver.epoch()), history.replicas);
+        }
+    }
+
+    /// Gives up every node. The epoch will start again.
+    pub fn release_nodes(&mut self, cluster: &mut Cluster, why: &str) {
+        self.forward.iter_mut().chain(&mut self.replay).for_each(|pass| pass.driver = None);
+        self.placement.clear(why);
+        self.placement.record(cluster);
+    }
+
+    /// Takes in what the holders have finished. An error means that the job must fail.
+    pub fn collect(&mut self, cluster: &mut Cluster, history: &mut History) -> Result<()> {
+        let mut faults = self.placement.poll(cluster, self.schedule);
+        self.placement.remove_late_holders(cluster, |node, waited| {
+            let mut drivers = self.forward.iter().chain(&self.replay).flat_map(|it| &it.driver);
+            drivers.any(|driver| driver.is_worth_waiting_for(node, waited))
+        });
+        let done_before = self.laps_done();
+        for pass in self.forward.iter_mut().chain(&mut self.replay) {
+            if let Some(driver) = &mut pass.driver {
+                driver.collect(cluster, &self.placement, &mut faults)?;
+            }
+        }
+        if self.laps_done() > done_before {
+            self.last_fault = None;
+        }
+        for fault in &faults {
+            self.note_fault(cluster, fault);
+            self.retries.record_failure(cluster, fault)?;
+        }
+        self.check_replay(cluster, history)
+    }
+
+    /// A node that is suspected of a bad link loses its slice, or the same transfer would fail again.
+    fn note_fault(&mut self, cluster: &mut Cluster, fault: &Fault) {
+        let Fault { node, failure } = fault;
+        let why = format!("{node}: {}", failure.error);
+        tracing::debug!("job {}: a task failed on {why}", self.job);
+        if let Some(suspect) = cluster.blame(fault).filter(|_| failure.peer.is_some()) {
+            self.placement.remove(&suspect, &why);
+        }
+        if cluster.is_up(node) {
+            self.resting_until = cluster.now + cluster.timeouts.beat() / 8;
+        }
+        self.last_fault = Some(why);
+    }
+
+    /// Rebuilt blocks must be the ones that were committed. Rebuilt normalizers are the same
+    /// numbers, but may be cut into other objects, so their record is replaced.
+    fn check_replay(&self, cluster: &mut Cluster, history: &mut History) -> Result<()> {
+        let Some(driver) = self.replay.as_ref().and_then(|pass| pass.driver.as_ref()) else {
+            return Ok(());
+        };
+        let epoch = driver.epoch();
+        let committed = &mut history.epochs[epoch as usize - 1];
+        let differs =
+            |(at, it): &(u32, &SavedBlock)| committed.blocks[*at as usize].object != it.object;
+        if let Some((wrong, _)) = driver.blocks().find(differs) {
+            return Err(Error::damaged(format!(
+                "class block {wrong} of epoch {epoch} was lost, and came out different when it was \
+                 rebuilt"
+            )));
+        }
+        if let Some(EpochResult { normalizers, .. }) = driver.result()
+            && normalizers.iter().all(|span| cluster.is_saved(&span.object, history.replicas))
+            && committed.normalizers != normalizers
+        {
+            cluster.log.put(Key::Job(self.job, JobKey::Normalizers(epoch)), &normalizers);
+            committed.normalizers = normalizers;
+        }
+        Ok(())
+    }
+
+    /// Promise 1: the counter moves, in one transaction with the epoch's record, only when nodes on
+    /// enough machines have each said, in their present sessions, that they have every object fsynced.
+    pub fn commit(
+        &mut self,
+        cluster: &mut Cluster,
+        history: &mut History,
+        progress: &mut Progress,
+    ) -> bool {
+        let Some(driver) = self.forward.as_ref().and_then(|pass| pass.driver.as_ref()) else {
+            return false;
+        };
+        let Some(EpochResult { blocks, normalizers, loss }) = driver.result() else { return false };
+        let objects = normalizers.iter().map(|span| &span.object);
+        let mut objects = objects.chain(blocks.iter().map(|block| &block.object));
+        if !cluster.settled || !objects.all(|object| cluster.is_saved(object, history.replicas)) {
+            return false;
+        }
+        let epoch = driver.epoch();
+        assert_eq!(epoch, progress.committed_epoch + 1, "the counter moves by one");
+        let threads = self.placement.threads();
+        let (seconds, time) = self.stopwatch.lap(cluster.now, driver.spent(), threads);
+        self.costs = driver.costs();
+        let work = driver.spent().workload(self.footprint.layout(), &self.costs);
+        let digests = Vec::from_iter(blocks.iter().map(|it| it.object.digest));
+        let fingerprint = fingerprint(Some(self.data.catalogue_digest), &digests);
+        let view = EpochView {
+            epoch,
+            seconds,
+            loss: loss.mean(self.data.shape.rows),
+            fingerprint,
+            time,
+            work,
+        };
+        progress.committed_epoch = epoch;
+
+        let committed = Committed { view, blocks, normalizers };
+        self.record(cluster, &committed, progress);
+        history.epochs.push(committed);
+        self.retries.reset();
+        (self.is_between_epochs, self.useful_nodes, self.last_fault) = (true, None, None);
+        true
+    }
+
+    /// The pages may not fit in one transaction, so they go first. They mean nothing without it.
+    fn record(&self, cluster: &mut Cluster, committed: &Committed, progress: &Progress) {
+        let Committed { view, blocks, normalizers } = committed;
+        let (job, epoch) = (self.job, view.epoch);
+        for (page, blocks) in blocks.chunks(BLOCKS_PER_PAGE).enumerate() {
+            cluster.log.put(Key::Job(job, JobKey::Blocks(epoch, page as u32)), &blocks);
+        }
+        cluster.log.atomically(vec![
+            put(Key::Job(job, JobKey::Normalizers(epoch)), normalizers),
+            put(Key::Job(job, JobKey::Epoch(epoch)), view),
+            put(Key::Job(job, JobKey::Progress), progress),
+        ]);
+        let fingerprint = view.fingerprint.short();
+        cluster.log.announce(format!("job {job}: committed epoch {epoch}, {fingerprint}"));
+    }
+
+    /// Gives the holders all the work that they should have now.
+    pub fn dispatch(&mut self, cluster: &mut Cluster, history: &History) {
+        self.placement.record(cluster);
+        for pass in self.forward.iter_mut().chain(&mut self.replay) {
+            let oversized = pass.driver.take_if(|driver| driver.has_oversized_group());
+            self.groups_by_bounds |= oversized.is_some();
+            pass.driver.take_if(|driver| !driver.suits(&self.placement));
+        }
+        if cluster.now < self.resting_until || (self.inherits() && history.inherited.is_empty()) {
+            return;
+        }
+        let contents = Contents {
+            footprint: &self.footprint,
+            schedule: self.schedule,
+            example_blocks: &self.data.example_blocks,
+        };
+        self.placement.start_loads(cluster, contents);
+        // The two passes share the holders' buffers, so the next epoch first comes to a stop.
+        if self.replay.is_some()
+            && let Some(forward) = self.forward.as_mut().and_then(|pass| pass.driver.as_mut())
+        {
+            if !forward.is_idle() {
+                return forward.wind_down(
+                    cluster,
+                    &self.placement,
+                    history.inputs_of(forward.epoch()),
+                );
+            }
+            forward.free_buffers();
+        }
+        let Some(pass) = self.replay.as_mut().or(self.forward.as_mut()) else { return };
+        if pass.driver.is_none() && self.placement.is_whole() {
+            let (goal, layout) = (pass.goal.clone(), self.footprint.layout().clone());
+            let work = history
+                .epochs
+                .last()
+                .map_or_else(|| estimated_workload(&layout), |it| it.view.work);
+            pass.driver = Some(EpochDriver::new(
+                self.job,
+                goal,
+                layout,
+                &self.costs,
+                work,
+                self.groups_by_bounds,
+                &self.placement,
+            ));
+        }
+        if let Some(driver) = &mut pass.driver {
+            let is_new = driver.epoch() > history.last_epoch();
+            let spare_copies = u8::from(self.has_spare_copies && is_new);
+            let inputs = Inputs { spare_copies, ..history.inputs_of(driver.epoch()) };
+            driver.dispatch(cluster, &self.placement, inputs);
+            self.stopwatch.observe(
+                cluster.now,
+                driver.has_queued_laps(),
+                driver.laps_in_flight() > 0,
+            );
+        }
+    }
+
+    /// Why a job that has nodes is not getting on, if it is not.
+    pub fn waiting_for(&self, cluster: &Cluster, history: &History) -> Option<String> {
+        if let Some(Pass { goal, .. }) = &self.replay {
+            let (count, epoch) = (goal.class_blocks.len(), goal.epoch);
+            return Some(format!(
+                "{count} class blocks of epoch {epoch} to be rebuilt, because copies were lost"
+            ));
+        }
+        if self.drivers().any(|driver| !driver.is_idle()) && self.last_fault.is_none() {
+            return None;
+        }
+        let hosts: BTreeSet<&str> = cluster.up().map(|member| member.spec.host.as_str()).collect();
+        if hosts.len() < usize::from(history.replicas) {
+            return Some(format!(
+                "more nodes: a commit needs copies on {} machines",
+                history.replicas
+            ));
+        }
+        if self.is_blocked(cluster, history) {
+            return Some(
+                "part of the last epoch, of which every copy is on a node that is down".into(),
+            );
+        }
+        let retry =
+            self.last_fault.as_ref().map(|fault| format!("another try, after a fault on {fault}"));
+        retry.or_else(|| {
+            // Copies are short for a while after any node's death, and that is no lack of room.
+            let is_overdue = |&since| cluster.now > since + 3 * cluster.timeouts.grace();
+            let uncommitted = self.laps_done() == self.footprint.layout().class_blocks() as usize
+                && cluster.short_since.values().any(is_overdue);
+            uncommitted.then(|| "room for every copy of the epoch, to commit it".to_owned())
+        })
+    }
+}

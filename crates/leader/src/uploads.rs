@@ -1,0 +1,147 @@
+//! Uploads that have not been submitted yet: whose they are, how large, and how long they are kept.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rotamax_base::{Error, Result};
+use rotamax_wire::{Pin, StoredCopy};
+
+/// An upload that has not been heard of for this long has been abandoned.
+const TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_UPLOADS_PER_USER: usize = 1000;
+
+struct Upload {
+    /// A new leader learns of an upload from its copies, and of its owner only when they next ask.
+    owner: Option<String>,
+    pinned_until: Duration,
+    /// What nodes have been allowed to store for it, or what they do store if that is more.
+    bytes: u64,
+}
+
+/// The uploads in progress, by their keys. Their copies are kept although no job wants them yet.
+#[derive(Default)]
+pub(crate) struct Uploads(BTreeMap<u64, Upload>);
+
+impl Uploads {
+    /// Begins an upload or keeps it alive, and charges it `more_bytes`.
+    pub fn renew(&mut self, key: u64, user: &str, more_bytes: u64, now: Duration) -> Result<()> {
+        if !self.0.contains_key(&key) {
+            let pinned = self.owned_by(user).filter(|upload| upload.pinned_until > now);
+            if pinned.count() >= MAX_UPLOADS_PER_USER {
+                return Err(Error::no_room(format!(
+                    "{user} has {MAX_UPLOADS_PER_USER} unfinished uploads; wait a minute"
+                )));
+            }
+        }
+        let upload = self.entry(key, now);
+        if upload.owner.get_or_insert_with(|| user.to_owned()) != user {
+            return Err(Error::bad_input(
+                "another user is uploading under the same key; choose another key",
+            ));
+        }
+        upload.pinned_until = now + TIMEOUT;
+        upload.bytes = upload.bytes.saturating_add(more_bytes);
+        Ok(())
+    }
+
+    /// Keeps the upload of a copy that a node has reported, if this leader had not heard of it.
+    pub fn note_copy(&mut self, copy: &StoredCopy, now: Duration) {
+        if let Pin::Upload(key) = copy.pin {
+            self.entry(key, now);
+        }
+    }
+
+    /// Lets the copies of an upload go, unless it is another user's. Returns whether the next
+    /// [`review`](Self::review) will report it.
+    pub fn abandon(&mut self, key: u64, user: &str, now: Duration) -> bool {
+        let is_theirs = |upload: &&mut Upload| upload.owner.as_ref().is_none_or(|it| it == user);
+        let Some(upload) = self.0.get_mut(&key).filter(is_theirs) else { return false };
+        upload.pinned_until = now;
+        upload.owner.is_some() && upload.bytes > 0
+    }
+
+    /// Forgets an upload whose files now belong to a job.
+    pub fn hand_over(&mut self, key: u64) {
+        self.0.remove(&key);
+    }
+
+    /// Whether the copies of this upload must be kept.
+    pub fn is_pinned(&self, key: u64, now: Duration) -> bool {
+        self.0.get(&key).is_some_and(|upload| upload.pinned_until > now)
+    }
+
+    /// The disk that a user's uploads take, counting every copy.
+    pub fn bytes_of(&self, user: &str) -> u64 {
+        self.owned_by(user).fold(0, |sum, upload| sum.saturating_add(upload.bytes))
+    }
+
+    /// Brings the sizes up to date with `copies`, and ends the uploads that are no longer pinned.
+    /// Returns the owner and size of each that has ended. Call it just before collecting garbage.
+    pub fn review<'a>(
+        &mut self,
+        copies: impl Iterator<Item = &'a StoredCopy>,
+        now: Duration,
+    ) -> Vec<(String, u64)> {
+        // One that has ended is remembered for a while, or a late piece would begin it again.
+        self.0.retain(|_, upload| now < upload.pinned_until + TIMEOUT);
+        if self.0.is_empty() {
+            return Vec::new();
+        }
+        let mut stored: BTreeMap<u64, u64> = BTreeMap::new();
+        for copy in copies {
+            if let Pin::Upload(key) = copy.pin {
+                *stored.entry(key).or_default() += copy.object.file_bytes();
+            }
+        }
+        let mut ended = Vec::new();
+        for (key, upload) in &mut self.0 {
+            upload.bytes = upload.bytes.max(stored.get(key).copied().unwrap_or(0));
+            if upload.pinned_until <= now {
+                let (owner, bytes) = (upload.owner.take(), std::mem::take(&mut upload.bytes));
+                ended.extend(owner.filter(|_| bytes > 0).map(|owner| (owner, bytes)));
+            }
+        }
+        ended
+    }
+
+    fn entry(&mut self, key: u64, now: Duration) -> &mut Upload {
+        self.0.entry(key).or_insert(Upload { owner: None, pinned_until: now + TIMEOUT, bytes: 0 })
+    }
+
+    fn owned_by(&self, user: &str) -> impl Iterator<Item = &Upload> {
+        self.0.values().filter(move |upload| upload.owner.as_deref() == Some(user))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_wire::{Durability, Object};
+
+    use super::*;
+
+    const START: Duration = Duration::ZERO;
+
+    #[test]
+    fn an_upload_is_charged_to_its_owner_until_it_times_out_and_is_reported_once() {
+        let mut uploads = Uploads::default();
+        uploads.renew(1, "ann", 70, START).unwrap();
+        uploads.renew(1, "bob", 0, START).unwrap_err();
+        uploads.abandon(1, "bob", START);
+        assert_eq!(uploads.review([].iter(), TIMEOUT / 2), []);
+        assert_eq!([uploads.bytes_of("ann"), uploads.bytes_of("bob")], [70, 0]);
+        assert_eq!(uploads.review([].iter(), TIMEOUT), [("ann".to_owned(), 70)]);
+        assert_eq!(uploads.review([].iter(), TIMEOUT), []);
+        assert_eq!(uploads.bytes_of("ann"), 0);
+    }
+
+    #[test]
+    fn a_new_leader_charges_the_copies_that_were_stored_before_it() {
+        let object = Object::of(b"rows");
+        let copy =
+            StoredCopy { number: 0, object, durability: Durability::Fsynced, pin: Pin::Upload(1) };
+        let mut uploads = Uploads::default();
+        uploads.note_copy(&copy, START);
+        uploads.review([copy, copy].iter(), START);
+        uploads.renew(1, "ann", 0, START).unwrap();
+        assert_eq!(uploads.bytes_of("ann"), 2 * object.file_bytes());
+    }
+}

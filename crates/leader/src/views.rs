@@ -1,0 +1,152 @@
+//! The leader's state, as clients are shown it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rotamax_base::{Error, Result};
+use rotamax_wire::{ClusterView, JobView, Located, ModelView, NodeView, READ_LEASE, Span};
+
+use crate::{Leader, cluster::Cluster, job::Job, training::Training};
+
+/// The most epochs in the list of all jobs, which has to fit in one message.
+const MAX_LISTED_EPOCHS: usize = 16_000;
+/// For the same reason, older jobs than this many are listed without their longer texts.
+const MAX_JOBS_LISTED_IN_FULL: usize = 250;
+
+impl Job {
+    pub fn view(&self) -> JobView {
+        let training = self.training.as_ref();
+        JobView {
+            job: self.id,
+            name: self.submission.name.clone(),
+            user: self.submission.user.clone(),
+            state: self.state(),
+            priority: self.submission.priority,
+            kept: self.progress.kept,
+            admitted: self.progress.shape.is_some(),
+            waiting_for: self.reason_for_waiting(),
+            submitted_at: self.progress.submitted_at,
+            ended_at: self.progress.ended_at,
+            options: self.submission.chosen_options(),
+            sources: self.submission.source_names(),
+            validation: match self.awaits_validation() {
+                true => Some(rotamax_wire::Validation::Pending),
+                false => self.progress.validation.clone(),
+            },
+            error: self.progress.failure.clone(),
+            warnings: self.progress.warnings.clone(),
+            chosen_features: self.progress.chosen_features.clone(),
+            bad_rows: self.progress.bad_rows.count,
+            first_bad_rows: self.progress.bad_rows.first.clone(),
+            shape: self.shape(),
+            planned_epochs: self.planned_epochs(),
+            committed_epoch: self.progress.committed_epoch,
+            fingerprint: self.history.epochs.last().map(|last| last.view.fingerprint),
+            epochs: self.history.epochs.iter().map(|committed| committed.view.clone()).collect(),
+            laps_done: training.map_or(0, Training::laps_done) as u32,
+            laps_in_flight: training.map_or(0, Training::laps_in_flight) as u32,
+            class_blocks: self.class_blocks(),
+            loading_seconds: self.progress.loading_seconds,
+            ingest_steps: self.progress.ingest_steps.clone(),
+            slices: training.map(Training::slices).unwrap_or_default(),
+        }
+    }
+
+    /// Promise 4: only the history is ever shown, and only a commit adds to it.
+    pub fn read_model(&mut self, cluster: &mut Cluster, epoch: Option<u32>) -> Result<ModelView> {
+        let (id, history) = (self.id, &mut self.history);
+        let epoch = epoch.unwrap_or(history.last_epoch());
+        let (Some(committed), Some(data), Some(schedule)) =
+            (history.epoch(epoch), &self.data, &self.schedule)
+        else {
+            return Err(self.uncommitted(epoch));
+        };
+        let whole = || committed.blocks.iter().all(|block| cluster.has(&block.object));
+        if !history.keeps(epoch) && !whole() {
+            return Err(Error::not_found(format!(
+                "the weights of job {id} at epoch {epoch} have been collected; submit with \
+                 --keep-epochs to keep them"
+            )));
+        }
+        let past = &history.epochs[..epoch as usize];
+        let view = ModelView {
+            job: id,
+            epoch,
+            fingerprint: committed.view.fingerprint,
+            config: self.submission.config.clone(),
+            shape: data.shape,
+            data_hash: data.hash,
+            catalogue: cluster.locate_all(&data.catalogue),
+            schedule: cluster.locate(*schedule),
+            blocks: committed.blocks.iter().map(|block| cluster.locate(block.object)).collect(),
+            epochs: past.iter().map(|past| past.view.clone()).collect(),
+        };
+        history.read_leases.insert(epoch, cluster.now + READ_LEASE);
+        Ok(view)
+    }
+
+    pub fn locate_normalizers(
+        &self,
+        cluster: &mut Cluster,
+        epoch: u32,
+    ) -> Result<Vec<Span<Located>>> {
+        let committed = self.history.epoch(epoch).ok_or_else(|| self.uncommitted(epoch))?;
+        Ok(cluster.locate_spans(&committed.normalizers))
+    }
+
+    fn uncommitted(&self, epoch: u32) -> Error {
+        let id = self.id;
+        Error::not_found(match self.history.last_epoch() {
+            0 => format!("job {id} has not committed an epoch yet"),
+            last => format!("job {id} has committed epochs 1 to {last}, not epoch {epoch}"),
+        })
+    }
+}
+
+impl Leader {
+    /// Every job. If together they have too many epochs, only the latest of each job's are listed.
+    pub(crate) fn job_list(&self) -> Vec<JobView> {
+        let mut jobs: Vec<JobView> = self.jobs.values().map(Job::view).collect();
+        if jobs.iter().map(|job| job.epochs.len()).sum::<usize>() > MAX_LISTED_EPOCHS {
+            let share = (MAX_LISTED_EPOCHS / jobs.len()).max(1);
+            for job in &mut jobs {
+                job.epochs.drain(..job.epochs.len().saturating_sub(share));
+            }
+        }
+        jobs.iter_mut().for_each(|job| job.first_bad_rows = Vec::new());
+        let older = jobs.len().saturating_sub(MAX_JOBS_LISTED_IN_FULL);
+        for job in &mut jobs[..older] {
+            (job.options, job.sources, job.warnings) = Default::default();
+        }
+        jobs
+    }
+
+    pub(crate) fn cluster_view(&self) -> ClusterView {
+        let cluster = &self.cluster;
+        let (mut holders, mut stragglers) = (BTreeMap::new(), BTreeSet::new());
+        for training in self.trainings() {
+            holders.extend(training.nodes().map(|node| (node, training.job())));
+            stragglers.extend(training.stragglers(cluster));
+        }
+        let nodes = cluster.members.values().map(|member| NodeView {
+            spec: member.spec.clone(),
+            up: member.up,
+            job: holders.get(member.name()).copied().filter(|_| member.up),
+            straggler: stragglers.contains(member.name()),
+            stored_bytes: member.stored_bytes,
+            meters: member.meters.map(|(meters, _)| meters).unwrap_or_default(),
+        });
+        let unavailable =
+            cluster.short_since.keys().filter(|digest| cluster.replicas.of(digest).is_empty());
+        ClusterView {
+            leader: cluster.leader.clone(),
+            term: self.term,
+            nodes: nodes.collect(),
+            copies_to_repair: cluster.short_since.len() as u64,
+            objects_unavailable: unavailable.count() as u64,
+            record_replicas: 0,
+            rejections: self.rejections,
+            transactions: cluster.log.transactions,
+            reports: self.reports,
+        }
+    }
+}

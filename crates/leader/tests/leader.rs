@@ -1,0 +1,469 @@
+//! The leader alone, given records and events that a simulated cluster would take too long to reach.
+
+mod timing;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rotamax_algorithm::{Config, Layout, Shape};
+use rotamax_base::{Caller, Error, ErrorKind, Result};
+use rotamax_data::Part;
+use rotamax_leader::{Action, Event, Leader};
+use rotamax_wire::{
+    Answer, AuditAction, AuditEvent, Durability, EpochTime, EpochView, Hello, IngestStep,
+    ListParts, NodeSpec, Object, Order, Outcome, Peer, Pin, Question, ReadSchedule, Report,
+    SavedBlock, Scheduled, Source, Span, Step, StoredCopy, Submission, Task, Ticket, Timeouts,
+    record::{ClusterRecord, DataRecord, JobKey, Key, Progress},
+};
+use serde::Serialize;
+
+/// It stands for every object of the job, and both nodes have it.
+fn object() -> Object {
+    Object::of(b"anything")
+}
+
+fn record(key: JobKey, value: &impl Serialize) -> (Key, Vec<u8>) {
+    (Key::Job(1, key), serde_json::to_vec(value).unwrap())
+}
+
+fn submission(epochs: u32) -> Submission {
+    Submission {
+        key: 0,
+        nonce: 0,
+        user: "ada".into(),
+        name: None,
+        config: Config { epochs, block_width: Some(2), ..Config::default() },
+        source: Source::Shared(vec!["/data".into()]),
+        options: Default::default(),
+        bounds: Default::default(),
+        priority: Default::default(),
+        rings: Some(2),
+        replicas: 2,
+        keep_epochs: false,
+        max_model_bytes: None,
+        parent: None,
+        uploaded_parent: None,
+        validation: Vec::new(),
+        validation_needs: Default::default(),
+    }
+}
+
+fn shape(example_blocks: u32) -> Shape {
+    Shape { example_blocks, ..Shape::new(100_000, 100_000, 10, 2) }
+}
+
+/// Job 1, with one epoch still to run. Each committed epoch's normalizers are in `spans` objects.
+fn records(committed_epoch: u32, spans: u32) -> BTreeMap<Key, Vec<u8>> {
+    let (object, digest) = (object(), object().digest);
+    let shape = shape(spans);
+    let progress =
+        Progress { committed_epoch, shape: Some(shape), started: true, ..Progress::default() };
+    let example_blocks = vec![object; spans as usize];
+    let data = DataRecord {
+        hash: digest,
+        shape,
+        catalogue: vec![object],
+        catalogue_digest: digest,
+        stats: object,
+        order: object,
+        scaled_columns: 0,
+        example_blocks,
+    };
+    let spans: Vec<Span> = (0..spans).map(|at| Span { blocks: at..at + 1, object }).collect();
+    let epochs = (1..=committed_epoch).flat_map(|epoch| {
+        let time = EpochTime::default();
+        let view = EpochView {
+            epoch,
+            seconds: 1.0,
+            loss: 1.0,
+            fingerprint: digest,
+            time,
+            work: Default::default(),
+        };
+        [
+            record(JobKey::Epoch(epoch), &view),
+            record(
+                JobKey::Blocks(epoch, 0),
+                &[SavedBlock { object, writer: Ticket { term: 0, serial: 1 } }],
+            ),
+            record(JobKey::Normalizers(epoch), &spans),
+        ]
+    });
+    let job = [
+        record(JobKey::Submission, &submission(committed_epoch + 1)),
+        record(JobKey::Progress, &progress),
+        record(JobKey::Data, &data),
+        record(JobKey::Schedule, &object),
+    ];
+    epochs.chain(job).collect()
+}
+
+fn joining(session: u64) -> [Event; 3] {
+    let name = format!("node-{session}");
+    let spec = NodeSpec {
+        peer: Peer { name: name.as_str().into(), address: format!("{name}.example:7470").into() },
+        host: name,
+        zone: None,
+        version: rotamax_base::RELEASE.into(),
+        incarnation: 0,
+        pid: 0,
+        threads: 1,
+        memory_bytes: 1 << 30,
+        disk_bytes: 1 << 40,
+        only_admins_read_files: false,
+    };
+    let hello = Hello {
+        spec,
+        cluster: None,
+        records: Default::default(),
+        term: 0,
+        held: Vec::new(),
+        slice: None,
+        epoch: None,
+        crashed_by: None,
+    };
+    let copy =
+        StoredCopy { number: 0, object: object(), durability: Durability::Fsynced, pin: Pin::None };
+    [
+        Event::Joined(session, Box::new(hello)),
+        Event::Reported(session, Report::Stored(vec![copy])),
+        Event::Reported(session, Report::InventoryDone),
+    ]
+}
+
+fn leader_of_two(records: BTreeMap<Key, Vec<u8>>) -> Leader {
+    let mut leader =
+        Leader::new("node-0".into(), 1, records, Timeouts::default(), Duration::ZERO, 0).unwrap();
+    tell(&mut leader, [0, 1].into_iter().flat_map(joining));
+    leader
+}
+
+/// What a node would answer, if the task is to read the job's schedule.
+fn read_schedule(task: &Task) -> Option<Outcome> {
+    let Task::Ingest { step, .. } = task else { return None };
+    let layout = Layout::estimate(&submission(1).config, shape(4)).into();
+    matches!(step, IngestStep::ReadSchedule(_))
+        .then(|| Outcome::Step(ReadSchedule::wrap(Scheduled { schedule: object(), layout })))
+}
+
+/// The events come as one batch, and etcd accepts whatever follows. Returns the last answer.
+fn tell(leader: &mut Leader, events: impl IntoIterator<Item = Event>) -> Option<Result<Answer>> {
+    tell_and_record(leader, events, &mut BTreeMap::new())
+}
+
+/// The same, with the transactions applied to `etcd`. Each must be within etcd's default limits.
+fn tell_and_record(
+    leader: &mut Leader,
+    events: impl IntoIterator<Item = Event>,
+    etcd: &mut BTreeMap<Key, Vec<u8>>,
+) -> Option<Result<Answer>> {
+    events.into_iter().for_each(|event| leader.handle(Duration::ZERO, event));
+    let (mut last, mut is_writing) = (None, true);
+    while std::mem::take(&mut is_writing) {
+        for action in leader.advance(Duration::ZERO) {
+            match action {
+                Action::Transact { writes, .. } => {
+                    let bytes: usize = writes.iter().flat_map(|it| &it.1).map(Vec::len).sum();
+                    assert!(writes.len() < 128 && bytes < 1500 << 10, "{bytes} bytes");
+                    for (key, value) in writes {
+                        match value {
+                            Some(value) => etcd.insert(key, value),
+                            None => etcd.remove(&key),
+                        };
+                    }
+                    leader.handle(Duration::ZERO, Event::Confirmed);
+                    is_writing = true;
+                }
+                Action::Order(session, Order::Start(ticket, _, task)) => {
+                    if let Some(outcome) = read_schedule(&task) {
+                        let report = Report::Finished(ticket, Ok(outcome));
+                        leader.handle(Duration::ZERO, Event::Reported(session, report));
+                        is_writing = true;
+                    }
+                }
+                Action::Answer(_, answer) => last = Some(answer),
+                _ => {}
+            }
+        }
+    }
+    last
+}
+
+fn ask(leader: &mut Leader, question: Question) -> Result<Answer> {
+    tell(leader, [Event::Asked(0, Caller::Node, question)]).expect("it is answered")
+}
+
+/// Lets the leader act on the events, and returns the steps that it starts.
+fn started_steps(leader: &mut Leader, events: Vec<Event>) -> Vec<(u64, Ticket, IngestStep)> {
+    events.into_iter().for_each(|event| leader.handle(Duration::ZERO, event));
+    let mut steps = Vec::new();
+    for action in leader.advance(Duration::ZERO) {
+        match action {
+            Action::Transact { .. } => steps.extend(started_steps(leader, vec![Event::Confirmed])),
+            Action::Order(session, Order::Start(ticket, _, task)) => {
+                let Task::Ingest { step, .. } = *task else { continue };
+                steps.push((session, ticket, step));
+            }
+            _ => {}
+        }
+    }
+    steps
+}
+
+#[test]
+fn chunks_are_large_on_idle_nodes_and_are_made_smaller_if_another_job_takes_the_memory() {
+    // One copy of the first job's data nearly fills a node.
+    let shape = Shape::new(1_000_000, 100_000_000, 1000, 2);
+    let mut records = records(0, shape.example_blocks);
+    let data = &records[&Key::Job(1, JobKey::Data)];
+    let mut data = DataRecord { shape, ..serde_json::from_slice(data).unwrap() };
+    data.example_blocks
+        .fill(Object { bytes: (800 << 20) / u64::from(shape.example_blocks), ..object() });
+    records.extend([record(JobKey::Data, &data)]);
+    records.insert(Key::Job(2, JobKey::Submission), serde_json::to_vec(&submission(1)).unwrap());
+    records
+        .insert(Key::Job(2, JobKey::Progress), serde_json::to_vec(&Progress::default()).unwrap());
+    let mut leader =
+        Leader::new("node-0".into(), 1, records, Timeouts::default(), Duration::ZERO, 0).unwrap();
+    let steps = started_steps(&mut leader, [0, 1].into_iter().flat_map(joining).collect());
+    let [scheduling, listing] = &steps[..] else { panic!("{steps:?}") };
+
+    let mut chunk_sizes_after = |&(session, ticket, _): &(u64, Ticket, _), output| {
+        let report = Event::Reported(session, Report::Finished(ticket, Ok(Outcome::Step(output))));
+        let mut steps = started_steps(&mut leader, vec![report]);
+        steps.extend(started_steps(&mut leader, vec![Event::Left(u64::MAX)]));
+        Vec::from_iter(steps.into_iter().filter_map(|(.., step)| match step {
+            IngestStep::Parse(parse) => Some((parse.chunk_bytes, parse.longest_line_bytes)),
+            _ => None,
+        }))
+    };
+    let part = Part { name: "/data/a.svm.gz".into(), bytes: 1 << 30, cuttable: None };
+    assert_eq!(chunk_sizes_after(listing, ListParts::wrap(vec![part])), [(32 << 20, 16 << 20)]);
+    let layout = Layout::estimate(&submission(1).config, shape).into();
+    let scheduled = ReadSchedule::wrap(Scheduled { schedule: object(), layout });
+    assert_eq!(chunk_sizes_after(scheduling, scheduled), [(16 << 20, 16 << 20)]);
+}
+
+/// How many of eight nodes a job takes, while another job of this shape is loading.
+fn nodes_taken_beside(other: Shape) -> usize {
+    let shape = Shape::new(1_000_000, 40_000_000, 50_000, 8000);
+    let mut records = records(0, shape.example_blocks);
+    let data = &records[&Key::Job(1, JobKey::Data)];
+    let data = DataRecord { shape, ..serde_json::from_slice(data).unwrap() };
+    let submission = Submission { rings: None, config: Config::default(), ..submission(10) };
+    records.extend([record(JobKey::Data, &data), record(JobKey::Submission, &submission)]);
+    records.insert(Key::Job(2, JobKey::Submission), serde_json::to_vec(&submission).unwrap());
+    for (job, shape) in [(1, shape), (2, other)] {
+        let progress = Progress { shape: Some(shape), started: true, ..Progress::default() };
+        records.insert(Key::Job(job, JobKey::Progress), serde_json::to_vec(&progress).unwrap());
+    }
+    let mut leader =
+        Leader::new("node-0".into(), 1, records, Timeouts::default(), Duration::ZERO, 0).unwrap();
+    let (session, ticket, _) = started_steps(&mut leader, (0..8).flat_map(joining).collect())[0];
+    let layout = Layout::estimate(&submission.config, shape).into();
+    let output = Outcome::Step(ReadSchedule::wrap(Scheduled { schedule: object(), layout }));
+    tell(&mut leader, [Event::Reported(session, Report::Finished(ticket, Ok(output)))]);
+    let Ok(Answer::Cluster(view)) = ask(&mut leader, Question::Cluster) else { panic!() };
+    view.nodes.iter().filter(|node| node.job == Some(1)).count()
+}
+
+#[test]
+fn a_job_leaves_nodes_for_a_similar_job_that_is_loading_but_not_for_a_tiny_one() {
+    assert_eq!(nodes_taken_beside(Shape::new(1_200_000, 48_000_000, 50_000, 8000)), 4);
+    assert_eq!(nodes_taken_beside(shape(1)), 8);
+}
+
+#[test]
+fn a_model_of_a_hundred_epochs_on_a_thousand_nodes_is_described_briefly() {
+    let mut leader = leader_of_two(records(100, 1000));
+    let answer = ask(&mut leader, Question::Model { job: 1, epoch: None }).unwrap();
+    let bytes = postcard::to_stdvec(&answer).unwrap().len();
+    assert!(bytes < 20_000, "every query would fetch {bytes} bytes, and a frame takes 8 MiB");
+}
+
+#[test]
+fn a_node_can_be_forgotten_before_its_slice_has_been_taken_away() {
+    let mut leader = leader_of_two(records(0, 4));
+    let Ok(Answer::Job(job)) = ask(&mut leader, Question::Job(1)) else { panic!("no job") };
+    assert_eq!(job.slices[0].holders.len(), 2);
+    let forget = Event::Asked(1, Caller::Node, Question::Forget("node-1".into()));
+    let answer = tell(
+        &mut leader,
+        [Event::Left(1), forget, Event::Asked(2, Caller::Node, Question::Cluster)],
+    );
+    let Some(Ok(Answer::Cluster(cluster))) = answer else { panic!("no cluster") };
+    assert_eq!(cluster.nodes.len(), 1);
+}
+
+#[test]
+fn there_is_no_place_for_a_piece_of_an_absurd_size() {
+    let mut leader = leader_of_two(BTreeMap::new());
+    let question = Question::Place { upload: 0, count: 1, bytes: u64::MAX, replicas: 2 };
+    assert_eq!(ask(&mut leader, question).unwrap_err().kind, rotamax_base::ErrorKind::NoRoom);
+}
+
+#[test]
+fn a_job_whose_records_no_leader_could_read_back_is_refused() {
+    let mut leader = leader_of_two(records(0, 4));
+    let mut submit = |key: u64, epochs| {
+        let source = Source::SameAs(1);
+        let submission = Submission { key, source, ..submission(epochs) };
+        let Ok(Answer::Job(job)) = ask(&mut leader, Question::Submit(submission.into())) else {
+            panic!("it was not recorded")
+        };
+        let Ok(Answer::Job(job)) = ask(&mut leader, Question::Job(job.job)) else { panic!() };
+        job.error.map(|error| error.message)
+    };
+    assert_eq!(submit(1, 80_000), None);
+    assert!(submit(2, 80_000).unwrap().contains("in etcd"));
+    assert_eq!(submit(3, 10), None);
+    assert!(submit(4, 100_000).unwrap().contains("a message may have"));
+}
+
+#[test]
+fn no_task_is_started_for_a_job_that_is_not_yet_in_etcd() {
+    let mut leader = leader_of_two(BTreeMap::new());
+    let mut starts_a_task = |event| {
+        leader.handle(Duration::ZERO, event);
+        let actions = leader.advance(Duration::ZERO);
+        actions.iter().any(|action| matches!(action, Action::Order(_, Order::Start(..))))
+    };
+    assert!(!starts_a_task(Event::Asked(0, Caller::Node, Question::Submit(submission(1).into()))));
+    assert!(starts_a_task(Event::Confirmed));
+}
+
+#[test]
+fn of_two_copies_on_one_node_the_newer_is_kept() {
+    let mut leader = leader_of_two(records(0, 4));
+    let (durability, pin) = (Durability::Fsynced, Pin::None);
+    let newer = StoredCopy { number: 99, object: object(), durability, pin };
+    let now = Duration::from_secs(1);
+    leader.handle(now, Event::Reported(0, Report::Stored(vec![newer])));
+    leader.advance(now);
+    leader.handle(now, Event::Confirmed);
+    let removed = |action| match action {
+        Action::Order(0, Order::Remove(numbers)) => numbers,
+        _ => Vec::new(),
+    };
+    let removed: Vec<u64> = leader.advance(now).into_iter().flat_map(removed).collect();
+    assert!(removed.len() == 1 && removed != [99], "{removed:?}");
+}
+
+#[test]
+fn one_user_can_neither_overflow_the_list_of_jobs_nor_keep_others_from_submitting() {
+    let mut records = records(20_000, 4);
+    let cluster = ClusterRecord { id: 0, next_job: 2, deleted: Default::default() };
+    records.insert(Key::Cluster, serde_json::to_vec(&cluster).unwrap());
+    let mut leader = leader_of_two(records);
+    let mut submit = |user: &str, key: u64| {
+        let source = Source::Shared(vec!["/".repeat(300); 5]);
+        let name = Some("😀".repeat(100));
+        let submission = Submission { key, user: user.into(), name, source, ..submission(1) };
+        let submit = Event::Asked(0, Caller::Node, Question::Submit(submission.into()));
+        let cancel = Event::Asked(0, Caller::Node, Question::Cancel(key.max(2)));
+        tell(&mut leader, [cancel, submit]).expect("it is answered")
+    };
+    (1..=1000).for_each(|key| drop(submit("mallory", key).unwrap()));
+    assert!(submit("mallory", 1001).unwrap_err().message.contains("delete some old jobs"));
+    submit("ann", 1001).unwrap();
+
+    let Ok(Answer::Jobs(jobs)) = ask(&mut leader, Question::Jobs) else { panic!("no list") };
+    assert_eq!(jobs[0].epochs.last().unwrap().epoch, 20_000);
+    let bytes = postcard::to_stdvec(&jobs).unwrap().len();
+    assert!(bytes < 1 << 20, "{} jobs take {bytes} bytes, and a frame takes 8 MiB", jobs.len());
+}
+
+fn submit(submission: Submission) -> Event {
+    Event::Asked(0, Caller::Node, Question::Submit(submission.into()))
+}
+
+/// A billion rows make this many example blocks, whose list takes 2 MB.
+#[test]
+fn a_long_record_is_written_within_the_limits_of_etcd_and_is_read_back_and_deleted() {
+    let mut etcd = records(0, 20_000);
+    let cluster = ClusterRecord { id: 0, next_job: 2, deleted: Default::default() };
+    etcd.insert(Key::Cluster, serde_json::to_vec(&cluster).unwrap());
+    let mut leader = leader_of_two(etcd.clone());
+    let second = Submission { key: 1, source: Source::SameAs(1), ..submission(1) };
+    tell_and_record(&mut leader, [submit(second)], &mut etcd).unwrap().unwrap();
+    let pages =
+        |etcd: &BTreeMap<Key, _>| etcd.keys().filter(|it| matches!(it, Key::Page(..))).count();
+    assert!(pages(&etcd) > 6);
+
+    let mut successor = leader_of_two(etcd.clone());
+    let Ok(Answer::Job(job)) = ask(&mut successor, Question::Job(2)) else { panic!("no job") };
+    assert_eq!(job.shape, Some(shape(20_000)));
+    tell_and_record(
+        &mut successor,
+        [Event::Asked(0, Caller::Node, Question::Delete(2))],
+        &mut etcd,
+    );
+    assert_eq!(pages(&etcd), 0);
+}
+
+#[test]
+fn a_declared_size_that_no_returning_node_could_help_is_refused_while_one_is_down() {
+    let mut leader = leader_of_two(BTreeMap::new());
+    tell(&mut leader, [Event::Left(1)]);
+    let mut declare = |rows: u64| {
+        let mut submission = Submission { key: rows, ..submission(1) };
+        submission.bounds.rows = Some(rows);
+        tell(&mut leader, [submit(submission)]).unwrap().map(drop).map_err(|error| error.kind)
+    };
+    assert_eq!(declare(400_000_000_000), Err(ErrorKind::NoRoom));
+    assert_eq!(declare(1000), Ok(()), "it fits once the second machine is back");
+}
+
+/// Every task fails with this error for five minutes, but for reading the schedule if that
+/// `succeeds`. Returns the job's own error.
+fn fail_every_task(error: &Error, succeeds: bool) -> Option<Error> {
+    let (name, timeouts) = ("node-0".into(), Timeouts::default());
+    let mut leader = Leader::new(name, 1, records(0, 4), timeouts, Duration::ZERO, 0).unwrap();
+    let mut events = Vec::from_iter([0, 1].into_iter().flat_map(joining));
+    for tenth in 0..3000 {
+        let now = Duration::from_millis(100 * tenth);
+        let beats = [0, 1].map(|node| Event::Reported(node, Report::Beat(Default::default())));
+        events.drain(..).chain(beats).for_each(|event| leader.handle(now, event));
+        events.extend(leader.advance(now).into_iter().filter_map(|action| match action {
+            Action::Transact { .. } => Some(Event::Confirmed),
+            Action::Order(session, Order::Start(ticket, _, task)) => {
+                let outcome = read_schedule(&task).filter(|_| succeeds);
+                let result = outcome.ok_or_else(|| error.clone().into());
+                Some(Event::Reported(session, Report::Finished(ticket, result)))
+            }
+            _ => None,
+        }));
+    }
+    events.push(Event::Asked(0, Caller::Node, Question::Job(1)));
+    let Some(Ok(Answer::Job(job))) = tell(&mut leader, events) else { panic!("no job") };
+    job.error
+}
+
+#[test]
+fn a_task_is_retried_without_end_only_if_the_cluster_is_at_fault() {
+    for in_training in [false, true] {
+        let error = fail_every_task(&Error::damaged("it is nonsense"), in_training).unwrap();
+        assert!(
+            error.message.contains("times in") && error.message.contains("nonsense"),
+            "{error}"
+        );
+        assert_eq!(fail_every_task(&Error::unavailable("the peer is away"), in_training), None);
+    }
+}
+
+#[test]
+fn a_user_who_floods_the_audit_log_pushes_out_only_their_own_repeats() {
+    let mut records = records(0, 4);
+    let earlier = [("bob", AuditAction::Submit), (Caller::OPERATOR, AuditAction::Delete)];
+    for (number, (user, action)) in (1..).zip(earlier) {
+        let (user, detail) = (Some(user.to_owned()), String::new());
+        let event = AuditEvent { number, time: 0, user, action, job: None, detail };
+        records.insert(Key::Event(number), serde_json::to_vec(&event).unwrap());
+    }
+    let mut leader = leader_of_two(records);
+    for toggle in 0..20_100 {
+        ask(&mut leader, Question::Keep(1, toggle % 2 == 0)).unwrap();
+    }
+    let Ok(Answer::Events(events)) = ask(&mut leader, Question::Events) else { panic!() };
+    let numbers = Vec::from_iter(events.iter().map(|event| event.number));
+    assert_eq!(numbers, Vec::from_iter([1, 2].into_iter().chain(105..=20_102)));
+}

@@ -1,0 +1,217 @@
+//! `.MODEL.resume`: what an interrupted job needs in order to carry on.
+//!
+//! ```text
+//! normalizers-E       for every finished epoch: the very file that the model will have
+//! checkpoint/         a model's folder with the class blocks of one epoch, and the job's progress
+//! ```
+//!
+//! Files are synced only after a long epoch, since that would slow short ones. They are all checked
+//! before a job resumes, so the worst that a power cut can do otherwise is to make it start again.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use rayon::prelude::*;
+use rotamax_algorithm::{ClassBlock, Config, Normalizer, Schedule, pack_normalizers};
+use rotamax_base::{Digest, Error, Result};
+use rotamax_model::{Durability, ModelWriter, NormalizerReader, NormalizerWriter, SavedBlocks};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    EpochReport, at,
+    engine::{each, map},
+};
+
+const CHECKPOINT: &str = "checkpoint";
+
+/// From this much work on, a checkpoint is synced before the one that it replaces is removed.
+const SECONDS_WORTH_SYNCING: f64 = 60.0;
+
+/// Each thread packs about this many example blocks' normalizers before they are written.
+const PACKED_PER_THREAD: usize = 4;
+
+/// A checkpoint is of use only to the same job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub data_hash: Digest,
+    pub config: Config,
+    pub keep_epochs: Option<String>,
+    /// The reference saves no weights, and must not take the trainer's.
+    pub reference: bool,
+}
+
+/// What a checkpoint holds besides its class blocks.
+#[derive(Serialize, Deserialize)]
+struct Progress {
+    identity: Identity,
+    epochs: Vec<EpochReport>,
+    /// The hash of each epoch's file of normalizers.
+    normalizers: Vec<Digest>,
+    /// Once one checkpoint is safe from a power cut, so must be each that replaces it.
+    is_synced: bool,
+}
+
+/// The folder in which a job keeps its normalizers and its last checkpoint. It is locked while this
+/// lives.
+pub(crate) struct Checkpoint<'a> {
+    folder: PathBuf,
+    schedule: &'a Schedule,
+    /// Its `epochs` are those that are saved. Later epochs' normalizers may have been written too.
+    progress: Progress,
+    _lock: File,
+}
+
+impl<'a> Checkpoint<'a> {
+    /// Returns the finished epochs too, if this job has been run before.
+    pub fn open(
+        model: &Path,
+        schedule: &'a Schedule,
+        identity: Identity,
+    ) -> Result<(Self, Vec<EpochReport>)> {
+        let name = model.file_name().unwrap_or_default().to_string_lossy();
+        let folder = model.with_file_name(format!(".{name}.resume"));
+        let _lock = lock(&folder).map_err(|error| error.at(model.display()))?;
+        let (epochs, normalizers, is_synced) = Default::default();
+        let progress = Progress { identity, epochs, normalizers, is_synced };
+        let mut checkpoint = Self { folder, schedule, progress, _lock };
+        if checkpoint.folder.join(CHECKPOINT).exists() {
+            match checkpoint.load() {
+                Ok(progress) => checkpoint.progress = progress,
+                Err(why) => tracing::warn!("an interrupted job is not resumed: {why}"),
+            }
+        }
+        checkpoint.remove_unsaved().map_err(at(&checkpoint.folder))?;
+        let epochs = checkpoint.progress.epochs.clone();
+        Ok((checkpoint, epochs))
+    }
+
+    fn load(&self) -> Result<Progress> {
+        let saved = self.blocks()?;
+        let progress: Progress =
+            serde_json::from_slice(&saved.progress()?).map_err(Error::damaged)?;
+        if progress.identity != self.progress.identity {
+            return Err(Error::bad_input("it had other data or options"));
+        }
+        saved.verify()?;
+        let check = |(index, &digest)| self.open_normalizers(index as u32 + 1, digest).map(drop);
+        progress.normalizers.par_iter().enumerate().try_for_each(check).map(|()| progress)
+    }
+
+    /// The class blocks of the saved epoch.
+    pub fn blocks(&self) -> Result<SavedBlocks> {
+        SavedBlocks::open(&self.folder.join(CHECKPOINT))
+    }
+
+    /// The normalizers that a finished epoch ended with.
+    pub fn normalizers(&self, epoch: u32) -> Result<NormalizerReader> {
+        self.open_normalizers(epoch, self.normalizer_file(epoch).1)
+    }
+
+    /// The path and the hash of a finished epoch's normalizers.
+    pub fn normalizer_file(&self, epoch: u32) -> (PathBuf, Digest) {
+        (self.normalizers_path(epoch), self.progress.normalizers[epoch as usize - 1])
+    }
+
+    /// Must be called at the end of each epoch in turn.
+    pub fn write_normalizers(&mut self, state: &EpochState) -> Result<()> {
+        let (epoch, shape) = (self.progress.normalizers.len() + 1, self.schedule.layout().shape);
+        let mut file = NormalizerWriter::create(&self.normalizers_path(epoch as u32), shape)?;
+        let pack = |&block: &u32| Ok(pack_normalizers(&(state.normalizers)(block)?));
+        let all = Vec::from_iter(0..shape.example_blocks);
+        for blocks in all.chunks(PACKED_PER_THREAD * state.workers) {
+            map(state.workers, blocks, pack)?.iter().try_for_each(|packed| file.push(packed))?;
+        }
+        self.progress.normalizers.push(file.finish()?);
+        Ok(())
+    }
+
+    /// Makes the last of `epochs`, whose normalizers have been written, the one to resume from.
+    pub fn save(&mut self, epochs: &[EpochReport], state: &EpochState) -> Result<()> {
+        let seconds: f64 = epochs[self.progress.epochs.len()..].iter().map(|it| it.seconds).sum();
+        let is_synced = self.progress.is_synced || seconds >= SECONDS_WORTH_SYNCING;
+        if is_synced {
+            let sync = |path: PathBuf| File::open(&path)?.sync_all();
+            let paths = (1..=epochs.len() as u32).map(|epoch| self.normalizers_path(epoch));
+            paths.par_bridge().try_for_each(sync).map_err(at(&self.folder))?;
+        }
+        let Progress { identity, normalizers, .. } = &self.progress;
+        let (identity, normalizers) = (identity.clone(), normalizers.clone());
+        let progress = Progress { identity, epochs: epochs.to_vec(), normalizers, is_synced };
+        let durability = if is_synced { Durability::Synced } else { Durability::Unsynced };
+        let writer = ModelWriter::checkpoint(
+            (&self.folder.join(CHECKPOINT), durability),
+            &progress.identity.config,
+            self.schedule,
+            progress.identity.data_hash,
+            &serde_json::to_vec(&progress).expect("its keys are strings"),
+        )?;
+        each(state.workers, self.schedule.layout().class_blocks() as usize, |_, index| {
+            writer.write_block(&*(state.block)(index as u32)?).map(drop)
+        })?;
+        writer.commit(&Vec::from_iter(epochs.iter().map(|epoch| epoch.loss)))?;
+        self.progress = progress;
+        Ok(())
+    }
+
+    /// The job is done. With no saved epoch to keep, dropping it removes everything.
+    pub fn discard(mut self) {
+        self.progress.epochs.clear();
+    }
+
+    fn remove_unsaved(&self) -> io::Result<()> {
+        let saved_epoch = self.progress.epochs.len() as u32;
+        let mut needed = Vec::from_iter((1..=saved_epoch).map(|it| self.normalizers_path(it)));
+        needed.extend((saved_epoch > 0).then(|| self.folder.join(CHECKPOINT)));
+        needed.sort();
+        for entry in fs::read_dir(&self.folder)? {
+            match entry?.path() {
+                path if needed.binary_search(&path).is_ok() => {}
+                path if path.is_dir() => fs::remove_dir_all(path)?,
+                path => fs::remove_file(path)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn open_normalizers(&self, epoch: u32, digest: Digest) -> Result<NormalizerReader> {
+        NormalizerReader::open(&self.normalizers_path(epoch), digest, self.schedule.layout().shape)
+    }
+
+    fn normalizers_path(&self, epoch: u32) -> PathBuf {
+        self.folder.join(format!("normalizers-{epoch}"))
+    }
+}
+
+impl Drop for Checkpoint<'_> {
+    /// Leaves a whole checkpoint or nothing. If that fails, the next run clears up.
+    fn drop(&mut self) {
+        let _ = self.remove_unsaved().and_then(|()| fs::remove_dir(&self.folder));
+    }
+}
+
+fn lock(folder: &Path) -> Result<File> {
+    fs::create_dir_all(folder)?;
+    let handle = File::open(folder)?;
+    match handle.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            Err(Error::unavailable("another process is training this model"))
+        }
+        // Where folders cannot be locked at all, it is better to train than to refuse.
+        _ => Ok(handle),
+    }
+}
+
+/// The state at the end of an epoch, wherever the trainer keeps it.
+pub(crate) struct EpochState<'a> {
+    pub loss: f64,
+    pub block: &'a (dyn Fn(u32) -> Result<Arc<ClassBlock>> + Sync),
+    pub normalizers: &'a (dyn Fn(u32) -> Result<Vec<Normalizer>> + Sync),
+    /// The size of all class blocks together.
+    pub model_bytes: u64,
+    /// How many threads may each hold a class block at the same time.
+    pub workers: usize,
+}

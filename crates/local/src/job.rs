@@ -1,0 +1,217 @@
+//! One job, from its files to its model.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Instant,
+};
+
+use rotamax_algorithm::{Config, Kernel, Schedule, reference};
+use rotamax_base::Result;
+use rotamax_data::{Bounds, CsrRows, Dataset, IngestOptions, ReadOptions, ingest, ingest_rows};
+use rotamax_model::StoredBlock;
+
+use crate::{
+    EpochReport, Event, Options, Progress, Report, at,
+    budget::Budget,
+    checkpoint::EpochState,
+    engine::Engine,
+    outputs::Outputs,
+    parent::{Parent, initial_block, make_schedule, open_parent},
+    validation::Validation,
+};
+
+/// The training rows.
+#[derive(Clone, Copy, Debug)]
+pub enum Source<'a> {
+    /// Files and folders.
+    Files(&'a [PathBuf]),
+    Rows(CsrRows<'a>),
+    /// What [`read_data`] returned. The options for reading are then not used.
+    Read(&'a Arc<Dataset>),
+}
+
+impl Source<'_> {
+    pub(crate) fn ingest(
+        self,
+        read: &ReadOptions,
+        bounds: Bounds,
+        budget: &Budget,
+        scratch: &Path,
+        progress: Progress,
+    ) -> Result<Arc<Dataset>> {
+        let options = IngestOptions {
+            read: read.clone(),
+            bounds,
+            spill: Some(budget.spill(scratch)),
+            progress: Some(&|step, share| progress(Event::Ingest(step, share))),
+        };
+        let data = match self {
+            Self::Files(paths) => ingest(paths, &options)?,
+            Self::Rows(rows) => ingest_rows(rows, &options)?,
+            Self::Read(data) => return Ok(data.clone()),
+        };
+        data.report().lines().for_each(|line| tracing::warn!("{line}"));
+        Ok(Arc::new(data))
+    }
+}
+
+/// Trains a model. If the same job was interrupted on its way to the same `out`, it carries on.
+pub fn train(
+    source: Source,
+    config: &Config,
+    options: &Options,
+    progress: Progress,
+) -> Result<Report> {
+    config.validate()?;
+    let options = &options.checked()?;
+    let budget = Budget::new(options.machine.memory_bytes)?;
+    budget.check_bounds(&options.bounds, config)?;
+    let parent = open_parent(options.warm_start.as_deref(), config.parent)?;
+    let parent_fingerprint = parent.as_ref().map(|folder| folder.manifest().provenance.fingerprint);
+    let config = Config { parent: parent_fingerprint, ..config.clone() };
+    let scratch = scratch_folder(options)?;
+    options.read.check_warm_start(parent.is_some())?;
+    let inherited = parent.as_ref().map(|it| options.read.inheriting(it.catalogue().options()));
+    let read = inherited.as_ref().unwrap_or(&options.read);
+
+    options.machine.thread_pool()?.install(|| {
+        let started = Instant::now();
+        let data = source.ingest(read, options.bounds, &budget, &scratch, progress)?;
+        let ingest_seconds = started.elapsed().as_secs_f64();
+        let parent = parent.map(|folder| Parent::new(folder, data.catalogue())).transpose()?;
+        let schedule = Arc::new(make_schedule(&config, &data, parent.as_ref())?);
+        let kernel = options.machine.kernel.unwrap_or_else(Kernel::fastest);
+        let layout = schedule.layout();
+
+        let mut outputs = Outputs::open(&schedule, &config, &data, options)?;
+        let resumed_epoch = outputs.epoch() - 1;
+        progress(Event::Started { layout, epochs: schedule.epochs(), resumed_epoch })?;
+        let job = Job {
+            schedule: &schedule,
+            data: &data,
+            parent: parent.as_ref(),
+            kernel,
+            budget,
+            progress,
+        };
+        match options.reference {
+            true => job.run_reference(&mut outputs)?,
+            false => job.run(&mut outputs, &scratch)?,
+        }
+        Ok(job.report(outputs.finish(), resumed_epoch, ingest_seconds))
+    })
+}
+
+/// Reads the rows as [`train`] would with these options, so that several jobs can share them
+/// through [`Source::Read`].
+pub fn read_data(source: Source, options: &Options, progress: Progress) -> Result<Arc<Dataset>> {
+    let options = &options.checked()?;
+    let (budget, scratch) = (Budget::new(options.machine.memory_bytes)?, scratch_folder(options)?);
+    let read = match open_parent(options.warm_start.as_deref(), None)? {
+        Some(parent) => options.read.inheriting(parent.catalogue().options()),
+        None => options.read.clone(),
+    };
+    let ingest = || source.ingest(&read, options.bounds, &budget, &scratch, progress);
+    options.machine.thread_pool()?.install(ingest)
+}
+
+/// Beside the model, where there must be room, and not in `/tmp`, which may be memory.
+fn scratch_folder(options: &Options) -> Result<PathBuf> {
+    let Some(model) = options.home() else { return Ok(std::env::temp_dir()) };
+    let folder = model.parent().unwrap_or(model);
+    fs::create_dir_all(folder).map_err(at(folder))?;
+    Ok(folder.to_owned())
+}
+
+struct Job<'a> {
+    schedule: &'a Arc<Schedule>,
+    data: &'a Dataset,
+    parent: Option<&'a Parent>,
+    kernel: Kernel,
+    budget: Budget,
+    progress: Progress<'a>,
+}
+
+impl Job<'_> {
+    fn run(&self, outputs: &mut Outputs, scratch: &Path) -> Result<()> {
+        let held_bytes = outputs.validation.as_ref().map_or(0, Validation::memory_bytes);
+        let plan = self.budget.plan(self.data, self.schedule, self.parent, held_bytes)?;
+        tracing::debug!(?plan);
+        let workers = plan.workers;
+        let mut engine = Engine::new(self.schedule, self.data, (plan, self.kernel), scratch)?;
+        let class_blocks = Vec::from_iter(0..self.schedule.layout().class_blocks());
+        outputs.start_clock();
+        match outputs.checkpoint.as_ref().zip(outputs.epochs.last()) {
+            Some((checkpoint, last)) => {
+                let (blocks, normalizers) =
+                    (checkpoint.blocks()?, checkpoint.normalizers(last.epoch)?);
+                engine.each(class_blocks.len(), |index| match blocks.block(index as u32)? {
+                    StoredBlock::Sparse(block) => engine.set_block(block),
+                    StoredBlock::Dense(_) => unreachable!("format 1 had no such checkpoints"),
+                })?;
+                engine.adopt_normalizers(&normalizers)?;
+            }
+            None => {
+                engine.start(&class_blocks, &|i| initial_block(self.schedule, self.parent, i))?
+            }
+        }
+
+        for epoch in outputs.epoch()..=self.schedule.epochs() {
+            engine.run_laps(epoch, &class_blocks, self.progress)?;
+            let report = outputs.end_epoch(&EpochState {
+                loss: engine.finish_epoch(epoch)?,
+                block: &|index| engine.block(index),
+                normalizers: &|index| engine.normalizers(index),
+                model_bytes: engine.model_bytes(),
+                workers,
+            })?;
+            (self.progress)(Event::Epoch(report))?;
+        }
+        Ok(())
+    }
+
+    fn run_reference(&self, outputs: &mut Outputs) -> Result<()> {
+        let layout = self.schedule.layout();
+        self.budget.check_reference(self.data, layout)?;
+        let index = |index| self.schedule.index(index, &*self.data.block(index)?);
+        let examples = (0..layout.shape.example_blocks).map(index).collect::<Result<Vec<_>>>()?;
+        let initial = |index| initial_block(self.schedule, self.parent, index);
+        let blocks = (0..layout.class_blocks()).map(initial).collect::<Result<_>>()?;
+
+        outputs.start_clock();
+        reference(self.schedule, self.kernel, &examples, blocks, |end| {
+            let report = outputs.end_epoch(&EpochState {
+                loss: end.loss,
+                block: &|index| Ok(Arc::new(end.blocks[index as usize].clone())),
+                normalizers: &|index| Ok(end.normalizers[index as usize].clone()),
+                model_bytes: end.blocks.iter().map(|block| block.as_bytes().len() as u64).sum(),
+                workers: 1,
+            })?;
+            (self.progress)(Event::Epoch(report))
+        })?;
+        Ok(())
+    }
+
+    fn report(&self, epochs: Vec<EpochReport>, resumed_epoch: u32, ingest_seconds: f64) -> Report {
+        let layout = self.schedule.layout();
+        let fingerprint = epochs.last().and_then(|last| last.fingerprint);
+        Report {
+            committed_epoch: self.schedule.epochs(),
+            fingerprint: fingerprint.expect("the last epoch is hashed"),
+            data_hash: self.data.hash(),
+            rows: layout.shape.rows,
+            features: layout.shape.features,
+            classes: layout.shape.classes,
+            class_blocks: layout.class_blocks(),
+            c: self.schedule.c(),
+            resumed_epoch,
+            ingest_seconds,
+            warnings: self.data.report().warnings.clone(),
+            chosen_features: self.data.report().chosen_features.clone(),
+            bad_rows: self.data.report().bad_rows.clone(),
+            epochs,
+        }
+    }
+}

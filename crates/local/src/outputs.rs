@@ -1,0 +1,170 @@
+//! What becomes of each epoch: models, a checkpoint, validation, and a line in the report.
+
+use std::{
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use rotamax_algorithm::{Config, Schedule, fingerprint};
+use rotamax_base::{Digest, Result};
+use rotamax_data::Dataset;
+use rotamax_model::ModelWriter;
+
+use crate::{
+    EpochReport, Options,
+    checkpoint::{Checkpoint, EpochState, Identity},
+    engine::{each, map},
+    validation::Validation,
+};
+
+/// A checkpoint that takes no longer than this is made after every epoch. A slower one is made only
+/// after [`WORK_FOR_EACH_CHECKPOINT`] times as much training.
+const CHEAP_CHECKPOINT: Duration = Duration::from_millis(2);
+const WORK_FOR_EACH_CHECKPOINT: u32 = 50;
+
+/// A guess at how fast a checkpoint is written, in bytes a second.
+const CHECKPOINT_SPEED: f64 = 1e9;
+
+pub(crate) struct Outputs<'a> {
+    schedule: &'a Schedule,
+    config: &'a Config,
+    data: &'a Dataset,
+    options: &'a Options,
+    pub validation: Option<Validation>,
+    /// Present if any model is to be saved.
+    pub checkpoint: Option<Checkpoint<'a>>,
+    pub epochs: Vec<EpochReport>,
+    epoch_started: Instant,
+    last_checkpoint: Instant,
+    /// The folder of the last epoch that this run has kept.
+    last_kept: Option<PathBuf>,
+}
+
+impl<'a> Outputs<'a> {
+    /// Picks up after the last epoch that an earlier run of this job saved.
+    pub fn open(
+        schedule: &'a Schedule,
+        config: &'a Config,
+        data: &'a Dataset,
+        options: &'a Options,
+    ) -> Result<Self> {
+        let read = || Validation::read(&options.validation, options.read.format, data.catalogue());
+        let validation = (!options.validation.is_empty()).then(read).transpose()?;
+        let keep_epochs = options.keep_epochs.as_ref().map(|path| path.display().to_string());
+        let identity = Identity {
+            data_hash: data.hash(),
+            config: config.clone(),
+            keep_epochs,
+            reference: options.reference,
+        };
+        let (checkpoint, epochs) = match options.home() {
+            Some(model) => {
+                let (checkpoint, epochs) = Checkpoint::open(model, schedule, identity)?;
+                (Some(checkpoint), epochs)
+            }
+            None => (None, Vec::new()),
+        };
+        let (epoch_started, last_checkpoint) = (Instant::now(), Instant::now());
+        Ok(Self {
+            schedule,
+            config,
+            data,
+            options,
+            validation,
+            checkpoint,
+            epochs,
+            epoch_started,
+            last_checkpoint,
+            last_kept: None,
+        })
+    }
+
+    /// The number of the epoch that is being run, or is next.
+    pub fn epoch(&self) -> u32 {
+        self.epochs.len() as u32 + 1
+    }
+
+    /// Starts the clock of the first epoch. Each later one starts when the one before has ended.
+    pub fn start_clock(&mut self) {
+        self.epoch_started = Instant::now();
+    }
+
+    /// Saves and reports whatever is wanted of the epoch that has just ended.
+    pub fn end_epoch(&mut self, state: &EpochState) -> Result<&EpochReport> {
+        let (epoch, class_blocks) = (self.epoch(), self.schedule.layout().class_blocks());
+        let is_last = epoch == self.schedule.epochs();
+        if let Some(checkpoint) = &mut self.checkpoint {
+            checkpoint.write_normalizers(state)?;
+        }
+        let evaluate = |rows: &Validation| rows.evaluate(self.schedule, state);
+        let validation = self.validation.as_ref().map(evaluate).transpose()?;
+
+        let mut model_name = None;
+        if let Some(all) = &self.options.keep_epochs {
+            let path = all.join(format!("epoch-{epoch}"));
+            model_name = Some(self.save_model(&path, self.last_kept.as_deref(), state)?);
+            self.last_kept = Some(path);
+        }
+        if let Some(path) = self.options.out.as_ref().filter(|_| is_last) {
+            model_name = Some(self.save_model(path, None, state)?);
+        }
+        if is_last && model_name.is_none() {
+            let digest = |&index: &u32| Ok((state.block)(index)?.digest());
+            let digests = map(state.workers, &Vec::from_iter(0..class_blocks), digest)?;
+            model_name =
+                Some(fingerprint(Some(self.data.catalogue().prediction_digest()), &digests));
+        }
+
+        let seconds = self.epoch_started.elapsed().as_secs_f64();
+        self.epochs.push(EpochReport {
+            epoch,
+            seconds,
+            loss: state.loss,
+            fingerprint: model_name,
+            validation,
+        });
+        self.epoch_started = Instant::now();
+        let cost = Duration::from_secs_f64(state.model_bytes as f64 / CHECKPOINT_SPEED);
+        let is_due = cost <= CHEAP_CHECKPOINT
+            || self.last_checkpoint.elapsed() >= cost * WORK_FOR_EACH_CHECKPOINT;
+        if let Some(checkpoint) = &mut self.checkpoint
+            && is_due
+            && !is_last
+            && !self.options.reference
+        {
+            checkpoint.save(&self.epochs, state)?;
+            self.last_checkpoint = Instant::now();
+        }
+        Ok(self.epochs.last().expect("it was just pushed"))
+    }
+
+    pub fn finish(self) -> Vec<EpochReport> {
+        if let Some(checkpoint) = self.checkpoint {
+            checkpoint.discard();
+        }
+        self.epochs
+    }
+
+    /// Returns the model's fingerprint. It shares the normalizers that `sibling` has too.
+    fn save_model(
+        &self,
+        path: &Path,
+        sibling: Option<&Path>,
+        state: &EpochState,
+    ) -> Result<Digest> {
+        let (catalogue, data_hash) = (self.data.catalogue(), self.data.hash());
+        let writer = ModelWriter::create(path, self.config, self.schedule, catalogue, data_hash)?;
+        let history = self.checkpoint.as_ref().expect("a job that saves models has a checkpoint");
+        let (epochs, block) = (self.epoch() as usize, state.block);
+        let class_blocks = self.schedule.layout().class_blocks() as usize;
+        each(state.workers, epochs + class_blocks, |_, task| match task.checked_sub(epochs) {
+            Some(class_block) => writer.write_block(&*block(class_block as u32)?).map(drop),
+            None => {
+                let epoch = task as u32 + 1;
+                writer.link_normalizers(epoch, history.normalizer_file(epoch), sibling)
+            }
+        })?;
+        let losses = Vec::from_iter(self.epochs.iter().map(|epoch| epoch.loss).chain([state.loss]));
+        Ok(writer.commit(&losses)?.provenance.fingerprint)
+    }
+}

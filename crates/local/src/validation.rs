@@ -1,0 +1,50 @@
+//! Held-out rows, scored at the end of each epoch.
+
+use std::{path::PathBuf, sync::Arc};
+
+use rotamax_algorithm::Schedule;
+use rotamax_base::Result;
+use rotamax_data::{Catalogue, Format, RowReader};
+use rotamax_model::{Evaluation, LabelledRows, Metrics, ScoringPass};
+
+use crate::checkpoint::EpochState;
+
+/// Class blocks are scored together, which is faster, until they have this many bytes.
+const GROUP_BYTES: usize = 2 << 20;
+/// The memory for the table that they are put in.
+const TABLE_BYTES: u64 = 24 << 20;
+
+pub(crate) struct Validation {
+    rows: Arc<LabelledRows>,
+    memory_bytes: u64,
+}
+
+impl Validation {
+    pub fn read(paths: &[PathBuf], format: Format, catalogue: &Catalogue) -> Result<Self> {
+        let rows = LabelledRows::read(RowReader::open(paths, catalogue)?.with_options(format))?;
+        let memory_bytes =
+            rows.memory_bytes() as u64 + catalogue.query_memory_bytes() + TABLE_BYTES;
+        Ok(Self { rows: Arc::new(rows), memory_bytes })
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.memory_bytes
+    }
+
+    pub fn evaluate(&self, schedule: &Schedule, state: &EpochState) -> Result<Metrics> {
+        let mut pass = ScoringPass::new(self.rows.clone(), TABLE_BYTES);
+        let (mut blocks, mut bytes, count) = (Vec::new(), 0, schedule.layout().class_blocks());
+        for class_block in 0..count {
+            let block = (state.block)(class_block)?;
+            bytes += block.as_bytes().len();
+            blocks.push(block);
+            if bytes >= GROUP_BYTES || class_block + 1 == count {
+                pass.add(&blocks, |_| Ok(()))?;
+                (blocks, bytes) = (Vec::new(), 0);
+            }
+        }
+        let mut evaluation = Evaluation::default();
+        let penalty = pass.finish(&mut evaluation) * schedule.penalty() / 2.0;
+        Ok(Metrics { bad_rows: self.rows.bad_rows(), ..evaluation.finish(penalty)? })
+    }
+}

@@ -1,0 +1,120 @@
+//! Promise 5: no job that cannot fit.
+
+use std::collections::BTreeSet;
+
+use rotamax_base::{ByteSize, Error};
+use rotamax_wire::NodeSpec;
+
+use crate::{
+    Booking, Needs, estimated_workload, footprint::memory_for_seat, room_bytes, seat_budget_bytes,
+    task_budget_bytes,
+};
+
+/// The disk that other jobs take.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Taken {
+    pub booked: Booking,
+    /// By those that have started, all working at once, and by the files of those that wait.
+    pub now_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Verdict {
+    Fits,
+    /// It will fit once other jobs have finished.
+    Later(String),
+    Never(Error),
+}
+
+impl Needs {
+    fn memory_shortage(&self, nodes: &[&NodeSpec]) -> Option<String> {
+        let footprint = &self.footprint;
+        let rings = self.rings.unwrap_or(1) as usize;
+        let mut memories: Vec<u64> = nodes.iter().map(|node| node.memory_bytes).collect();
+        memories.sort_unstable_by(|a, b| b.cmp(a));
+        // The holders of a slice are nodes of like size, and the smallest of them limits it.
+        let smallest_holders = memories.iter().copied().skip(rings - 1).step_by(rings);
+        if footprint.ring_length(smallest_holders).is_some() {
+            return None;
+        }
+        let largest = memories.first().copied().unwrap_or(0);
+        let buffers = ByteSize(footprint.least_overhead_bytes());
+        let data = ByteSize(footprint.all_slices_bytes());
+        let usable = ByteSize(memories.iter().copied().map(seat_budget_bytes).sum());
+        let each = footprint.least_seat_bytes()
+            + footprint.all_slices_bytes() / (nodes.len() / rings).max(1) as u64;
+        let each = memory_for_seat(each);
+        let enough = std::iter::repeat_n(largest, footprint.example_blocks() as usize);
+        let remedy = match footprint.ring_length(enough) {
+            Some(length) => format!("{} nodes of {}", length * rings, ByteSize(largest)),
+            None => "larger nodes".to_owned(),
+        };
+        Some(format!(
+            "{rings} ring(s) must each hold {data} of data and normalizers in memory, and every \
+             node {buffers} to work in, but the {} nodes have {usable} to spare in all. It \
+             would fit with {remedy}, or with --memory {each} on each node",
+            nodes.len()
+        ))
+    }
+
+    /// Present if much of the disk is reserved for weights that the job is unlikely to have.
+    fn model_size_advice(&self) -> Option<String> {
+        let bound = self.stored_weights_bytes();
+        let expected = estimated_workload(self.footprint.layout()).model_bytes as u64;
+        let is_worth_it = bound > 4 * expected && 4 * bound > self.final_disk_bytes() / 2;
+        let (bound, expected, ample) =
+            (ByteSize(bound), ByteSize(expected), ByteSize(2 * expected));
+        let reason = match self.footprint.layout().exact {
+            true => "a dense model, because --exact drops no weight",
+            false => "the largest model that the data allows",
+        };
+        (is_worth_it && self.max_model_bytes.is_none()).then(|| {
+            format!(
+                ". Disk is reserved for {reason}. That is {bound}, but about {expected} is usual for \
+                 such data. To reserve less, and have the job fail if its model outgrows that, give \
+                 --max-model-size '{ample}'"
+            )
+        })
+    }
+}
+
+/// Whether a job fits on `nodes`.
+pub fn admit(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
+    let refuse = |why: String| Verdict::Never(Error::no_room(format!("the job cannot fit: {why}")));
+    let hosts = nodes.iter().map(|node| &node.host).collect::<BTreeSet<_>>().len();
+    let replicas = usize::from(needs.replicas);
+    if hosts < replicas {
+        return refuse(format!(
+            "{replicas} copies need {replicas} machines, and there are {hosts}. Add a node on another"
+        ));
+    }
+    if let Some(why) = needs.memory_shortage(nodes) {
+        return refuse(why);
+    }
+    let largest = nodes.iter().map(|node| node.memory_bytes).max().unwrap_or(0);
+    if let Err(refusal) = needs.steps.check(task_budget_bytes(largest)) {
+        return Verdict::Never(refusal);
+    }
+    let (room, booking) = (room_bytes(nodes, needs.replicas, |_| 0), needs.booking(nodes));
+    let (need, need_of_all) = (booking.bytes(), booking.and(taken.booked).bytes());
+    let figures = |taken: u64| {
+        format!(
+            "{replicas} copies of its data, weights and normalizers need {} of disk; there is {}, \
+             of which other jobs take {}",
+            ByteSize(need),
+            ByteSize(room),
+            ByteSize(taken)
+        )
+    };
+    if need_of_all > room {
+        let (figures, short) = (figures(need_of_all - need), ByteSize(need_of_all - room));
+        refuse(format!(
+            "{figures}. It would fit with {short} more: add disk or nodes, or delete jobs{}",
+            needs.model_size_advice().unwrap_or_default()
+        ))
+    } else if need.saturating_add(taken.now_bytes) > room {
+        Verdict::Later(format!("other jobs to finish: {}", figures(taken.now_bytes)))
+    } else {
+        Verdict::Fits
+    }
+}

@@ -1,0 +1,177 @@
+//! What a job takes of the cluster's disks.
+//!
+//! A job books two amounts: what it keeps while it rests, and what it needs on top of that to get on.
+//! The first is its own. The second can be shared, because jobs can take turns.
+
+use std::collections::BTreeMap;
+
+use rotamax_algorithm::{Normalizer, Sampler};
+use rotamax_base::Sabotage;
+use rotamax_wire::NodeSpec;
+
+use crate::{Needs, seat_budget_bytes};
+
+/// Each copy carries a checksum for every page, and a disk cannot be filled to its last byte.
+const DISK_SLACK: f64 = 1.05;
+
+/// What an object spends on finding one section in it, at most.
+const INDEX_BYTES: u64 = 16;
+/// A scattered row carries its number too.
+const RUN_ROW_BYTES: u64 = 6;
+
+/// The disk that one job, or several, may take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Booking {
+    pub resting_bytes: u64,
+    /// For the epoch being written, a rebuild or ingest. Of several jobs, the most that any needs.
+    pub working_bytes: u64,
+}
+
+impl Booking {
+    pub fn resting(resting_bytes: u64) -> Self {
+        Self { resting_bytes, working_bytes: 0 }
+    }
+
+    /// On this much disk each job can finish, if need be one at a time.
+    pub fn bytes(self) -> u64 {
+        self.resting_bytes.saturating_add(self.working_bytes)
+    }
+
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            resting_bytes: self.resting_bytes.saturating_add(other.resting_bytes),
+            working_bytes: self.working_bytes.max(other.working_bytes),
+        }
+    }
+}
+
+impl Needs {
+    /// The most that one epoch's class blocks take. Training keeps each block within its bound,
+    /// and a job whose model passes the size that it declared is stopped.
+    pub fn stored_weights_bytes(&self) -> u64 {
+        self.footprint.layout().max_model_bytes().min(self.max_model_bytes.unwrap_or(u64::MAX))
+            / if Sabotage::Underbooked.is_on() { 100 } else { 1 }
+    }
+
+    /// Every copy of what stays on disk once the job is done.
+    pub fn final_disk_bytes(&self) -> u64 {
+        self.finished_bytes(self.stored_weights_bytes())
+    }
+
+    fn finished_bytes(&self, weights_bytes: u64) -> u64 {
+        let models = if self.keep_epochs { u64::from(self.epochs) } else { 1 };
+        let normalizers = self.per_row_bytes::<Normalizer>() * u64::from(self.epochs);
+        let weights = weights_bytes.saturating_mul(models);
+        self.on_disk(
+            weights.saturating_add(self.data_set_bytes() + self.schedule_bytes() + normalizers),
+        )
+    }
+
+    pub fn booking(&self, nodes: &[&NodeSpec]) -> Booking {
+        self.booking_for(self.stored_weights_bytes(), nodes)
+    }
+
+    /// If each epoch's class blocks take this much.
+    pub fn booking_for(&self, weights_bytes: u64, nodes: &[&NodeSpec]) -> Booking {
+        let loading = self.on_disk(self.upload_bytes + self.data_set_bytes());
+        Booking {
+            resting_bytes: self.finished_bytes(weights_bytes).max(loading),
+            working_bytes: self.working_bytes(weights_bytes, nodes),
+        }
+    }
+
+    /// A second epoch of weights and normalizers, with the parts of its split laps, or else ingest's
+    /// scratch. A rebuild fits in the same room, with one copy of each of two old epochs.
+    fn working_bytes(&self, weights_bytes: u64, nodes: &[&NodeSpec]) -> u64 {
+        let split = self.footprint.layout().blocks().iter().filter(|block| block.parts > 1);
+        let parts: u64 = split.map(|block| u64::from(block.parts) * block.max_stored_bytes).sum();
+        let has_every_epoch = self.keep_epochs && !self.warm_start;
+        let second_epoch = if has_every_epoch { 0 } else { weights_bytes };
+        let training = self
+            .on_disk(second_epoch.saturating_add(self.per_row_bytes::<Normalizer>()))
+            .saturating_add((parts as f64 * DISK_SLACK) as u64);
+        let margins = room_bytes(nodes, self.replicas, |_| 0)
+            - room_bytes(nodes, self.replicas, |node| self.margin(node));
+        training.max(self.ingest_bytes(nodes.len() as u64)).saturating_add(margins)
+    }
+
+    /// Chunks and runs have one copy, on any disk. But the runs count as replicated, because they
+    /// may all be on a machine that must take a copy of every example block too.
+    fn ingest_bytes(&self, nodes: u64) -> u64 {
+        if !self.reads_files {
+            return 0;
+        }
+        let (shape, measured) = (self.footprint.layout().shape, self.measured);
+        let indexes = measured.chunks * u64::from(shape.example_blocks) * INDEX_BYTES;
+        let extras = indexes.max(shape.data_bytes() / 8) + Sampler::most_sample_bytes(shape);
+        let names = self.catalogue_bytes() + 4 * u64::from(shape.features);
+        let runs = shape.data_bytes() + shape.rows * RUN_ROW_BYTES + names + extras;
+        let scattering = runs + measured.parsed_bytes + nodes * 2 * measured.largest_chunk_bytes;
+        // Only files that the nodes can read again are ever scattered beside their example blocks.
+        let unused = if self.upload_bytes > 0 { self.on_disk(shape.data_bytes()) } else { 0 };
+        let scattering = ((scattering as f64 * DISK_SLACK) as u64).saturating_sub(unused);
+        // `plan` has measured nothing, so it needs a figure for the ranks that is usually enough.
+        let ranks = measured.rank_bytes.max(shape.data_bytes() / 8);
+        self.on_disk(runs).max(scattering) + self.on_disk(ranks)
+    }
+
+    /// What each node has besides its share of the copies: what ingest spreads, and the schedule. And a
+    /// copy is not split, so the last part of a disk is of no use, and as much again is needed to
+    /// move one from a fuller disk.
+    fn margin(&self, node: &NodeSpec) -> u64 {
+        self.measured.header_bytes
+            + self.schedule_bytes()
+            + 2 * self.largest_object_bytes(node.memory_bytes)
+    }
+
+    pub fn largest_object_bytes(&self, memory_bytes: u64) -> u64 {
+        let layout = self.footprint.layout();
+        let example_block = layout.shape.data_bytes() / u64::from(layout.shape.example_blocks);
+        let class_block = layout.blocks().iter().map(|block| block.max_stored_bytes).max();
+        let share =
+            seat_budget_bytes(memory_bytes) as f64 / self.footprint.all_slices_bytes() as f64;
+        let normalizers = (self.per_row_bytes::<Normalizer>() as f64 * share.min(1.0)) as u64;
+        class_block.unwrap_or(0).max(example_block).max(normalizers)
+    }
+
+    fn schedule_bytes(&self) -> u64 {
+        self.footprint.schedule_bytes() + u64::from(self.measured.scaled_columns) * 16
+    }
+
+    fn catalogue_bytes(&self) -> u64 {
+        let shape = self.footprint.layout().shape;
+        let usual = u64::from(shape.features) * 16 + u64::from(shape.classes) * 64;
+        usual.max(self.measured.catalogue_bytes)
+    }
+
+    fn data_set_bytes(&self) -> u64 {
+        self.footprint.layout().shape.data_bytes() + self.catalogue_bytes()
+    }
+
+    /// One `T` for each row, however they are cut into spans.
+    fn per_row_bytes<T>(&self) -> u64 {
+        let shape = self.footprint.layout().shape;
+        shape.rows * size_of::<T>() as u64 + u64::from(shape.example_blocks) * INDEX_BYTES
+    }
+
+    fn on_disk(&self, bytes: u64) -> u64 {
+        (bytes as f64 * f64::from(self.replicas) * DISK_SLACK) as u64
+    }
+}
+
+/// What the disks can hold of objects that have so many `replicas`, less `unusable` of each disk. No
+/// host can usefully hold more than one copy of everything, however large its disk.
+pub fn room_bytes(nodes: &[&NodeSpec], replicas: u8, unusable: impl Fn(&NodeSpec) -> u64) -> u64 {
+    let mut hosts: BTreeMap<&str, u64> = BTreeMap::new();
+    for node in nodes {
+        *hosts.entry(&node.host).or_default() += node.disk_bytes.saturating_sub(unusable(node));
+    }
+    let mut hosts: Vec<u64> = hosts.into_values().collect();
+    hosts.sort_unstable_by(|a, b| b.cmp(a));
+    let replicas = usize::from(replicas);
+    let one_copy = (0..replicas)
+        .map(|largest| hosts.iter().skip(largest).sum::<u64>() / (replicas - largest) as u64)
+        .min();
+    one_copy.unwrap_or(0) * replicas as u64
+}

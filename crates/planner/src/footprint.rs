@@ -1,0 +1,254 @@
+//! What a job takes of a node's memory.
+
+use std::sync::Arc;
+
+use rotamax_algorithm::{Layout, Normalizer, Tally};
+use rotamax_base::ByteSize;
+use rotamax_wire::BlockRun;
+
+/// What a node keeps for the process itself, unless it is very small or very large.
+const PROCESS_BYTES: u64 = 32 << 20;
+
+/// A holder has two epochs open at most: the next one, and an old one that is being run again. Each
+/// has a row's normalizer, two bytes that follow from it, and its tally. A merge writes one more.
+const STATE_ROW_BYTES: u64 =
+    (2 * (size_of::<Normalizer>() + 2 + size_of::<Tally>()) + size_of::<Normalizer>()) as u64;
+
+/// The program, its threads' stacks, its connections, the pieces that they are moving, and a
+/// leader's state. A larger node is given larger jobs, which leave more in its heap.
+pub fn process_bytes(memory_bytes: u64) -> u64 {
+    (memory_bytes / 8 * 3).clamp(24 << 20, PROCESS_BYTES).max(memory_bytes / 24)
+}
+
+/// The part of [`process_bytes`] that the allocator may keep after it has been freed.
+pub fn allocator_slack_bytes(memory_bytes: u64) -> u64 {
+    process_bytes(memory_bytes).saturating_sub(PROCESS_BYTES) / 3 * 2
+}
+
+/// All that a node's tasks and queries may hold together.
+pub fn task_budget_bytes(memory_bytes: u64) -> u64 {
+    memory_bytes.saturating_sub(process_bytes(memory_bytes))
+}
+
+/// What a refusal calls the step of ingest that puts the classes in order.
+pub const ORDERING_STEP: &str = "grouping its classes";
+
+/// A node with this much memory has a task budget of at least `task_bytes`.
+pub fn memory_for_task(task_bytes: u64) -> ByteSize {
+    rounded_up(task_bytes + PROCESS_BYTES.max(task_bytes.div_ceil(23)))
+}
+
+/// Advice is printed to a tenth of its unit, and must not be rounded to less than is needed.
+fn rounded_up(bytes: u64) -> ByteSize {
+    let unit = 1_u64 << (bytes.max(1).ilog2() / 10 * 10);
+    ByteSize(bytes.saturating_mul(10).div_ceil(unit).saturating_mul(unit).div_ceil(10))
+}
+
+/// A holder of a slice leaves this much, so that queries, repairs and other jobs' ingest go on beside it.
+pub fn side_bytes(memory_bytes: u64) -> u64 {
+    (memory_bytes / 16).max(8 << 20)
+}
+
+/// The most that a node gives to holding a slice and running its stages.
+pub fn seat_budget_bytes(memory_bytes: u64) -> u64 {
+    task_budget_bytes(memory_bytes).saturating_sub(side_bytes(memory_bytes))
+}
+
+/// A node with this much memory has a seat budget of at least `seat_bytes`.
+pub(crate) fn memory_for_seat(seat_bytes: u64) -> ByteSize {
+    let small = (seat_bytes + PROCESS_BYTES + (8 << 20)) / 15 * 16;
+    rounded_up(small.max(seat_bytes + seat_bytes / 8))
+}
+
+/// How a holder divides the memory that its slice leaves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Allowance {
+    /// How many threads may run stages at once. Each needs a workspace.
+    pub threads: u32,
+    /// How many stages it may have been given and not have finished. Those that have no thread
+    /// fetch their input in the meantime.
+    pub window: u32,
+    /// For class blocks that are arriving, being worked on, or waiting for their next stage.
+    pub buffer_bytes: u64,
+    /// The buffer has room to combine any split lap. One holder of each job must have.
+    pub can_combine: bool,
+    /// All but the example blocks themselves.
+    pub working_bytes: u64,
+    /// With the example blocks.
+    pub memory_bytes: u64,
+}
+
+/// What a job takes of the memory of the nodes that hold its slices.
+#[derive(Clone, Debug)]
+pub struct Footprint {
+    layout: Arc<Layout>,
+    /// The memory for example blocks `0..i`, with their normalizers and tallies.
+    before: Vec<u64>,
+    largest_block_bytes: u64,
+    /// For stages and for combining a split lap, and for stages alone.
+    least_buffer_bytes: u64,
+    lean_buffer_bytes: u64,
+    usual_block_bytes: u64,
+    runner_bytes: u64,
+}
+
+impl Footprint {
+    /// For example blocks that are all of one size, which must be assumed until they are made.
+    pub fn estimated(layout: Arc<Layout>) -> Self {
+        let count = layout.shape.example_blocks as usize;
+        Self::measured(layout, &vec![1; count])
+    }
+
+    /// For example blocks whose stored sizes are in these proportions.
+    pub fn measured(layout: Arc<Layout>, stored_bytes: &[u64]) -> Self {
+        let (shape, count) = (layout.shape, u64::from(layout.shape.example_blocks));
+        let rows = shape.rows.div_ceil(count);
+        let mean_bytes =
+            layout.examples_bytes(rows, shape.nonzeros.div_ceil(count)) + rows * STATE_ROW_BYTES;
+        let all_stored: u64 = stored_bytes.iter().sum();
+        let (mut before, mut stored) = (vec![0], 0);
+        for bytes in stored_bytes {
+            stored += u128::from(*bytes);
+            before.push((stored * u128::from(mean_bytes * count) / u128::from(all_stored)) as u64);
+        }
+        let blocks = || 0..layout.class_blocks();
+        let largest = blocks().map(|block| layout.max_transfer_bytes(block)).max().unwrap_or(0);
+        let split = blocks().filter(|&block| layout.block(block).parts > 1);
+        let combining = split.map(|block| layout.combine_bytes(block)).max().unwrap_or(0);
+        Self {
+            largest_block_bytes: before.windows(2).map(|it| it[1] - it[0]).max().unwrap_or(0),
+            least_buffer_bytes: combining.max(2 * largest),
+            lean_buffer_bytes: 2 * largest,
+            usual_block_bytes: layout.max_model_bytes() / u64::from(layout.class_blocks()),
+            // A stage learns that its output has no room only when it has made it.
+            runner_bytes: layout.runner_bytes() + if layout.exact { 0 } else { largest },
+            before,
+            layout,
+        }
+    }
+
+    /// As if the example blocks were all of one size, which admission had to assume. A slice may
+    /// then run over into the memory that is kept beside it, so this is `None` if they are so
+    /// uneven that it could take more than half of that.
+    pub fn evened(&self) -> Option<Self> {
+        let even = Self::estimated(self.layout.clone());
+        let is_close = |(even, real): (&u64, &u64)| even.abs_diff(*real) <= side_bytes(0) / 4;
+        even.before.iter().zip(&self.before).all(is_close).then_some(even)
+    }
+
+    /// The job's class blocks and laps.
+    pub fn layout(&self) -> &Arc<Layout> {
+        &self.layout
+    }
+
+    /// How many example blocks there are.
+    pub fn example_blocks(&self) -> u32 {
+        self.layout.shape.example_blocks
+    }
+
+    /// The memory for these example blocks, with their normalizers and tallies.
+    pub fn slice_bytes(&self, run: BlockRun) -> u64 {
+        run.ranges().map(|it| self.before[it.end as usize] - self.before[it.start as usize]).sum()
+    }
+
+    /// The memory for one copy of all the data.
+    pub fn all_slices_bytes(&self) -> u64 {
+        self.before[self.example_blocks() as usize]
+    }
+
+    /// What a holder needs beside its slice to run one stage at a time.
+    pub fn least_overhead_bytes(&self) -> u64 {
+        self.schedule_bytes() + self.runner_bytes + self.least_buffer_bytes
+    }
+
+    /// What it needs if it leaves the combining of split laps to other holders.
+    pub(crate) fn lean_overhead_bytes(&self) -> u64 {
+        self.schedule_bytes() + self.runner_bytes + self.lean_buffer_bytes
+    }
+
+    /// What it needs to keep all its threads and its link busy.
+    pub(crate) fn roomy_overhead_bytes(&self, threads: u32) -> u64 {
+        let runners = u64::from(threads) * self.runner_bytes;
+        self.schedule_bytes() + runners + self.roomy_buffer_bytes(threads)
+    }
+
+    pub(crate) fn roomy_buffer_bytes(&self, threads: u32) -> u64 {
+        self.least_buffer_bytes + 2 * u64::from(window(threads)) * self.usual_block_bytes
+    }
+
+    pub(crate) fn usual_block_bytes(&self) -> u64 {
+        self.usual_block_bytes
+    }
+
+    /// The schedule's tables of classes.
+    pub(crate) fn schedule_bytes(&self) -> u64 {
+        512 + u64::from(self.layout.shape.classes) * 64
+    }
+
+    /// How a node would hold this slice, or `None` if it is too small to.
+    pub fn allowance(&self, slice: BlockRun, memory_bytes: u64, threads: u32) -> Option<Allowance> {
+        let (budget, slice_bytes) = (seat_budget_bytes(memory_bytes), self.slice_bytes(slice));
+        let spare = budget.checked_sub(slice_bytes + self.lean_overhead_bytes())?;
+        let combining_bytes = self.least_buffer_bytes - self.lean_buffer_bytes;
+        let can_combine = spare >= combining_bytes;
+        let for_threads = if can_combine { spare - combining_bytes } else { spare };
+        let more_threads = for_threads / (self.runner_bytes + self.usual_block_bytes).max(1);
+        let used_threads = u64::from(threads).min(1 + more_threads);
+        let available = self.lean_buffer_bytes + spare - (used_threads - 1) * self.runner_bytes;
+        // The rest is left for other jobs' ingest.
+        let buffer_bytes = available.min((4 * self.roomy_buffer_bytes(threads)).max(budget / 4));
+        let overhead = self.schedule_bytes() + used_threads * self.runner_bytes + buffer_bytes;
+        let rows = self.layout.shape.rows.div_ceil(self.example_blocks().into());
+        let used_threads = used_threads as u32;
+        Some(Allowance {
+            threads: used_threads,
+            // Every stage in the window may be given a thread at once, if the node has one idle.
+            window: if used_threads == threads { window(threads) } else { used_threads },
+            buffer_bytes,
+            can_combine,
+            working_bytes: overhead + rows * u64::from(slice.count()) * STATE_ROW_BYTES,
+            memory_bytes: overhead + slice_bytes,
+        })
+    }
+
+    /// The end of the longest slice from `start` that fits in `bytes`.
+    pub(crate) fn slice_end(&self, start: u32, bytes: u64) -> u32 {
+        let limit = self.before[start as usize].saturating_add(bytes);
+        self.before.partition_point(|&before| before <= limit) as u32 - 1
+    }
+
+    /// How many nodes with these memories, taken in order, can hold one copy of the data.
+    pub fn ring_length(&self, memories: impl Iterator<Item = u64>) -> Option<usize> {
+        let (mut end, mut members, least) = (0, 0, self.least_seat_bytes());
+        for memory in memories.filter(|&memory| seat_budget_bytes(memory) >= least) {
+            end = self.slice_end(end, seat_budget_bytes(memory) - self.least_overhead_bytes());
+            members += 1;
+            if end == self.example_blocks() {
+                return Some(members);
+            }
+        }
+        None
+    }
+
+    /// How many nodes can hold the data, whichever are picked from those with these ascending
+    /// memories. Uneven example blocks may fit in one order and not in another, so it tries the one
+    /// that placement falls back on: largest first.
+    pub fn length_from_any_of(&self, memories: &[u64]) -> Option<usize> {
+        let is_too_small = |&memory: &u64| seat_budget_bytes(memory) < self.least_seat_bytes();
+        let usable = &memories[memories.partition_point(is_too_small)..];
+        let too_few =
+            |&count: &usize| self.ring_length(usable[..count].iter().rev().copied()).is_none();
+        let counts: Vec<usize> = (1..=usable.len()).collect();
+        counts.get(counts.partition_point(too_few)).copied()
+    }
+
+    /// The least memory with which a node can hold any one example block.
+    pub fn least_seat_bytes(&self) -> u64 {
+        self.largest_block_bytes + self.least_overhead_bytes()
+    }
+}
+
+/// A stage for each thread, one whose input is on its way for each, and one whose order is.
+fn window(threads: u32) -> u32 {
+    2 * threads + 1
+}

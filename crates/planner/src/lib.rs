@@ -1,0 +1,28 @@
+//! Admission, placement and cost, as pure functions of a job's shape and the nodes' sizes.
+//! The leader and `rotamax plan` call the same functions, so they agree.
+
+mod admission;
+mod cost;
+mod disk;
+mod footprint;
+mod needs;
+mod placement;
+mod problem;
+mod steps;
+
+pub use admission::{Taken, Verdict, admit};
+pub use cost::{
+    estimated_workload, group_count, hop_seconds_workload, lap_cost, measured_workload,
+    plausible_workloads, rescaled_workload,
+};
+pub use disk::{Booking, room_bytes};
+pub use footprint::{
+    Allowance, Footprint, ORDERING_STEP, allocator_slack_bytes, memory_for_task, process_bytes,
+    seat_budget_bytes, side_bytes, task_budget_bytes,
+};
+pub use needs::Needs;
+pub use placement::Placement;
+pub use problem::{Candidate, Pace, Problem};
+pub use steps::{
+    PAGES_AT_ONCE, StepMemory, VALIDATION_GROUP_BYTES, VALIDATION_TABLE_BYTES, check_step_fits,
+};

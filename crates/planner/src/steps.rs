@@ -1,0 +1,171 @@
+//! The memory of the steps that run on a single node: making a job's schedule, making a warm
+//! start's first weights, and scoring the held-out rows.
+//!
+//! Admission and the leader get these sizes from the same place. So a step is never given less than
+//! it needs, and a job is never admitted unless some node can run each of its steps.
+
+use rotamax_algorithm::{Layout, Shape};
+use rotamax_base::{ByteSize, Error, Result};
+use rotamax_data::{CatalogueHeader, FeatureMatcher, Pages};
+use rotamax_model::{Inheritance, TableSize};
+use rotamax_wire::{Measured, Submission, record::ParentRecord};
+
+use crate::footprint::memory_for_task;
+
+/// A warm start fetches this many pages of the catalogues together.
+pub const PAGES_AT_ONCE: usize = 2;
+
+/// Validation scores at least this many bytes of rows at a time. It fetches the whole model for each
+/// batch, so it takes up to one part in [`VALIDATION_BATCH_SHARE`] of a node's memory more.
+const VALIDATION_BATCH_BYTES: u64 = 3 << 20;
+const VALIDATION_BATCH_SHARE: u64 = 16;
+/// It fetches class blocks together, which is faster, until they take this many stored bytes.
+pub const VALIDATION_GROUP_BYTES: u64 = 256 << 10;
+/// It puts several blocks in one scoring table only if that takes at most this much more memory
+/// than an empty table.
+pub const VALIDATION_TABLE_BYTES: u64 = 2 << 20;
+/// What an evaluation keeps for each class, besides its label.
+const VALIDATION_CLASS_BYTES: u64 = 128;
+
+/// The tables that a schedule is made from, the schedule itself and its stored form.
+const SCHEDULING_CLASS_BYTES: u64 = 192;
+const SCHEDULING_BLOCK_BYTES: u64 = 256;
+const SCHEDULING_COLUMN_BYTES: u64 = 64;
+
+/// The most memory that each of a job's single-node steps takes. It is 0 for a step that the job
+/// does not have.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StepMemory {
+    /// What scoring the held-out rows holds throughout: the header and one page of the catalogue, the
+    /// figures for each class, and one line of input.
+    pub validation_fixed_bytes: u64,
+    /// Reading the headers of the job's catalogue and its parent's. It is part of the next two.
+    pub headers_bytes: u64,
+    /// Making the schedule.
+    pub scheduling_bytes: u64,
+    /// Making class blocks of epoch 0 from the parent's.
+    pub inheriting_bytes: u64,
+    /// Scoring the finished model on the held-out rows.
+    pub validating_bytes: u64,
+}
+
+impl StepMemory {
+    /// For a job with no parent and no held-out rows.
+    pub fn new(layout: &Layout, measured: Measured) -> Self {
+        Self {
+            scheduling_bytes: schedule_bytes(layout.shape, layout.class_blocks().into())
+                + u64::from(measured.scaled_columns) * SCHEDULING_COLUMN_BYTES,
+            ..Self::default()
+        }
+    }
+
+    /// Adds the steps of a warm start.
+    #[must_use]
+    pub fn with_parent(self, shape: Shape, measured: Measured, parent: &ParentRecord) -> Self {
+        let mut parent_parts = parent.catalogue.iter().map(|part| part.bytes);
+        let headers_bytes =
+            CatalogueHeader::most_memory_bytes(shape.classes, measured.header_bytes)
+                + CatalogueHeader::most_memory_bytes(
+                    parent.shape.classes,
+                    parent_parts.next().unwrap_or(0),
+                );
+        let page_bytes = parent_parts.fold(most_page_bytes(shape, measured), u64::max);
+        let matching_bytes = headers_bytes
+            + FeatureMatcher::most_memory_bytes(shape, parent.shape)
+            + PAGES_AT_ONCE as u64 * page_bytes;
+
+        // The catalogues have been dropped by the time that any of this is held.
+        let block_bytes = parent.blocks.iter().map(|block| block.bytes).max().unwrap_or(0);
+        let held_bytes = block_bytes + self.scheduling_bytes;
+        let describing_bytes = schedule_bytes(parent.shape, parent.blocks.len() as u64);
+        let converting_bytes = Inheritance::most_memory_bytes(parent.shape)
+            + Inheritance::working_bytes(parent.most_block_rows);
+        Self {
+            headers_bytes,
+            scheduling_bytes: headers_bytes.max(held_bytes + describing_bytes),
+            inheriting_bytes: matching_bytes.max(held_bytes + converting_bytes),
+            ..self
+        }
+    }
+
+    /// Adds the scoring of the submission's held-out rows, if it has any.
+    #[must_use]
+    pub fn with_validation(
+        self,
+        layout: &Layout,
+        measured: Measured,
+        submission: &Submission,
+    ) -> Self {
+        let pieces = submission.validation.iter().map(|(_, upload)| upload.bytes);
+        let Some(piece_bytes) = pieces.max() else { return self };
+        let (features, classes) = (layout.shape.features, u64::from(layout.block_width));
+        let table_bytes = |size: TableSize| size.table_bytes(features) + size.building_bytes();
+        let shared_bytes = table_bytes(TableSize::default()) + VALIDATION_TABLE_BYTES;
+        let weight_bytes = layout.blocks().iter().map(|block| {
+            let rows = u64::from(block.max_features);
+            let alone_bytes = table_bytes(TableSize { classes, rows, nonzeros: rows * classes });
+            block.max_stored_bytes.max(VALIDATION_GROUP_BYTES) + alone_bytes.max(shared_bytes)
+        });
+        let (shape, needs) = (layout.shape, submission.validation_needs);
+        // An evaluation has its own copy of the labels, which are in the header.
+        let validation_fixed_bytes =
+            CatalogueHeader::most_memory_bytes(shape.classes, measured.header_bytes)
+                + most_page_bytes(shape, measured)
+                + u64::from(shape.classes) * VALIDATION_CLASS_BYTES
+                + measured.header_bytes
+                + needs.line_memory_bytes();
+        let scoring_bytes = validation_fixed_bytes
+            + VALIDATION_BATCH_BYTES
+            + piece_bytes
+            + needs.piece_memory_bytes(&submission.options)
+            + weight_bytes.max().unwrap_or(0);
+        let reading_schedule = schedule_bytes(layout.shape, layout.class_blocks().into());
+        Self {
+            validation_fixed_bytes,
+            validating_bytes: scoring_bytes.max(reading_schedule),
+            ..self
+        }
+    }
+
+    /// The memory for one batch of held-out rows, on a node that has this much for its tasks.
+    pub fn validation_batch_bytes(&self, task_bytes: u64) -> u64 {
+        let spare_bytes = task_bytes.saturating_sub(self.validating_bytes);
+        VALIDATION_BATCH_BYTES + spare_bytes.min(task_bytes / VALIDATION_BATCH_SHARE)
+    }
+
+    /// Refuses a job if the largest node, which has this much for its tasks, cannot run every step.
+    pub(crate) fn check(&self, largest_task_bytes: u64) -> Result<()> {
+        let steps = [
+            ("making its schedule", self.scheduling_bytes),
+            ("reading its parent model", self.inheriting_bytes),
+            ("scoring its --validation rows", self.validating_bytes),
+        ];
+        // The largest is named, so that the memory which the refusal advises is enough for them all.
+        let (step, bytes) = steps.into_iter().max_by_key(|step| step.1).expect("there are steps");
+        check_step_fits(step, bytes, largest_task_bytes)
+    }
+}
+
+/// A job is admitted before its pages are made. One may have far longer names than the others.
+fn most_page_bytes(shape: Shape, measured: Measured) -> u64 {
+    let names_bytes = measured.catalogue_bytes.saturating_sub(measured.header_bytes);
+    names_bytes.min(8 * (names_bytes / u64::from(Pages::new(shape.features).count().max(1))))
+}
+
+fn schedule_bytes(shape: Shape, class_blocks: u64) -> u64 {
+    u64::from(shape.classes) * SCHEDULING_CLASS_BYTES + class_blocks * SCHEDULING_BLOCK_BYTES
+}
+
+/// Refuses a job if one of its steps needs more `bytes` than the largest node has for its tasks.
+pub fn check_step_fits(step: &str, bytes: u64, largest_task_bytes: u64) -> Result<()> {
+    if bytes <= largest_task_bytes {
+        return Ok(());
+    }
+    Err(Error::no_room(format!(
+        "the job cannot fit: {step} needs {} of memory on one node, and the largest has {} for all \
+         its work. It would fit with --memory {} on one node",
+        ByteSize(bytes),
+        ByteSize(largest_task_bytes),
+        memory_for_task(bytes),
+    )))
+}

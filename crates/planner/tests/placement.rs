@@ -1,0 +1,101 @@
+//! The planner's choices.
+
+use std::sync::Arc;
+
+use rotamax_algorithm::{Config, Layout, Shape};
+use rotamax_planner::{Candidate, Footprint, Pace, Placement, Problem};
+
+/// The standard workload `many`.
+fn footprint() -> Footprint {
+    let shape = Shape::new(4_000_000, 160_000_000, 100_000, 80_000);
+    Footprint::estimated(Arc::new(Layout::estimate(&Config::default(), shape)))
+}
+
+fn nodes(count: usize, memory_bytes: u64) -> Vec<Candidate> {
+    let pace = Pace::assumed(1);
+    vec![Candidate { memory_bytes, threads: 1, pace, straggler: false, held: None }; count]
+}
+
+/// Checks that the slices cover the data, and that each node holds at most one run, which it has room for.
+fn place(nodes: &[Candidate], holders_each: Option<u32>) -> Placement {
+    let footprint = footprint();
+    let placement = Problem::new(&footprint, 2, 1000, holders_each).place(nodes).expect("it fits");
+    let blocks = placement.slices.iter().flat_map(|(blocks, _)| blocks.clone());
+    assert!(blocks.eq(0..footprint.example_blocks()) && placement.copies() > 0);
+    let mut is_used = vec![false; nodes.len()];
+    for &(holder, run) in &placement.runs {
+        assert!(!std::mem::replace(&mut is_used[holder], true));
+        let Candidate { memory_bytes, threads, .. } = nodes[holder];
+        assert!(footprint.allowance(run, memory_bytes, threads).is_some());
+    }
+    placement
+}
+
+fn load(nodes: &mut [Candidate], placement: &Placement) {
+    placement.runs.iter().for_each(|&(node, run)| nodes[node].held = Some(run));
+}
+
+#[test]
+fn more_memory_gives_fewer_slices_with_more_holders() {
+    let [tight, roomy] = [256 << 20, 1 << 30].map(|memory| place(&nodes(24, memory), None));
+    assert!(roomy.slices.len() < tight.slices.len());
+    assert!(roomy.copies() > tight.copies());
+    assert!(roomy.epoch_seconds < tight.epoch_seconds);
+}
+
+#[test]
+fn nodes_that_would_gain_nothing_are_left_for_other_jobs() {
+    assert!(place(&nodes(5000, 1 << 30), None).nodes() < 1000);
+}
+
+#[test]
+fn a_number_of_holders_that_was_asked_for_is_kept_as_far_as_the_nodes_allow() {
+    let holders = |count| place(&nodes(count, 1 << 30), Some(5)).copies();
+    assert_eq!(holders(100), 5);
+    assert!((1..5).contains(&holders(6)));
+}
+
+#[test]
+fn losing_one_of_many_holders_moves_no_data() {
+    let mut nodes = nodes(48, 1 << 30);
+    let before = place(&nodes, None);
+    load(&mut nodes, &before);
+    nodes.remove(before.runs[0].0);
+    let after = place(&nodes, None);
+    assert_eq!((after.slices.len(), after.load_seconds), (before.slices.len(), 0.0));
+}
+
+#[test]
+fn a_very_slow_link_loses_its_slice_to_a_spare_node() {
+    let mut nodes = nodes(24, 256 << 20);
+    let before = place(&nodes, Some(1));
+    load(&mut nodes, &before);
+    nodes.extend(self::nodes(1, 256 << 20));
+    let slow = before.runs[3].0;
+    (nodes[slow].pace.link_bytes_per_second, nodes[slow].straggler) = (2e6, true);
+    assert!(place(&nodes, Some(1)).runs.iter().all(|it| it.0 != slow));
+}
+
+#[test]
+fn a_job_gets_no_more_threads_than_it_has_laps() {
+    let config = Config { exact: true, ..Config::default() };
+    let layout = Layout::estimate(&config, Shape::new(2_000_000, 60_000_000, 200_000, 3_000));
+    let footprint = Footprint::estimated(Arc::new(layout));
+    let placement = Problem::new(&footprint, 2, 10, None).place(&nodes(246, 4 << 30)).unwrap();
+    assert_eq!(footprint.layout().class_blocks(), 94);
+    assert!((40..=110).contains(&placement.nodes()), "{} nodes", placement.nodes());
+}
+
+#[test]
+fn a_number_of_nodes_that_has_no_divisors_is_used_in_full() {
+    assert_eq!(place(&nodes(23, 512 << 20), None).nodes(), 23);
+}
+
+#[test]
+fn nodes_that_come_back_join_the_slices_that_were_cut_without_them() {
+    let mut nodes = nodes(42, 512 << 20);
+    let before = place(&nodes, None);
+    load(&mut nodes, &before);
+    nodes.extend(self::nodes(9, 512 << 20));
+    assert!(place(&nodes, None).nodes() >= 48);
+}

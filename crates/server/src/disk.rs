@@ -1,0 +1,248 @@
+//! A real folder of files that are written once.
+//!
+//! A file is written under a temporary name, fsynced, and only then renamed, so a power loss never
+//! leaves a finished name on unfinished bytes.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    ops::Range,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use rotamax_base::{Error, Result};
+use rotamax_runtime::{Disk, NewFile, OpenFile};
+use rustix::fs::{FallocateFlags, fallocate};
+use tempfile::NamedTempFile;
+
+const UNFINISHED: &str = ".unfinished-";
+
+pub struct Folder {
+    path: PathBuf,
+    supports_packs: bool,
+}
+
+impl Folder {
+    /// Removes whatever an earlier process left unfinished, so the caller must hold the lock.
+    pub fn open(path: &Path) -> Result<Self> {
+        let prepare = || {
+            fs::create_dir_all(path)?;
+            let path = path.canonicalize()?;
+            for entry in fs::read_dir(&path)? {
+                let entry = entry?;
+                if entry.file_name().to_string_lossy().starts_with(UNFINISHED) {
+                    fs::remove_file(entry.path())?;
+                }
+            }
+            // A file's name is no use unless the names of the folders above it are durable too.
+            for folder in path.ancestors().filter_map(|folder| File::open(folder).ok()) {
+                let _ = folder.sync_all();
+            }
+            Ok(Self { supports_packs: supports_packs(&path), path })
+        };
+        prepare().map_err(at(path))
+    }
+
+    /// What its files take of the disk. A file with several names counts once, and its holes do not.
+    pub fn held_bytes(&self) -> Result<u64> {
+        let entries = fs::read_dir(&self.path).map_err(at(&self.path))?;
+        let files = entries.filter_map(|entry| entry.ok()?.metadata().ok());
+        Ok(files.map(|file| file.blocks() * 512 / file.nlink().max(1)).sum())
+    }
+}
+
+/// Tries a hard link and a hole. A disk that is only full, or failing for now, is not held against it.
+fn supports_packs(folder: &Path) -> bool {
+    let attempt = || {
+        let mut file = NamedTempFile::with_prefix_in(UNFINISHED, folder)?;
+        let link = file.path().with_extension("link");
+        fs::hard_link(file.path(), &link).and_then(|()| fs::remove_file(&link))?;
+        file.write_all(&[0])?;
+        punch_hole(file.as_file(), 0..1)
+    };
+    let is_refusal = |error: &io::Error| {
+        matches!(error.kind(), io::ErrorKind::Unsupported | io::ErrorKind::PermissionDenied)
+    };
+    let refusal = attempt().err().filter(is_refusal).inspect(|error| {
+        tracing::warn!(
+            "{} lacks hard links or sparse files ({error}), so saving small objects will be slow",
+            folder.display()
+        )
+    });
+    refusal.is_none()
+}
+
+fn punch_hole(file: &File, range: Range<u64>) -> io::Result<()> {
+    let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    Ok(fallocate(file, mode, range.start, range.end - range.start)?)
+}
+
+/// Nine tenths of the free space under `path`: the rest is left for logs, etcd and neighbours.
+pub fn usable_bytes(path: &Path) -> Result<u64> {
+    let space = rustix::fs::statvfs(path).map_err(|error| at(path)(error.into()))?;
+    Ok(space.f_bavail * space.f_frsize / 10 * 9)
+}
+
+fn at(path: &Path) -> impl Fn(io::Error) -> Error {
+    move |error| Error::from(error).at(path.display())
+}
+
+impl Disk for Folder {
+    fn list(&self) -> Result<Vec<(String, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path).map_err(at(&self.path))? {
+            let entry = entry.map_err(at(&self.path))?;
+            if let (Ok(name), Ok(metadata)) = (entry.file_name().into_string(), entry.metadata())
+                && metadata.is_file()
+                && !name.starts_with(UNFINISHED)
+            {
+                files.push((name, metadata.len()));
+            }
+        }
+        files.sort();
+        Ok(files)
+    }
+
+    fn create(&self) -> Result<Box<dyn NewFile>> {
+        let file = NamedTempFile::with_prefix_in(UNFINISHED, &self.path).map_err(at(&self.path))?;
+        Ok(Box::new(Unfinished(file)))
+    }
+
+    fn open(&self, name: &str) -> Result<Arc<dyn OpenFile>> {
+        let path = self.path.join(name);
+        let file = File::open(&path).map_err(at(&path))?;
+        Ok(Arc::new(Finished { file, path }))
+    }
+
+    /// The removal is not made durable. A copy that comes back is reported, and removed again.
+    fn remove(&self, name: &str) -> Result<()> {
+        let path = self.path.join(name);
+        fs::remove_file(&path).map_err(at(&path))
+    }
+
+    fn supports_packs(&self) -> bool {
+        self.supports_packs
+    }
+
+    fn sync_removals(&self) -> Result<()> {
+        File::open(&self.path).and_then(|folder| folder.sync_all()).map_err(at(&self.path))
+    }
+
+    /// Only whole blocks are punched, so that a block that holds wanted bytes is never written again.
+    fn punch_holes(&self, name: &str, ranges: &[Range<u64>]) -> Result<()> {
+        let path = self.path.join(name);
+        let punch = || {
+            let file = File::options().write(true).open(&path)?;
+            let file_bytes = file.metadata()?.size();
+            let block_bytes = rustix::fs::fstatvfs(&file)?.f_frsize.max(1);
+            let whole_blocks = |range: &Range<u64>| {
+                let end = range.end + if range.end == file_bytes { block_bytes - 1 } else { 0 };
+                range.start.next_multiple_of(block_bytes)..end / block_bytes * block_bytes
+            };
+            let mut holes = ranges.iter().map(whole_blocks).filter(|hole| !hole.is_empty());
+            holes.try_for_each(|hole| punch_hole(&file, hole))
+        };
+        punch().map_err(at(&path))
+    }
+}
+
+struct Unfinished(NamedTempFile);
+
+impl NewFile for Unfinished {
+    fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        Ok(self.0.write_all(bytes)?)
+    }
+
+    fn finish_linked(self: Box<Self>, names: &[String], durable: bool) -> Result<()> {
+        let folder = self.0.path().parent().expect("the file is in a folder").to_owned();
+        let (last, others) = names.split_last().expect("a file needs a name");
+        if durable {
+            self.0.as_file().sync_data().map_err(at(&folder.join(last)))?;
+        }
+        let give_names = || -> io::Result<()> {
+            others.iter().try_for_each(|name| fs::hard_link(self.0.path(), folder.join(name)))?;
+            let file = self.0.persist(folder.join(last))?;
+            // The count of links is part of the file, not of the folder.
+            if durable && !others.is_empty() {
+                file.sync_all()?;
+            }
+            if durable { File::open(&folder)?.sync_all() } else { Ok(()) }
+        };
+        let remove_all = |_: &_| names.iter().for_each(|it| _ = fs::remove_file(folder.join(it)));
+        give_names().inspect_err(remove_all).map_err(at(&folder.join(last)))
+    }
+}
+
+struct Finished {
+    file: File,
+    path: PathBuf,
+}
+
+impl OpenFile for Finished {
+    /// A file that is too short, or that the disk cannot read, is a damaged copy.
+    fn read_exact_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {
+        self.file.read_exact_at(into, offset).map_err(|e| Error::damaged(e).at(self.path.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn write(disk: &Folder, bytes: &[u8], names: &[&str]) -> Result<()> {
+        let mut file = disk.create()?;
+        file.append(bytes)?;
+        file.finish_linked(&Vec::from_iter(names.iter().map(|&name| name.to_owned())), true)
+    }
+
+    #[test]
+    fn a_file_gets_all_of_its_names_or_none() {
+        let scratch = tempfile::tempdir().unwrap();
+        let disk = Folder::open(scratch.path()).unwrap();
+        write(&disk, b"abc", &["one", "two"]).unwrap();
+        assert!(write(&disk, b"de", &["three", "no/folder"]).is_err());
+        assert_eq!(disk.list().unwrap(), [("one".to_owned(), 3), ("two".to_owned(), 3)]);
+        assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 2);
+    }
+
+    #[test]
+    fn holes_free_disk_and_leave_the_other_bytes_alone() {
+        let scratch = tempfile::tempdir().unwrap();
+        let disk = Folder::open(scratch.path()).unwrap();
+        assert!(disk.supports_packs());
+        write(&disk, &[7; 1_000_000], &["one", "two"]).unwrap();
+        assert!((1_000_000..1_200_000).contains(&disk.held_bytes().unwrap()));
+        disk.punch_holes("one", &[10..20, 100..500_000, 500_100..1_000_000]).unwrap();
+        let bytes = fs::read(scratch.path().join("two")).unwrap();
+        assert_eq!(bytes.len(), 1_000_000);
+        assert_eq!([&bytes[..10], &bytes[20..100], &bytes[500_000..500_100]].concat(), [7; 190]);
+        assert!(disk.held_bytes().unwrap() < 300_000);
+    }
+
+    #[test]
+    fn only_finished_files_are_seen_or_kept() {
+        let scratch = tempfile::tempdir().unwrap();
+        let disk = Folder::open(scratch.path()).unwrap();
+        let [mut kept, mut dropped, mut crashed] = [(); 3].map(|()| disk.create().unwrap());
+        for file in [&mut kept, &mut dropped, &mut crashed] {
+            file.append(b"weights").unwrap();
+        }
+        kept.finish("kept", true).unwrap();
+        drop(dropped);
+        std::mem::forget(crashed);
+        assert_eq!(disk.list().unwrap(), [("kept".to_owned(), 7)]);
+
+        let disk = Folder::open(scratch.path()).unwrap();
+        assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 1);
+
+        let file = disk.open("kept").unwrap();
+        disk.remove("kept").unwrap();
+        let mut bytes = [0; 5];
+        file.read_exact_at(2, &mut bytes).unwrap();
+        assert_eq!(&bytes, b"ights");
+        let error = file.read_exact_at(3, &mut bytes).unwrap_err();
+        assert_eq!(error.kind, rotamax_base::ErrorKind::Damaged);
+    }
+}

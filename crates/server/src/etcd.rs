@@ -1,0 +1,276 @@
+//! A real etcd cluster, reached through whichever member answers.
+//!
+//! A member that is paused or cut off gives no error, only silence, and a lease is too short to wait
+//! for a time-out. So a call that is safe to repeat is repeated on the next member after a moment,
+//! while the first is still open. A transaction is sent once, and abandoned as soon as it is
+//! probably lost. A node keeps one connection, to a member picked at random.
+
+use std::{sync::Mutex, time::Duration};
+
+use etcd_client::{
+    Certificate, Client, CompareOp, ConnectOptions, GetOptions, GetResponse, PutOptions,
+    TlsOptions, Txn, TxnOp, TxnOpResponse,
+};
+use futures::{StreamExt, stream::FuturesUnordered};
+use rotamax_base::{Error, Result};
+use rotamax_runtime::{
+    Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict, async_trait,
+};
+use rotamax_transport::{Credentials, Holder, Identity};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::Address;
+
+/// How long a member may be silent before the next is asked too. Only a leader renews, so it can
+/// afford to be hasty. If every node were, a slow etcd would get three times the calls.
+const RENEWAL_HEDGE: Duration = Duration::from_millis(300);
+const HEDGE: Duration = Duration::from_secs(1);
+/// The pause after a member has said no, as all of them do during an election.
+const RETRY: Duration = Duration::from_millis(50);
+const CALL_TIME: Duration = Duration::from_millis(2500);
+/// A member that is alive, under the same leader, is only waiting for its disk.
+const TRANSACTION_TIME: Duration = Duration::from_secs(6);
+/// All that etcd can send. An election reads every record, and if that were refused there would be
+/// no leader to delete any.
+const MAX_REPLY_BYTES: usize = i32::MAX as usize;
+
+#[derive(Clone)]
+pub struct EtcdTls {
+    pub identity: Identity,
+    /// The name in the members' certificates, if it is not their host's.
+    pub server_name: Option<String>,
+}
+
+impl EtcdTls {
+    pub fn of(credentials: &Credentials, holder: Holder) -> Result<Self> {
+        let server_name = Some(Holder::Etcd.server_name());
+        Ok(Self { identity: credentials.identity(holder)?, server_name })
+    }
+}
+
+/// The connection is made by the first call. A member without a leader refuses every call.
+pub async fn connect_to_member(
+    address: &Address,
+    tls: Option<&EtcdTls>,
+) -> Result<Client, etcd_client::Error> {
+    let options = ConnectOptions::new().with_require_leader(true).with_connect_timeout(CALL_TIME);
+    let Some(EtcdTls { identity, server_name }) = tls else {
+        return Client::connect([format!("http://{address}")], Some(options)).await;
+    };
+    let tls = TlsOptions::new()
+        .domain_name(server_name.as_ref().unwrap_or(&address.host))
+        .ca_certificate(Certificate::from_pem(&identity.authority))
+        .identity(etcd_client::Identity::from_pem(&identity.certificate, &identity.key));
+    Client::connect([format!("https://{address}")], Some(options.with_tls(tls))).await
+}
+
+pub struct EtcdCluster {
+    members: Vec<Address>,
+    tls: Option<EtcdTls>,
+    favourite: Mutex<Favourite>,
+}
+
+/// The member that answered last.
+#[derive(Clone)]
+struct Favourite {
+    member: usize,
+    client: Option<Client>,
+}
+
+/// A member that has a leader, and that leader's term.
+struct Contact {
+    member: usize,
+    client: Client,
+    raft_term: u64,
+}
+
+impl EtcdCluster {
+    /// `spread` picks the first member to try. It should differ from node to node.
+    pub fn new(members: Vec<Address>, tls: Option<EtcdTls>, spread: u64) -> Self {
+        let favourite =
+            Favourite { member: (spread % members.len() as u64) as usize, client: None };
+        Self { members, tls, favourite: Mutex::new(favourite) }
+    }
+
+    /// Makes a call that is safe to repeat on one member after another, until one succeeds.
+    async fn hedged<T, F>(
+        &self,
+        hedge: Duration,
+        call: impl Fn(Client) -> F,
+    ) -> Result<(usize, Client, T)>
+    where
+        F: Future<Output = Result<T, etcd_client::Error>>,
+    {
+        let Favourite { member: first, client } = self.favourite.lock().unwrap().clone();
+        let mut clients = vec![None; self.members.len()];
+        clients[first] = client;
+        let mut turns = (0..self.members.len()).cycle().skip(first);
+        let mut open = FuturesUnordered::new();
+        let (mut next_turn, deadline) = (Instant::now(), Instant::now() + CALL_TIME);
+        let mut failure = Error::unavailable("no member answers");
+        while Instant::now() < deadline {
+            if Instant::now() >= next_turn {
+                let member = turns.next().expect("there is a member");
+                let client = match &clients[member] {
+                    Some(client) => client.clone(),
+                    None => clients[member].insert(self.connect(member).await?).clone(),
+                };
+                let answer = call(client.clone());
+                open.push(async move { (member, client, answer.await) });
+                next_turn = Instant::now() + hedge;
+            }
+            tokio::select! {
+                biased;
+                Some((member, client, answer)) = open.next() => match answer {
+                    Ok(value) => {
+                        self.favour(member, Some(client.clone()));
+                        return Ok((member, client, value));
+                    }
+                    Err(error) => {
+                        failure = self.explain(member, error);
+                        next_turn = next_turn.min(Instant::now() + RETRY);
+                    }
+                },
+                () = sleep_until(next_turn.min(deadline)) => {}
+            }
+        }
+        // After a partition, a new connection works long before TCP has revived the old one.
+        self.favour((first + 1) % self.members.len(), None);
+        Err(failure.at("etcd"))
+    }
+
+    async fn connect(&self, member: usize) -> Result<Client> {
+        let client = connect_to_member(&self.members[member], self.tls.as_ref()).await;
+        client.map_err(|error| self.explain(member, error))
+    }
+
+    fn favour(&self, member: usize, client: Option<Client>) {
+        *self.favourite.lock().unwrap() = Favourite { member, client };
+    }
+
+    fn explain(&self, member: usize, error: etcd_client::Error) -> Error {
+        let why = match error {
+            etcd_client::Error::GRpcStatus(status) => status.message().to_owned(),
+            other => other.to_string(),
+        };
+        Error::unavailable(why).at(&self.members[member])
+    }
+
+    async fn contact(&self) -> Result<Contact> {
+        let (member, client, reply) = self
+            .hedged(HEDGE, |mut client| async move {
+                client.get("/", Some(GetOptions::new().with_serializable())).await
+            })
+            .await?;
+        Ok(Contact { member, client, raft_term: reply.header().map_or(0, |h| h.raft_term()) })
+    }
+
+    /// Returns when a transaction sent through `sent` is unlikely ever to be answered. etcd drops a
+    /// proposal silently when its leader changes.
+    async fn lose_hope(&self, sent: &Contact) -> Error {
+        let deadline = Instant::now() + TRANSACTION_TIME;
+        let mut pause = RENEWAL_HEDGE;
+        while Instant::now() < deadline {
+            sleep(pause).await;
+            pause = (2 * pause).min(HEDGE);
+            match self.contact().await {
+                Ok(now) if (now.member, now.raft_term) == (sent.member, sent.raft_term) => {}
+                Ok(_) => return Error::unavailable("etcd: a member failed during a transaction"),
+                Err(error) => return error,
+            }
+        }
+        Error::unavailable(format!("etcd: a transaction took over {TRANSACTION_TIME:?}"))
+    }
+}
+
+#[async_trait]
+impl Etcd for EtcdCluster {
+    async fn transact(&self, transaction: Transaction) -> Result<Verdict> {
+        // One cheap read first, so that the only attempt is not spent on a member known to be bad.
+        let contact = self.contact().await?;
+        let when: Vec<_> = transaction.when.into_iter().map(comparison).collect();
+        let then: Vec<_> = transaction.then.into_iter().map(operation).collect();
+        let mut store = contact.client.kv_client().max_decoding_message_size(MAX_REPLY_BYTES);
+        let reply = tokio::select! {
+            biased;
+            reply = store.txn(Txn::new().when(when).and_then(then)) => {
+                reply.map_err(|error| self.explain(contact.member, error).at("etcd"))?
+            }
+            error = self.lose_hope(&contact) => return Err(error),
+        };
+        let mut read = Vec::new();
+        for response in reply.op_responses() {
+            if let TxnOpResponse::Get(found) = response {
+                read.extend(key_values(found));
+            }
+        }
+        let revision = reply.header().map_or(0, |header| header.revision() as u64);
+        Ok(Verdict { applied: reply.succeeded(), revision, read })
+    }
+
+    async fn peek(&self, prefix: &str) -> Result<Vec<KeyValue>> {
+        let call = |client: Client| async move {
+            let mut store = client.kv_client().max_decoding_message_size(MAX_REPLY_BYTES);
+            store.get(prefix, Some(GetOptions::new().with_prefix().with_serializable())).await
+        };
+        Ok(key_values(self.hedged(HEDGE, call).await?.2).collect())
+    }
+
+    /// A repeated call leaves a spare lease, which holds nothing and soon expires.
+    async fn grant(&self, ttl_seconds: u64) -> Result<LeaseId> {
+        let call =
+            |mut client: Client| async move { client.lease_grant(ttl_seconds as i64, None).await };
+        Ok(self.hedged(HEDGE, call).await?.2.id())
+    }
+
+    async fn renew(&self, lease: LeaseId) -> Result<bool> {
+        let call = |mut client: Client| async move { found(client.lease_keep_alive(lease).await) };
+        Ok(self.hedged(RENEWAL_HEDGE, call).await?.2)
+    }
+
+    async fn revoke(&self, lease: LeaseId) -> Result<()> {
+        let call = |mut client: Client| async move { found(client.lease_revoke(lease).await) };
+        self.hedged(HEDGE, call).await.map(drop)
+    }
+}
+
+/// A lease that is gone is an answer, not a failure. `etcd-client` tells them apart only in words.
+fn found<T>(reply: Result<T, etcd_client::Error>) -> Result<bool, etcd_client::Error> {
+    match reply {
+        Ok(_) => Ok(true),
+        Err(error) if error.to_string().contains("lease not found") => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
+fn comparison(compare: Compare) -> etcd_client::Compare {
+    match compare {
+        Compare::CreatedAt { key, revision } => {
+            etcd_client::Compare::create_revision(key, CompareOp::Equal, revision as i64)
+        }
+        Compare::ValueAbove { key, value } => {
+            etcd_client::Compare::value(key, CompareOp::Greater, value)
+        }
+        Compare::ValueBelow { key, value } => {
+            etcd_client::Compare::value(key, CompareOp::Less, value)
+        }
+    }
+}
+
+fn operation(operation: Operation) -> TxnOp {
+    match operation {
+        Operation::Put { key, value, lease } => {
+            TxnOp::put(key, value, lease.map(|lease| PutOptions::new().with_lease(lease)))
+        }
+        Operation::Delete { key } => TxnOp::delete(key, None),
+        Operation::Read { prefix } => TxnOp::get(prefix, Some(GetOptions::new().with_prefix())),
+    }
+}
+
+fn key_values(mut reply: GetResponse) -> impl Iterator<Item = KeyValue> {
+    reply.take_kvs().into_iter().map(|found| {
+        let created_at = found.create_revision() as u64;
+        let (key, value) = found.into_key_value();
+        KeyValue { key: String::from_utf8_lossy(&key).into_owned(), value, created_at }
+    })
+}

@@ -1,0 +1,291 @@
+//! Runs one etcd member.
+//!
+//! Raft is safe only if no member forgets what it has acknowledged, and a member cannot be sure that
+//! its disk is the one that it last wrote. If the others have a quorum without it:
+//!
+//! - With a disk that looks like its own, it has them commit a write and then resumes. That write
+//!   puts the whole log on a majority that does not include it, so nothing rests on its memory.
+//! - With a disk that is empty, is a copy, or that etcd says it cannot use, it is removed, added again as a
+//!   learner, and promoted once it has caught up. That leaves two voters for a while, neither of
+//!   which may lose its disk. So a member never gives up its vote while its own disk is good.
+//!
+//! If they have none, `roll_call` decides who starts first, and the rest then find a quorum.
+
+mod exit;
+mod roll_call;
+mod server;
+mod store;
+mod wal;
+
+use std::{
+    net::{IpAddr, SocketAddr},
+    os::unix::process::ExitStatusExt,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use etcd_client::{Client, Member, MemberAddOptions};
+use futures::future::{join_all, select_ok};
+use rotamax_base::{Error, FormatVersion, Result};
+use rotamax_runtime::{Connection, Dialer};
+use rotamax_transport::{Credentials, Holder, Link, Listener, ServerTls, TcpNetwork, TokioRuntime};
+use tokio::{
+    process::Child,
+    time::{Instant, sleep, timeout},
+};
+
+use self::{
+    roll_call::{Decision, Standing},
+    store::Store,
+};
+use crate::{Address, EtcdTls, FolderLock, connect_to_member};
+pub(crate) use server::check_version;
+
+/// A member uses three ports in a row: for nodes, for its peers, and for the roll call.
+pub const PORTS: u16 = 3;
+const PEER_PORT_OFFSET: u16 = 1;
+const ROLL_CALL_PORT_OFFSET: u16 = 2;
+
+/// The launchers' own protocol: a caller sends `()`, and the reply is a [`Standing`].
+const ROLL_CALL: FormatVersion = FormatVersion::new("the etcd launchers' protocol", 2);
+
+const BARRIER_KEY: &str = "rotamax/restarted";
+
+const CALL_TIME: Duration = Duration::from_secs(1);
+const CHANGE_TIME: Duration = Duration::from_secs(5);
+/// How long a member with a sealed disk waits for one that is missing.
+const ROLL_CALL_TIME: Duration = Duration::from_secs(5);
+/// Starts in a row that may end at once, before the launcher gives up.
+const MAX_FALSE_STARTS: u32 = 5;
+
+pub struct Settings {
+    pub folder: PathBuf,
+    /// Every member's address for nodes.
+    pub members: Vec<Address>,
+    /// Which of them this is.
+    pub advertise: Address,
+    pub listen: IpAddr,
+    pub credentials: Option<Credentials>,
+    pub election_timeout: Duration,
+}
+
+/// Returns when etcd has been killed, or cannot be kept running.
+pub async fn run(mut settings: Settings) -> Result<()> {
+    check_version()?;
+    settings.members.sort();
+    settings.members.dedup();
+    let _lock = FolderLock::acquire(&settings.folder)?;
+    let launcher = Launcher::new(settings)?;
+    launcher.answer_roll_calls()?;
+    let mut false_starts = 0;
+    let mut has_given_up = false;
+    loop {
+        let mut etcd = launcher.start(has_given_up).await?;
+        launcher.running.store(true, Relaxed);
+        let started = Instant::now();
+        let log = tokio::spawn(exit::relay_log(etcd.stderr.take().expect("it is piped")));
+        let status = tokio::select! {
+            status = etcd.wait() => status?,
+            () = launcher.get_promoted() => etcd.wait().await?,
+        };
+        launcher.running.store(false, Relaxed);
+        has_given_up = log.await.unwrap_or(false);
+        false_starts = if started.elapsed() < 2 * CHANGE_TIME { false_starts + 1 } else { 0 };
+        if status.signal().is_some() || false_starts == MAX_FALSE_STARTS {
+            return Err(Error::unavailable(format!(
+                "etcd has ended ({status}), and its disk is left as it is. If its log shows that the disk is damaged, remove the folder `data` and start again"
+            )));
+        }
+        launcher.settings.check_machine().map_err(|error| error.at("etcd cannot run"))?;
+        tracing::warn!("etcd has ended ({status}); starting it again");
+        sleep(Duration::from_millis(200)).await;
+    }
+}
+
+/// A client of any of `members` that is part of a quorum.
+pub(crate) async fn find_quorum(members: &[Address], tls: Option<&EtcdTls>) -> Option<Client> {
+    let read = async |member| {
+        let mut client = connect_to_member(member, tls).await?;
+        client.get("/", None).await?;
+        Ok::<_, etcd_client::Error>(client)
+    };
+    let reads: Vec<_> = members.iter().map(|member| Box::pin(read(member))).collect();
+    if reads.is_empty() {
+        return None;
+    }
+    Some(timeout(CALL_TIME, select_ok(reads)).await.ok()?.ok()?.0)
+}
+
+struct Launcher {
+    settings: Settings,
+    me: usize,
+    others: Vec<Address>,
+    store: Store,
+    running: Arc<AtomicBool>,
+    etcd_tls: Option<EtcdTls>,
+    dialer: Dialer,
+}
+
+impl Launcher {
+    fn new(settings: Settings) -> Result<Self> {
+        let Settings { members, advertise, credentials, .. } = &settings;
+        let me = members.iter().position(|member| member == advertise).ok_or_else(|| {
+            Error::bad_input(format!(
+                "--advertise {advertise} must be one of the members in --etcd"
+            ))
+        })?;
+        if members.iter().any(|member| member.port.checked_add(PORTS - 1).is_none()) {
+            return Err(Error::bad_input("a member also uses the two ports after its own"));
+        }
+        let etcd_tls = credentials.as_ref().map(|c| EtcdTls::of(c, Holder::Etcd)).transpose()?;
+        let network = TcpNetwork::new(etcd_tls.as_ref().map(|tls| &tls.identity), Link::new(None))?;
+        Ok(Self {
+            me,
+            others: members.iter().filter(|member| *member != advertise).cloned().collect(),
+            store: Store(settings.folder.clone()),
+            running: Arc::default(),
+            etcd_tls,
+            dialer: Dialer::new(Arc::new(network), TokioRuntime::current(), ROLL_CALL, CALL_TIME),
+            settings,
+        })
+    }
+
+    fn answer_roll_calls(&self) -> Result<()> {
+        let Settings { listen, advertise, credentials, .. } = &self.settings;
+        let address = SocketAddr::new(*listen, advertise.port + ROLL_CALL_PORT_OFFSET);
+        let tls = credentials.as_ref().map(ServerTls::new).transpose()?;
+        let (store, running) = (self.store.clone(), self.running.clone());
+        let answer = move |stream, _| {
+            let standing = Standing { running: running.load(Relaxed), disk: store.inspect() };
+            let mut connection = Connection::new(stream, TokioRuntime::current(), CALL_TIME);
+            async move {
+                if connection.accept_version(ROLL_CALL, CALL_TIME).await.is_ok()
+                    && connection.receiver.receive::<()>().await.is_ok()
+                {
+                    let _ = connection.reply(Ok(standing)).await;
+                }
+            }
+        };
+        tokio::spawn(Listener::bind(address, tls, Link::new(None))?.run(answer));
+        Ok(())
+    }
+
+    async fn call_roll(&self) -> Vec<Option<Standing>> {
+        let ask = async |member: &Address| {
+            let address = Address { port: member.port + ROLL_CALL_PORT_OFFSET, ..member.clone() };
+            let mut connection = self.dialer.connect(&address.to_string()).await.ok()?;
+            connection.sender.send(&()).await.ok()?;
+            let standing = connection.await_reply().await.ok()?;
+            standing.inspect_err(|refusal| tracing::error!("{member}: {refusal}")).ok()
+        };
+        let mut roll = join_all(self.others.iter().map(ask)).await;
+        roll.insert(self.me, Some(Standing { running: false, disk: self.store.inspect() }));
+        roll
+    }
+
+    /// Waits until it is safe to start etcd, and starts it.
+    async fn start(&self, has_given_up: bool) -> Result<Child> {
+        let began = Instant::now();
+        let mut last_reason = "";
+        loop {
+            let roll = self.call_roll().await;
+            if let Some(client) = self.quorum_of_others(&roll).await {
+                match timeout(CHANGE_TIME, self.rejoin(client, has_given_up)).await {
+                    Ok(Ok(cluster)) => return self.settings.spawn("existing", &cluster),
+                    Ok(Err(error)) => tracing::warn!("cannot rejoin yet: {error}"),
+                    Err(_) => tracing::warn!("cannot rejoin yet: the others do not answer"),
+                }
+            } else {
+                match roll_call::decide(self.me, &roll, began.elapsed() > ROLL_CALL_TIME) {
+                    Decision::Found => {
+                        tracing::info!("no member has any history: founding the cluster");
+                        return self.settings.spawn("new", &self.founders());
+                    }
+                    Decision::Resume => {
+                        tracing::info!("the others need this member: resuming from its disk");
+                        return self.settings.spawn("existing", &self.founders());
+                    }
+                    Decision::Wait(reason) if reason != last_reason => {
+                        tracing::info!("this member waits: {reason}");
+                        last_reason = reason;
+                    }
+                    Decision::Wait(_) => {}
+                }
+            }
+            sleep((began.elapsed() / 10).clamp(Duration::from_millis(20), CALL_TIME)).await;
+        }
+    }
+
+    fn founders(&self) -> Vec<String> {
+        self.settings.members.iter().map(|member| self.settings.peer_url(member)).collect()
+    }
+
+    /// Looking for a quorum can take a second, so this looks only where there may be one.
+    async fn quorum_of_others(&self, roll: &[Option<Standing>]) -> Option<Client> {
+        let stopped = roll.iter().flatten().filter(|member| !member.running).count();
+        if 2 * stopped > roll.len() {
+            return None;
+        }
+        find_quorum(&self.others, self.etcd_tls.as_ref()).await
+    }
+
+    /// Returns the peer URLs of the cluster that it has joined.
+    async fn rejoin(&self, mut client: Client, has_given_up: bool) -> Result<Vec<String>> {
+        let is_sealed = self.store.inspect().is_some_and(|disk| disk.sealed);
+        if has_given_up || !is_sealed || self.find_myself(&mut client).await?.is_none() {
+            return self.become_learner(client).await;
+        }
+        self.pass_barrier(client).await?;
+        Ok(self.founders())
+    }
+
+    /// Afterwards both others have all that was ever committed, and each refuses its vote to a
+    /// candidate that lacks any of it. So this member's vote, however old its log, elects nobody
+    /// who does.
+    async fn pass_barrier(&self, mut client: Client) -> Result<()> {
+        let name = self.settings.advertise.to_string();
+        client.put(BARRIER_KEY, name, None).await.map_err(Error::unavailable)?;
+        tracing::info!("the others hold the whole log without this member: resuming from its disk");
+        Ok(())
+    }
+
+    async fn become_learner(&self, mut client: Client) -> Result<Vec<String>> {
+        if let Some(former) = self.find_myself(&mut client).await? {
+            client.member_remove(former.id()).await.map_err(Error::unavailable)?;
+        }
+        self.store.set_aside()?;
+        let url = self.settings.peer_url(&self.settings.advertise);
+        let learner = Some(MemberAddOptions::new().with_is_learner());
+        let added = client.member_add([url], learner).await.map_err(Error::unavailable)?;
+        tracing::info!("the others have a quorum: rejoining as a learner, with an empty disk");
+        Ok(added.member_list().iter().flat_map(|member| member.peer_urls().to_vec()).collect())
+    }
+
+    async fn find_myself(&self, client: &mut Client) -> Result<Option<Member>> {
+        let url = self.settings.peer_url(&self.settings.advertise);
+        let list = client.member_list().await.map_err(Error::unavailable)?;
+        Ok(list.members().iter().find(|member| member.peer_urls().contains(&url)).cloned())
+    }
+
+    /// Returns once this member votes. etcd refuses to promote a learner that is behind.
+    async fn get_promoted(&self) {
+        let attempt = async || {
+            let mut client = find_quorum(&self.others, self.etcd_tls.as_ref()).await?;
+            let me = self.find_myself(&mut client).await.ok()??;
+            // A member has client URLs once it has applied the log as far as its own announcement.
+            if me.is_learner() && !me.client_urls().is_empty() {
+                client.member_promote(me.id()).await.ok()?;
+                tracing::info!("caught up, and promoted to a voting member");
+                return Some(());
+            }
+            (!me.is_learner()).then_some(())
+        };
+        while !self.others.is_empty() && timeout(CHANGE_TIME, attempt()).await != Ok(Some(())) {
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+}

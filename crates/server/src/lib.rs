@@ -1,0 +1,21 @@
+//! What a node needs from a real machine: its disk, etcd, the process, the listening sockets and the
+//! web page. It also starts etcd members safely, and whole clusters on one machine.
+//! It makes no decision about a job.
+
+mod address;
+mod crash;
+mod disk;
+mod etcd;
+pub mod etcd_member;
+pub mod local_cluster;
+mod lock;
+mod machine;
+pub mod process;
+mod run;
+mod web;
+
+pub use address::{Address, refuse_open_address};
+pub use disk::{Folder, usable_bytes};
+pub use etcd::{EtcdCluster, EtcdTls, connect_to_member};
+pub use lock::FolderLock;
+pub use run::{Settings, run};

@@ -1,0 +1,283 @@
+//! A whole cluster on one machine: three etcd members and any number of nodes, under one folder.
+//! `docs/operations.md` describes the folder.
+
+mod daemon;
+mod ports;
+
+use std::{
+    collections::BTreeMap,
+    ffi::OsString,
+    fs,
+    os::unix::process::ExitStatusExt,
+    path::{Path, PathBuf},
+    process::Child,
+    time::Duration,
+};
+
+pub use daemon::Daemon;
+use rotamax_base::{ByteSize, Error, FormatVersion, Result};
+use rotamax_transport::{ConnectionFile, Credentials, Holder, write_private};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use self::ports::Ports;
+use crate::{Address, EtcdTls, FolderLock, etcd_member};
+
+const SETTINGS_FILE: &str = "cluster.json";
+const SETTINGS_VERSION: FormatVersion = FormatVersion::new("the local cluster settings", 1);
+const ETCD_MEMBERS: usize = 3;
+/// The first few nodes serve the web page, so that it outlives any one of them.
+const WEB_NODES: usize = 3;
+/// A client needs only one that is up.
+const NODES_IN_CONNECTION_FILE: usize = 64;
+/// How long `up` waits while nothing gets any readier.
+const PATIENCE: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(50);
+
+/// Options of `rotamax node`, by their long names.
+pub type NodeOptions = BTreeMap<String, String>;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Settings {
+    pub etcd_ports: Vec<u16>,
+    /// What nodes may read for any user. If there are none, they read any path, but only for admins.
+    pub data_roots: Vec<String>,
+    pub every_node: NodeOptions,
+    pub nodes: Vec<LocalNode>,
+}
+
+impl Settings {
+    fn parse(bytes: &[u8]) -> Result<Self> {
+        let json: serde_json::Value = serde_json::from_slice(bytes).map_err(Error::bad_input)?;
+        // The first release did not write the number.
+        let version = json.get("version").map_or(Ok(1), u32::deserialize);
+        SETTINGS_VERSION.check(version.map_err(Error::bad_input)?)?;
+        Self::deserialize(json).map_err(Error::bad_input)
+    }
+
+    fn to_json(&self) -> String {
+        let mut json = serde_json::to_value(self).expect("keys are strings");
+        json["version"] = SETTINGS_VERSION.number().into();
+        format!("{json:#}")
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct LocalNode {
+    pub name: String,
+    pub port: u16,
+    pub web_port: Option<u16>,
+    /// These take the place of the cluster's.
+    pub options: NodeOptions,
+}
+
+pub struct LocalCluster {
+    pub folder: PathBuf,
+    pub settings: Settings,
+}
+
+impl LocalCluster {
+    /// `None` if `cluster up` has not been run on this folder.
+    pub fn open(folder: &Path) -> Result<Option<Self>> {
+        let path = folder.join(SETTINGS_FILE);
+        if !path.exists() {
+            return Ok(None);
+        }
+        let settings = Settings::parse(&fs::read(&path)?).map_err(|e| e.at(path.display()))?;
+        Ok(Some(Self { folder: folder.canonicalize()?, settings }))
+    }
+
+    /// The lock keeps two commands from starting the same process.
+    pub fn open_to_change(folder: &Path) -> Result<(Self, FolderLock)> {
+        let lock = FolderLock::acquire_within(folder, 2 * PATIENCE)?;
+        let new = Self { folder: folder.canonicalize()?, settings: Settings::default() };
+        Ok((Self::open(folder)?.unwrap_or(new), lock))
+    }
+
+    /// Adds nodes until there are `count`. It removes none.
+    pub fn grow(&mut self, count: usize) -> Result<()> {
+        let Settings { etcd_ports, nodes, .. } = &mut self.settings;
+        let mut ports = Ports::for_cluster(&self.folder)?;
+        while etcd_ports.len() < ETCD_MEMBERS {
+            etcd_ports.push(ports.take(etcd_member::PORTS)?);
+        }
+        for number in nodes.len()..count {
+            nodes.push(LocalNode {
+                name: format!("node-{number}"),
+                port: ports.take(1)?,
+                web_port: (number < WEB_NODES).then(|| ports.take(1)).transpose()?,
+                options: NodeOptions::new(),
+            });
+        }
+        Ok(())
+    }
+
+    pub fn credentials(&self) -> Credentials {
+        Credentials::at(self.folder.join("credentials"))
+    }
+
+    pub fn etcd_addresses(&self) -> Vec<Address> {
+        self.settings.etcd_ports.iter().copied().map(Address::loopback).collect()
+    }
+
+    pub fn etcd_members(&self) -> Vec<Daemon> {
+        let member = |(number, address)| {
+            let options = [("advertise".to_owned(), format!("{address}"))];
+            self.daemon("etcd", "etcd", format!("etcd-{number}"), options)
+        };
+        self.etcd_addresses().into_iter().enumerate().map(member).collect()
+    }
+
+    pub fn nodes(&self) -> Vec<Daemon> {
+        self.settings.nodes.iter().map(|node| self.node(node)).collect()
+    }
+
+    fn node(&self, node: &LocalNode) -> Daemon {
+        let mut options = self.settings.every_node.clone();
+        options.insert("name".into(), node.name.clone());
+        options.insert("host".into(), format!("simulated-{}", node.name));
+        options.insert("listen".into(), Address::loopback(node.port).to_string());
+        options
+            .extend(node.web_port.map(|port| ("web".into(), Address::loopback(port).to_string())));
+        options.extend(node.options.clone());
+        let memory = options.get("memory").and_then(|size| size.parse::<ByteSize>().ok());
+        let mut roots = self.settings.data_roots.clone();
+        if roots.is_empty() {
+            roots = vec!["/".into(), "s3://".into()];
+            options.insert("data-readers".into(), "admins".into());
+        }
+        let roots = roots.into_iter().map(|root| ("data-root".into(), root));
+        let options = options.into_iter().chain(roots);
+        let daemon = self.daemon("node", "nodes", node.name.clone(), options);
+        Daemon { memory_bytes: memory.map(|size| size.0), ..daemon }
+    }
+
+    fn daemon(
+        &self,
+        command: &str,
+        parent: &str,
+        name: String,
+        options: impl IntoIterator<Item = (String, String)>,
+    ) -> Daemon {
+        let folder = self.folder.join(parent).join(&name);
+        let etcd: Vec<_> = self.etcd_addresses().iter().map(Address::to_string).collect();
+        let mut arguments: Vec<OsString> =
+            vec![command.into(), "--dir".into(), folder.clone().into()];
+        arguments.extend(["--credentials".into(), self.credentials().folder().into()]);
+        arguments.extend(["--etcd".into(), etcd.join(",").into()]);
+        for (option, value) in options {
+            arguments.extend([format!("--{option}").into(), value.into()]);
+        }
+        let log = self.folder.join(format!("logs/{name}.log"));
+        let pid_file = self.folder.join(format!("pids/{name}.pid"));
+        Daemon { name, folder, log, pid_file, arguments, memory_bytes: None }
+    }
+
+    /// Writes the settings, the credentials if there are none, and the connection file.
+    pub fn save(&self) -> Result<ConnectionFile> {
+        let credentials = self.credentials();
+        if !credentials.exist() {
+            Credentials::create(credentials.folder(), &[])?;
+        }
+        for folder in ["logs", "pids"] {
+            fs::create_dir_all(self.folder.join(folder))?;
+        }
+        write_private(&self.folder.join(SETTINGS_FILE), &self.settings.to_json())?;
+        let nodes = self.settings.nodes.iter().take(NODES_IN_CONNECTION_FILE);
+        let file = ConnectionFile {
+            nodes: nodes.map(|node| Address::loopback(node.port).to_string()).collect(),
+            tls: Some(credentials.identity(Holder::Client)?),
+        };
+        file.save(&self.folder.join(ConnectionFile::NAME))?;
+        Ok(file)
+    }
+
+    /// Starts whatever is down. Returns once every etcd member votes and the leader knows every
+    /// node. `joined` asks the leader for the pids of the nodes that it counts as up.
+    pub async fn up(&self, joined: impl AsyncFn() -> Result<Vec<u32>>) -> Result<()> {
+        etcd_member::check_version()?;
+        let tls = EtcdTls::of(&self.credentials(), Holder::Etcd)?;
+        let (mut members, mut nodes) =
+            (Starting::new(self.etcd_members()), Starting::new(self.nodes()));
+        let (mut best, mut deadline) = (0, Instant::now() + PATIENCE);
+        loop {
+            members.tend()?;
+            let voters = self.voters(&tls).await;
+            let mut ready = voters.clone();
+            // Nodes started before there is a quorum would only log that there is none.
+            if voters.contains(&true) {
+                let pids = nodes.tend()?;
+                let joined = joined().await?;
+                ready.extend(pids.iter().map(|pid| joined.contains(pid)));
+            }
+            let Some(late) = ready.iter().position(|ready| !ready) else { return Ok(()) };
+            let count = ready.iter().filter(|ready| **ready).count();
+            if count > best {
+                (best, deadline) = (count, Instant::now() + PATIENCE);
+            } else if Instant::now() > deadline {
+                let (late, _) = members.0.iter().chain(&nodes.0).nth(late).expect("it is listed");
+                let message = format!("{} is not ready; {}", late.name, late.last_words());
+                return Err(Error::unavailable(message));
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// For each etcd member, whether it votes in a quorum. A learner refuses the read.
+    pub async fn voters(&self, tls: &EtcdTls) -> Vec<bool> {
+        let votes = async |member| etcd_member::find_quorum(&[member], Some(tls)).await.is_some();
+        futures::future::join_all(self.etcd_addresses().into_iter().map(votes)).await
+    }
+
+    /// Ends every process, and keeps the folder. Returns how many were running.
+    pub async fn down(&self) -> Result<usize> {
+        let mut left: Vec<_> = self.nodes().into_iter().chain(self.etcd_members()).collect();
+        let is_running = |daemon: &Daemon| daemon.pid().or(daemon.etcd_pid()).is_some();
+        left.retain(is_running);
+        let running = left.len();
+        let end = async {
+            while !left.is_empty() {
+                left.iter().for_each(Daemon::kill);
+                sleep(POLL).await;
+                left.retain(is_running);
+            }
+        };
+        match timeout(PATIENCE, end).await {
+            Ok(()) => Ok(running),
+            Err(_) => Err(Error::unavailable(format!("{} will not end", left[0].name))),
+        }
+    }
+}
+
+/// Daemons, each with its process if this command started it.
+struct Starting(Vec<(Daemon, Option<Child>)>);
+
+impl Starting {
+    fn new(daemons: Vec<Daemon>) -> Self {
+        Self(daemons.into_iter().map(|daemon| (daemon, None)).collect())
+    }
+
+    /// Starts those that are down, and returns every pid. It is called again and again, because a
+    /// process that was killed a moment ago may look alive at first.
+    fn tend(&mut self) -> Result<Vec<u32>> {
+        let tend = |(daemon, child): &mut (Daemon, Option<Child>)| {
+            if let Some(running) = child {
+                match running.try_wait()? {
+                    None => return Ok(running.id()),
+                    // Someone killed it, which says nothing about whether it can run.
+                    Some(status) if status.signal() == Some(libc::SIGKILL) => {}
+                    Some(_) => {
+                        let message =
+                            format!("{} cannot start; {}", daemon.name, daemon.last_words());
+                        return Err(Error::unavailable(message));
+                    }
+                }
+            }
+            match daemon.pid() {
+                Some(pid) => Ok(pid),
+                None => Ok(child.insert(daemon.spawn()?).id()),
+            }
+        };
+        self.0.iter_mut().map(tend).collect()
+    }
+}

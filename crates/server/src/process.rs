@@ -1,0 +1,67 @@
+//! Makes this process fit a hard memory budget, and reads what a process uses.
+
+use std::{fs, io, time::Duration};
+
+use rotamax_base::Result;
+use rotamax_planner::allocator_slack_bytes;
+use tokio::runtime::{Builder, Runtime};
+
+/// Stacks count in full against `RLIMIT_DATA`, touched or not.
+const STACK_BYTES: usize = 512 << 10;
+/// Beside the threads for arithmetic: enough that a few slow fsyncs do not hold up a read.
+const DISK_THREADS: usize = 6;
+/// One thread encrypts and copies about as much as this many threads' tiles ask for.
+const THREADS_PER_NETWORK_THREAD: usize = 6;
+
+/// Call it before any thread is started.
+pub fn prepare(threads: usize, memory_bytes: u64) -> Result<Runtime> {
+    crate::crash::install()?;
+    rotamax_base::limit_allocator_slack(allocator_slack_bytes(memory_bytes));
+    allow_many_sockets();
+    let mut builder = match threads.div_ceil(THREADS_PER_NETWORK_THREAD) {
+        0 | 1 => Builder::new_current_thread(),
+        network_threads => {
+            let mut builder = Builder::new_multi_thread();
+            builder.worker_threads(network_threads);
+            builder
+        }
+    };
+    builder.enable_all().max_blocking_threads(threads + DISK_THREADS);
+    // A thread that has ended may not be startable again once the budget is nearly used.
+    builder.thread_stack_size(STACK_BYTES).thread_keep_alive(Duration::from_secs(24 * 3600));
+    Ok(builder.build()?)
+}
+
+/// A leader has a socket for each node, and the usual soft limit is 1,024.
+fn allow_many_sockets() {
+    if let Ok((_, hard)) = rlimit::Resource::NOFILE.get() {
+        let _ = rlimit::Resource::NOFILE.set(hard, hard);
+    }
+}
+
+/// The holes that a burst of small allocations leaves in the heap would otherwise stay resident,
+/// and count against the budget beside whatever is leased next.
+pub async fn trim_heap() {
+    loop {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        // SAFETY: `malloc_trim` takes no pointer, and locks the heap itself.
+        #[cfg(target_env = "gnu")]
+        unsafe {
+            libc::malloc_trim(0);
+        }
+    }
+}
+
+/// Resident bytes, mapped files included: now, and at their peak.
+pub fn resident_bytes(pid: u32) -> io::Result<(u64, u64)> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
+    let field = |name: &str| {
+        let line = status.lines().find_map(|line| line.strip_prefix(name))?;
+        Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
+    };
+    field("VmRSS:").zip(field("VmHWM:")).ok_or_else(|| io::Error::other("the process has ended"))
+}
+
+pub fn host_name() -> Result<String> {
+    Ok(fs::read_to_string("/proc/sys/kernel/hostname")?.trim().to_owned())
+}

@@ -1,0 +1,105 @@
+//! Puts the real world under a node's logic, and opens its ports.
+
+use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc};
+
+use rotamax_base::Result;
+use rotamax_transport::{
+    BitRate, Credentials, Holder, Link, Listener, ServerTls, TcpNetwork, TokioRuntime,
+};
+use rotamax_wire::{NodeSpec, Peer, Timeouts};
+use rotamax_worker::{Host, Node};
+
+use crate::{
+    Address, EtcdCluster, EtcdTls, Folder, FolderLock,
+    machine::{DataRoots, ThisMachine},
+    process, usable_bytes, web,
+};
+
+pub struct Settings {
+    pub folder: PathBuf,
+    pub name: String,
+    pub host: String,
+    pub zone: Option<String>,
+    pub listen: SocketAddr,
+    pub advertise: Address,
+    pub web: Option<SocketAddr>,
+    pub etcd: Vec<Address>,
+    pub etcd_tls: Option<EtcdTls>,
+    pub credentials: Option<Credentials>,
+    pub data_roots: Vec<String>,
+    /// The data roots are closed to users who are not admins.
+    pub only_admins_read_files: bool,
+    pub threads: u32,
+    pub memory_bytes: u64,
+    /// By default, most of what the file system has left.
+    pub disk_bytes: Option<u64>,
+    pub link_rate: Option<BitRate>,
+    pub timeouts: Timeouts,
+}
+
+impl Settings {
+    fn spec(&self, host: &Host, objects: &Folder) -> Result<NodeSpec> {
+        let disk_bytes = match self.disk_bytes {
+            Some(bytes) => bytes,
+            None => objects.held_bytes()? + usable_bytes(&self.folder)?,
+        };
+        Ok(NodeSpec {
+            peer: Peer {
+                name: self.name.as_str().into(),
+                address: self.advertise.to_string().into(),
+            },
+            host: self.host.clone(),
+            zone: self.zone.clone(),
+            version: rotamax_base::RELEASE.into(),
+            incarnation: host.runtime.random(),
+            pid: std::process::id(),
+            threads: self.threads,
+            memory_bytes: self.memory_bytes,
+            disk_bytes,
+            only_admins_read_files: self.only_admins_read_files,
+        })
+    }
+}
+
+/// Takes over the process. It returns only if the node cannot start.
+pub fn run(settings: Settings) -> Result<Infallible> {
+    let _lock = FolderLock::acquire(&settings.folder)?;
+    process::prepare(settings.threads as usize, settings.memory_bytes)?.block_on(serve(settings))
+}
+
+async fn serve(mut settings: Settings) -> Result<Infallible> {
+    let link = Link::new(settings.link_rate);
+    let tls = settings.credentials.as_ref().map(ServerTls::new).transpose()?;
+    let listener = Listener::bind(settings.listen, tls.clone(), link.clone())?;
+    let web = settings.web.map(|address| web::bind(address, tls, link.clone())).transpose()?;
+    if settings.advertise.port == 0 {
+        settings.advertise.port = listener.address().port();
+    }
+    let objects = Arc::new(Folder::open(&settings.folder.join("objects"))?);
+    let host = real_host(&settings, link, objects.clone())?;
+    let node = Node::start(settings.spec(&host, &objects)?, settings.timeouts, host).await?;
+    tracing::info!("{} is listening as {}", settings.name, settings.advertise);
+    tokio::spawn(process::trim_heap());
+    if let Some(web) = web {
+        tokio::spawn(web::serve(web, node.clone()));
+    }
+    let serve = move |stream, caller| {
+        let node = node.clone();
+        async move { node.serve(stream, caller).await }
+    };
+    Ok(listener.run(serve).await)
+}
+
+fn real_host(settings: &Settings, link: Arc<Link>, objects: Arc<Folder>) -> Result<Host> {
+    let runtime = TokioRuntime::current();
+    let identity = settings.credentials.as_ref().map(|c| c.identity(Holder::Node)).transpose()?;
+    let etcd = EtcdCluster::new(settings.etcd.clone(), settings.etcd_tls.clone(), runtime.random());
+    Ok(Host {
+        runtime,
+        network: Arc::new(TcpNetwork::new(identity.as_ref(), link.clone())?),
+        disk: objects,
+        records_disk: Arc::new(Folder::open(&settings.folder.join("records"))?),
+        etcd: Arc::new(etcd),
+        machine: Arc::new(ThisMachine { roots: DataRoots::new(&settings.data_roots)?, link }),
+    })
+}

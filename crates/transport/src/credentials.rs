@@ -1,0 +1,255 @@
+//! A cluster's certificates.
+//!
+//! There are two authorities. One signs for nodes and etcd members, and the other for clients. etcd
+//! trusts only the first, so a client cannot reach it, and a node tells a client from a peer by who
+//! signed. The first authority's key is thrown away once it has signed. The second's is kept in the
+//! folder, to sign for new users.
+
+use std::{
+    fs,
+    io::Write,
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose,
+};
+use rotamax_base::{Error, Result, UserCertificate};
+use serde::{Deserialize, Serialize};
+
+const CLIENT_AUTHORITY: &str = "rotamax clients";
+const FIRST_ADMIN_LIFETIME: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holder {
+    Node,
+    Etcd,
+    /// The first admin: whoever made the credentials.
+    Client,
+}
+
+impl Holder {
+    fn file_stem(self) -> &'static str {
+        match self {
+            Self::Node => "node",
+            Self::Etcd => "etcd",
+            Self::Client => "client",
+        }
+    }
+
+    /// What a caller checks instead of the host's name, so that one certificate serves any machine.
+    pub fn server_name(self) -> String {
+        format!("{}.rotamax.internal", self.file_stem())
+    }
+}
+
+/// What a caller needs for mutual TLS, as PEM text.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Identity {
+    /// Who must have signed for the other end.
+    pub authority: String,
+    pub certificate: String,
+    pub key: String,
+}
+
+impl Identity {
+    pub fn read(authority: &Path, certificate: &Path, key: &Path) -> Result<Self> {
+        Ok(Self { authority: read(authority)?, certificate: read(certificate)?, key: read(key)? })
+    }
+
+    /// The user that the certificate names.
+    pub fn user(&self) -> Result<UserCertificate> {
+        let chain = crate::pem::certificates(&self.certificate)?;
+        read_user_certificate(chain.first().map_or(&[], |leaf| leaf))
+    }
+}
+
+/// Reads a certificate in DER form. It does not check the signature.
+pub(crate) fn read_user_certificate(der: &[u8]) -> Result<UserCertificate> {
+    let read = || {
+        let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
+        Some(UserCertificate {
+            name: certificate.subject().iter_common_name().next()?.as_str().ok()?.to_owned(),
+            serial: u64::try_from(&certificate.serial).ok()?,
+            expires_at: u64::try_from(certificate.validity().not_after.timestamp()).ok()?,
+        })
+    };
+    read().ok_or_else(|| {
+        Error::bad_input("the certificate names no user; make one with `rotamax user add`")
+    })
+}
+
+/// The name of the person who is running this process, if it is fit to be a user's name.
+pub fn login_name() -> Option<String> {
+    let names = ["USER", "LOGNAME"].into_iter().filter_map(|variable| std::env::var(variable).ok());
+    names.into_iter().find(|name| UserCertificate::check_name(name).is_ok())
+}
+
+/// A folder of PEM files. A machine needs only the authorities and its own pair.
+#[derive(Clone, Debug)]
+pub struct Credentials {
+    folder: PathBuf,
+}
+
+impl Credentials {
+    pub fn at(folder: impl Into<PathBuf>) -> Self {
+        Self { folder: folder.into() }
+    }
+
+    /// `hosts` are the names or addresses of the etcd members' machines, which etcd insists on
+    /// finding in its peers' certificates, and of any node that a browser will visit.
+    pub fn create(folder: &Path, hosts: &[String]) -> Result<Self> {
+        let credentials = Self::at(folder);
+        if credentials.exist() {
+            let message = "holds credentials already, and new ones would lock their users out";
+            return Err(Error::bad_input(format!("{} {message}", folder.display())));
+        }
+        let files = credentials.issue(hosts).map_err(|e| Error::bad_input(e).at("a host name"))?;
+        fs::create_dir_all(folder).map_err(|error| Error::from(error).at(folder.display()))?;
+        for (path, text) in files {
+            write_private(&path, &text)?;
+        }
+        Ok(credentials)
+    }
+
+    pub fn exist(&self) -> bool {
+        self.authority_path().exists()
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    pub fn authority_path(&self) -> PathBuf {
+        self.folder.join("ca.pem")
+    }
+
+    pub fn certificate_path(&self, holder: Holder) -> PathBuf {
+        self.folder.join(holder.file_stem()).with_extension("pem")
+    }
+
+    pub fn key_path(&self, holder: Holder) -> PathBuf {
+        self.folder.join(holder.file_stem()).with_extension("key")
+    }
+
+    pub fn identity(&self, holder: Holder) -> Result<Identity> {
+        Identity::read(
+            &self.authority_path(),
+            &self.certificate_path(holder),
+            &self.key_path(holder),
+        )
+    }
+
+    /// Signs a certificate for a user. The cluster accepts it only once an admin has registered it.
+    pub fn issue_user(&self, name: &str, lifetime: Duration) -> Result<Identity> {
+        UserCertificate::check_name(name)?;
+        let key = KeyPair::from_pem(&read(&self.client_authority_key_path())?);
+        let issuer =
+            Issuer::new(authority_params(CLIENT_AUTHORITY), key.map_err(Error::bad_input)?);
+        // 53 bits, which any reader of JSON can hold exactly.
+        let serial = getrandom::u64().map_err(Error::unavailable)? >> 12 | 1 << 52;
+        let key = new_key().map_err(Error::bad_input)?;
+        let certificate = user_leaf(name, serial, lifetime).signed_by(&key, &issuer);
+        Ok(Identity {
+            authority: read(&self.authority_path())?,
+            certificate: certificate.map_err(Error::bad_input)?.pem(),
+            key: key.serialize_pem(),
+        })
+    }
+
+    fn client_authority_key_path(&self) -> PathBuf {
+        self.folder.join("client-ca.key")
+    }
+
+    pub(crate) fn client_authority(&self) -> Result<String> {
+        read(&self.client_authority_path())
+    }
+
+    fn client_authority_path(&self) -> PathBuf {
+        self.folder.join("client-ca.pem")
+    }
+
+    fn issue(&self, hosts: &[String]) -> Result<Vec<(PathBuf, String)>, rcgen::Error> {
+        let (members, clients) = (authority("rotamax members")?, authority(CLIENT_AUTHORITY)?);
+        let mut files = Vec::new();
+        for (holder, issuer) in
+            [(Holder::Node, &members), (Holder::Etcd, &members), (Holder::Client, &clients)]
+        {
+            let key = new_key()?;
+            let certificate = leaf(holder, hosts)?.signed_by(&key, issuer)?;
+            files.push((self.certificate_path(holder), certificate.pem()));
+            files.push((self.key_path(holder), key.serialize_pem()));
+        }
+        files.push((self.client_authority_path(), clients.pem()));
+        files.push((self.client_authority_key_path(), clients.key().serialize_pem()));
+        // Last, because it marks the folder as complete.
+        files.push((self.authority_path(), members.pem()));
+        Ok(files)
+    }
+}
+
+/// Not the default, P-384, which ring has no fast code for. A new leader shakes hands with every node.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
+fn authority(name: &str) -> Result<CertifiedIssuer<'static, KeyPair>, rcgen::Error> {
+    CertifiedIssuer::self_signed(authority_params(name), new_key()?)
+}
+
+fn authority_params(name: &str) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}
+
+fn user_leaf(name: &str, serial: u64, lifetime: Duration) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.serial_number = Some(serial.into());
+    params.not_after = (SystemTime::now() + lifetime).into();
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+    params.use_authority_key_identifier_extension = true;
+    params
+}
+
+fn leaf(holder: Holder, hosts: &[String]) -> Result<CertificateParams, rcgen::Error> {
+    if holder == Holder::Client {
+        let name = login_name().unwrap_or_else(|| "admin".to_owned());
+        return Ok(user_leaf(&name, UserCertificate::FIRST_ADMIN_SERIAL, FIRST_ADMIN_LIFETIME));
+    }
+    let mut names = vec![holder.server_name()];
+    names.extend(["localhost", "127.0.0.1", "::1"].map(String::from));
+    names.extend_from_slice(hosts);
+    let mut params = CertificateParams::new(names)?;
+    params.distinguished_name.push(DnType::CommonName, holder.server_name());
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
+    params.use_authority_key_identifier_extension = true;
+    Ok(params)
+}
+
+fn read(path: &Path) -> Result<String> {
+    fs::read_to_string(path).map_err(|error| Error::bad_input(error).at(path.display()))
+}
+
+/// Replaces a file atomically and durably. Only its owner can read the new one.
+pub fn write_private(path: &Path, text: &str) -> Result<()> {
+    let write = || -> std::io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let folder = path.parent().unwrap_or(&path);
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        fs::File::open(folder)?.sync_all()
+    };
+    write().map_err(|error| Error::from(error).at(path.display()))
+}

@@ -1,0 +1,53 @@
+//! The clock and the threads of a tokio runtime.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::{BoxFuture, FutureExt};
+use rotamax_runtime::Runtime;
+use tokio::{runtime::Handle, time::Instant};
+
+pub struct TokioRuntime {
+    handle: Handle,
+    origin: Instant,
+}
+
+impl TokioRuntime {
+    /// The tokio runtime that the caller runs on.
+    pub fn current() -> Arc<dyn Runtime> {
+        Self::on(Handle::current())
+    }
+
+    /// `handle` must have its time and I/O drivers enabled.
+    pub fn on(handle: Handle) -> Arc<dyn Runtime> {
+        Arc::new(Self { handle, origin: Instant::now() })
+    }
+}
+
+impl Runtime for TokioRuntime {
+    fn now(&self) -> Duration {
+        self.origin.elapsed()
+    }
+
+    fn unix_time(&self) -> Duration {
+        std::time::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        let _entered = self.handle.enter();
+        tokio::time::sleep(duration).boxed()
+    }
+
+    fn spawn_boxed(&self, task: BoxFuture<'static, ()>) {
+        self.handle.spawn(task);
+    }
+
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        self.handle.spawn_blocking(work);
+    }
+
+    /// From the system, because incarnations and submission keys must differ between processes,
+    /// even forked ones.
+    fn random(&self) -> u64 {
+        getrandom::u64().expect("the system has a source of randomness")
+    }
+}

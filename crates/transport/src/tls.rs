@@ -1,0 +1,113 @@
+//! Mutual TLS 1.3, for both ends.
+
+use std::sync::Arc;
+
+use rotamax_base::{Caller, Error, Result};
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    client::Resumption,
+    crypto::{CryptoProvider, ring},
+    pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
+    server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier},
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::{
+    Credentials, Holder, Identity,
+    credentials::read_user_certificate,
+    pem::{certificates, unusable},
+};
+
+/// Every class block is encrypted at every hop, so there is one cipher: the cheapest. Ingest on a
+/// large cluster makes a million connections, so the key exchange is also the cheapest that both ends
+/// know. The library's first choice, P-384, took over half of its processor time.
+#[allow(
+    deprecated,
+    reason = "ring lacks post-quantum key exchange, but is small and quick to build"
+)]
+fn provider() -> Arc<CryptoProvider> {
+    let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
+}
+
+fn key(identity: &Identity) -> Result<PrivateKeyDer<'static>> {
+    PrivateKeyDer::from_pem_slice(identity.key.as_bytes()).map_err(unusable)
+}
+
+fn roots(authorities: &[&str]) -> Result<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    for certificate in certificates(&authorities.join("\n"))? {
+        roots.add(certificate).map_err(unusable)?;
+    }
+    Ok(roots)
+}
+
+fn verifier(authorities: &[&str]) -> Result<Arc<dyn ClientCertVerifier>> {
+    let roots = Arc::new(roots(authorities)?);
+    WebPkiClientVerifier::builder_with_provider(roots, provider()).build().map_err(unusable)
+}
+
+pub(crate) fn connector(identity: &Identity) -> Result<TlsConnector> {
+    let mut config = ClientConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .map_err(unusable)?
+        .with_root_certificates(roots(&[&identity.authority])?)
+        .with_client_auth_cert(certificates(&identity.certificate)?, key(identity)?)
+        .map_err(unusable)?;
+    // All nodes share a name but not a session cache, so a ticket would only be turned down.
+    config.resumption = Resumption::disabled();
+    Ok(Arc::new(config).into())
+}
+
+/// A node's end: it admits nodes and clients, and tells them apart.
+#[derive(Clone)]
+pub struct ServerTls {
+    pub(crate) acceptor: TlsAcceptor,
+    members: Arc<dyn ClientCertVerifier>,
+}
+
+impl ServerTls {
+    pub fn new(credentials: &Credentials) -> Result<Self> {
+        let node = credentials.identity(Holder::Node)?;
+        let everyone = verifier(&[&node.authority, &credentials.client_authority()?])?;
+        let mut config = ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .map_err(unusable)?
+            .with_client_cert_verifier(everyone)
+            .with_single_cert(certificates(&node.certificate)?, key(&node)?)
+            .map_err(unusable)?;
+        config.send_tls13_tickets = 0;
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        let members = verifier(&[&node.authority])?;
+        Ok(Self { acceptor: Arc::new(config).into(), members })
+    }
+
+    /// `chain` has passed the handshake, so one of the two authorities signed it.
+    pub(crate) fn caller(&self, chain: &[CertificateDer<'_>]) -> Result<Caller> {
+        let (leaf, rest) = chain.split_first().ok_or_else(|| Error::denied("no certificate"))?;
+        match self.members.verify_client_cert(leaf, rest, UnixTime::now()) {
+            Ok(_) => Ok(Caller::Node),
+            Err(_) => read_user_certificate(leaf).map(Caller::User),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn two_nodes_agree_on_the_cheapest_key_exchange() {
+        let folder = tempfile::tempdir().unwrap();
+        let credentials = Credentials::create(folder.path(), &[]).unwrap();
+        let connector = connector(&credentials.identity(Holder::Node).unwrap()).unwrap();
+        let acceptor = ServerTls::new(&credentials).unwrap().acceptor;
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let name = Holder::Node.server_name().try_into().unwrap();
+        let (client, _) =
+            tokio::try_join!(connector.connect(name, near), acceptor.accept(far)).unwrap();
+        let group = client.get_ref().1.negotiated_key_exchange_group().unwrap();
+        assert_eq!(group.name(), rustls::NamedGroup::X25519);
+    }
+}

@@ -1,0 +1,181 @@
+//! Real sockets on loopback: who gets in, what strangers can do, and whether a capped link is honest.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use rotamax_runtime::{Connection, Network, PIECE_BYTES, Stream};
+use rotamax_transport::{
+    Credentials, Holder, Identity, Link, Listener, ServerTls, TcpNetwork, TokioRuntime,
+};
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::{Instant, timeout},
+};
+
+fn credentials() -> (TempDir, Credentials) {
+    let folder = tempfile::tempdir().unwrap();
+    let credentials = Credentials::create(folder.path(), &[]).unwrap();
+    (folder, credentials)
+}
+
+/// Says whether the caller is a node, then reads counted runs of bytes and acknowledges each.
+fn serve(credentials: &Credentials, link: Arc<Link>) -> String {
+    let tls = ServerTls::new(credentials).unwrap();
+    let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), Some(tls), link).unwrap();
+    let address = listener.address().to_string();
+    tokio::spawn(listener.run(|mut stream, role| async move {
+        let mut answer = u8::from(role == rotamax_base::Caller::Node);
+        while stream.write_u8(answer).await.is_ok() && stream.flush().await.is_ok() {
+            let Ok(length) = stream.read_u32().await else { return };
+            let mut bytes = vec![0; length as usize];
+            stream.read_exact(&mut bytes).await.unwrap();
+            answer = u8::from(bytes == pattern(length));
+        }
+    }));
+    address
+}
+
+fn pattern(length: u32) -> Vec<u8> {
+    (0..length).map(|i| (i % 251) as u8).collect()
+}
+
+async fn call(identity: &Identity, link: Arc<Link>, address: &str) -> Option<(Stream, bool)> {
+    let network = TcpNetwork::new(Some(identity), link).unwrap();
+    let mut stream = network.connect(address).await.ok()?;
+    let is_node = stream.read_u8().await.ok()? == 1;
+    Some((stream, is_node))
+}
+
+async fn send(stream: &mut Stream, length: u32) {
+    stream.write_u32(length).await.unwrap();
+    stream.write_all(&pattern(length)).await.unwrap();
+    stream.flush().await.unwrap();
+    assert_eq!(stream.read_u8().await.unwrap(), 1, "the bytes changed");
+}
+
+#[tokio::test]
+async fn nodes_and_clients_are_told_apart_and_others_are_refused() {
+    let ((_a, ours), (_b, theirs)) = (credentials(), credentials());
+    let address = serve(&ours, Link::new(None));
+    let role = async |identity| call(&identity, Link::new(None), &address).await.map(|c| c.1);
+
+    let node = ours.identity(Holder::Node).unwrap();
+    let stranger = theirs.identity(Holder::Node).unwrap();
+    assert_eq!(role(node.clone()).await, Some(true));
+    assert_eq!(role(ours.identity(Holder::Client).unwrap()).await, Some(false));
+    assert_eq!(
+        role(Identity { authority: node.authority.clone(), ..stranger.clone() }).await,
+        None
+    );
+    // And a caller does not talk to a node that it has no reason to trust.
+    assert_eq!(role(Identity { authority: stranger.authority, ..node }).await, None);
+}
+
+#[tokio::test]
+async fn garbage_and_a_crowd_of_silent_callers_keep_nobody_out() {
+    let (_folder, ours) = credentials();
+    let address = serve(&ours, Link::new(None));
+    let mut garbage = TcpStream::connect(&address).await.unwrap();
+    let _ = garbage.write_all(&pattern(100_000)).await;
+    let hung_up = timeout(Duration::from_secs(5), garbage.read_to_end(&mut Vec::new())).await;
+    assert!(hung_up.is_ok());
+
+    let mut crowd = Vec::new();
+    for _ in 0..400 {
+        let mut caller = TcpStream::connect(&address).await.unwrap();
+        caller.write_all(&[0x16, 3, 1]).await.unwrap();
+        crowd.push(caller);
+    }
+    let client = ours.identity(Holder::Client).unwrap();
+    let admitted = timeout(Duration::from_secs(5), call(&client, Link::new(None), &address)).await;
+    assert!(admitted.unwrap().is_some());
+    let oldest = timeout(Duration::from_secs(1), crowd[0].read_u8()).await;
+    assert!(oldest.expect("the oldest has given way").is_err());
+}
+
+#[tokio::test]
+async fn a_cap_is_shared_by_all_connections_and_starves_no_heartbeat() {
+    let (_folder, ours) = credentials();
+    let node = ours.identity(Holder::Node).unwrap();
+    let capped = || Link::new(Some("32Mbit".parse().unwrap()));
+    for (sender, receiver) in [(capped(), Link::new(None)), (Link::new(None), capped())] {
+        let address = serve(&ours, receiver);
+        let connect = async || call(&node, sender.clone(), &address).await.unwrap().0;
+        let started = Instant::now();
+        let bulk = join_all((0..4).map(|_| async { send(&mut connect().await, 2_000_000).await }));
+        let heartbeats = async {
+            let mut stream = connect().await;
+            for _ in 0..10 {
+                send(&mut stream, 100).await;
+            }
+        };
+        tokio::pin!(bulk);
+        tokio::select! {
+            _ = &mut bulk => panic!("the heartbeats waited for the bulk"),
+            () = heartbeats => drop(bulk.await),
+        }
+        // 8 MB at 4 MB/s.
+        assert!(started.elapsed() > Duration::from_millis(1980), "{:?}", started.elapsed());
+        assert!((8_000_000..8_100_000).contains(&sender.sent_bytes()));
+    }
+}
+
+/// The limit on a stranger's bytes once counted these, and cut the connection.
+#[tokio::test]
+async fn a_big_request_may_follow_the_handshake_at_once() {
+    let (_folder, ours) = credentials();
+    let address = serve(&ours, Link::new(None));
+    let network = TcpNetwork::new(Some(&ours.identity(Holder::Node).unwrap()), Link::new(None));
+    let mut stream = network.unwrap().connect(&address).await.unwrap();
+    // What `send` takes for the acknowledgement is the greeting, and the real one follows.
+    send(&mut stream, 100_000).await;
+    assert_eq!(stream.read_u8().await.unwrap(), 1);
+}
+
+/// What a new leader sees. Ending the oldest handshakes by age alone once let almost nobody in.
+#[tokio::test]
+async fn a_crowd_of_honest_callers_all_get_in_to_a_busy_node() {
+    let (_folder, ours) = credentials();
+    let address = serve(&ours, Link::new(None));
+    let busy = tokio::spawn(async {
+        loop {
+            std::thread::sleep(Duration::from_millis(50));
+            tokio::task::yield_now().await;
+        }
+    });
+    let node = ours.identity(Holder::Node).unwrap();
+    let calls = join_all((0..400).map(|_| call(&node, Link::new(None), &address))).await;
+    busy.abort();
+    assert_eq!(calls.iter().flatten().count(), 400);
+}
+
+#[tokio::test]
+async fn an_answer_that_is_too_big_to_send_is_explained() {
+    let (near, far) = tokio::io::duplex(4096);
+    let [mut asker, mut answerer] = [near, far]
+        .map(|end| Connection::new(Box::new(end), TokioRuntime::current(), Duration::from_secs(5)));
+    answerer.reply(Ok("x".repeat(9 << 20))).await.unwrap();
+    let refusal = asker.await_reply::<String>().await.unwrap().unwrap_err();
+    assert!(refusal.message.contains("too big"), "{refusal}");
+}
+
+#[tokio::test]
+async fn byte_strings_that_are_sent_together_are_received_one_by_one() {
+    let (near, far) = tokio::io::duplex(4099);
+    let [mut near, mut far] = [near, far]
+        .map(|end| Connection::new(Box::new(end), TokioRuntime::current(), Duration::from_secs(5)));
+    let piece = PIECE_BYTES as u32;
+    let strings = [1, 0, 70_000, 70_001, piece, 2 * piece + 5, 3].map(pattern);
+    let slices = strings.each_ref().map(Vec::as_slice);
+    let receive = async {
+        for sent in &strings {
+            let mut received = vec![0; sent.len()];
+            far.receiver.receive_bytes(&mut received).await?;
+            assert!(received == *sent, "the string of {} bytes was changed", sent.len());
+        }
+        Ok(())
+    };
+    tokio::try_join!(near.sender.send_byte_strings(&slices), receive).unwrap();
+}

@@ -1,0 +1,36 @@
+//! The messages that nodes and clients send, and the records that the leader keeps in etcd, with
+//! their versions and size limits. This crate makes no decisions and does no I/O.
+
+mod api;
+mod block_run;
+pub mod limits;
+mod measurements;
+mod names;
+pub mod pages;
+mod position;
+mod progress;
+pub mod record;
+mod request;
+mod score;
+mod session;
+mod settings;
+mod steps;
+mod submission;
+mod task;
+mod users;
+pub mod versions;
+
+pub use api::*;
+pub use block_run::*;
+pub use measurements::*;
+pub use names::*;
+pub use position::*;
+pub use progress::*;
+pub use request::*;
+pub use score::*;
+pub use session::*;
+pub use settings::*;
+pub use steps::*;
+pub use submission::*;
+pub use task::*;
+pub use users::*;

@@ -1,0 +1,154 @@
+//! What a job was asked to do: in full, and in a form that is short enough to list for every job.
+
+use std::collections::BTreeMap;
+
+use rotamax_algorithm::Config;
+use rotamax_data::{Bounds, Piece, ReadOptions, ReadingNeeds};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::Value;
+
+use crate::{JobId, Object, Priority};
+
+/// These keep a description under 1 KB, so that the list of all jobs fits in one message.
+const LONGEST_TEXT_BYTES: usize = 100;
+const OPTION_VALUES_BYTES: usize = 300;
+const MOST_SOURCES: usize = 2;
+
+/// An option's value. It is any JSON value in JSON, and the text of that in a message between nodes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct OptionValue(pub Value);
+
+impl Serialize for OptionValue {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { self.0.serialize(to) } else { self.0.to_string().serialize(to) }
+    }
+}
+
+impl<'de> Deserialize<'de> for OptionValue {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            return Value::deserialize(from).map(Self);
+        }
+        String::deserialize(from)?.parse().map(Self).map_err(serde::de::Error::custom)
+    }
+}
+
+impl Submission {
+    /// Every object that the client must have uploaded.
+    pub fn uploads(&self) -> impl Iterator<Item = &Object> {
+        let parent = self.uploaded_parent.iter().flat_map(|parent| parent.objects());
+        self.pieces().map(|(_, object)| object).chain(parent)
+    }
+
+    /// The uploaded pieces of the data and of the held-out rows.
+    pub fn pieces(&self) -> impl Iterator<Item = &(Piece, Object)> {
+        let data = match &self.source {
+            Source::Uploaded(pieces) => &pieces[..],
+            _ => &[],
+        };
+        data.iter().chain(&self.validation)
+    }
+
+    /// The options for training and reading that differ from their defaults, by their keys in a
+    /// job file. A value that is too long to list is `...`.
+    pub fn chosen_options(&self) -> BTreeMap<String, OptionValue> {
+        let training = differences(&self.config, &Config::default());
+        let reading = differences(&self.options, &ReadOptions::default());
+        let mut room = OPTION_VALUES_BYTES;
+        let shorten =
+            |(key, value): (String, Value)| match room.checked_sub(value.to_string().len()) {
+                Some(rest) => {
+                    room = rest;
+                    (key, OptionValue(value))
+                }
+                None => (key, OptionValue("...".into())),
+            };
+        training.chain(reading).map(shorten).collect()
+    }
+
+    /// The first few files or folders of the data, and how many more there are.
+    pub fn source_names(&self) -> Vec<String> {
+        let mut names: Vec<&str> = match &self.source {
+            Source::Uploaded(pieces) => pieces.iter().map(|(piece, _)| &*piece.name).collect(),
+            Source::Shared(paths) | Source::Local { paths, .. } => {
+                paths.iter().map(String::as_str).collect()
+            }
+            Source::SameAs(job) => return vec![format!("the data of job {job}")],
+        };
+        names.dedup();
+        let more = names.len().saturating_sub(MOST_SOURCES);
+        let first = names.into_iter().take(MOST_SOURCES).map(shortened);
+        first.chain((more > 0).then(|| format!("and {more} more"))).collect()
+    }
+}
+
+fn differences<T: Serialize>(
+    chosen: &T,
+    defaults: &T,
+) -> impl Iterator<Item = (String, Value)> + use<T> {
+    let [Ok(Value::Object(chosen)), Ok(defaults)] = [chosen, defaults].map(serde_json::to_value)
+    else {
+        unreachable!("options are a JSON object")
+    };
+    chosen.into_iter().filter(move |(key, value)| defaults[key] != *value)
+}
+
+/// The end of a long path says more than its start.
+fn shortened(path: &str) -> String {
+    match path.ceil_char_boundary(path.len().saturating_sub(LONGEST_TEXT_BYTES)) {
+        0 => path.to_owned(),
+        start => format!("...{}", &path[start..]),
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submission {
+    /// Chosen by the client. Submitting the same key again gives the same job.
+    pub key: u64,
+    /// Random, and the same in every copy of one request. A copy that comes after its job has been
+    /// deleted is known by it from a new submission under the same key.
+    pub nonce: u64,
+    /// The job's owner. Only an admin may name someone other than themselves.
+    pub user: String,
+    pub name: Option<String>,
+    #[serde(default)]
+    pub priority: Priority,
+    pub config: Config,
+    pub source: Source,
+    pub options: ReadOptions,
+    /// The job is refused if these would not fit, and fails if its data passes them.
+    #[serde(default)]
+    pub bounds: Bounds,
+    /// Fixes how many nodes hold each slice, which the planner otherwise chooses.
+    pub rings: Option<u32>,
+    pub replicas: u8,
+    /// Keep every epoch's weights, not only the latest.
+    pub keep_epochs: bool,
+    /// Disk is reserved for a model of at most this size, and the job fails if its model is larger.
+    #[serde(default)]
+    pub max_model_bytes: Option<u64>,
+    /// For a warm start, the job that has the model whose fingerprint is `config.parent`.
+    pub parent: Option<JobId>,
+    /// For a warm start from a folder, in place of `parent`: that model's objects, which the client
+    /// has uploaded. The leader moves it to the job's parent record.
+    #[serde(default)]
+    pub uploaded_parent: Option<crate::record::ParentRecord>,
+    /// Held-out rows to score the finished model on, uploaded as those of [`Source::Uploaded`] are.
+    #[serde(default)]
+    pub validation: Vec<(Piece, Object)>,
+    /// What reading those rows takes, as the client has measured it.
+    #[serde(default)]
+    pub validation_needs: ReadingNeeds,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Source {
+    /// Pieces that the client has uploaded under `Pin::Upload(key)`, in order.
+    Uploaded(Vec<(Piece, Object)>),
+    /// Paths that every node can read.
+    Shared(Vec<String>),
+    /// Each node has some of the `parts` parts under these paths on its own disk.
+    Local { paths: Vec<String>, parts: u32 },
+    /// The data set that another job has stored.
+    SameAs(JobId),
+}
