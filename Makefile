@@ -5,7 +5,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 unexport MAKEFLAGS
 
 # The Python module switches on features of libraries that most crates use. With it in every debug
-# build, the tests, the wheel and the sabotages share one build of each crate.
+# build, the tests, the wheel and the failpoints share one build of each crate.
 FEATURES := --features rotamax-python/extension
 
 .PHONY: build demo dist test lint build-tests install-package test-rust test-python test-faults soak build-tools tools
@@ -50,7 +50,7 @@ test-python: install-package
 	.venv/bin/python -m mypy.stubtest rotamax._native --mypy-config-file pyproject.toml
 	.venv/bin/pytest
 
-# Real processes under faults (docs/guarantees.md). The debug build is for the sabotages.
+# Real processes under faults (docs/guarantees.md). The debug build is for the failpoints.
 test-faults: build .venv/ready
 	cargo build --package rotamax --package rotamax-python --bin rotamax $(FEATURES)
 	cd tests && ../.venv/bin/python -m faults aimed

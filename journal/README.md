@@ -2,6 +2,7 @@
 
 Each entry records one design decision: the problem, the options that were tried with their numbers, and why one was chosen.
 Entries marked "earlier" describe the program as it was at 655cc66 or before, and use its vocabulary.
+Many terms and crates have since been renamed. [vocabulary-and-layout.md](vocabulary-and-layout.md) translates the former names.
 Some entries name `benches/retrain`, whose scenarios are now run by [benches/cluster](../benches/cluster/README.md).
 
 | The learner | Decision |
@@ -67,3 +68,4 @@ Some entries name `benches/retrain`, whose scenarios are now run by [benches/clu
 | [simulator.md](simulator.md), [bugs.md](bugs.md) | The deterministic simulator, and the bugs that it found |
 | [fault-checks.md](fault-checks.md) | Checking the promises on real processes, and every change to those checks |
 | [test-time.md](test-time.md) | How long `make test` takes |
+| [vocabulary-and-layout.md](vocabulary-and-layout.md) | Standard terms replace the invented ones, and each crate has one job |

@@ -206,7 +206,7 @@ def bad_day(cluster: LocalCluster) -> dict:
     cluster.up(group=faults.CUT_OFF_GROUP)
     cut_off = [node["name"] for node in cluster.status()["nodes"] if node["name"] not in first]
     others = [name for name in cluster.workers() if name in first - {SLOW_LINK_NODE}]
-    # Nodes are taken from all over the list, so that they are not one slice's holders by design.
+    # Nodes are taken from all over the list, so that they are not one slice's replicas by design.
     victims = iter(others[::3] + others[1::3] + others[2::3])
     counts = (faults.SLOW_NODES, faults.LOSS.nodes, faults.PAUSE.nodes)
     slow, lost, paused = (list(itertools.islice(victims, count)) for count in counts)
@@ -217,8 +217,8 @@ def bad_day(cluster: LocalCluster) -> dict:
 
         def wait_for(outage: faults.Outage, what: str, nodes: list[str]) -> None:
             assert watch.until_share(outage.share), f"the job ended before the {what}"
-            if any(set(nodes) >= set(each["holders"]) for each in watch.status().get("slices", [])):
-                remarks.append(f"the {what} took every holder of a slice")
+            if any(set(nodes) >= set(each["replicas"]) for each in watch.status().get("slices", [])):
+                remarks.append(f"the {what} took every replica of a slice")
 
         wait_for(faults.LOSS, "loss", lost)
         faults.send([pids[name] for name in lost], signal.SIGKILL)

@@ -74,7 +74,7 @@ class Progress(threading.Thread):
     def result(self) -> dict:
         """This part of the run's record. Stop the watch first."""
         self.join()
-        nodes = {node for each in self._slices for node in each["holders"]}
+        nodes = {node for each in self._slices for node in each["replicas"]}
         return {"timeline": self._timeline, "slices": len(self._slices), "nodes_used": len(nodes)}
 
 

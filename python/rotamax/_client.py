@@ -130,7 +130,7 @@ class Client:
         local_parts: int | None = None,
         data_of: Job | int | str | None = None,
         warm_start: Job | int | str | Model | None = None,
-        rings: int | None = None,
+        replicas_per_slice: int | None = None,
         replicas: int = 2,
         keep_epochs: bool = False,
         max_model_size: int | str | None = None,
@@ -140,7 +140,7 @@ class Client:
         progress: bool = False,
         **options: Any,
     ) -> Job:
-        """Returns once the job is known to fit, and raises `NoRoomError` if it cannot.
+        """Returns once the job is known to fit, and raises `NoCapacityError` if it cannot.
 
         `data`, `y` and `options` are as for `rotamax.train`, and give the same model. Files are
         streamed in, unless they are `shared`: at paths that every node can read. The cluster
@@ -151,6 +151,7 @@ class Client:
         is used in place of `data`. `warm_start` is a job, its number, its name or `"JOB@EPOCH"`,
         or a `Model` in a folder, which is uploaded. With `wait`, it returns once the job is done.
         """
+        replicas_per_slice = options.pop("rings", replicas_per_slice)  # Its former name.
         if shared + (local_parts is not None) + (data_of is not None) > 1:
             raise errors.BadInputError("give only one of shared, local_parts and data_of")
         is_given = any(it is not None for it in (data, y, sample_weight, feature_names))
@@ -176,7 +177,7 @@ class Client:
             "local_parts": local_parts,
             "data_of": None if data_of is None else self._find(data_of, None)[0],
             "parent": parent,
-            "rings": rings,
+            "replicas_per_slice": replicas_per_slice,
             "replicas": replicas,
             "keep_epochs": keep_epochs,
             "max_model_size": None if max_model_size is None else str(max_model_size),
@@ -214,7 +215,7 @@ class Client:
         return [Job._of(view) for view in json.loads(self._native.jobs())]
 
     def nodes(self) -> list[dict[str, Any]]:
-        """Each node that the cluster knows: its `name`, `pid`, `meters`, whether it is `up`..."""
+        """Each node that the cluster knows: its `name`, `pid`, `metrics`, whether it is `up`..."""
         nodes = json.loads(self._native.view())["nodes"]
         for node in nodes:
             node.update(node.pop("spec"))

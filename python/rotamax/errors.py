@@ -15,13 +15,17 @@ class BadInputError(RotamaxError, ValueError):
     kind = "bad_input"
 
 
-class NoRoomError(RotamaxError):
+class NoCapacityError(RotamaxError):
     """Not enough memory or disk. The message says how much would do."""
 
-    kind = "no_room"
+    kind = "no_capacity"
 
 
-class OverQuotaError(NoRoomError):
+NoRoomError = NoCapacityError
+"""The former name of `NoCapacityError`."""
+
+
+class OverQuotaError(NoCapacityError):
     """Your disk quota does not allow it, though the cluster may have room."""
 
     kind = "over_quota"

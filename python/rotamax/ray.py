@@ -117,7 +117,7 @@ def start(
     workers = [machine for machine in machines if machine.cpus >= (threads or 1)]
     node_homes = list(islice(cycle(workers), len(workers) if nodes is None else nodes))
     if len(node_homes if simulated_hosts else {home.address for home in node_homes}) < 2:
-        raise errors.NoRoomError(
+        raise errors.NoCapacityError(
             "saving twice takes nodes on two machines, each with enough CPUs; "
             "to try things on one, pass nodes=2 and simulated_hosts=True"
         )

@@ -140,7 +140,7 @@ def test_errors_keep_their_kinds_across_the_network(client, tmp_path):
     with pytest.raises(errors.BadInputError, match=r"broken\.svm:2"):
         client.submit(tmp_path / "broken.svm")
     wide = sparse.csr_array((np.ones(600_000), np.arange(600_000), np.arange(601) * 1000))
-    with pytest.raises(errors.NoRoomError):
+    with pytest.raises(errors.NoCapacityError):
         client.submit(wide, np.arange(600), exact=True)
 
 

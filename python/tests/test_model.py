@@ -97,7 +97,7 @@ def test_errors_keep_their_kinds(catalogue, tmp_path):
         rotamax.train(tmp_path / "broken.svm")
     with pytest.raises(errors.BadInputError, match="unknown field `epoch`"):
         rotamax.train(catalogue.train, epoch=3)
-    with pytest.raises(errors.NoRoomError):
+    with pytest.raises(errors.NoCapacityError):
         Model.load(catalogue.model, memory="1MiB")
 
     shutil.copytree(catalogue.model, tmp_path / "model")
@@ -140,7 +140,7 @@ def test_it_warns_if_every_call_would_read_the_weights_again(tmp_path):
     rotamax.train(X, y, exact=True, epochs=1, out=tmp_path / "model")
     with pytest.warns(RuntimeWarning, match="every call will read"):
         for mebibytes in range(30, 60):
-            with suppress(errors.NoRoomError):
+            with suppress(errors.NoCapacityError):
                 Model.load(tmp_path / "model", memory=f"{mebibytes}MiB")
     with warnings.catch_warnings():
         warnings.simplefilter("error")

@@ -57,7 +57,7 @@ def nodes_up(client):
 
 def hosts_at_work(client, job):
     slices = command("status", job.id, "--cluster", client.path)["slices"]
-    names = {name for each in slices for name in each["holders"]}
+    names = {name for each in slices for name in each["replicas"]}
     return {node["host"] for node in client.nodes() if node["name"] in names}
 
 
@@ -69,7 +69,7 @@ def test_a_raylet_dies_in_the_middle_of_a_job(raylets, catalogue, tmp_path):
     with rotamax.ray.start(memory="256MiB", folder=str(tmp_path), node_options=slow) as client:
         before = nodes_up(client)
         assert sorted(before) == WORKERS
-        job = client.submit(catalogue.train, rings=1, **job_keys)
+        job = client.submit(catalogue.train, replicas_per_slice=1, **job_keys)
         eventually(lambda: client.status(job).committed_epoch >= 2)
 
         # This machine has a node and an etcd member.

@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 from . import checks, machines, record, runner
-from .controls import SABOTAGES
+from .controls import FAILPOINTS
 from .scenarios import SCENARIOS
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -21,8 +21,8 @@ def parser() -> argparse.ArgumentParser:
     top.add_argument("--binary", type=path, default=ROOT / "target/release/rotamax")
     commands = top.add_subparsers(dest="command", required=True)
 
-    aimed = commands.add_parser("aimed", help="the aimed faults, and the sabotages")
-    aimed.add_argument("names", nargs="*", help=f"default: {', '.join([*SCENARIOS, *SABOTAGES])}")
+    aimed = commands.add_parser("aimed", help="the aimed faults, and the failpoints")
+    aimed.add_argument("names", nargs="*", help=f"default: {', '.join([*SCENARIOS, *FAILPOINTS])}")
     aimed.add_argument("--debug-binary", type=path, default=ROOT / "target/debug/rotamax")
     soak = commands.add_parser("soak", help="faults at random")
     soak.add_argument("--faults", type=int, default=200, help="for each cluster")
@@ -54,11 +54,11 @@ def main() -> bool:
     args = parser().parse_args()
     match args.command:
         case "aimed":
-            if b"ROTAMAX_SABOTAGE" in args.binary.read_bytes():
-                sys.exit(f"{args.binary} can be sabotaged, which a release build must not be")
+            if b"ROTAMAX_FAILPOINT" in args.binary.read_bytes():
+                sys.exit(f"{args.binary} has failpoints, which a release build must not have")
             runs = [
-                (name, args.seed, args.debug_binary if name in SABOTAGES else args.binary)
-                for name in args.names or [*SCENARIOS, *SABOTAGES]
+                (name, args.seed, args.debug_binary if name in FAILPOINTS else args.binary)
+                for name in args.names or [*SCENARIOS, *FAILPOINTS]
             ]
         case "soak":
             name = f"soak-{args.faults}" + "-replicated" * args.replicated + "-text" * args.text

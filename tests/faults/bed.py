@@ -104,7 +104,9 @@ class Bed:
         """One user, so that each job has every node. The leader chooses how to place it."""
         self.start(link_rate="300Mbit")
         lone = [self.client_of(node) for node in self.nodes[:2]]
-        self.traffic.start(MEDIUM_SPECS, 1, observers=[self.client, *lone], sets_rings=False)
+        self.traffic.start(
+            MEDIUM_SPECS, 1, observers=[self.client, *lone], sets_replica_count=False
+        )
         self.expect_progress("at first")
 
     def finish(self):
@@ -158,30 +160,35 @@ class Bed:
         return [host for host in self.hosts if host not in hosts]
 
     def placements(self, job: int | None = None) -> list[list[list[Host]]]:
-        """The holders of each slice, for this job or for every job that has nodes."""
+        """The replicas of each slice, for this job or for every job that has nodes."""
         ending = f"/{job}/placement" if job else "/placement"
         records = [value for key, value in self.history.state().items() if key.endswith(ending)]
-        return [[list(map(self.node, it["holders"])) for it in each["slices"]] for each in records]
+        return [[list(map(self.node, it["replicas"])) for it in each["slices"]] for each in records]
 
     def replicated_placements(self, job: int | None = None) -> list[list[list[Host]]]:
-        """Those with several slices, each of which has several holders."""
-        return [slices for slices in self.rings(job) if min(map(len, slices)) > 1]
+        """Those with several slices, each of which has several replicas."""
+        return [slices for slices in self.multi_slice_placements(job) if min(map(len, slices)) > 1]
 
-    def holders(self) -> list[list[Host]]:
-        """Each job's holders, slice after slice. One that has several slices is named once."""
-        holders = [list(dict.fromkeys(sum(slices, []))) for slices in self.placements()]
-        return [nodes for nodes in holders if nodes]
+    def replicas(self) -> list[list[Host]]:
+        """Each job's replicas, slice after slice. One that has several slices is named once."""
+        replicas = [list(dict.fromkeys(sum(slices, []))) for slices in self.placements()]
+        return [nodes for nodes in replicas if nodes]
 
-    def rings(self, job: int | None = None) -> list[list[list[Host]]]:
-        """The placements with several slices, each of which has a holder."""
+    def multi_slice_placements(self, job: int | None = None) -> list[list[list[Host]]]:
+        """The placements with several slices, each of which has a replica."""
         return [slices for slices in self.placements(job) if len(slices) > 1 and all(slices)]
 
     def worker(self) -> Host:
-        """A node that does not lead. If possible it holds a slice, and preferably in a ring."""
+        """A node that does not lead. If possible it holds a slice, preferably one of several."""
         leader = self.node(self.history.leader())
         idle = [node for node in self.nodes if node is not leader]
-        in_rings = [node for slices in self.rings() for holders in slices for node in holders]
-        for wanted in (in_rings, sum(self.holders(), [])):
+        in_several_slices = [
+            node
+            for slices in self.multi_slice_placements()
+            for replicas in slices
+            for node in replicas
+        ]
+        for wanted in (in_several_slices, sum(self.replicas(), [])):
             if busy := [node for node in idle if node in wanted]:
                 return self.rng.choice(busy)
         return self.rng.choice(idle)
@@ -226,7 +233,11 @@ class Bed:
 
         def count(key, value):
             job, kind, _ = job_key(key.removeprefix(STATE))
-            if kind == "epochs" and value and (self.rings(job) or not self._has_spread_jobs):
+            if (
+                kind == "epochs"
+                and value
+                and (self.multi_slice_placements(job) or not self._has_spread_jobs)
+            ):
                 commits.append(key)
 
         with self.listening(self.history, count):

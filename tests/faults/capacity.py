@@ -20,7 +20,7 @@ SPEC = Spec(rows=150_000, features=20_000, classes=384, epochs=3, nnz=40)
 # Its data and its stored weights are each larger than a node's whole memory.
 LARGE = Spec(300_000, features=40_000, classes=3200, epochs=3, block_width=32, nnz=40, exact=1)
 MARGIN = 0.02
-BYTES_PER_NONZERO = 6  # In the memory of a slice's holder.
+BYTES_PER_NONZERO = 6  # In the memory of a slice's replica.
 
 
 def _least(fits) -> int:
@@ -86,7 +86,7 @@ def _expect_larger_than_a_node(bed: Bed, job: Job, memory_bytes: int):
 
 
 def faults_in_a_job_larger_than_a_node(bed: Bed):
-    """A holder loses power in the middle of an epoch, and later the leader is killed in one."""
+    """A replica loses power in the middle of an epoch, and later the leader is killed in one."""
     bed.start(memory_bytes=64 * MIB, link_rate="2Gbit")
     job = bed.traffic.submit(LARGE, "large/0")
     for fault, who in ((harm.power_loss, "worker"), (harm.kill, "leader")):

@@ -159,19 +159,23 @@ class Traffic:
         self._users, self._observers = [], []
         self._no_more_jobs, self._stop = threading.Event(), threading.Event()
 
-    def start(self, specs: list[Spec], users: int, observers: list[Client], sets_rings=True):
+    def start(
+        self, specs: list[Spec], users: int, observers: list[Client], sets_replica_count=True
+    ):
         for spec in specs:
             self.client.catalogue.data(spec)
-        self._users = [spawn(self._use, f"user-{user}", specs, sets_rings) for user in range(users)]
+        self._users = [
+            spawn(self._use, f"user-{user}", specs, sets_replica_count) for user in range(users)
+        ]
         self._observers = [spawn(self._observe, *each) for each in enumerate(observers)]
 
     def add_user(self, name: str, specs: list[Spec]):
-        """One more user, who leaves the number of each slice's holders to the leader."""
+        """One more user, who leaves the number of each slice's replicas to the leader."""
         for spec in specs:
             self.client.catalogue.data(spec)
         self._users.append(spawn(self._use, name, specs, False))
 
-    def add_heir(self, spec: Spec, shared_files: bool):
+    def add_child_job(self, spec: Spec, shared_files: bool):
         """One more user, whose jobs live on what a job that was then deleted had stored."""
         specs = [replace(spec, form=form) for form in FORMS]
         specs += [replace(spec, exact=1), replace(spec, part_rows=40)]
@@ -202,13 +206,17 @@ class Traffic:
         while job.state not in ENDED and not job.deleted and not self._stop.wait(0.3):
             self.client.status(job)
 
-    def _use(self, user: str, specs: list[Spec], sets_rings: bool):
+    def _use(self, user: str, specs: list[Spec], sets_replica_count: bool):
         rng = random.Random(f"{self._seed} {user}")
         finished = []
         for serial in range(100_000):
             # Few specs, so identical jobs store the same hashes while others delete them.
             spec, key = _zipf(rng, specs), f"{user}/{serial}"
-            options = ["--rings", rng.choice([1, 1, 2])] if rng.random() < 0.8 * sets_rings else []
+            options = (
+                ["--replicas-per-slice", rng.choice([1, 1, 2])]
+                if rng.random() < 0.8 * sets_replica_count
+                else []
+            )
             options += ["--keep-epochs"] if rng.random() < 0.3 else []
             if job := self.submit(spec, key, *options):
                 if rng.random() < 0.2:

@@ -1,4 +1,4 @@
-"""The checks can fail: on sabotaged nodes, and on doctored records."""
+"""The checks can fail: on nodes with failpoints, and on doctored records."""
 
 import pickle
 import time
@@ -30,8 +30,8 @@ def _split_laps(bed: Bed):
     bed.expect_soon("the job ends", lambda: bed.client.status(job) and job.state in ENDED, 0.3)
 
 
-# A debug build obeys ROTAMAX_SABOTAGE. For each: what is done, and the checks that may catch it.
-SABOTAGES = {
+# A debug build obeys ROTAMAX_FAILPOINT. For each: what is done, and the checks that may catch it.
+FAILPOINTS = {
     "fencing-off": (
         scenarios.paused_leader,
         {"only_the_leader_writes", "one_writer_and_none_after_its_fence"},
@@ -43,9 +43,9 @@ SABOTAGES = {
 }
 
 
-def is_caught(sabotage: str, violations: dict[str, list[str]]) -> bool:
-    found = [each for check in SABOTAGES[sabotage][1] for each in violations.get(check, [])]
-    if sabotage == "part-twice":
+def is_caught(failpoint: str, violations: dict[str, list[str]]) -> bool:
+    found = [each for check in FAILPOINTS[failpoint][1] for each in violations.get(check, [])]
+    if failpoint == "part-twice":
         # The cluster itself must notice: the job fails, says why, and commits nothing wrong.
         is_named = any("counted twice" in each for each in found)
         return is_named and "commits_equal_the_reference" not in violations

@@ -15,11 +15,11 @@ _PIECE = r"class block (?P<block>\d+)(?: part (?P<part>\d+))?"
 _IN_EPOCH = r"epoch (?P<epoch>\d+): "
 _STEPS = {
     "ingest": r"starting step (?P<name>\w+) on (?P<worker>\S+)",
-    "hold": r"(?P<holder>\S+) holds slice \d+ .* under ticket (?P<hold>\S+)",
-    "fence": r"fenced (?P<holder>\S+), the holder of slice \d+ under ticket (?P<hold>\S+): .*",
+    "hold": r"(?P<replica>\S+) holds slice \d+ .* under token (?P<hold>\S+)",
+    "fence": r"fenced (?P<replica>\S+), the replica of slice \d+ under token (?P<hold>\S+): .*",
     "start": _IN_EPOCH + r"starting (?P<blocks>\d+) class blocks on (?P<slices>\d+) slices",
     "accept": _IN_EPOCH
-    + rf"accepted {_PIECE} as (?P<digest>\S+) from writer (?P<writer>\S+) of holder (?P<hold>\S+)",
+    + rf"accepted {_PIECE} as (?P<digest>\S+) from writer (?P<writer>\S+) of replica (?P<hold>\S+)",
     "drop": _IN_EPOCH + f"dropped {_PIECE}",
     "merge": _IN_EPOCH + r"merging slice (?P<slice>\d+)",
 }
@@ -64,7 +64,7 @@ class LogWatcher:
 
     def __init__(self, paths: list[Path]):
         self.listeners = []
-        self.holders: dict[str, str] = {}  # The node that each ticket made a holder.
+        self.replicas: dict[str, str] = {}  # The node that each fencing token made a slice replica.
         # For each leader and job, the latest node on which each step of ingest was started.
         self.workers: dict[tuple[str, int], dict[str, str]] = defaultdict(dict)
         self._epochs: dict[tuple[str, int], Epoch] = {}
@@ -89,7 +89,7 @@ class LogWatcher:
             case "ingest":
                 self.workers[key][step["name"]] = step["worker"]
             case "hold":
-                self.holders[step["hold"]] = step["holder"]
+                self.replicas[step["hold"]] = step["replica"]
             case "start":
                 self._epochs[key] = Epoch(step["blocks"], step["slices"])
             case "accept" if step["part"] is None:

@@ -62,7 +62,7 @@ def traffic(args):
     users = Traffic(client, args.seed)
     specs = list(map(Spec.named, args.spec))
     users.start(specs, args.users, [client, client, *lone])
-    users.add_heir(specs[-1], shared_files=False)
+    users.add_child_job(specs[-1], shared_files=False)
     for number, name in enumerate(args.large):
         users.add_user(f"large-{number}", [Spec.named(name)])
     finished = threading.Event()

@@ -106,7 +106,7 @@ def in_a_job(bed: Bed, name: str, users: str, choose):
             return False
         workers = bed.logs.workers[step["node"], step["job"]]
         if step["step"] == "accept" and len(epoch.accepted) <= epoch.blocks // 2:
-            started, worker = "Lap", bed.logs.holders[step["hold"]]
+            started, worker = "Lap", bed.logs.replicas[step["hold"]]
         else:
             started, worker = step.get("name"), step.get("worker")
         found[:] = bed.node(worker), bed.node(workers.get(_INPUT_OF.get(started)))
@@ -121,14 +121,14 @@ def mid_lap(bed: Bed, choose):
 
 
 def mid_lap_on_replicated_slices(bed: Bed, choose):
-    """Here `choose` is given the holders of each slice."""
+    """Here `choose` is given the replicas of each slice."""
     found = []
 
     def at_work(step, epoch):
         found[:] = bed.replicated_placements(step["job"]) if _is_mid_lap(step, epoch) else []
         return found
 
-    that = "slices with several holders are at work"
+    that = "slices with several replicas are at work"
     return _when(bed, that, [bed.logs], at_work, lambda: choose(found[0]))
 
 
@@ -138,7 +138,7 @@ def after_a_part(bed: Bed, choose):
 
     def is_a_part(step, epoch):
         if _is_mid_lap(step, epoch) and step["part"] is not None:
-            found[:] = {bed.logs.holders[step["hold"]]} - {step["node"]}
+            found[:] = {bed.logs.replicas[step["hold"]]} - {step["node"]}
         return found
 
     that = "a part of a split lap is accepted"

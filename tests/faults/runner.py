@@ -12,7 +12,7 @@ from pathlib import Path
 
 from . import checks, record
 from .bed import Bed
-from .controls import DOCTORED_SCENARIO, SABOTAGES, is_caught, uncaught_doctorings
+from .controls import DOCTORED_SCENARIO, FAILPOINTS, is_caught, uncaught_doctorings
 from .hosts import HEAD_START
 from .raw_text import soak_raw_text
 from .scenarios import LONG_SCENARIOS, SCENARIOS
@@ -37,22 +37,22 @@ def listing(violations: dict[str, list[str]]) -> list[str]:
 
 def play(name: str, binary: Path, folder: Path, seed: int):
     """The scenario itself, inside its namespaces."""
-    if name in SABOTAGES:
-        os.environ["ROTAMAX_SABOTAGE"] = name
+    if name in FAILPOINTS:
+        os.environ["ROTAMAX_FAILPOINT"] = name
     # On a busy machine the recorders must still be prompt, or faults miss their moments.
     os.nice(-HEAD_START)
     sys.setswitchinterval(0.001)
     bed = Bed(binary, folder, seed)
     try:
-        if name in SABOTAGES:
-            SABOTAGES[name][0](bed)
+        if name in FAILPOINTS:
+            FAILPOINTS[name][0](bed)
         elif name.startswith("soak-") and name.endswith("-text"):
             soak_raw_text(bed, faults=int(name.split("-")[1]))
         elif name.startswith("soak-"):
             soak(bed, faults=int(name.split("-")[1]), replicated=name.endswith("-replicated"))
         else:
             (SCENARIOS | LONG_SCENARIOS)[name](bed)
-        if name not in SABOTAGES:
+        if name not in FAILPOINTS:
             bed.finish()
     except Exception:
         bed.expect(f"the scenario runs to its end\n{traceback.format_exc(-3)}", False)
@@ -61,9 +61,9 @@ def play(name: str, binary: Path, folder: Path, seed: int):
 
 
 def _complaints(name: str, folder: Path, violations: dict) -> list[str]:
-    if name in SABOTAGES:
+    if name in FAILPOINTS:
         caught = is_caught(name, violations)
-        return [] if caught else ["the sabotage was not caught", *listing(violations)]
+        return [] if caught else ["the failpoint was not caught", *listing(violations)]
     if name == DOCTORED_SCENARIO and not violations:
         return uncaught_doctorings(folder)
     return listing(violations)
@@ -83,7 +83,7 @@ def _run_one(name: str, seed: int, binary: Path, out: Path) -> tuple[bool, Count
     if done.returncode or done.stderr:
         # A recorder's thread that died has left a hole in the record.
         complaints.append(f"the harness failed: {done.stderr[-3000:]}")
-    verdict = "FAILED" if complaints else "caught" if name in SABOTAGES else "ok    "
+    verdict = "FAILED" if complaints else "caught" if name in FAILPOINTS else "ok    "
     seconds, extent = time.monotonic() - start, checks.extent(run)
     lines = [f"{verdict} {folder.name}: {seconds:.0f} s, {describe(extent)}", *complaints]
     print("\n    ".join(lines + [f"record and logs: {folder}"] * bool(complaints)), flush=True)

@@ -74,7 +74,7 @@ def split_ownership(bed: Bed, who: str, receivers: list):
 
 
 def _owns_nothing(bed: Bed, node) -> bool:
-    return bed.history.leader() != node.name and not any(node in it for it in bed.holders())
+    return bed.history.leader() != node.name and not any(node in it for it in bed.replicas())
 
 
 @scenario
@@ -100,11 +100,11 @@ def minority_partitions(bed: Bed):
             time.sleep(4)
             trained(bed, replace(SPECS[2], rows=rows, epochs=3), f"majority/{who}")
         expect_repair(bed)
-    # A ring that is cut off whole still agrees with itself.
-    ring = bed.expect_soon("there is a ring", bed.rings)[0]
-    with harm.partition(bed, list(dict.fromkeys(sum(ring, [])))):
+    # A replica of every slice, cut off together, can still run whole laps.
+    placement = bed.expect_soon("a job has several slices", bed.multi_slice_placements)[0]
+    with harm.partition(bed, list(dict.fromkeys(sum(placement, [])))):
         time.sleep(6)
-    bed.expect_progress("after a ring was cut off")
+    bed.expect_progress("after a replica of every slice was cut off")
 
 
 @scenario
@@ -123,10 +123,10 @@ def broken_links(bed: Bed):
     """Both ends still reach etcd, so neither looks dead to it."""
     bed.start_with_traffic()
     for ways in ("both", "out"):
-        ring = bed.expect_soon("a ring has links", bed.rings)[0]
-        with harm.partition(bed, ring[0][:1], slices.next_holders(ring)[:1], ways):
+        placement = bed.expect_soon("a job has links between slices", bed.multi_slice_placements)[0]
+        with harm.partition(bed, placement[0][:1], slices.next_replicas(placement)[:1], ways):
             time.sleep(3)
-            bed.expect_progress(f"while a link in a ring is cut, {ways}")
+            bed.expect_progress(f"while a link between two slices is cut, {ways}")
     leader = bed.leader()
     with harm.partition(bed, [leader], [node for node in bed.nodes if node is not leader]):
         time.sleep(3)
@@ -203,7 +203,7 @@ def member_loses_its_disk_as_another_restarts(bed: Bed):
 
 @scenario
 def late_clean_up(bed: Bed):
-    """A deposed leader's orders to delete arrive after an identical job stored the same hashes."""
+    """A deposed leader's commands to delete come after an identical job stored the same hashes."""
     bed.start_with_traffic()
     spec = replace(SPECS[2], rows=2000, epochs=3)
     job = trained(bed, spec, "twin/0", "--keep-epochs")

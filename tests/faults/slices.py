@@ -1,4 +1,4 @@
-"""Faults aimed at the holders of a job's slices, and at the parts of its split laps."""
+"""Faults aimed at the replicas of a job's slices, and at the parts of its split laps."""
 
 import time
 from dataclasses import replace
@@ -10,7 +10,7 @@ from .steps import expect_done, expect_repair, struck, victims
 
 
 def faults_before_the_first_lap(bed: Bed):
-    """Once a job's data is stored, its schedule is made, and then its holders load their slices."""
+    """Once a job's data is stored, its schedule is made, and then its slices are loaded."""
     bed.start(memory_bytes=128 * MIB, link_rate="2Gbit")
     spec = Spec(rows=100_000, features=2000, classes=25_000, epochs=1, block_width=32, nnz=120)
     faults = [(harm.kill, "worker"), (harm.pause, "worker"), (harm.pause, "leader")]
@@ -33,15 +33,15 @@ def faults_before_the_first_lap(bed: Bed):
             bed.client.delete(job)
 
 
-def next_holders(slices: list[list]) -> list:
-    """The nodes to which the first holder of the first slice passes its class blocks."""
+def next_replicas(slices: list[list]) -> list:
+    """The nodes to which the first replica of the first slice passes its class blocks."""
     first = slices[0][0]
-    after_its_run = next((holders for holders in slices if first not in holders), slices[1])
+    after_its_run = next((replicas for replicas in slices if first not in replicas), slices[1])
     return [node for node in after_its_run if node is not first]
 
 
 def faults_in_replicated_slices(bed: Bed):
-    """A block may go to any holder of the next slice. A slice loses one holder, and then all."""
+    """A block may go to any replica of the next slice. A slice loses one replica, and then all."""
     bed.start_with_replicated_slices()
     for fault, choose in (
         (harm.power_loss, lambda slices: slices[0][:1]),
@@ -52,16 +52,16 @@ def faults_in_replicated_slices(bed: Bed):
             time.sleep(5)
         expect_repair(bed)
     for ways in ("both", "out"):
-        slices = bed.expect_soon("slices have several holders", bed.replicated_placements)[0]
-        with harm.partition(bed, slices[0][:1], next_holders(slices)[-1:], ways):
+        slices = bed.expect_soon("slices have several replicas", bed.replicated_placements)[0]
+        with harm.partition(bed, slices[0][:1], next_replicas(slices)[-1:], ways):
             time.sleep(3)
             bed.expect_progress(f"while a link between two slices is cut, {ways}")
-    # The holders of one slice add up their mass at the end of each epoch.
-    slices = bed.expect_soon("slices have several holders", bed.replicated_placements)[0]
-    holders = max(slices, key=len)
-    with harm.partition(bed, holders[:1], holders[1:2]):
+    # The replicas of one slice add up their mass at the end of each epoch.
+    slices = bed.expect_soon("slices have several replicas", bed.replicated_placements)[0]
+    replicas = max(slices, key=len)
+    with harm.partition(bed, replicas[:1], replicas[1:2]):
         time.sleep(3)
-        bed.expect_progress("while a link between the holders of one slice is cut")
+        bed.expect_progress("while a link between the replicas of one slice is cut")
 
 
 def parts_of_split_laps_are_lost(bed: Bed):
@@ -75,7 +75,7 @@ def parts_of_split_laps_are_lost(bed: Bed):
 
     def a_part_is_dropped(fault):
         dropped.clear()
-        with fault(bed, moments.after_a_part(bed, lambda holder: [holder])):
+        with fault(bed, moments.after_a_part(bed, lambda replica: [replica])):
             time.sleep(4)
             bed.expect_progress("without the node that had a part")
         expect_repair(bed)

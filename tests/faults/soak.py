@@ -42,7 +42,7 @@ def soak(bed: Bed, faults: int, replicated: bool):
         bed.start_with_replicated_slices()
     else:
         bed.start_with_traffic()
-        bed.traffic.add_heir(SPECS[2], shared_files=True)
+        bed.traffic.add_child_job(SPECS[2], shared_files=True)
     while bed.faults < faults:
         kinds = bed.rng.choice(
             [[_to_processes]] * 3

@@ -20,7 +20,7 @@ pub struct ParentBlock {
 
 /// The classes of one class block.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Group {
+pub(crate) struct BlockMembers {
     pub classes: Vec<u32>,
     /// The parent's class block that had these classes, if any did.
     pub parent: Option<u32>,
@@ -32,14 +32,14 @@ pub(crate) fn group_classes(
     parent: &[ParentBlock],
     classes: u32,
     width: u32,
-) -> Result<Vec<Group>> {
+) -> Result<Vec<BlockMembers>> {
     if order.classes().len() != classes as usize {
         return Err(Error::damaged("the order of the classes belongs to another data set"));
     }
     let (mut groups, mut is_placed) = (Vec::new(), vec![false; classes as usize]);
     let mut add = |classes: &[u32], parent| {
         let chunks = classes.chunks(width as usize);
-        groups.extend(chunks.map(|chunk| Group { classes: chunk.to_vec(), parent }));
+        groups.extend(chunks.map(|chunk| BlockMembers { classes: chunk.to_vec(), parent }));
     };
     for (index, block) in parent.iter().enumerate() {
         for &class in &block.classes {

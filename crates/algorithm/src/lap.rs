@@ -43,7 +43,7 @@ impl MassList {
         self.entries.capacity() * size_of::<Mass>() + self.tiles.capacity() * 16
     }
 
-    /// Each tile's example block and entries, for [`crate::Tally::add_mass`].
+    /// Each tile's example block and entries, for [`crate::PartialSum::add_mass`].
     pub fn tiles(&self) -> impl Iterator<Item = (u32, &[Mass])> {
         let mut start = 0;
         self.tiles.iter().map(move |&(example_block, end)| {

@@ -49,9 +49,13 @@ pub use example_block::{ExampleBlock, ExampleBlockBuilder, Row};
 pub use lap::{LapPart, LapRunner, MassList};
 pub use layout::{BlockLayout, Layout};
 pub use order::{ClassOrder, Sampler};
-pub use packing::{add_packed_tallies, pack_normalizers, pack_tallies, unpack_normalizers};
+pub use packing::{
+    add_packed_partial_sums, pack_normalizers, pack_partial_sums, unpack_normalizers,
+};
 pub use reference::{EpochEnd, reference};
-pub use rotamax_kernel::{Calibration, Kernel, LANES, Mass, Normalizer, Normalizers, Tally, Work};
+pub use rotamax_kernel::{
+    Calibration, Kernel, LANES, Mass, Normalizer, Normalizers, PartialSum, Work,
+};
 pub use row_coding::{RowCoding, RowKey};
 pub use schedule::{Examples, LossSum, Schedule};
 pub use shape::{

@@ -1,19 +1,19 @@
-//! The short forms in which an example block's normalizers are stored, and its tallies are sent.
+//! The short forms in which an example block's normalizers are stored, and its partial sums are sent.
 //!
 //! Both are lossless. `journal/normalizers.md` has the measurements behind them.
 
 use bytemuck::{cast_slice, pod_read_unaligned};
 use rotamax_base::{Error, Result};
 
-use crate::{Normalizer, Tally};
+use crate::{Normalizer, PartialSum};
 
 /// Stands for a normalizer that has no code, and is stored in full.
 const ESCAPE: u16 = u16::MAX;
 const CODE_BYTES: usize = size_of::<u16>();
 const FULL_BYTES: usize = size_of::<Normalizer>();
 
-/// Tallies are sent in groups of this many, which have 64 words of 16 bits.
-const GROUP_TALLIES: usize = 16;
+/// Partial sums are sent in groups of this many, which have 64 words of 16 bits.
+const SUMS_IN_A_GROUP: usize = 16;
 
 /// The stored form of one example block's normalizers, which has at most 8 bytes for each.
 ///
@@ -48,13 +48,13 @@ pub fn unpack_normalizers(bytes: &[u8], rows: usize) -> Result<Vec<Normalizer>> 
     Ok(normalizers)
 }
 
-/// Appends one example block's tallies to `out`, in at most 9 bytes for each and 8 more.
+/// Appends one example block's partial sums to `out`, in at most 9 bytes for each and 8 more.
 ///
-/// One holder's tallies are mostly zeros: its share of a row's mass is small, and most rows' true
-/// classes are scored elsewhere. So each group of tallies is written as a `u64` with a bit for each
-/// 16-bit word that is not zero, and then those words.
-pub fn pack_tallies(tallies: &[Tally], out: &mut Vec<u8>) {
-    for group in tallies.chunks(GROUP_TALLIES) {
+/// One slice replica's partial sums are mostly zeros: its share of a row's mass is small, and most
+/// rows' true classes are scored elsewhere. So each group of partial sums is written as a `u64`
+/// with a bit for each 16-bit word that is not zero, and then those words.
+pub fn pack_partial_sums(partial_sums: &[PartialSum], out: &mut Vec<u8>) {
+    for group in partial_sums.chunks(SUMS_IN_A_GROUP) {
         let (mut mask, mut kept, mut count) = (0_u64, [0_u16; 64], 0);
         for (place, &word) in cast_slice::<_, u16>(group).iter().enumerate() {
             // A branch here could not be predicted.
@@ -67,21 +67,21 @@ pub fn pack_tallies(tallies: &[Tally], out: &mut Vec<u8>) {
     }
 }
 
-/// Adds the tallies that [`pack_tallies`] wrote to `total`, which must have as many.
-pub fn add_packed_tallies(total: &mut [Tally], mut bytes: &[u8]) -> Result<()> {
-    let damaged = || Error::damaged("a holder's mass is for other rows than the slice has");
-    for group in total.chunks_mut(GROUP_TALLIES) {
+/// Adds the partial sums that [`pack_partial_sums`] wrote to `total`, which must have as many.
+pub fn add_packed_partial_sums(total: &mut [PartialSum], mut bytes: &[u8]) -> Result<()> {
+    let damaged = || Error::damaged("a replica's mass is for other rows than the slice has");
+    for group in total.chunks_mut(SUMS_IN_A_GROUP) {
         let (mask, rest) = bytes.split_first_chunk().ok_or_else(damaged)?;
         let (mut mask, kept) = (u64::from_le_bytes(*mask), rest);
         let kept_bytes = 2 * mask.count_ones() as usize;
         bytes = kept.get(kept_bytes..).ok_or_else(damaged)?;
-        let mut part = [Tally::default(); GROUP_TALLIES];
+        let mut part = [PartialSum::default(); SUMS_IN_A_GROUP];
         let words: &mut [u16] = bytemuck::cast_slice_mut(&mut part);
         for &word in kept[..kept_bytes].as_chunks().0 {
             words[mask.trailing_zeros() as usize % 64] = u16::from_le_bytes(word);
             mask &= mask - 1;
         }
-        Tally::add_all(group, &part[..group.len()]);
+        PartialSum::add_all(group, &part[..group.len()]);
     }
     if bytes.is_empty() { Ok(()) } else { Err(damaged()) }
 }
@@ -112,19 +112,20 @@ mod tests {
     }
 
     #[test]
-    fn packed_tallies_add_up_as_plain_ones_do() {
+    fn packed_partial_sums_add_up_as_plain_ones_do() {
         let masks = [0, 0xffff, 0xffff_0000_ffff, u64::MAX];
         for (rows, mask) in [0, 1, 16, 1001].into_iter().flat_map(|n| masks.map(|it| (n, it))) {
-            let tally = |seed: u64| bytemuck::cast::<u64, Tally>(mix(seed) & mask);
-            let [mut total, part] = [0, 5000].map(|at| Vec::from_iter((at..at + rows).map(tally)));
+            let partial_sum = |seed: u64| bytemuck::cast::<u64, PartialSum>(mix(seed) & mask);
+            let [mut total, part] =
+                [0, 5000].map(|at| Vec::from_iter((at..at + rows).map(partial_sum)));
             let (mut expected, mut packed) = (total.clone(), Vec::new());
-            Tally::add_all(&mut expected, &part);
-            pack_tallies(&part, &mut packed);
-            add_packed_tallies(&mut total, &packed).unwrap();
+            PartialSum::add_all(&mut expected, &part);
+            pack_partial_sums(&part, &mut packed);
+            add_packed_partial_sums(&mut total, &packed).unwrap();
             assert_eq!(total, expected);
             assert!(packed.len() as u64 <= rows * u64::from(mask.count_ones() / 8 + 1) + 8);
             packed.push(0);
-            assert!(add_packed_tallies(&mut total, &packed).is_err());
+            assert!(add_packed_partial_sums(&mut total, &packed).is_err());
         }
     }
 }

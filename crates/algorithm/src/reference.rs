@@ -8,7 +8,7 @@ use rotamax_base::{Arena, Digest, Result};
 
 use crate::{
     ClassBlock, Examples, Kernel, LapPart, LapRunner, LossSum, MassList, Normalizer, Normalizers,
-    Schedule, Tally, fingerprint,
+    PartialSum, Schedule, fingerprint,
 };
 
 /// A job at the end of an epoch.
@@ -46,7 +46,8 @@ pub fn reference(
         let normalizers: Vec<Normalizers> = (examples.iter().zip(state.normalizers.drain(..)))
             .map(|(rows, values)| Normalizers::new(rows, &values, &Arena::default()))
             .collect();
-        let mut totals = Vec::from_iter(examples.iter().map(|e| vec![Tally::default(); e.rows()]));
+        let mut totals =
+            Vec::from_iter(examples.iter().map(|e| vec![PartialSum::default(); e.rows()]));
 
         for block in &mut state.blocks {
             let (class_block, mut parts) = (block.index(), Vec::new());
@@ -61,7 +62,7 @@ pub fn reference(
                     );
                 }
                 for (example_block, found) in mass.tiles() {
-                    Tally::add_mass(&mut totals[example_block as usize], found);
+                    PartialSum::add_mass(&mut totals[example_block as usize], found);
                 }
                 parts.push(runner.close());
             }

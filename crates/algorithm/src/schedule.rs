@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClassBlock, ClassOrder, ClassWeight, Column, Config, DataStats, ExampleBlock, Layout,
-    Normalizer, ParentBlock, RECIPE, Tally,
-    block_members::{Group, group_classes},
+    Normalizer, ParentBlock, PartialSum, RECIPE,
+    block_members::{BlockMembers, group_classes},
     class_block::{FINISHED, HEADER_BYTES, Header, ScaledColumn},
     config::STORED_RECIPE,
     encoding::RowWriter,
@@ -102,7 +102,7 @@ pub struct Schedule {
     measuring_epochs: u32,
     /// `λ`: the objective is the mean loss plus `λ·‖W‖²/2`.
     penalty: f64,
-    pub(crate) groups: Vec<Group>,
+    pub(crate) groups: Vec<BlockMembers>,
     /// By class: its class block times [`LANES`], plus its lane.
     positions: Vec<u32>,
     /// By class. Times a row's own weight, these average 1 over the data set.
@@ -126,7 +126,7 @@ impl Schedule {
         Self::check(config, stats)?;
         let shape = stats.shape;
         let groups = group_classes(order, parent, shape.classes, block_width(config, shape))?;
-        let contents = |group: &Group| BlockContents {
+        let contents = |group: &BlockMembers| BlockContents {
             rows: group.classes.iter().map(|&class| stats.classes[class as usize].rows).sum(),
             nonzeros: group.classes.iter().map(|&class| order.nonzeros_of(class)).sum(),
             inherited_bytes: group.parent.map_or(0, |block| parent[block as usize].bytes),
@@ -330,7 +330,7 @@ impl Schedule {
         epoch: u32,
         examples: &Examples,
         old: &[Normalizer],
-        total: &[Tally],
+        total: &[PartialSum],
     ) -> (Vec<Normalizer>, LossSum) {
         assert!(examples.rows() == old.len() && examples.rows() == total.len());
         // The normalizers that a job starts with are a guess, which is not worth keeping.

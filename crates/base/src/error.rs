@@ -12,7 +12,7 @@ pub enum ErrorKind {
     /// Bad usage or bad input. Trying again cannot help.
     BadInput,
     /// Not enough memory or disk.
-    NoRoom,
+    NoCapacity,
     AuditFailed,
     /// Stored or received bytes do not match their checksum.
     Damaged,
@@ -54,7 +54,7 @@ impl Error {
     }
 
     constructors!(
-        bad_input => BadInput, no_room => NoRoom, damaged => Damaged, not_found => NotFound,
+        bad_input => BadInput, no_capacity => NoCapacity, damaged => Damaged, not_found => NotFound,
         unavailable => Unavailable, fenced => Fenced, cancelled => Cancelled, internal => Internal,
         denied => Denied, over_quota => OverQuota
     );
@@ -68,7 +68,7 @@ impl Error {
     pub fn exit_status(&self) -> u8 {
         match self.kind {
             ErrorKind::BadInput => 2,
-            ErrorKind::NoRoom | ErrorKind::OverQuota => 3,
+            ErrorKind::NoCapacity | ErrorKind::OverQuota => 3,
             ErrorKind::AuditFailed => 4,
             _ => 1,
         }
@@ -78,7 +78,7 @@ impl Error {
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         let kind = match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ErrorKind::NoRoom,
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ErrorKind::NoCapacity,
             io::ErrorKind::NotFound => ErrorKind::NotFound,
             _ => ErrorKind::Io,
         };

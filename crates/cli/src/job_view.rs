@@ -15,9 +15,9 @@ use rotamax_wire::{
 
 use crate::Global;
 
-/// A thousand nodes make too many slices and holders to read.
+/// A thousand nodes make too many slices and replicas to read.
 const SLICES_SHOWN: usize = 8;
-const HOLDERS_SHOWN: usize = 6;
+const REPLICAS_SHOWN: usize = 6;
 
 /// What a user should be told about a job's data, as lines.
 pub fn warnings(job: &JobView) -> impl Iterator<Item = String> {
@@ -187,15 +187,15 @@ impl fmt::Display for Status<'_> {
 }
 
 fn write_slices(f: &mut fmt::Formatter<'_>, slices: &[SliceView]) -> fmt::Result {
-    for (index, SliceView { example_blocks, holders }) in
+    for (index, SliceView { example_blocks, replicas }) in
         slices.iter().enumerate().take(SLICES_SHOWN)
     {
-        let shown = Vec::from_iter(holders.iter().take(HOLDERS_SHOWN).map(|name| &**name));
+        let shown = Vec::from_iter(replicas.iter().take(REPLICAS_SHOWN).map(|name| &**name));
         let shown = if shown.is_empty() { "no node".to_owned() } else { shown.join(", ") };
         let (first, last) = (example_blocks.start, example_blocks.end - 1);
         write!(f, "slice {index:<6} example blocks {first} to {last}, on {shown}")?;
-        if holders.len() > HOLDERS_SHOWN {
-            write!(f, " and {} more", holders.len() - HOLDERS_SHOWN)?;
+        if replicas.len() > REPLICAS_SHOWN {
+            write!(f, " and {} more", replicas.len() - REPLICAS_SHOWN)?;
         }
         writeln!(f)?;
     }

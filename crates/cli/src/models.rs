@@ -62,7 +62,7 @@ impl ScoreArgs {
             memory => Some(ByteSize(memory.unwrap_or_else(default_memory).0 / folders)),
         };
         let threads = rayon::ThreadPoolBuilder::new().num_threads(self.threads.unwrap_or(0));
-        threads.build().map_err(Error::no_room)?.install(|| {
+        threads.build().map_err(Error::no_capacity)?.install(|| {
             let models = names.iter().map(|name| open(name, memory, global));
             let models = models.collect::<Result<Vec<_>>>()?;
             work(std::array::from_fn(|i| &*models[i] as &dyn Scorer))

@@ -10,7 +10,7 @@ use std::{
 
 use rotamax_runtime::{Compare, Etcd, Operation, Transaction};
 use rotamax_server::{EtcdCluster, EtcdTls, connect_to_member, local_cluster::LocalCluster};
-use rotamax_transport::Holder;
+use rotamax_transport::Role;
 use tempfile::TempDir;
 use tokio::time::sleep;
 
@@ -27,7 +27,7 @@ impl Members {
         let (mut cluster, _) = LocalCluster::open_to_change(scratch.path()).unwrap();
         cluster.grow(0).unwrap();
         cluster.save().unwrap();
-        let tls = EtcdTls::of(&cluster.credentials(), Holder::Node).unwrap();
+        let tls = EtcdTls::of(&cluster.credentials(), Role::Node).unwrap();
         let mut members = Self { cluster, tls, launchers: [None, None, None], scratch };
         (0..3).for_each(|member| members.start(member));
         members.all_vote().await;
@@ -187,7 +187,7 @@ async fn transactions_compare_and_only_members_may_make_them() {
     assert_eq!(etcd.renew(lease).await, Ok(false));
     assert!(write(&etcd, Operation::Delete { key: "/a".into() }).await.is_empty());
 
-    let user = EtcdTls::of(&members.cluster.credentials(), Holder::Client).unwrap();
+    let user = EtcdTls::of(&members.cluster.credentials(), Role::Client).unwrap();
     for tls in [Some(user), None] {
         assert!(
             EtcdCluster::new(members.cluster.etcd_addresses(), tls, 0).peek("/").await.is_err()
@@ -320,7 +320,7 @@ async fn after_a_blackout_the_shortest_log_does_not_vote() {
     assert_eq!(write(&etcd, put("/later", None)).await, ["/kept", "/later"]);
 }
 
-/// Member 0 is passed over at the roll call. Had it given up its vote, member 2 would be alone.
+/// Member 0 is passed over at the bootstrap probe. Had it given up its vote, member 2 would be alone.
 #[tokio::test]
 async fn a_disk_can_be_lost_just_after_a_blackout() {
     let mut members = Members::found().await;

@@ -11,13 +11,15 @@ use std::{
 
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_runtime::{Dialer, Network, Runtime};
-use rotamax_wire::{Answer, Question, RecoverOptions, Recovery, Request, versions::PROTOCOL};
+use rotamax_wire::{
+    ClientRequest, ClientResponse, RecoverOptions, Recovery, Request, versions::PROTOCOL,
+};
 
-use crate::hedge::{Backoff, first_answer, is_passing};
+use crate::hedge::{Backoff, first_response, is_passing};
 
 /// A busy node says "wait" twice a second, so one that is silent for this long is down.
-const SILENCE: Duration = Duration::from_secs(2);
-/// A question is put for this long: enough for several elections.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A request is tried for this long: enough for several elections.
 pub(crate) const ASK_LIMIT: Duration = Duration::from_secs(20);
 const ASK_HEDGE: Duration = Duration::from_millis(400);
 /// A query goes to every node that holds a class block, and should not greet each afresh.
@@ -44,7 +46,7 @@ impl Client {
         assert!(!nodes.is_empty(), "a client needs a node to ask");
         Self {
             dialer: Arc::new(
-                Dialer::new(network, runtime.clone(), PROTOCOL, SILENCE)
+                Dialer::new(network, runtime.clone(), PROTOCOL, FAILURE_TIMEOUT)
                     .keeping_idle(IDLE_CONNECTIONS),
             ),
             nodes: nodes.into(),
@@ -54,18 +56,22 @@ impl Client {
         }
     }
 
-    /// Puts a question to the leader, through whichever node answers. It may arrive several times.
-    pub async fn ask(&self, question: Question) -> Result<Answer> {
-        self.ask_within(ASK_LIMIT, question).await
+    /// Sends a request to the leader, through whichever node answers. It may arrive several times.
+    pub async fn ask(&self, client_request: ClientRequest) -> Result<ClientResponse> {
+        self.ask_within(ASK_LIMIT, client_request).await
     }
 
-    pub(crate) async fn ask_within(&self, limit: Duration, question: Question) -> Result<Answer> {
+    pub(crate) async fn ask_within(
+        &self,
+        limit: Duration,
+        client_request: ClientRequest,
+    ) -> Result<ClientResponse> {
         // An answer that takes longer than this is a sign of trouble.
-        let hedge = match question {
-            Question::Wait { within, .. } => ASK_HEDGE + within,
+        let hedge = match client_request {
+            ClientRequest::Wait { within, .. } => ASK_HEDGE + within,
             _ => ASK_HEDGE,
         };
-        let request = Request::Ask { question, passed_on_for: None };
+        let request = Request::Ask { client_request, passed_on_for: None };
         let mut last_failure = None;
         let rounds = async {
             let mut backoff = Backoff::new();
@@ -73,20 +79,20 @@ impl Client {
             loop {
                 match self.ask_some_nodes(first, &request, hedge).await {
                     Err(error) if is_passing(&error) => last_failure = Some(error),
-                    answer => return Ok(answer),
+                    response => return Ok(response),
                 }
                 first += NODES_PER_ROUND;
                 backoff.pause(&*self.runtime).await;
             }
         };
         let began = self.runtime.now();
-        let answer = self.runtime.within(limit, rounds).await;
+        let response = self.runtime.within(limit, rounds).await;
         if self.runtime.now() >= began + hedge {
             // There may have been an outage, and a query has no time to wait on dead connections.
             self.dialer.close_idle();
         }
-        answer.unwrap_or_else(|silence| {
-            let why = last_failure.unwrap_or(silence);
+        response.unwrap_or_else(|failure_timeout| {
+            let why = last_failure.unwrap_or(failure_timeout);
             Err(Error::unavailable(format!("the cluster does not answer: {why}")))
         })
     }
@@ -96,14 +102,14 @@ impl Client {
         first: usize,
         request: &Request,
         hedge: Duration,
-    ) -> Result<Answer> {
+    ) -> Result<ClientResponse> {
         let count = self.nodes.len();
         let attempts = (first..first + count.min(NODES_PER_ROUND)).map(|turn| async move {
-            let answer = self.dialer.call(&self.nodes[turn % count], request).await?;
+            let response = self.dialer.call(&self.nodes[turn % count], request).await?;
             self.favourite.store(turn % count, Ordering::Relaxed);
-            Ok(answer)
+            Ok(response)
         });
-        first_answer(&*self.runtime, hedge, attempts.collect()).await
+        first_response(&*self.runtime, hedge, attempts.collect()).await
     }
 
     /// Has a node write the latest replica of the records back to etcd, if etcd has lost changes,
@@ -126,7 +132,7 @@ impl Client {
         unreachable!("a client has a node to ask")
     }
 
-    /// The outer error is the connection's, and the inner one is the node's answer.
+    /// The outer error is the connection's, and the inner one is the node's response.
     async fn ask_to_recover(&self, address: &str, request: &Request) -> Result<Result<Recovery>> {
         let mut connection = self.dialer.connect(address).await?;
         connection.sender.send(request).await?;
@@ -137,10 +143,10 @@ impl Client {
     async fn await_leader(&self) -> Result<()> {
         let deadline = self.runtime.now() + ASK_LIMIT;
         loop {
-            match self.ask(Question::Jobs).await {
+            match self.ask(ClientRequest::Jobs).await {
                 Err(error)
                     if error.kind == ErrorKind::NeedsRecovery && self.runtime.now() < deadline => {}
-                answer => return answer.map(drop),
+                response => return response.map(drop),
             }
             self.runtime.sleep(ASK_HEDGE).await;
         }
@@ -159,7 +165,7 @@ impl Client {
     }
 }
 
-/// For an answer of the wrong kind, which only a different version of the program would give.
+/// For a response of the wrong kind, which only a different version of the program would give.
 pub(crate) fn unexpected<T>() -> Result<T> {
-    Err(Error::damaged("the cluster answered some other question; does it run this version?"))
+    Err(Error::damaged("the cluster answered some other request; does it run this version?"))
 }

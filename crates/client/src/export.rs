@@ -24,7 +24,7 @@ impl Model {
         parts: Parts,
         written: &(dyn Fn() + Sync),
     ) -> Result<Manifest> {
-        let view = self.lease.view();
+        let view = self.read_pin.view();
         let digests: Vec<_> = view.blocks.iter().map(|block| block.object.digest).collect();
         if fingerprint(Some(self.catalogue.prediction_digest()), &digests) != view.fingerprint {
             return Err(Error::damaged(
@@ -43,13 +43,13 @@ impl Model {
         // After an error, other threads may still be writing blocks. The unfinished folder is removed
         // when the writer is dropped, and that must happen before the caller ends the process.
         while Arc::strong_count(&writer) > 1 {
-            self.lease.client().runtime.sleep(Duration::from_millis(1)).await;
+            self.read_pin.client().runtime.sleep(Duration::from_millis(1)).await;
         }
         let () = copied?;
         let epochs = view.epochs.iter().take(view.epoch as usize);
         let losses: Vec<f64> = epochs.map(|epoch| epoch.loss).collect();
         let writer = Arc::into_inner(writer).expect("every block has been written");
-        self.lease.client().runtime.blocking(move || writer.commit(&losses)).await
+        self.read_pin.client().runtime.blocking(move || writer.commit(&losses)).await
     }
 
     /// Shows `visit` the weights of each class block in turn, and fetches the next few meanwhile.
@@ -57,7 +57,7 @@ impl Model {
         &self,
         visit: &mut dyn FnMut(&BlockWeights) -> Result<()>,
     ) -> Result<()> {
-        let indices = stream::iter(0..self.lease.view().blocks.len());
+        let indices = stream::iter(0..self.read_pin.view().blocks.len());
         let mut blocks = indices.map(|index| self.block(index)).buffered(self.blocks_in_flight());
         while let Some(block) = blocks.try_next().await? {
             visit(&BlockWeights::of(&block)?)?;
@@ -66,7 +66,7 @@ impl Model {
     }
 
     fn blocks_in_flight(&self) -> usize {
-        let largest = self.lease.view().blocks.iter().map(|block| block.object.bytes).max();
+        let largest = self.read_pin.view().blocks.iter().map(|block| block.object.bytes).max();
         (IN_FLIGHT_BYTES / largest.unwrap_or(0).max(1)).clamp(1, MOST_IN_FLIGHT) as usize
     }
 
@@ -74,7 +74,7 @@ impl Model {
         let what = format!("class block {index}");
         // A block's digest is its object's, which `fetch` checks.
         let block =
-            ClassBlock::from_buffer(self.lease.fetch(&what, |view| &view.blocks[index]).await?)?;
+            ClassBlock::from_buffer(self.read_pin.fetch(&what, |view| &view.blocks[index]).await?)?;
         if block.index() as usize != index {
             return Err(Error::damaged(format!("{what} is out of place")));
         }
@@ -84,12 +84,12 @@ impl Model {
     async fn export_normalizers(&self, writer: &ModelWriter, epoch: u32) -> Result<()> {
         let (mut file, memory) =
             (writer.normalizers(epoch)?, IN_FLIGHT_BYTES / EPOCHS_IN_FLIGHT as u64);
-        read_normalizers(&self.lease, epoch, memory, |packed| file.push(packed)).await?;
-        self.lease.client().runtime.blocking(move || file.finish()).await.map(drop)
+        read_normalizers(&self.read_pin, epoch, memory, |packed| file.push(packed)).await?;
+        self.read_pin.client().runtime.blocking(move || file.finish()).await.map(drop)
     }
 
     async fn export_block(&self, writer: &Arc<ModelWriter>, index: usize) -> Result<()> {
         let (block, writer) = (self.block(index).await?, writer.clone());
-        self.lease.client().runtime.blocking(move || writer.write_block(&block)).await.map(drop)
+        self.read_pin.client().runtime.blocking(move || writer.write_block(&block)).await.map(drop)
     }
 }

@@ -12,9 +12,9 @@ pub fn is_passing(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Fenced | ErrorKind::Damaged)
 }
 
-/// The first answer from any of the attempts. Each is started when the one before it has met a
+/// The first response from any of the attempts. Each is started when the one before it has met a
 /// passing failure, or has been silent for `delay`.
-pub async fn first_answer<T, F: Future<Output = Result<T>>>(
+pub async fn first_response<T, F: Future<Output = Result<T>>>(
     runtime: &dyn Runtime,
     delay: Duration,
     attempts: Vec<F>,

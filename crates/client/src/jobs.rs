@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
-    AdminChange, Answer, AuditEvent, ClusterView, JobId, JobState, JobView, LONGEST_WAIT, Policy,
-    Question, Until, UserView, Validation,
+    AdminChange, AuditEvent, ClientRequest, ClientResponse, ClusterView, JobId, JobState, JobView,
+    LONGEST_WAIT, Policy, Until, UserView, Validation,
 };
 
 use crate::{Client, client::unexpected, hedge::is_passing};
 
 /// A wait outlasts a restart of the whole cluster, but not its end.
 const LONGEST_OUTAGE: Duration = Duration::from_secs(15 * 60);
-/// After this long without an answer, the watcher is told so.
+/// After this long without a response, the watcher is told so.
 const OUTAGE_NOTICE: Duration = Duration::from_secs(5);
 /// A watcher is shown a new view of a job that is still running at most this often.
 const SHORTEST_WAIT: Duration = Duration::from_millis(100);
@@ -34,47 +34,53 @@ pub fn outcome(job: &JobView) -> Result<()> {
 
 impl Client {
     pub async fn job(&self, job: JobId) -> Result<JobView> {
-        job_in(self.ask(Question::Job(job)).await?)
+        job_in(self.ask(ClientRequest::Job(job)).await?)
     }
 
     pub async fn jobs(&self) -> Result<Vec<JobView>> {
-        let Answer::Jobs(jobs) = self.ask(Question::Jobs).await? else { return unexpected() };
+        let ClientResponse::Jobs(jobs) = self.ask(ClientRequest::Jobs).await? else {
+            return unexpected();
+        };
         Ok(jobs)
     }
 
     pub async fn cluster(&self) -> Result<ClusterView> {
-        let Answer::Cluster(view) = self.ask(Question::Cluster).await? else { return unexpected() };
+        let ClientResponse::Cluster(view) = self.ask(ClientRequest::Cluster).await? else {
+            return unexpected();
+        };
         Ok(*view)
     }
 
     /// Stops a job. What it has committed stays.
     pub async fn cancel(&self, job: JobId) -> Result<JobView> {
-        job_in(self.ask(Question::Cancel(job)).await?)
+        job_in(self.ask(ClientRequest::Cancel(job)).await?)
     }
 
     /// Forgets a job, and frees whatever no other job uses. Doing it twice is no error.
     pub async fn delete(&self, job: JobId) -> Result<()> {
-        self.ask(Question::Delete(job)).await.map(drop)
+        self.ask(ClientRequest::Delete(job)).await.map(drop)
     }
 
     /// Marks a job to be kept for good, so that it never expires, or takes that mark off.
     pub async fn keep(&self, job: JobId, kept: bool) -> Result<JobView> {
-        job_in(self.ask(Question::Keep(job, kept)).await?)
+        job_in(self.ask(ClientRequest::Keep(job, kept)).await?)
     }
 
     /// Every user, and the rules that apply to them all.
     pub async fn users(&self) -> Result<(Vec<UserView>, Policy)> {
-        users_in(self.ask(Question::Users).await?)
+        users_in(self.ask(ClientRequest::Users).await?)
     }
 
     /// Makes a change that only an admin may make, and returns what [`Self::users`] then would.
     pub async fn change(&self, change: AdminChange) -> Result<(Vec<UserView>, Policy)> {
-        users_in(self.ask(Question::Change(change)).await?)
+        users_in(self.ask(ClientRequest::Change(change)).await?)
     }
 
     /// The record of who did what, oldest first.
     pub async fn events(&self) -> Result<Vec<AuditEvent>> {
-        let Answer::Events(events) = self.ask(Question::Events).await? else { return unexpected() };
+        let ClientResponse::Events(events) = self.ask(ClientRequest::Events).await? else {
+            return unexpected();
+        };
         Ok(events)
     }
 
@@ -89,8 +95,8 @@ impl Client {
         let started = self.runtime.now();
         let (mut answered, mut within) = (started, Duration::ZERO);
         loop {
-            let question = Question::Wait { job, until, within };
-            match self.ask_within(OUTAGE_NOTICE, question).await.and_then(job_in) {
+            let request = ClientRequest::Wait { job, until, within };
+            match self.ask_within(OUTAGE_NOTICE, request).await.and_then(job_in) {
                 Ok(view) => {
                     watch(Ok(&view));
                     let is_validating = view.validation == Some(Validation::Pending);
@@ -114,12 +120,12 @@ impl Client {
     }
 }
 
-fn users_in(answer: Answer) -> Result<(Vec<UserView>, Policy)> {
-    let Answer::Users(users, policy) = answer else { return unexpected() };
+fn users_in(response: ClientResponse) -> Result<(Vec<UserView>, Policy)> {
+    let ClientResponse::Users(users, policy) = response else { return unexpected() };
     Ok((users, policy))
 }
 
-fn job_in(answer: Answer) -> Result<JobView> {
-    let Answer::Job(view) = answer else { return unexpected() };
+fn job_in(response: ClientResponse) -> Result<JobView> {
+    let ClientResponse::Job(view) = response else { return unexpected() };
     Ok(*view)
 }

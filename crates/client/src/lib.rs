@@ -9,12 +9,12 @@ mod export;
 mod hedge;
 mod input;
 mod jobs;
-mod lease;
 mod model;
 mod model_name;
 mod names;
 mod normalizers;
 mod query;
+mod read_pin;
 mod submit;
 
 pub use blocking::{Blocking, ClusterModel};

@@ -8,14 +8,14 @@ use rotamax_base::{Buffer, Result};
 use rotamax_data::Catalogue;
 use rotamax_model::Provenance;
 
-use crate::{Client, ModelName, lease::Lease};
+use crate::{Client, ModelName, read_pin::ReadPin};
 
 /// How many parts of a catalogue are fetched at once.
 const PARALLEL_PAGES: usize = 8;
 
 /// It answers from the same epoch however far its job moves on. Open it again for a newer one.
 pub struct Model {
-    pub(crate) lease: Lease,
+    pub(crate) read_pin: ReadPin,
     pub(crate) catalogue: Arc<Catalogue>,
     pub(crate) schedule: Arc<Schedule>,
     pub(crate) provenance: Provenance,
@@ -23,9 +23,9 @@ pub struct Model {
 
 impl Client {
     pub async fn model(&self, name: ModelName) -> Result<Model> {
-        let lease = Lease::take(self, name).await?;
-        let fetch = |part| lease.fetch("the catalogue", move |view| &view.catalogue[part]);
-        let fetches = Vec::from_iter((0..lease.view().catalogue.len()).map(fetch));
+        let read_pin = ReadPin::take(self, name).await?;
+        let fetch = |part| read_pin.fetch("the catalogue", move |view| &view.catalogue[part]);
+        let fetches = Vec::from_iter((0..read_pin.view().catalogue.len()).map(fetch));
         let join = async |mut bytes: Vec<u8>, part: Buffer| {
             bytes.extend_from_slice(&part);
             Ok(bytes)
@@ -33,16 +33,16 @@ impl Client {
         let bytes =
             stream::iter(fetches).buffered(PARALLEL_PAGES).try_fold(Vec::new(), join).await?;
         let catalogue = self.runtime.blocking(move || Catalogue::from_bytes(&bytes)).await?;
-        let bytes = lease.fetch("the schedule", |view| &view.schedule).await?;
+        let bytes = read_pin.fetch("the schedule", |view| &view.schedule).await?;
         let schedule = self.runtime.blocking(move || Schedule::from_bytes(&bytes)).await?;
-        let view = lease.view();
+        let view = read_pin.view();
         let provenance = Provenance {
             fingerprint: view.fingerprint,
             epoch: view.epoch,
             data_hash: view.data_hash,
             config: view.config.clone(),
         };
-        Ok(Model { lease, catalogue: catalogue.into(), schedule: schedule.into(), provenance })
+        Ok(Model { read_pin, catalogue: catalogue.into(), schedule: schedule.into(), provenance })
     }
 }
 

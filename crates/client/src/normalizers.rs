@@ -1,94 +1,100 @@
-//! Reading one committed epoch's normalizers, several spans at a time.
+//! Reading one committed epoch's normalizers, several shards at a time.
 
 use std::{ops::Range, sync::Mutex, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_wire::{Answer, Located, Question, Span};
+use rotamax_wire::{ClientRequest, ClientResponse, Located, NormalizerShard};
 
 use crate::{
     client::{ASK_LIMIT, unexpected},
-    lease::{FETCH_LIMIT, Lease, REFRESH_LIMIT},
+    read_pin::{FETCH_LIMIT, REFRESH_LIMIT, ReadPin},
 };
 
-const MOST_SPANS_IN_FLIGHT: u64 = 8;
+const MOST_SHARDS_IN_FLIGHT: u64 = 8;
 
-/// Shows `take` the packed normalizers of each example block in turn. It fetches ahead as many spans
+/// Shows `take` the packed normalizers of each example block in turn. It fetches ahead as many shards
 /// as fit in `memory_bytes`.
 pub async fn read_normalizers(
-    lease: &Lease,
+    read_pin: &ReadPin,
     epoch: u32,
     memory_bytes: u64,
     mut take: impl FnMut(&[u8]) -> Result<()>,
 ) -> Result<()> {
-    let spans = locate(lease, epoch, ASK_LIMIT).await?;
-    let largest = spans.iter().map(|span| span.object.object.bytes).fold(1, u64::max);
-    let in_flight = (memory_bytes / largest).clamp(1, MOST_SPANS_IN_FLIGHT) as usize;
-    let runs = Vec::from_iter(spans.iter().map(|span| span.blocks.clone()));
-    let spans = Mutex::new(spans);
-    let fetches = Vec::from_iter(runs.into_iter().map(|run| fetch_run(lease, epoch, &spans, run)));
+    let shards = locate(read_pin, epoch, ASK_LIMIT).await?;
+    let largest = shards.iter().map(|shard| shard.object.object.bytes).fold(1, u64::max);
+    let in_flight = (memory_bytes / largest).clamp(1, MOST_SHARDS_IN_FLIGHT) as usize;
+    let runs = Vec::from_iter(shards.iter().map(|shard| shard.blocks.clone()));
+    let shards = Mutex::new(shards);
+    let fetches =
+        Vec::from_iter(runs.into_iter().map(|run| fetch_run(read_pin, epoch, &shards, run)));
     let mut fetches = stream::iter(fetches).buffered(in_flight);
     while let Some(fetched) = fetches.try_next().await? {
-        for (span, sections) in fetched {
+        for (shard, sections) in fetched {
             for section in sections {
                 let garbled = || Error::damaged(format!("epoch {epoch}'s normalizers are garbled"));
-                take(section_of(&span, section).ok_or_else(garbled)?)?;
+                take(section_of(&shard, section).ok_or_else(garbled)?)?;
             }
         }
     }
     Ok(())
 }
 
-/// Fetches the spans that cover a run of example blocks, each with the sections that are wanted of
-/// it. That is one whole span, unless the epoch's normalizers have been rebuilt in the meantime.
+/// Fetches the shards that cover a run of example blocks, each with the sections that are wanted of
+/// it. That is one whole shard, unless the epoch's normalizers have been rebuilt in the meantime.
 async fn fetch_run(
-    lease: &Lease,
+    read_pin: &ReadPin,
     epoch: u32,
-    spans: &Mutex<Vec<Span<Located>>>,
+    shards: &Mutex<Vec<NormalizerShard<Located>>>,
     mut run: Range<u32>,
 ) -> Result<Vec<(Buffer, Range<usize>)>> {
     let (what, mut fetched) = (format!("epoch {epoch}'s normalizers"), Vec::new());
     while !run.is_empty() {
         let attempt = |_| async {
-            let (located, sections) = sections_from(&spans.lock().unwrap(), run.clone());
-            let read = lease.client().fetch(&what, &located).await;
+            let (located, sections) = sections_from(&shards.lock().unwrap(), run.clone());
+            let read = read_pin.client().fetch(&what, &located).await;
             if read.is_err()
-                && let Ok(fresh) = locate(lease, epoch, REFRESH_LIMIT).await
+                && let Ok(fresh) = locate(read_pin, epoch, REFRESH_LIMIT).await
             {
-                *spans.lock().unwrap() = fresh;
+                *shards.lock().unwrap() = fresh;
             }
             Ok((read?, sections))
         };
-        let (bytes, sections) = lease.persist(FETCH_LIMIT, attempt).await?;
+        let (bytes, sections) = read_pin.persist(FETCH_LIMIT, attempt).await?;
         run.start += sections.len() as u32;
         fetched.push((bytes, sections));
     }
     Ok(fetched)
 }
 
-async fn locate(lease: &Lease, epoch: u32, limit: Duration) -> Result<Vec<Span<Located>>> {
-    let question = Question::Normalizers { job: lease.view().job, epoch };
-    match lease.client().ask_within(limit, question).await? {
-        Answer::Normalizers(spans) => Ok(spans),
+async fn locate(
+    read_pin: &ReadPin,
+    epoch: u32,
+    limit: Duration,
+) -> Result<Vec<NormalizerShard<Located>>> {
+    let request = ClientRequest::Normalizers { job: read_pin.view().job, epoch };
+    match read_pin.client().ask_within(limit, request).await? {
+        ClientResponse::Normalizers(shards) => Ok(shards),
         _ => unexpected(),
     }
 }
 
-/// The span that has the first example block of a run, and its sections that are in the run.
-/// Rebuilt normalizers may be cut into other spans, so none is ever found by its position.
-fn sections_from<T: Clone>(spans: &[Span<T>], run: Range<u32>) -> (T, Range<usize>) {
-    let span = spans.iter().find(|span| span.blocks.contains(&run.start));
-    let Span { blocks, object } = span.expect("an epoch's spans cover every example block");
+/// The shard that has the first example block of a run, and its sections that are in the run.
+/// Rebuilt normalizers may be cut into other shards, so none is ever found by its position.
+fn sections_from<T: Clone>(shards: &[NormalizerShard<T>], run: Range<u32>) -> (T, Range<usize>) {
+    let shard = shards.iter().find(|shard| shard.blocks.contains(&run.start));
+    let NormalizerShard { blocks, object } =
+        shard.expect("an epoch's shards cover every example block");
     let place = |block: u32| (block - blocks.start) as usize;
     (object.clone(), place(run.start)..place(run.end.min(blocks.end)))
 }
 
-/// A span starts with the offset of each of its sections, and of its end.
-fn section_of(span: &[u8], section: usize) -> Option<&[u8]> {
+/// A shard starts with the offset of each of its sections, and of its end.
+fn section_of(shard: &[u8], section: usize) -> Option<&[u8]> {
     let offset = |index: usize| {
-        Some(u64::from_le_bytes(*span.get(index * size_of::<u64>()..)?.first_chunk()?) as usize)
+        Some(u64::from_le_bytes(*shard.get(index * size_of::<u64>()..)?.first_chunk()?) as usize)
     };
-    span.get(offset(section)?..offset(section + 1)?)
+    shard.get(offset(section)?..offset(section + 1)?)
 }
 
 #[cfg(test)]
@@ -96,13 +102,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_export_goes_on_from_where_it_was_when_the_spans_are_cut_again() {
-        let span = |blocks, object| Span { blocks, object };
+    fn an_export_goes_on_from_where_it_was_when_the_shards_are_cut_again() {
+        let shard = |blocks, object| NormalizerShard { blocks, object };
         assert_eq!(
-            sections_from(&[span(0..3, 'a'), span(3..5, 'b'), span(5..8, 'c')], 0..3),
+            sections_from(&[shard(0..3, 'a'), shard(3..5, 'b'), shard(5..8, 'c')], 0..3),
             ('a', 0..3)
         );
-        let again = [span(0..4, 'x'), span(4..8, 'y')];
+        let again = [shard(0..4, 'x'), shard(4..8, 'y')];
         assert_eq!(sections_from(&again, 3..5), ('x', 3..4));
         assert_eq!(sections_from(&again, 4..5), ('y', 0..1));
     }

@@ -1,8 +1,8 @@
 //! Scoring rows where the class blocks are.
 //!
-//! The blocks are dealt among their holders. A holder that fails or is slow has its whole share
-//! dealt again among the others, and whichever finishes that share first is the one that counts.
-//! So however many nodes are asked, each block is merged exactly once.
+//! The blocks are dealt among their storage nodes. A storage node that fails or is slow has its
+//! whole share dealt again among the others, and whichever finishes that share first is the one
+//! that counts. So however many nodes are asked, each block is merged exactly once.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -17,7 +17,7 @@ use rotamax_wire::{
     BATCH_BYTES, ModelView, NodeName, Peer, Request, ScoreRequest, ScoreWork, Scores,
 };
 
-use crate::{Client, Model, lease::blame};
+use crate::{Client, Model, read_pin::blame};
 
 /// With the time-outs of a last try, a query that cannot be answered says so within 5 s.
 const QUERY_LIMIT: Duration = Duration::from_millis(1500);
@@ -41,7 +41,8 @@ impl Model {
     pub async fn squared_norm(&self) -> Result<f64> {
         let mut norms = self.gather(ScoreWork::SquaredNorms, &[]).await?.squared_norms;
         norms.sort_by_key(|&(block, _)| block);
-        if !norms.iter().map(|&(block, _)| block as usize).eq(0..self.lease.view().blocks.len()) {
+        if !norms.iter().map(|&(block, _)| block as usize).eq(0..self.read_pin.view().blocks.len())
+        {
             return Err(not_exactly_once());
         }
         Ok(norms.iter().map(|&(_, norm)| norm).sum())
@@ -59,12 +60,12 @@ impl Model {
     }
 
     async fn gather(&self, work: ScoreWork, body: &[u8]) -> Result<Scores> {
-        let client = self.lease.client();
+        let client = self.read_pin.client();
         let attempt = |view: Arc<ModelView>| async move {
             let everything = (0..view.blocks.len()).collect();
             Round { client, view: &view, work, body }.deal(everything, Vec::new()).await
         };
-        self.lease.persist(QUERY_LIMIT, attempt).await
+        self.read_pin.persist(QUERY_LIMIT, attempt).await
     }
 }
 
@@ -92,7 +93,7 @@ struct Round<'a> {
 }
 
 impl Round<'_> {
-    /// Deals `blocks` among those of their holders that have not been `tried`.
+    /// Deals `blocks` among those of their storage nodes that have not been `tried`.
     fn deal(&self, blocks: Vec<usize>, tried: Vec<NodeName>) -> BoxFuture<'_, Result<Scores>> {
         async move {
             let mut shares: BTreeMap<&NodeName, (&Peer, Vec<usize>)> = BTreeMap::new();
@@ -101,8 +102,9 @@ impl Round<'_> {
                     let dealt = shares.get(&peer.name).map_or(0, |(_, share)| share.len());
                     (self.client.is_suspect(&peer.address), dealt)
                 };
-                let holders = self.view.blocks[block].holders.iter();
-                let peer = holders.filter(|peer| !tried.contains(&peer.name)).min_by_key(load);
+                let storage_nodes = self.view.blocks[block].storage_nodes.iter();
+                let peer =
+                    storage_nodes.filter(|peer| !tried.contains(&peer.name)).min_by_key(load);
                 let peer = peer.ok_or_else(|| {
                     Error::unavailable(format!("no copy of class block {block} can be reached"))
                 })?;
@@ -159,10 +161,10 @@ impl Round<'_> {
     async fn ask(&self, peer: &Peer, share: &[usize]) -> Result<Scores> {
         let blocks = share.iter().map(|&block| self.view.blocks[block].object).collect();
         let request = Request::Score(ScoreRequest { blocks, work: self.work });
-        let (mut conversation, ()) = self.client.dialer.open(&peer.address, &request).await?;
-        conversation.sender.send_bytes(self.body).await?;
-        let scores = conversation.await_reply().await??;
-        conversation.end();
+        let (mut call, ()) = self.client.dialer.open(&peer.address, &request).await?;
+        call.sender.send_bytes(self.body).await?;
+        let scores = call.await_reply().await??;
+        call.end();
         Ok(scores)
     }
 }

@@ -11,8 +11,8 @@ use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
 use rotamax_data::{Bounds, LeastSize, ReadOptions, ReadingNeeds, number_lines};
 use rotamax_model::Folder;
 use rotamax_wire::{
-    Answer, Destination, JobView, Object, Peer, Pin, Priority, Question, Request, Source,
-    Submission, record::ParentRecord,
+    ClientRequest, ClientResponse, Destination, JobView, Object, Peer, Pin, Priority, Request,
+    Source, Submission, record::ParentRecord,
 };
 
 use crate::{
@@ -20,14 +20,14 @@ use crate::{
     client::unexpected,
     hedge::Backoff,
     input::{next_chunk, piece_error},
-    lease::Lease,
+    read_pin::ReadPin,
 };
 
 const PARALLEL_PIECES: usize = 24;
 /// A piece is offered to fresh candidates for this long after its first failure.
 const PIECE_LIMIT: Duration = Duration::from_secs(20);
 /// Disk that a deleted job has freed takes a moment to be collected.
-const NO_ROOM_LIMIT: Duration = Duration::from_secs(2);
+const NO_CAPACITY_LIMIT: Duration = Duration::from_secs(2);
 const ABANDON_LIMIT: Duration = Duration::from_secs(2);
 /// Uploads that go missing are sent again, but not for ever.
 const MOST_ROUNDS: u32 = 10;
@@ -65,7 +65,7 @@ pub struct NewJob {
     pub options: ReadOptions,
     /// The job is refused if these would not fit, and fails if its data passes them.
     pub bounds: Bounds,
-    pub rings: Option<u32>,
+    pub replicas_per_slice: Option<u32>,
     pub replicas: u8,
     pub keep_epochs: bool,
     /// See [`Submission::max_model_bytes`].
@@ -88,7 +88,7 @@ impl NewJob {
             config,
             options: ReadOptions::default(),
             bounds: Bounds::default(),
-            rings: None,
+            replicas_per_slice: None,
             replicas: 2,
             keep_epochs: false,
             max_model_bytes: None,
@@ -112,8 +112,8 @@ impl NewJob {
         Err(Error::bad_input(format!("the job starts from model {named}, but {parent} is {found}")))
     }
 
-    fn question(&self, key: u64, nonce: u64, source: Source) -> Question {
-        Question::Submit(self.submission(key, nonce, source))
+    fn request(&self, key: u64, nonce: u64, source: Source) -> ClientRequest {
+        ClientRequest::Submit(self.submission(key, nonce, source))
     }
 
     fn submission(&self, key: u64, nonce: u64, source: Source) -> Box<Submission> {
@@ -124,7 +124,7 @@ impl NewJob {
             config,
             options,
             bounds,
-            rings,
+            replicas_per_slice,
             replicas,
             keep_epochs,
             max_model_bytes,
@@ -143,7 +143,7 @@ impl NewJob {
             source,
             options,
             bounds,
-            rings,
+            replicas_per_slice,
             replicas,
             keep_epochs,
             max_model_bytes,
@@ -179,7 +179,7 @@ impl Client {
     async fn check_size(&self, job: &NewJob, sampled: LeastSize, upload_bytes: u64) -> Result<()> {
         let key = job.key.unwrap_or_else(|| self.runtime.random());
         let submission = job.submission(key, 0, Source::Uploaded(Vec::new()));
-        self.ask(Question::CheckSize { submission, sampled, upload_bytes }).await.map(drop)
+        self.ask(ClientRequest::CheckSize { submission, sampled, upload_bytes }).await.map(drop)
     }
 
     /// Fails if the sizes of the files, and a sample of them, show that the job cannot fit.
@@ -207,11 +207,11 @@ impl Client {
     ) -> Result<JobView> {
         // The nodes check it too, but only after the data has been sent.
         job.submission(0, 0, Source::Uploaded(Vec::new())).check()?;
-        // The lease keeps the parent's weights until the submission does.
-        let (mut job, mut _lease, mut parent_inputs) = (job.clone(), None, Vec::new());
+        // The read pin keeps the parent's weights until the submission does.
+        let (mut job, mut _read_pin, mut parent_inputs) = (job.clone(), None, Vec::new());
         if let Some(parent) = job.parent {
             job.start_from(
-                _lease.insert(Lease::take(self, parent).await?).view().fingerprint,
+                _read_pin.insert(ReadPin::take(self, parent).await?).view().fingerprint,
                 parent,
             )?;
         }
@@ -222,8 +222,10 @@ impl Client {
         let key = job.key.unwrap_or_else(|| self.runtime.random());
         match data {
             Data::InPlace(source) if job.validation.is_empty() && parent_inputs.is_empty() => {
-                let question = job.question(key, self.runtime.random(), source.clone());
-                let Answer::Job(view) = self.ask(question).await? else { return unexpected() };
+                let request = job.request(key, self.runtime.random(), source.clone());
+                let ClientResponse::Job(view) = self.ask(request).await? else {
+                    return unexpected();
+                };
                 return Ok(*view);
             }
             Data::InPlace(_) => {}
@@ -237,7 +239,7 @@ impl Client {
         };
         if submitted.is_err() {
             // If this is not heard, the pin soon lapses by itself.
-            let _ = self.ask_within(ABANDON_LIMIT, Question::Abandon(key)).await;
+            let _ = self.ask_within(ABANDON_LIMIT, ClientRequest::Abandon(key)).await;
         }
         submitted
     }
@@ -290,14 +292,14 @@ impl Upload<'_> {
                 most_block_rows: rows.max().unwrap_or(0),
             });
         }
-        let question = Question::Submit(submission);
+        let request = ClientRequest::Submit(submission);
         for round in 0..MOST_ROUNDS {
-            let missing = match self.client.ask(question.clone()).await? {
-                Answer::Job(view) => return Ok(*view),
-                Answer::UploadsMissing(missing) => missing,
+            let missing = match self.client.ask(request.clone()).await? {
+                ClientResponse::Job(view) => return Ok(*view),
+                ClientResponse::UploadsMissing(missing) => missing,
                 _ => return unexpected(),
             };
-            // The question may have overtaken the nodes' reports of the last pieces.
+            // The request may have overtaken the nodes' reports of the last pieces.
             if round % 2 == 0 {
                 self.client.runtime.sleep(Duration::from_millis(100)).await;
                 continue;
@@ -311,12 +313,12 @@ impl Upload<'_> {
 
     /// One full disk says little to a user. The refusal should speak of the whole job.
     fn explain(&self, error: Error, inputs: &[Input]) -> Error {
-        if error.kind != ErrorKind::NoRoom {
+        if error.kind != ErrorKind::NoCapacity {
             return error;
         }
         let replicas = u64::from(self.job.replicas);
         let bytes = ByteSize(replicas * inputs.iter().map(|input| input.piece.bytes).sum::<u64>());
-        Error::no_room(format!(
+        Error::no_capacity(format!(
             "the job cannot fit: {replicas} copies of its files need up to {bytes} of disk, and \
              there is less ({error}). `rotamax plan` says how much would fit: add disk or nodes, \
              delete jobs, or use --shared"
@@ -333,9 +335,9 @@ impl Upload<'_> {
 
     async fn places(&self, count: usize, bytes: u64) -> Result<Vec<Destination>> {
         let (upload, replicas) = (self.key, self.job.replicas);
-        let question = Question::Place { upload, count: count as u32, bytes, replicas };
-        match self.client.ask(question).await? {
-            Answer::Places(places) if count == 0 || !places.is_empty() => Ok(places),
+        let request = ClientRequest::Place { upload, count: count as u32, bytes, replicas };
+        match self.client.ask(request).await? {
+            ClientResponse::Places(places) if count == 0 || !places.is_empty() => Ok(places),
             _ => unexpected(),
         }
     }
@@ -373,7 +375,7 @@ impl Upload<'_> {
         loop {
             let limit = match error.kind {
                 ErrorKind::BadInput => return Err(error),
-                ErrorKind::NoRoom | ErrorKind::OverQuota => NO_ROOM_LIMIT,
+                ErrorKind::NoCapacity | ErrorKind::OverQuota => NO_CAPACITY_LIMIT,
                 _ => PIECE_LIMIT,
             };
             if runtime.now() > failing_since + limit {
@@ -430,7 +432,7 @@ impl Upload<'_> {
             pin: Pin::Upload(self.key),
             sender: None,
         };
-        let (mut conversation, ()) = dialer.open(&peer.address, &request).await?;
+        let (mut call, ()) = dialer.open(&peer.address, &request).await?;
         let mut left_bytes = object.bytes;
         while left_bytes > 0 {
             let chunk;
@@ -442,10 +444,10 @@ impl Upload<'_> {
                 );
             }
             left_bytes -= chunk.len() as u64;
-            conversation.sender.send_bytes(&chunk).await?;
+            call.sender.send_bytes(&chunk).await?;
         }
-        conversation.await_reply::<()>().await??;
-        conversation.end();
+        call.await_reply::<()>().await??;
+        call.end();
         Ok(())
     }
 }

@@ -43,8 +43,8 @@ pub use ingest::{
     parser::Parser,
     sections,
     shard::{count_terms, counting_memory_bytes, rank_bytes},
-    shelf::Shelf,
     shuffle::{Run, Scatterer, assemble, assemble_page},
+    spill_store::SpillStore,
     summary::{FeatureChoice, Summary},
     warnings::ReadReport,
 };
@@ -59,8 +59,8 @@ pub use read::{
 };
 pub use row::{
     EncodedRow, RawRow, RowId,
-    allowance::{Allowance, StoredBytes},
     cell::standard_label,
+    memory_limit::{MemoryLimit, StoredBytes},
     value_counts::ValueCounts,
 };
 pub use support::file_name::compare_names;

@@ -31,7 +31,7 @@ pub use dispatch::Kernel;
 pub use elementary::{exp, fast_exp, ln};
 pub use hash::{hash_words, mix};
 pub use index::MAX_ROWS;
-pub use mass::{Mass, Normalizer, Tally};
+pub use mass::{Mass, Normalizer, PartialSum};
 pub use normalizers::Normalizers;
 pub use rows::{IndexedRows, IndexedRowsBuilder, NonzeroFormat, Target};
 pub use screen::{ScreenRule, ScreenState};

@@ -14,7 +14,7 @@ const MASS_ONE: f32 = (1 << 17) as f32;
 /// Scores are held to this, so that no input can make a normalizer infinite.
 const MAX_SCORE: f32 = 1e6;
 
-/// Marks a [`Mass`] that is added to [`Tally::scores`].
+/// Marks a [`Mass`] that is added to [`PartialSum::scores`].
 const SCORE: u32 = 1 << 31;
 
 /// A held-out row's scores, log-odds and entropy are 16-bit numbers with this many steps to 1.
@@ -129,7 +129,7 @@ impl Normalizer {
     /// round as the scalar ones do, so they change no bit.
     pub fn next_all(
         old: &[Self],
-        totals: &[Tally],
+        totals: &[PartialSum],
         margins: &[f32],
         memory: f32,
     ) -> (Vec<Self>, Vec<f32>) {
@@ -147,7 +147,7 @@ impl Normalizer {
     }
 
     #[inline(always)]
-    fn next(self, total: Tally, margin: f32, memory: f32) -> (Self, f32) {
+    fn next(self, total: PartialSum, margin: f32, memory: f32) -> (Self, f32) {
         let (old_log_total, mass) = (self.log_total(), total.mass());
         let true_score = f32::from_bits(total.scores);
         let loss = softplus(old_log_total + fast_ln(mass) - true_score);
@@ -159,7 +159,7 @@ impl Normalizer {
 
     /// A held-out row's next normalizer and its log-loss. It has no memory, and only its `Z` has the
     /// margin.
-    pub fn next_held_out(self, total: Tally, margin: f32) -> (Self, f32) {
+    pub fn next_held_out(self, total: PartialSum, margin: f32) -> (Self, f32) {
         let old_log_total = self.log_total();
         let log_rest = old_log_total + fast_ln(total.mass());
         let short = |bits: u32| f32::from(bits as i16) / SHORT_ONE;
@@ -236,14 +236,14 @@ impl Mass {
 /// The sums are of integers, so any order and any grouping gives the same bits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
-pub struct Tally {
+pub struct PartialSum {
     mass: u32,
     /// For most rows, the bits of the true class's score, to which other blocks add zero. For a
     /// held-out row, two 16-bit sums: see [`Mass::of_held_out`].
     scores: u32,
 }
 
-impl Tally {
+impl PartialSum {
     /// The sum of the masses, which is never taken to be zero.
     #[inline(always)]
     fn mass(self) -> f32 {

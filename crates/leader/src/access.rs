@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use rotamax_base::{ByteSize, Caller, Error, Result};
 use rotamax_wire::{
-    AdminChange, Answer, AuditAction, JobId, NodeSpec, Order, Priority, Question, Source,
-    UserRecord, UserView, record::Key,
+    AdminChange, AuditAction, ClientRequest, ClientResponse, Command, JobId, NodeSpec, Priority,
+    Source, UserRecord, UserView, record::Key,
 };
 
 use crate::{Action, Leader, job::Job};
@@ -16,8 +16,8 @@ const MAX_USERS: usize = 4000;
 const MAX_EXPIRIES_PER_REVIEW: usize = 4;
 
 impl Leader {
-    /// Refuses a question that this caller may not ask.
-    pub(crate) fn authorize(&mut self, caller: &Caller, question: &Question) -> Result<()> {
+    /// Refuses a request that this caller may not make.
+    pub(crate) fn authorize(&mut self, caller: &Caller, request: &ClientRequest) -> Result<()> {
         let Caller::User(certificate) = caller else { return Ok(()) };
         let name = &certificate.name;
         self.users.admit(certificate, self.cluster.unix_seconds())?;
@@ -29,14 +29,14 @@ impl Leader {
         if self.users.get(name).is_some_and(|user| user.admin) {
             return Ok(());
         }
-        // There is no catch-all, so that whoever adds a question has to decide who may ask it.
-        let refused = match question {
-            Question::Cancel(id) | Question::Delete(id) | Question::Keep(id, _) => {
+        // There is no catch-all, so that whoever adds a request has to decide who may make it.
+        let refused = match request {
+            ClientRequest::Cancel(id) | ClientRequest::Delete(id) | ClientRequest::Keep(id, _) => {
                 let owner = self.jobs.get(id).map(|job| &job.submission.user);
                 let other = owner.filter(|&owner| owner != name);
                 other.map(|owner| format!("change job {id}, which belongs to {owner}"))
             }
-            Question::Submit(submission) | Question::CheckSize { submission, .. } => {
+            ClientRequest::Submit(submission) | ClientRequest::CheckSize { submission, .. } => {
                 if submission.user != *name {
                     Some(format!("submit a job for {}", submission.user))
                 } else if self.needs_admins_data_roots(&submission.source) {
@@ -49,19 +49,19 @@ impl Leader {
                     (submission.priority == Priority::High).then(|| "use high priority".to_owned())
                 }
             }
-            Question::Change(_) => Some("change users or the policy".to_owned()),
-            Question::Forget(_) => Some("forget a node".to_owned()),
-            Question::Place { .. }
-            | Question::ChargeUpload { .. }
-            | Question::Abandon(_)
-            | Question::Job(_)
-            | Question::Wait { .. }
-            | Question::Jobs
-            | Question::Model { .. }
-            | Question::Normalizers { .. }
-            | Question::Cluster
-            | Question::Users
-            | Question::Events => None,
+            ClientRequest::Change(_) => Some("change users or the policy".to_owned()),
+            ClientRequest::Forget(_) => Some("forget a node".to_owned()),
+            ClientRequest::Place { .. }
+            | ClientRequest::ChargeUpload { .. }
+            | ClientRequest::Abandon(_)
+            | ClientRequest::Job(_)
+            | ClientRequest::Wait { .. }
+            | ClientRequest::Jobs
+            | ClientRequest::Model { .. }
+            | ClientRequest::Normalizers { .. }
+            | ClientRequest::Cluster
+            | ClientRequest::Users
+            | ClientRequest::Events => None,
         };
         refused.map_or(Ok(()), |what| {
             tracing::warn!("{name} was not allowed to {what}");
@@ -91,7 +91,7 @@ impl Leader {
                     return Ok(());
                 }
                 if earlier.is_none() && self.users.iter().len() >= MAX_USERS {
-                    return Err(Error::no_room(format!(
+                    return Err(Error::no_capacity(format!(
                         "the cluster has {MAX_USERS} users already"
                     )));
                 }
@@ -140,12 +140,12 @@ impl Leader {
         for &session in self.sessions.keys() {
             self.cluster
                 .log
-                .once_confirmed(Action::Order(session, Order::Users(self.users.clone())));
+                .once_confirmed(Action::Command(session, Command::Users(self.users.clone())));
         }
         key
     }
 
-    pub(crate) fn list_users(&self) -> Answer {
+    pub(crate) fn list_users(&self) -> ClientResponse {
         let view = |user: &UserRecord| UserView {
             name: user.certificate.name.clone(),
             admin: user.admin,
@@ -154,14 +154,14 @@ impl Leader {
             quota_bytes: self.quota_bytes(&user.certificate.name),
             used_bytes: self.used_bytes(&user.certificate.name, None),
         };
-        Answer::Users(self.users.iter().map(view).collect(), self.policy)
+        ClientResponse::Users(self.users.iter().map(view).collect(), self.policy)
     }
 
     /// Why a job that is not yet admitted must be refused, if it would take its owner over quota.
     pub(crate) fn excess_of_quota(&self, job: &Job) -> Option<Error> {
         let owner = &job.submission.user;
         let quota = self.quota_bytes(owner).filter(|_| job.progress.shape.is_none())?;
-        let need = job.needs(job.shape()?).booking(&self.nodes_up()).resting_bytes;
+        let need = job.needs(job.shape()?).reservation(&self.nodes_up()).retained_bytes;
         let used = self.used_bytes(owner, Some(job.id));
         (need.saturating_add(used) > quota).then(|| {
             let [need, used, quota] = [need, used, quota].map(ByteSize);
@@ -216,7 +216,7 @@ impl Leader {
         let (nodes, mut counted) = (self.nodes_up(), BTreeSet::new());
         let owned = self.jobs.values().filter(|job| job.submission.user == name);
         let bytes = |job: &Job| match job.progress.shape {
-            Some(_) => job.booking(&nodes, &mut counted).resting_bytes,
+            Some(_) => job.reservation(&nodes, &mut counted).retained_bytes,
             None => job.uncounted_bytes(job.uploads(), &mut counted),
         };
         let jobs: u64 = owned.filter(|job| Some(job.id) != except).map(bytes).sum();

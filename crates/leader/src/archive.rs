@@ -4,7 +4,7 @@
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_wire::{Submission, limits::MAX_MESSAGE_BYTES};
 
-use crate::{Leader, copies::MAX_HOLDERS, job::Job, training::MAX_MERGES_PER_HOLDER};
+use crate::{Leader, copies::MAX_STORAGE_NODES, job::Job, training::MAX_MERGES_PER_REPLICA};
 
 const MAX_RECORD_BYTES: u64 = 128 << 20;
 /// With these limits, the list of all jobs fits in one message, and their submissions in a leader's
@@ -16,9 +16,9 @@ const USERS_TO_FILL: usize = 4;
 /// As JSON, with some to spare.
 const EPOCH_BYTES: u64 = 500;
 const SAVED_BLOCK_BYTES: u64 = 160;
-const SPAN_BYTES: u64 = 140;
+const SHARD_BYTES: u64 = 140;
 const OBJECT_BYTES: u64 = 100;
-/// In a message: an object without its holders, and the description of an epoch.
+/// In a message: an object without its storage nodes, and the description of an epoch.
 const SENT_OBJECT_BYTES: u64 = 48;
 const SENT_EPOCH_BYTES: u64 = 96;
 
@@ -32,7 +32,7 @@ impl Leader {
                 (jobs.clone().count(), jobs.map(|job| job.submission_bytes).sum::<usize>());
             let (most_jobs, most_bytes) = (MAX_JOBS / divisor, MAX_SUBMISSIONS_BYTES / divisor);
             if count >= most_jobs || bytes >= most_bytes {
-                return Err(Error::no_room(format!(
+                return Err(Error::no_capacity(format!(
                     "{} has {count} jobs, whose options and lists of files take {}. The limits are \
                      {most_jobs} jobs and {}; delete some old jobs",
                     owner.map_or("the cluster", String::as_str),
@@ -59,7 +59,7 @@ impl Leader {
         let need = job.record_bytes(nodes);
         (need + taken > MAX_RECORD_BYTES).then(|| {
             let [need, most, taken] = [need, MAX_RECORD_BYTES, taken].map(ByteSize);
-            Error::no_room(format!(
+            Error::no_capacity(format!(
                 "the job cannot fit: its records need {need} in etcd; there is {most}, of which \
                  other jobs take {taken}. It would fit with fewer epochs, a larger block_width, \
                  or old jobs deleted"
@@ -71,14 +71,14 @@ impl Leader {
     fn excess_of_messages(&self, job: &Job) -> Option<Error> {
         let peers = self.cluster.members.values().map(|member| &member.spec.peer);
         let peer_bytes = peers.map(|peer| peer.name.len() + peer.address.len() + 2).max()? as u64;
-        let located_bytes = SENT_OBJECT_BYTES + MAX_HOLDERS as u64 * peer_bytes;
+        let located_bytes = SENT_OBJECT_BYTES + MAX_STORAGE_NODES as u64 * peer_bytes;
         let parent_blocks = job.parent.as_ref().map_or(0, |parent| parent.blocks.len() as u64);
         let blocks = parent_blocks + u64::from(job.class_blocks().max(job.shape()?.example_blocks));
         let bytes = blocks * located_bytes
             + u64::from(job.planned_epochs()) * SENT_EPOCH_BYTES
             + job.submission_bytes as u64;
         (bytes > MAX_MESSAGE_BYTES as u64).then(|| {
-            Error::no_room(format!(
+            Error::no_capacity(format!(
                 "the job cannot fit: listing its {blocks} blocks and its epochs takes {}, and a \
                  message may have {}. It would fit with fewer epochs, fewer rows or a larger \
                  block_width",
@@ -90,7 +90,7 @@ impl Leader {
 }
 
 impl Job {
-    /// Once it has ended. Each node merges one span of an epoch's normalizers, or a few if it has
+    /// Once it has ended. Each node merges one shard of an epoch's normalizers, or a few if it has
     /// millions of rows.
     fn record_bytes(&self, nodes: u64) -> u64 {
         let Some(shape) = self.shape() else { return 0 };
@@ -98,9 +98,10 @@ impl Job {
         let example_blocks = u64::from(shape.example_blocks);
         let epochs =
             if self.is_active() { self.planned_epochs() } else { self.progress.committed_epoch };
-        let spans = (shape.rows >> 19).clamp(nodes, nodes * MAX_MERGES_PER_HOLDER);
-        let each =
-            EPOCH_BYTES + class_blocks * SAVED_BLOCK_BYTES + example_blocks.min(spans) * SPAN_BYTES;
+        let shards = (shape.rows >> 19).clamp(nodes, nodes * MAX_MERGES_PER_REPLICA);
+        let each = EPOCH_BYTES
+            + class_blocks * SAVED_BLOCK_BYTES
+            + example_blocks.min(shards) * SHARD_BYTES;
         let bad_rows = self.progress.bad_rows.first.iter();
         let bad_rows =
             bad_rows.map(|row| (row.file.len() + row.reason.len()) as u64 + OBJECT_BYTES);

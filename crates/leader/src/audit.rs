@@ -9,7 +9,7 @@ use rotamax_wire::{AuditAction, AuditEvent, JobId, record::Key};
 
 use crate::{cluster::Cluster, log::put};
 
-/// The most events that are kept. Every new leader reads them all, and they must fit in one answer.
+/// The most events that are kept. Every new leader reads them all, and they must fit in one response.
 const MAX_EVENTS: usize = 20_000;
 
 /// The events that are kept.

@@ -7,19 +7,19 @@ use std::{
 
 use rotamax_base::{Digest, ErrorKind, JobScope};
 use rotamax_planner::task_budget_bytes;
-use rotamax_wire::{NodeName, Order, StoredCopy, Task, Term, Ticket, Timeouts};
+use rotamax_wire::{Command, FencingToken, NodeName, StoredCopy, Task, Term, Timeouts};
 
 use crate::{
     Action, SessionId,
+    fencing::{Fault, FencingTokens, TaskAssignment, TaskHandle},
     health::oversized_task,
     log::Log,
     members::Member,
     replicas::Replicas,
-    tickets::{Claim, Fault, Post, Tickets},
     uploads::Uploads,
 };
 
-const LATE_AFTER_BEATS: u32 = 3;
+const SUSPECTED_AFTER_HEARTBEATS: u32 = 3;
 const NODES_FOR_A_FULL_TIME_LEADER: usize = 100;
 
 pub(crate) struct Cluster {
@@ -34,22 +34,22 @@ pub(crate) struct Cluster {
     pub members: BTreeMap<NodeName, Member>,
     /// The members that are up, in an order unrelated to their names. A node's copies go to the
     /// few that follow it, so that few pairs of nodes hold the only copies of anything.
-    pub circle: Vec<NodeName>,
+    pub hash_ring: Vec<NodeName>,
     /// The most memory that any of them can give one task.
     pub largest_task_bytes: u64,
     /// Of those that the jobs at work are saving.
     pub largest_object_bytes: u64,
     pub replicas: Replicas,
     /// Copies being made, by object and receiver.
-    pub copying: BTreeMap<Digest, BTreeMap<NodeName, Claim>>,
+    pub copying: BTreeMap<Digest, BTreeMap<NodeName, TaskHandle>>,
     /// Since when each wanted object has had too few copies.
     pub short_since: BTreeMap<Digest, Duration>,
     /// Rises whenever an object may have lost its last copy.
     pub copies_lost: u64,
     pub uploads: Uploads,
-    /// The nodes that the others have been told are late, and not yet that they are back.
+    /// The nodes that the others have been told are suspected, and not yet that they are back.
     warned_of: BTreeSet<NodeName>,
-    pub tickets: Tickets,
+    pub tokens: FencingTokens,
     pub log: Log,
     pub actions: Vec<Action>,
     /// Advances with every choice among equals, so that a retry chooses differently.
@@ -65,7 +65,7 @@ impl Cluster {
             timeouts,
             settled: false,
             members: BTreeMap::new(),
-            circle: Vec::new(),
+            hash_ring: Vec::new(),
             largest_task_bytes: 0,
             largest_object_bytes: 0,
             replicas: Replicas::default(),
@@ -74,7 +74,7 @@ impl Cluster {
             copies_lost: 0,
             uploads: Uploads::default(),
             warned_of: BTreeSet::new(),
-            tickets: Tickets::new(term),
+            tokens: FencingTokens::new(term),
             log: Log::default(),
             actions: Vec::new(),
             turn: 0,
@@ -97,7 +97,7 @@ impl Cluster {
     /// Whether this node leads so large a cluster that it gets work only if no other node can do it.
     /// It is busy enough to hold a job back, and its state has outgrown the memory that tasks leave.
     pub fn is_full_time_leader(&self, node: &NodeName) -> bool {
-        self.circle.len() >= NODES_FOR_A_FULL_TIME_LEADER && *node == self.leader
+        self.hash_ring.len() >= NODES_FOR_A_FULL_TIME_LEADER && *node == self.leader
     }
 
     /// Whole seconds since 1970, by this leader's clock.
@@ -105,13 +105,13 @@ impl Cluster {
         (self.unix_time_at_zero + self.now).as_secs()
     }
 
-    pub fn is_benched(&self, member: &Member) -> bool {
-        member.benched_until > self.now || member.is_late()
+    pub fn is_quarantined(&self, member: &Member) -> bool {
+        member.quarantined_until > self.now || member.is_suspected()
     }
 
-    /// It is benched, and has failed to reach a peer or to be reached by one.
+    /// It is quarantined, and has failed to reach a peer or to be reached by one.
     pub fn has_suspect_link(&self, member: &Member) -> bool {
-        self.is_benched(member) && !member.quarrels.is_empty()
+        self.is_quarantined(member) && !member.link_failures.is_empty()
     }
 
     /// What it can take before it is crowded.
@@ -134,7 +134,7 @@ impl Cluster {
     }
 
     /// Gives a task to a node that is up. The task belongs to the job of the current [`JobScope`].
-    pub fn start(&mut self, node: &NodeName, task: Task, memory_bytes: u64) -> Claim {
+    pub fn start(&mut self, node: &NodeName, task: Task, memory_bytes: u64) -> TaskHandle {
         // Releases go first, so that the node has freed their memory when it reads this.
         self.release_retired();
         self.release_held_back(node);
@@ -142,101 +142,108 @@ impl Cluster {
         let has_mass = matches!(task, Task::Open(_));
         let member = self.member_mut(node);
         let session = member.session.expect("the node is up");
-        member.claimed_bytes += memory_bytes;
+        member.assigned_bytes += memory_bytes;
         member.ingest_tasks += u32::from(is_ingest);
         member.ingest_bytes += u64::from(is_ingest) * memory_bytes;
-        let claim = self.tickets.issue(Some(Post {
+        let handle = self.tokens.issue(Some(TaskAssignment {
             node: node.clone(),
             session,
             memory_bytes,
             is_ingest,
             has_mass,
         }));
-        tracing::debug!(target: "tasks", "{} starts on {node}: {}", claim.ticket, task.name());
+        tracing::debug!(target: "tasks", "{} starts on {node}: {}", handle.token, task.name());
         let job = JobScope::current().job();
-        let order = Order::Start(claim.ticket, job, Box::new(oversized_task(job).unwrap_or(task)));
-        self.actions.push(Action::Order(session, order));
-        claim
+        let command =
+            Command::Start(handle.token, job, Box::new(oversized_task(job).unwrap_or(task)));
+        self.actions.push(Action::Command(session, command));
+        handle
     }
 
     /// Marks the nodes that have missed several heartbeats, and warns the others of them. They are
     /// worked round from then on, well before they are taken to be down. True if any is new.
-    pub fn find_late_nodes(&mut self) -> bool {
-        let (now, limit) = (self.now, LATE_AFTER_BEATS * self.timeouts.beat());
-        let is_silent = |it: &&Member| it.meters.is_some_and(|(_, at)| now > at + limit);
-        let late = Vec::from_iter(
-            self.up().filter(is_silent).filter(|it| !it.is_late()).map(Member::name).cloned(),
+    pub fn find_suspected_nodes(&mut self) -> bool {
+        let (now, limit) = (self.now, SUSPECTED_AFTER_HEARTBEATS * self.timeouts.heartbeat());
+        let is_silent = |it: &&Member| it.metrics.is_some_and(|(_, at)| now > at + limit);
+        let suspected = Vec::from_iter(
+            self.up().filter(is_silent).filter(|it| !it.is_suspected()).map(Member::name).cloned(),
         );
-        // If most seem late, it is more likely the leader that has been held up.
-        if 2 * self.up().filter(is_silent).count() > self.circle.len() {
+        // If most are suspected, it is more likely the leader that has been held up.
+        if 2 * self.up().filter(is_silent).count() > self.hash_ring.len() {
             return false;
         }
-        for node in &late {
+        for node in &suspected {
             tracing::warn!("{node} has missed its heartbeats");
-            self.member_mut(node).late_since = Some(now);
+            self.member_mut(node).suspected_since = Some(now);
             self.warned_of.insert(node.clone());
             let sessions =
-                self.members.values().filter(|it| !it.is_late()).filter_map(|it| it.session);
-            self.actions
-                .extend(sessions.map(|it| Action::Order(it, Order::PeerIsLate(node.clone()))));
+                self.members.values().filter(|it| !it.is_suspected()).filter_map(|it| it.session);
+            self.actions.extend(
+                sessions.map(|it| Action::Command(it, Command::PeerIsSuspected(node.clone()))),
+            );
         }
-        !late.is_empty()
+        !suspected.is_empty()
     }
 
     /// Takes back any warning about a node that has been heard from.
     pub fn announce_return(&mut self, node: &NodeName) {
         if self.warned_of.remove(node) {
             let sessions = self.members.values().filter_map(|member| member.session);
-            let order = |session| Action::Order(session, Order::PeerIsBack(node.clone()));
-            self.actions.extend(sessions.map(order));
+            let command = |session| Action::Command(session, Command::PeerIsBack(node.clone()));
+            self.actions.extend(sessions.map(command));
         }
     }
 
     /// Marks the nodes whose links have lately been much slower than the others'.
     pub fn find_slow_links(&mut self) {
-        let gauges = Vec::from_iter(self.members.values().map(|it| (&it.gauge, it.spec.threads)));
-        let are_slow = crate::pace::slow_links(&gauges);
+        let moving_averages =
+            Vec::from_iter(self.members.values().map(|it| (&it.moving_average, it.spec.threads)));
+        let are_slow = crate::throughput::slow_links(&moving_averages);
         self.members
             .values_mut()
             .zip(are_slow)
             .for_each(|(it, is_slow)| it.has_slow_link = is_slow);
     }
 
-    /// Tells the nodes to release the tasks whose claims have been dropped. A stage that has ended
+    /// Tells the nodes to release the tasks whose handles have been dropped. A stage that has ended
     /// holds only a part of its node's buffer, which nothing needs before the node's next task. So
     /// its release is sent with that task, which halves the leader's writes in an epoch.
     pub fn release_retired(&mut self) {
-        while let Some((ticket, post, is_ended_stage)) = self.tickets.next_retired() {
-            let member = self.members.get_mut(&post.node);
-            if let Some(member) = member.filter(|member| member.session == Some(post.session)) {
-                member.claimed_bytes -= post.memory_bytes;
-                member.ingest_tasks -= u32::from(post.is_ingest);
-                member.ingest_bytes -= u64::from(post.is_ingest) * post.memory_bytes;
-                match is_ended_stage || member.is_late() {
-                    true => member.unreleased.push((ticket, post.has_mass)),
-                    false => self.actions.push(Action::Order(post.session, Order::Release(ticket))),
+        while let Some((token, assignment, is_ended_stage)) = self.tokens.next_retired() {
+            let member = self.members.get_mut(&assignment.node);
+            if let Some(member) = member.filter(|member| member.session == Some(assignment.session))
+            {
+                member.assigned_bytes -= assignment.memory_bytes;
+                member.ingest_tasks -= u32::from(assignment.is_ingest);
+                member.ingest_bytes -= u64::from(assignment.is_ingest) * assignment.memory_bytes;
+                match is_ended_stage || member.is_suspected() {
+                    true => member.unreleased.push((token, assignment.has_mass)),
+                    false => self
+                        .actions
+                        .push(Action::Command(assignment.session, Command::Release(token))),
                 }
             }
         }
     }
 
-    /// Releases the tickets that were held back from a node. Returns those of its
+    /// Releases the fencing tokens that were held back from a node. Returns those of its
     /// accumulators, whose mass will never be merged.
-    pub fn release_held_back(&mut self, node: &NodeName) -> Vec<Ticket> {
+    pub fn release_held_back(&mut self, node: &NodeName) -> Vec<FencingToken> {
         let member = self.member_mut(node);
-        let (tickets, session) = (std::mem::take(&mut member.unreleased), member.session);
-        let release =
-            |&(ticket, _): &(Ticket, bool)| Some(Action::Order(session?, Order::Release(ticket)));
-        self.actions.extend(tickets.iter().filter_map(release));
-        tickets.into_iter().filter_map(|(ticket, has_mass)| has_mass.then_some(ticket)).collect()
+        let (tokens, session) = (std::mem::take(&mut member.unreleased), member.session);
+        let release = |&(token, _): &(FencingToken, bool)| {
+            Some(Action::Command(session?, Command::Release(token)))
+        };
+        self.actions.extend(tokens.iter().filter_map(release));
+        tokens.into_iter().filter_map(|(token, has_mass)| has_mass.then_some(token)).collect()
     }
 
     pub fn mark_up(&mut self, node: &NodeName) {
         self.member_mut(node).up = true;
         self.replicas.mark_up(node, &self.members[node].spec.host);
         self.announce_return(node);
-        if let Err(place) = self.place_in_circle(node) {
-            self.circle.insert(place, node.clone());
+        if let Err(place) = self.place_in_hash_ring(node) {
+            self.hash_ring.insert(place, node.clone());
         }
         self.measure_memory();
     }
@@ -246,28 +253,28 @@ impl Cluster {
         self.largest_task_bytes = task_budget_bytes(largest.unwrap_or(0));
     }
 
-    pub fn place_in_circle(&self, node: &NodeName) -> Result<usize, usize> {
+    pub fn place_in_hash_ring(&self, node: &NodeName) -> Result<usize, usize> {
         let key = |name: &NodeName| Digest::of(name.as_bytes());
-        self.circle.binary_search_by_key(&key(node), key)
+        self.hash_ring.binary_search_by_key(&key(node), key)
     }
 
     /// The node that is up and comes before this one on the hash ring.
     pub fn predecessor(&self, node: &NodeName) -> Option<&NodeName> {
-        let (Ok(place) | Err(place)) = self.place_in_circle(node);
-        self.circle[..place].last().or(self.circle.last())
+        let (Ok(place) | Err(place)) = self.place_in_hash_ring(node);
+        self.hash_ring[..place].last().or(self.hash_ring.last())
     }
 
     pub fn end_session(&mut self, node: &NodeName, session: SessionId) {
-        self.tickets.fail_session(session);
+        self.tokens.fail_session(session);
         self.copies_lost += 1;
-        self.circle.retain(|other| other != node);
+        self.hash_ring.retain(|other| other != node);
         self.replicas.forget(node);
         for member in self.members.values_mut() {
-            member.quarrels.remove(node);
+            member.link_failures.remove(node);
         }
         let now = self.now;
         let member = self.member_mut(node);
-        *member = Member { meters: member.meters, ..Member::new(member.spec.clone(), now) };
+        *member = Member { metrics: member.metrics, ..Member::new(member.spec.clone(), now) };
         self.measure_memory();
     }
 
@@ -285,49 +292,58 @@ impl Cluster {
         self.copies_lost += 1;
     }
 
-    /// Learns from a fault which node to work round, and returns it. One broken conversation is
-    /// usually a peer dying a moment before the leader hears of it, so it takes two to suspect a link.
+    /// Learns from a fault which node to work round, and returns it. One broken call is usually a
+    /// peer dying a moment before the leader hears of it, so it takes two to suspect a link.
     pub fn blame(&mut self, fault: &Fault) -> Option<NodeName> {
         let Fault { node, failure } = fault;
         if !self.is_up(node) {
             return None;
         }
-        let (now, beat) = (self.now, self.timeouts.beat());
+        let (now, heartbeat) = (self.now, self.timeouts.heartbeat());
         let suspect = match &failure.peer {
             Some(peer) if peer != node && self.is_up(peer) => {
                 // Transfers that were under way together fail together, and count as one. A peer that
                 // is silent towards the leader too, or has just been, has no bad link.
-                let is_repeat =
-                    self.members[node].quarrels.get(peer).is_some_and(|it| now < it.last + beat);
+                let is_repeat = self.members[node]
+                    .link_failures
+                    .get(peer)
+                    .is_some_and(|it| now < it.last + heartbeat);
                 let is_silent = |name| {
-                    let (member, limit) = (&self.members[name], LATE_AFTER_BEATS * beat);
-                    member.meters.is_some_and(|(_, at)| now > at + limit)
+                    let (member, limit) =
+                        (&self.members[name], SUSPECTED_AFTER_HEARTBEATS * heartbeat);
+                    member.metrics.is_some_and(|(_, at)| now > at + limit)
                         || member.caught_up_at.is_some_and(|at| now < at + limit)
                 };
                 if is_repeat || is_silent(peer) || is_silent(node) {
                     return None;
                 }
                 for (one, other) in [(peer, node), (node, peer)] {
-                    let quarrel = self.member_mut(one).quarrels.entry(other.clone()).or_default();
-                    (quarrel.count, quarrel.last) = (quarrel.count + 1, now);
+                    let link_failure =
+                        self.member_mut(one).link_failures.entry(other.clone()).or_default();
+                    (link_failure.count, link_failure.last) = (link_failure.count + 1, now);
                 }
-                let quarrels = |name| self.members[name].quarrels.len();
+                let link_failures = |name| self.members[name].link_failures.len();
                 // If working round the peer has not helped, it may have been the wrong one.
-                let peer_was_tried =
-                    quarrels(node) == quarrels(peer) && self.is_benched(&self.members[peer]);
-                let worse =
-                    if quarrels(node) > quarrels(peer) || peer_was_tried { node } else { peer };
-                (self.members[node].quarrels[peer].count > 1).then_some(worse)
+                let peer_was_tried = link_failures(node) == link_failures(peer)
+                    && self.is_quarantined(&self.members[peer]);
+                let worse = if link_failures(node) > link_failures(peer) || peer_was_tried {
+                    node
+                } else {
+                    peer
+                };
+                (self.members[node].link_failures[peer].count > 1).then_some(worse)
             }
             None if failure.error.kind == ErrorKind::Io => Some(node),
-            None if failure.error.kind == ErrorKind::NoRoom && failure.memory_bytes.is_none() => {
+            None if failure.error.kind == ErrorKind::NoCapacity
+                && failure.memory_bytes.is_none() =>
+            {
                 Some(node)
             }
             _ => None,
         };
         let suspect = suspect?;
         tracing::warn!("working round {suspect} for a while: {node} says: {}", failure.error);
-        self.member_mut(suspect).benched_until = now + 10 * self.timeouts.silence;
+        self.member_mut(suspect).quarantined_until = now + 10 * self.timeouts.failure_timeout;
         Some(suspect.clone())
     }
 }

@@ -2,8 +2,8 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use rotamax_base::Sabotage;
-use rotamax_wire::{Destination, Durability, Located, NodeName, Object, Span, Task};
+use rotamax_base::Failpoint;
+use rotamax_wire::{Destination, Durability, Located, NodeName, NormalizerShard, Object, Task};
 
 use crate::{
     cluster::Cluster,
@@ -11,31 +11,31 @@ use crate::{
     replicas::{Replica, fsynced_hosts},
 };
 
-/// How many holders a reader is told of, and how many spare candidates a writer.
-pub(crate) const MAX_HOLDERS: usize = 4;
+/// How many storage nodes a reader is told of, and how many spare candidates a writer.
+pub(crate) const MAX_STORAGE_NODES: usize = 4;
 const SPARE_CANDIDATES: usize = 2;
 const MAX_SPILL_CANDIDATES: usize = 256;
-/// How many nodes may be copying an object from each of its holders.
+/// How many nodes may be copying an object from each of its storage nodes.
 const FAN_OUT: usize = 6;
 
-/// Whether these copies of an object are fsynced on `wanted` machines.
-pub(crate) fn are_enough(replicas: &[Replica], wanted: u8) -> bool {
-    fsynced_hosts(replicas) >= if Sabotage::OneCopy.is_on() { 1 } else { wanted.into() }
+/// Whether these copies of an object are fsynced on `desired` machines.
+pub(crate) fn are_enough(replicas: &[Replica], desired: u8) -> bool {
+    fsynced_hosts(replicas) >= if Failpoint::OneCopy.is_on() { 1 } else { desired.into() }
 }
 
 impl Cluster {
     /// The nodes that are up and have it. One may be named twice.
-    pub fn holders(&self, object: &Object) -> impl Iterator<Item = &NodeName> {
+    pub fn storage_nodes(&self, object: &Object) -> impl Iterator<Item = &NodeName> {
         self.replicas.of(&object.digest).iter().map(|replica| &replica.node)
     }
 
     pub fn has(&self, object: &Object) -> bool {
-        self.holders(object).next().is_some()
+        self.storage_nodes(object).next().is_some()
     }
 
-    /// A node that is not late has it. A task that needs it otherwise would only wait and fail.
+    /// A node that is not suspected has it. A task that needs it otherwise would only wait and fail.
     pub fn can_read(&self, object: &Object) -> bool {
-        self.holders(object).any(|holder| !self.members[holder].is_late())
+        self.storage_nodes(object).any(|storage_node| !self.members[storage_node].is_suspected())
     }
 
     /// It has had no copy for longer than a node takes to restart.
@@ -45,7 +45,8 @@ impl Cluster {
 
     /// It has no copy, and has had too few for this many times the time that a restart takes.
     pub fn is_lost_for(&self, object: &Object, delays: u32) -> bool {
-        let (since, delay) = (self.short_since.get(&object.digest), delays * self.timeouts.grace());
+        let (since, delay) =
+            (self.short_since.get(&object.digest), delays * self.timeouts.repair_delay());
         since.is_some_and(|&since| self.now >= since + delay) && !self.has(object)
     }
 
@@ -65,21 +66,22 @@ impl Cluster {
     }
 
     /// For the small objects that one task reads. Those that were saved together get the same first
-    /// holder, so that they are read in one request.
+    /// storage node, so that they are read in one request.
     pub fn locate_together(&mut self, objects: impl Iterator<Item = Object>) -> Vec<Located> {
         let turn = rotamax_kernel::mix(self.next_turn() as u64) as usize;
         objects.map(|object| self.locate_in_turn(object, turn)).collect()
     }
 
     fn locate_in_turn(&self, object: Object, turn: usize) -> Located {
-        let mut holders: Vec<&Member> =
-            self.holders(&object).map(|name| &self.members[name]).collect();
-        holders.dedup_by_key(|member| member.name());
-        let count = holders.len().max(1);
-        holders.rotate_left(turn % count);
-        holders.sort_by_key(|member| (self.is_benched(member), member.has_slow_link));
-        let holders = holders.iter().take(MAX_HOLDERS).map(|member| member.spec.peer.clone());
-        Located { object, holders: holders.collect() }
+        let mut storage_nodes: Vec<&Member> =
+            self.storage_nodes(&object).map(|name| &self.members[name]).collect();
+        storage_nodes.dedup_by_key(|member| member.name());
+        let count = storage_nodes.len().max(1);
+        storage_nodes.rotate_left(turn % count);
+        storage_nodes.sort_by_key(|member| (self.is_quarantined(member), member.has_slow_link));
+        let storage_nodes =
+            storage_nodes.iter().take(MAX_STORAGE_NODES).map(|member| member.spec.peer.clone());
+        Located { object, storage_nodes: storage_nodes.collect() }
     }
 
     /// Each of these objects, in order.
@@ -87,14 +89,17 @@ impl Cluster {
         objects.iter().map(|&object| self.locate(object)).collect()
     }
 
-    /// Each of these spans, in order.
-    pub fn locate_spans<'a>(
+    /// Each of these shards, in order.
+    pub fn locate_shards<'a>(
         &mut self,
-        spans: impl IntoIterator<Item = &'a Span>,
-    ) -> Vec<Span<Located>> {
-        spans
+        shards: impl IntoIterator<Item = &'a NormalizerShard>,
+    ) -> Vec<NormalizerShard<Located>> {
+        shards
             .into_iter()
-            .map(|span| Span { blocks: span.blocks.clone(), object: self.locate(span.object) })
+            .map(|shard| NormalizerShard {
+                blocks: shard.blocks.clone(),
+                object: self.locate(shard.object),
+            })
             .collect()
     }
 
@@ -125,7 +130,7 @@ impl Cluster {
         copies: u8,
         durability: Durability,
     ) -> Destination {
-        let copies = if Sabotage::OneCopy.is_on() { 1 } else { copies };
+        let copies = if Failpoint::OneCopy.is_on() { 1 } else { copies };
         let candidates = nodes.iter().map(|name| self.members[name].spec.peer.clone());
         Destination { candidates: candidates.collect(), copies, durability }
     }
@@ -145,12 +150,12 @@ impl Cluster {
     /// It has room for many such objects, because other saves that have not been counted yet are on
     /// their way.
     fn is_sound_for(&self, member: &Member, bytes: u64) -> bool {
-        member.free_disk_bytes() > bytes.saturating_mul(8) && !self.is_benched(member)
+        member.free_disk_bytes() > bytes.saturating_mul(8) && !self.is_quarantined(member)
     }
 
     /// Where a step on `node` keeps its scratch: there, and with `spill` on other disks after that.
     pub fn scratch_destination(&self, node: &NodeName, spill: bool) -> Destination {
-        let mut others = if spill { self.roomiest(0) } else { Vec::new() };
+        let mut others = if spill { self.by_free_space(0) } else { Vec::new() };
         others.retain(|member| member.name() != node);
         let members = [&self.members[node]].into_iter().chain(others).take(MAX_SPILL_CANDIDATES);
         let candidates = members.map(|member| member.spec.peer.clone()).collect();
@@ -158,9 +163,10 @@ impl Cluster {
     }
 
     /// The nodes with over `bytes` free, the suspects last.
-    fn roomiest(&self, bytes: u64) -> Vec<&Member> {
+    fn by_free_space(&self, bytes: u64) -> Vec<&Member> {
         let mut members: Vec<_> = self.up().filter(|it| it.free_disk_bytes() > bytes).collect();
-        members.sort_by_key(|member| (self.is_benched(member), Reverse(member.free_disk_bytes())));
+        members
+            .sort_by_key(|member| (self.is_quarantined(member), Reverse(member.free_disk_bytes())));
         members
     }
 
@@ -185,11 +191,11 @@ impl Cluster {
         mut taken: BTreeSet<String>,
         swaps_followers: bool,
     ) -> Vec<NodeName> {
-        let (Ok(first) | Err(first)) = self.place_in_circle(near);
-        let round = self.circle[first..].iter().chain(&self.circle[..first]);
+        let (Ok(first) | Err(first)) = self.place_in_hash_ring(near);
+        let round = self.hash_ring[first..].iter().chain(&self.hash_ring[..first]);
         let round = round.map(|name| &self.members[name]);
         let home_zone = self.members.get(near).and_then(|member| member.spec.zone.as_ref());
-        let abroad = |member: &Member| {
+        let in_another_zone = |member: &Member| {
             member.name() == near || home_zone.is_none() || member.spec.zone.as_ref() != home_zone
         };
         let sound = |member: &Member| {
@@ -197,16 +203,16 @@ impl Cluster {
         };
         let mut chosen: Vec<NodeName> = round
             .clone()
-            .filter(|member| sound(member) && abroad(member))
+            .filter(|member| sound(member) && in_another_zone(member))
             .chain(round.clone().filter(|member| sound(member)))
-            .chain(std::iter::once_with(|| self.roomiest(bytes)).flatten())
+            .chain(std::iter::once_with(|| self.by_free_space(bytes)).flatten())
             .filter(|member| taken.insert(member.spec.host.clone()))
             .take(count)
             .map(|member| member.name().clone())
             .collect();
         let followers = usize::from(chosen.first() == Some(near));
         let takes_turn =
-            |name: &NodeName| sound(&self.members[name]) && abroad(&self.members[name]);
+            |name: &NodeName| sound(&self.members[name]) && in_another_zone(&self.members[name]);
         if swaps_followers && chosen.get(followers + 1).is_some_and(takes_turn) {
             chosen.swap(followers, followers + 1);
         }
@@ -215,16 +221,16 @@ impl Cluster {
 
     pub fn start_copy(&mut self, object: Object, to: &NodeName, durability: Durability) {
         let task = Task::Copy { from: self.locate(object), durability };
-        let claim = self.start(to, task, 0);
-        self.copying.entry(object.digest).or_default().insert(to.clone(), claim);
+        let handle = self.start(to, task, 0);
+        self.copying.entry(object.digest).or_default().insert(to.clone(), handle);
     }
 
     /// Whether `node` can use an object that many need. If not, it is sent one in its turn: each
-    /// new holder serves the next few, so that a thousand nodes do not all ask the same two.
+    /// new storage node serves the next few, so that a thousand nodes do not all ask the same two.
     pub fn spread(&mut self, object: Object, node: &NodeName) -> bool {
-        // A suspect's disk may never take it, so it reads from the holders instead.
+        // A suspect's disk may never take it, so it reads from the storage nodes instead.
         let copies = self.replicas.of(&object.digest);
-        if copies.iter().any(|it| it.node == *node) || self.is_benched(&self.members[node]) {
+        if copies.iter().any(|it| it.node == *node) || self.is_quarantined(&self.members[node]) {
             return true;
         }
         let copying = self.copying.get(&object.digest);

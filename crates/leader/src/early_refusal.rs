@@ -25,7 +25,7 @@ impl Leader {
         sampled: LeastSize,
         upload_bytes: u64,
     ) -> Result<()> {
-        // A submission that is repeated must not be refused for the room that its own job takes.
+        // A submission that is repeated must not be refused for the capacity that its own job takes.
         let is_repeated = self.jobs.values().any(|job| job.submission.key == submission.key);
         if is_repeated {
             return Ok(());
@@ -71,7 +71,7 @@ impl Leader {
         let shape = size.shape(&job.submission.bounds);
         let needs = Needs { upload_bytes, measured: Default::default(), ..job.needs(shape) };
         let Verdict::Never(error) = self.verdict_for(job.id, needs)? else { return None };
-        Some(Error::no_room(format!(
+        Some(Error::no_capacity(format!(
             "{error}. These figures are the least that it could need, going by {source}: {} rows, \
              {} non-zeros, {} features and {} classes",
             shape.rows, shape.nonzeros, shape.features, shape.classes

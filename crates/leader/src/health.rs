@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use rotamax_base::{Error, ErrorKind, Sabotage};
+use rotamax_base::{Error, ErrorKind, Failpoint};
 use rotamax_wire::{
-    Durability, Failure, JobId, Located, NodeName, NodeSpec, Object, Peer, Task, Ticket,
+    Durability, Failure, FencingToken, JobId, Located, NodeName, NodeSpec, Object, Peer, Task,
     limits::MAX_MESSAGE_BYTES,
 };
 
@@ -19,7 +19,7 @@ const TIMEOUTS_BEFORE_STALLED: u32 = 2;
 
 /// Whether a job is able to make progress.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Motion {
+pub(crate) enum StallState {
     /// It is working, is waiting behind other jobs, or has ended.
     Unblocked,
     /// It has been unable to work since this time.
@@ -32,12 +32,12 @@ impl Leader {
     /// Tasks are deterministic, so one that has panicked would panic again on any other node.
     pub(crate) fn fail_job_if_panicked(
         &mut self,
-        ticket: Ticket,
+        token: FencingToken,
         node: &NodeName,
         failure: &Failure,
     ) {
         if failure.error.kind == ErrorKind::Internal
-            && let Some(job) = self.cluster.tickets.job_of(ticket)
+            && let Some(job) = self.cluster.tokens.job_of(token)
             && let Some(job) = self.jobs.get_mut(&job)
             && job.progress.failure.is_none()
         {
@@ -71,21 +71,21 @@ impl Leader {
     /// by other jobs finishing: either none of them is running, or its own data is out of reach.
     pub(crate) fn find_stalled_jobs(&mut self) {
         let cluster = &mut self.cluster;
-        let running = cluster.tickets.jobs_with_running_tasks();
-        let delay = TIMEOUTS_BEFORE_STALLED * cluster.timeouts.silence;
+        let running = cluster.tokens.jobs_with_running_tasks();
+        let delay = TIMEOUTS_BEFORE_STALLED * cluster.timeouts.failure_timeout;
         for job in self.jobs.values_mut() {
             let is_queued = job.progress.shape.is_some() && !job.progress.started;
             let may_be_blocked = job.is_active() && !is_queued && !running.contains(&job.id);
             let reason = job.reason_for_waiting().filter(|_| may_be_blocked);
             let reason = reason.filter(|_| running.is_empty() || job.lacks_data(cluster));
-            job.motion = match (reason, job.motion) {
-                (None, _) => Motion::Unblocked,
-                (Some(_), Motion::Unblocked) => Motion::BlockedSince(cluster.now),
-                (Some(reason), Motion::BlockedSince(since)) if cluster.now >= since + delay => {
+            job.stall_state = match (reason, job.stall_state) {
+                (None, _) => StallState::Unblocked,
+                (Some(_), StallState::Unblocked) => StallState::BlockedSince(cluster.now),
+                (Some(reason), StallState::BlockedSince(since)) if cluster.now >= since + delay => {
                     cluster
                         .log
                         .announce(format!("job {} is stalled, waiting for {reason}", job.id));
-                    Motion::Stalled
+                    StallState::Stalled
                 }
                 (Some(_), unchanged) => unchanged,
             };
@@ -101,17 +101,17 @@ impl Job {
     }
 }
 
-/// The leader's failpoint of [`Sabotage::FaultyJobs`].
+/// The leader's failpoint of [`Failpoint::FaultyJobs`].
 pub(crate) fn leader_failpoint(job: &Job) {
-    let is_faulty = Sabotage::FaultyJobs.is_on() && job.id == 3 && job.is_active();
+    let is_faulty = Failpoint::FaultyJobs.is_on() && job.id == 3 && job.is_active();
     assert!(!(is_faulty && job.data.is_some()), "the failpoint of job 3");
 }
 
-/// The leader's failpoint of [`Sabotage::OversizedMessages`]: what to send in place of a task.
+/// The leader's failpoint of [`Failpoint::OversizedMessages`]: what to send in place of a task.
 pub(crate) fn oversized_task(job: Option<JobId>) -> Option<Task> {
-    (Sabotage::OversizedMessages.is_on() && job == Some(1)).then(|| {
-        let holder = Peer { name: "x".repeat(MAX_MESSAGE_BYTES).into(), address: "".into() };
-        let from = Located { object: Object::of(&[]), holders: vec![holder] };
+    (Failpoint::OversizedMessages.is_on() && job == Some(1)).then(|| {
+        let storage_node = Peer { name: "x".repeat(MAX_MESSAGE_BYTES).into(), address: "".into() };
+        let from = Located { object: Object::of(&[]), storage_nodes: vec![storage_node] };
         Task::Copy { from, durability: Durability::Scratch }
     })
 }

@@ -13,11 +13,11 @@ use rotamax_wire::{
 
 use crate::{
     cluster::Cluster,
-    health::Motion,
-    history::{DELAYS_BEFORE_AN_UNHURRIED_REBUILD, History, Rebuild},
+    committed_epochs::{CommittedEpochs, DELAYS_BEFORE_AN_UNHURRIED_REBUILD, Rebuild},
+    health::StallState,
     ingest::{Ingest, Inheriting, Scheduling, Validating},
+    repair::{DesiredObjects, DesiredReplicas},
     training::Training,
-    upkeep::{Want, Wanted},
 };
 
 pub(crate) struct Job {
@@ -38,7 +38,7 @@ pub(crate) struct Job {
     must_rebuild: bool,
     /// When a node last said how long it had been working on the next epoch, and what it said.
     epoch_age: Option<(Duration, Duration)>,
-    pub history: History,
+    pub committed_epochs: CommittedEpochs,
     /// Until the data is stored, and again if some of it is lost.
     pub ingest: Option<Ingest>,
     /// While a warm start's first epoch is being run.
@@ -50,10 +50,10 @@ pub(crate) struct Job {
     pub waiting_for: Option<String>,
     /// The disks are full, and it does nothing until this job has got on.
     giving_way_to: Option<JobId>,
-    /// Why it has no room even with right of way.
-    pub short_of_room: Option<String>,
+    /// Why it has no capacity even after pre-empting the other jobs.
+    pub short_of_capacity: Option<String>,
     pub submitted_at: Option<Duration>,
-    pub motion: Motion,
+    pub stall_state: StallState,
 }
 
 impl Job {
@@ -71,11 +71,11 @@ impl Job {
             scheduling: None,
             must_rebuild: false,
             epoch_age: None,
-            history: History {
+            committed_epochs: CommittedEpochs {
                 inherited: Vec::new(),
                 epochs: Vec::new(),
-                read_leases: BTreeMap::new(),
-                replicas,
+                read_pins: BTreeMap::new(),
+                disk_replicas: replicas,
                 keep_epochs,
             },
             ingest: None,
@@ -84,9 +84,9 @@ impl Job {
             training: None,
             waiting_for: None,
             giving_way_to: None,
-            short_of_room: None,
+            short_of_capacity: None,
             submitted_at: None,
-            motion: Motion::Unblocked,
+            stall_state: StallState::Unblocked,
         }
     }
 
@@ -127,8 +127,8 @@ impl Job {
             Progress { failure: Some(_), .. } => JobState::Failed,
             Progress { cancelled: true, .. } => JobState::Cancelled,
             _ if !self.is_active() => JobState::Done,
-            // `motion` is updated only now and then, so the job may have moved on since.
-            _ if self.motion == Motion::Stalled && self.reason_for_waiting().is_some() => {
+            // `stall_state` is updated only now and then, so the job may have moved on since.
+            _ if self.stall_state == StallState::Stalled && self.reason_for_waiting().is_some() => {
                 JobState::Stalled
             }
             _ if has_begun => JobState::Training,
@@ -139,7 +139,8 @@ impl Job {
     }
 
     pub fn needs(&self, shape: Shape) -> Needs {
-        let Submission { replicas, keep_epochs, rings, ref config, .. } = self.submission;
+        let Submission { replicas, keep_epochs, replicas_per_slice, ref config, .. } =
+            self.submission;
         let layout = self.layout.clone().unwrap_or_else(|| {
             let parent = self.parent.iter().flat_map(|parent| &parent.blocks);
             let parent = Vec::from_iter(parent.map(|block| block.bytes));
@@ -166,7 +167,7 @@ impl Job {
             replicas,
             keep_epochs,
             max_model_bytes: self.submission.max_model_bytes,
-            rings,
+            replicas_per_slice,
             upload_bytes,
             reads_files: self.data.is_none() || self.can_read_again(),
             measured: self.measured(),
@@ -176,7 +177,7 @@ impl Job {
 
     /// Exact once the job has its schedule. It is 0 until the data has been sized.
     pub fn class_blocks(&self) -> u32 {
-        let committed = self.history.epochs.last().map(|last| last.blocks.len() as u32);
+        let committed = self.committed_epochs.epochs.last().map(|last| last.blocks.len() as u32);
         let estimate = |shape| Layout::estimate(&self.submission.config, shape).class_blocks();
         let known = self.layout.as_ref().map(|layout| layout.class_blocks()).or(committed);
         known.or_else(|| self.shape().map(estimate)).unwrap_or(0)
@@ -226,7 +227,7 @@ impl Job {
             self.progress.ended_at = Some(cluster.unix_seconds());
             self.save_progress(cluster);
         }
-        let model = self.data.as_ref().zip(self.schedule).zip(self.history.epochs.last());
+        let model = self.data.as_ref().zip(self.schedule).zip(self.committed_epochs.epochs.last());
         let Some(((data, schedule), model)) = model.filter(|_| self.awaits_validation()) else {
             self.validating = None;
             return;
@@ -273,7 +274,7 @@ impl Job {
         }
     }
 
-    /// Drops all that it can make again, and rests until it is told `None`.
+    /// Drops all that it can make again, and backs off until it is told `None`.
     pub fn give_way_to(&mut self, cluster: &mut Cluster, other: Option<JobId>) {
         if other.is_some() || self.giving_way_to.is_some() {
             self.stop(cluster);
@@ -287,10 +288,11 @@ impl Job {
 
     pub fn reason_for_waiting(&self) -> Option<String> {
         let other = self.giving_way_to.filter(|_| self.is_active());
-        let giving_way = other.map(|job| format!("room on the disks, where job {job} goes first"));
-        let room = giving_way.or_else(|| self.short_of_room.clone());
-        let room = room.filter(|_| self.progress.failure.is_none());
-        room.as_deref().or(self.waiting_for.as_deref()).map(printable)
+        let giving_way =
+            other.map(|job| format!("capacity on the disks, where job {job} goes first"));
+        let capacity = giving_way.or_else(|| self.short_of_capacity.clone());
+        let capacity = capacity.filter(|_| self.progress.failure.is_none());
+        capacity.as_deref().or(self.waiting_for.as_deref()).map(printable)
     }
 
     /// The submission goes first: from then on a new leader would only tidy up the rest.
@@ -303,7 +305,7 @@ impl Job {
             JobKey::Parent,
             JobKey::Schedule,
         ];
-        for committed in &self.history.epochs {
+        for committed in &self.committed_epochs.epochs {
             let (epoch, pages) =
                 (committed.view.epoch, committed.blocks.len().div_ceil(BLOCKS_PER_PAGE));
             keys.extend([JobKey::Epoch(epoch), JobKey::Normalizers(epoch)]);
@@ -421,7 +423,7 @@ impl Job {
         if let Some((then, age)) = self.epoch_age.take() {
             training.backdate(cluster.now, age + (cluster.now - then));
         }
-        training.collect(cluster, &mut self.history)?;
+        training.collect(cluster, &mut self.committed_epochs)?;
         if let Some(declared) = self.submission.max_model_bytes {
             let written: u64 = training.next_blocks().map(|block| block.object.bytes).sum();
             if written > declared {
@@ -439,7 +441,7 @@ impl Job {
                 (None, Some((began - submitted).as_secs_f64()));
             cluster.log.put(Key::Job(self.id, JobKey::Progress), &self.progress);
         }
-        if training.commit(cluster, &mut self.history, &mut self.progress) {
+        if training.commit(cluster, &mut self.committed_epochs, &mut self.progress) {
             let next = self.is_active().then_some(self.progress.committed_epoch + 1);
             self.training.iter_mut().for_each(|training| training.aim_at(next));
         }
@@ -451,7 +453,7 @@ impl Job {
     }
 
     fn advance_inheritance(&mut self, cluster: &mut Cluster) -> Result<(), Error> {
-        self.history.inherited.clear();
+        self.committed_epochs.inherited.clear();
         let inheriting_training = self.training.as_ref().filter(|training| training.inherits());
         let Some((training, parent)) = inheriting_training.zip(self.parent.as_ref()) else {
             self.inheriting = None;
@@ -466,7 +468,7 @@ impl Job {
             unreachable!("both have just been seen")
         };
         match inheriting.advance(cluster, &self.submission, training.data(), parent)? {
-            Some(blocks) => self.history.inherited = blocks,
+            Some(blocks) => self.committed_epochs.inherited = blocks,
             None => {
                 training.release_nodes(cluster, "its memory is needed to make the first weights")
             }
@@ -478,34 +480,36 @@ impl Job {
     pub fn awaited_inheritance(&self) -> Option<String> {
         self.inheriting
             .as_ref()
-            .filter(|_| self.history.inherited.is_empty())
+            .filter(|_| self.committed_epochs.inherited.is_empty())
             .map(Inheriting::waiting_for)
     }
 
     /// Says which objects it wants, and sets about getting back those that are lost.
-    pub fn review(&mut self, cluster: &mut Cluster, wanted: &mut Wanted) {
-        let saved = Want::saved(self.submission.replicas);
+    pub fn review(&mut self, cluster: &mut Cluster, desired: &mut DesiredObjects) {
+        let saved = DesiredReplicas::saved(self.submission.replicas);
         let may_work = self.progress.failure.is_none() && self.giving_way_to.is_none();
         let urgency = match &self.training {
             _ if !may_work => Rebuild::Never,
-            Some(training) if training.is_blocked(cluster, &self.history) => Rebuild::Urgent,
+            Some(training) if training.is_blocked(cluster, &self.committed_epochs) => {
+                Rebuild::Urgent
+            }
             _ => Rebuild::Unhurried,
         };
-        let rebuild = self.history.review(cluster, wanted, urgency);
+        let rebuild = self.committed_epochs.review(cluster, desired, urgency);
         self.must_rebuild = rebuild.is_some();
-        wanted.add(&self.schedule, saved);
+        desired.add(&self.schedule, saved);
         if let Some(scheduling) = &self.scheduling {
-            scheduling.want(wanted, self.submission.replicas);
+            scheduling.add_desired(desired, self.submission.replicas);
         }
         // A node that restarts reports its uploads as pinned again, but the job has taken them over.
         cluster.uploads.hand_over(self.submission.key);
-        wanted.add(self.uploads(), saved);
+        desired.add(self.uploads(), saved);
         if let Some(data) = &self.data {
-            wanted.add(data.objects(), saved);
+            desired.add(data.objects(), saved);
         }
-        wanted.add(self.parent.iter().flat_map(ParentRecord::objects), saved);
+        desired.add(self.parent.iter().flat_map(ParentRecord::objects), saved);
         if let Some(inheriting) = &self.inheriting {
-            inheriting.want(wanted, self.history.copies_for(1));
+            inheriting.add_desired(desired, self.committed_epochs.copies_for(1));
         }
         if !may_work {
             return;
@@ -513,13 +517,13 @@ impl Job {
         self.begin_training();
         if let Some(training) = &mut self.training {
             training.rebuild(rebuild);
-            training.review(cluster, wanted, &self.history);
+            training.review(cluster, desired, &self.committed_epochs);
         }
         if let Err(error) = self.recover_data(cluster) {
             self.fail(cluster, error);
         }
         if let Some(ingest) = &self.ingest {
-            ingest.want(cluster, wanted, self.submission.replicas);
+            ingest.add_desired(cluster, desired, self.submission.replicas);
         }
     }
 

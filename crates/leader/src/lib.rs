@@ -5,25 +5,25 @@
 mod access;
 mod archive;
 mod audit;
+mod capacity;
 mod cluster;
+mod committed_epochs;
 mod copies;
 mod early_refusal;
+mod fencing;
 mod health;
-mod history;
 mod ingest;
 mod job;
 mod log;
 mod members;
-mod pace;
-mod questions;
 mod queue;
+mod repair;
 mod replicas;
+mod requests;
 mod restore;
 mod retries;
-mod room;
-mod tickets;
+mod throughput;
 mod training;
-mod upkeep;
 mod uploads;
 mod views;
 
@@ -33,19 +33,19 @@ use rotamax_base::{Caller, Error, JobScope, Result};
 
 pub use self::log::Write;
 use rotamax_wire::{
-    Answer, Hello, JobId, NodeName, Order, Policy, Question, Report, Term, Ticket, Timeouts, Users,
-    Welcome,
+    ClientRequest, ClientResponse, Command, FencingToken, Hello, JobId, NodeName, Policy, Report,
+    Term, Timeouts, Users, Welcome,
     record::{ClusterRecord, Key},
 };
 
 use self::{
-    audit::AuditLog, cluster::Cluster, job::Job, members::Member, questions::Waiter,
-    room::Shortage, tickets::Fault, upkeep::Wanted,
+    audit::AuditLog, capacity::Shortage, cluster::Cluster, fencing::Fault, job::Job,
+    members::Member, repair::DesiredObjects, requests::Waiter,
 };
 
 /// Chosen by the caller, and never repeated.
 pub type SessionId = u64;
-pub type QuestionId = u64;
+pub type RequestId = u64;
 
 #[derive(Debug)]
 pub enum Event {
@@ -53,7 +53,7 @@ pub enum Event {
     Reported(SessionId, Report),
     /// The connection broke or fell silent.
     Left(SessionId),
-    Asked(QuestionId, Caller, Question),
+    Asked(RequestId, Caller, ClientRequest),
     /// The last `Transact` was accepted.
     Confirmed,
 }
@@ -61,9 +61,9 @@ pub enum Event {
 #[derive(Debug)]
 pub enum Action {
     Welcome(SessionId, Result<Welcome>),
-    Order(SessionId, Order),
+    Command(SessionId, Command),
     Close(SessionId),
-    Answer(QuestionId, Result<Answer>),
+    ClientResponse(RequestId, Result<ClientResponse>),
     /// Apply these together, on condition that this term still leads and that no later transaction
     /// has been applied. Try until etcd says yes or no. After a no, drop the leader.
     Transact {
@@ -74,7 +74,7 @@ pub enum Action {
 
 /// How many nodes are up, and how many the cluster knows.
 #[derive(Clone, Copy)]
-pub struct Attendance {
+pub struct MembershipSummary {
     pub up: usize,
     pub known: usize,
     /// Half of them or more are away, and something that a job wants is on none of the others.
@@ -97,7 +97,7 @@ pub struct Leader {
     shortage: Option<Shortage>,
     waiters: Vec<Waiter>,
     /// Something has happened since jobs were last advanced.
-    stirred: bool,
+    dirty: bool,
     next_review: Duration,
     next_heartbeat_check: Duration,
     rejections: u64,
@@ -128,7 +128,7 @@ impl Leader {
             audit: AuditLog::default(),
             shortage: None,
             waiters: Vec::new(),
-            stirred: true,
+            dirty: true,
             next_review: now,
             next_heartbeat_check: now,
             rejections: 0,
@@ -148,9 +148,9 @@ impl Leader {
         self.cluster.unix_time_at_zero = unix_time.saturating_sub(self.cluster.now);
     }
 
-    pub fn attendance(&self) -> Attendance {
-        let Cluster { circle, members, short_since, replicas, .. } = &self.cluster;
-        let (up, known) = (circle.len(), members.len());
+    pub fn membership_summary(&self) -> MembershipSummary {
+        let Cluster { hash_ring, members, short_since, replicas, .. } = &self.cluster;
+        let (up, known) = (hash_ring.len(), members.len());
         let is_missing = |digest| replicas.of(digest).is_empty();
         let needs_the_rest = 2 * up <= known && short_since.keys().any(is_missing);
         let is_stalled = up < known
@@ -158,16 +158,19 @@ impl Leader {
             && self.jobs.values().filter(|job| job.has_laps_to_run()).any(|job| {
                 job.data.iter().flat_map(|data| data.objects()).any(|it| self.cluster.is_lost(it))
             });
-        Attendance { up, known, needs_the_rest, is_stalled }
+        MembershipSummary { up, known, needs_the_rest, is_stalled }
     }
 
     pub fn handle(&mut self, now: Duration, event: Event) {
         self.cluster.now = now;
-        self.stirred |= match &event {
-            Event::Reported(_, Report::Beat(_)) => false,
+        self.dirty |= match &event {
+            Event::Reported(_, Report::Heartbeat(_)) => false,
             Event::Confirmed => !self.cluster.log.unrecorded_jobs().is_empty(),
-            Event::Asked(_, _, question) => {
-                matches!(question, Question::Submit(_) | Question::Cancel(_) | Question::Delete(_))
+            Event::Asked(_, _, request) => {
+                matches!(
+                    request,
+                    ClientRequest::Submit(_) | ClientRequest::Cancel(_) | ClientRequest::Delete(_)
+                )
             }
             _ => true,
         };
@@ -178,24 +181,26 @@ impl Leader {
             }
             Event::Reported(session, report) => self.take_report(session, report),
             Event::Left(session) => self.leave(session),
-            Event::Asked(id, caller, question) => self.take_question(id, &caller, question),
+            Event::Asked(id, caller, request) => self.take_request(id, &caller, request),
             Event::Confirmed => self.cluster.log.confirm(&mut self.cluster.actions),
         }
     }
 
-    /// Call it after each batch of events, and at least every half a beat.
+    /// Call it after each batch of events, and at least every half a heartbeat interval.
     pub fn advance(&mut self, now: Duration) -> Vec<Action> {
         self.cluster.now = now;
         self.settle();
         if now >= self.next_heartbeat_check {
-            self.next_heartbeat_check = now + self.cluster.timeouts.beat() / 4;
-            self.stirred |= self.cluster.find_late_nodes();
+            self.next_heartbeat_check = now + self.cluster.timeouts.heartbeat() / 4;
+            self.dirty |= self.cluster.find_suspected_nodes();
         }
         let review_is_due = now >= self.next_review;
-        let rested = self
+        let backoff_ended = self
             .trainings()
-            .any(|training| training.resting_until() + self.cluster.timeouts.beat() > now);
-        if self.cluster.settled && (std::mem::take(&mut self.stirred) || review_is_due || rested) {
+            .any(|training| training.backoff_until() + self.cluster.timeouts.heartbeat() > now);
+        if self.cluster.settled
+            && (std::mem::take(&mut self.dirty) || review_is_due || backoff_ended)
+        {
             self.advance_jobs(review_is_due);
         } else if self.may_resume_training() {
             self.resume_training();
@@ -232,7 +237,7 @@ impl Leader {
         self.share_nodes();
         self.for_each_job(|job, cluster| {
             if let Some(training) = &mut job.training {
-                training.dispatch(cluster, &job.history);
+                training.dispatch(cluster, &job.committed_epochs);
             }
         });
     }
@@ -241,8 +246,8 @@ impl Leader {
     fn may_resume_training(&self) -> bool {
         let cluster = &self.cluster;
         !cluster.settled
-            && 2 * cluster.circle.len() >= cluster.members.len()
-            && cluster.now >= self.last_join + 2 * cluster.timeouts.beat()
+            && 2 * cluster.hash_ring.len() >= cluster.members.len()
+            && cluster.now >= self.last_join + 2 * cluster.timeouts.heartbeat()
     }
 
     /// Runs the laps of jobs that were training, which is harmless whatever the missing nodes have.
@@ -271,13 +276,13 @@ impl Leader {
         self.cluster.find_slow_links();
         self.expire_jobs();
         self.make_room();
-        let mut wanted = Wanted::default();
-        self.for_each_job(|job, cluster| job.review(cluster, &mut wanted));
+        let mut desired = DesiredObjects::default();
+        self.for_each_job(|job, cluster| job.review(cluster, &mut desired));
         self.end_unfinished_uploads();
-        let objects = self.cluster.keep_up(wanted);
+        let objects = self.cluster.keep_up(desired);
         let (now, timeouts) = (self.cluster.now, self.cluster.timeouts);
         self.next_review =
-            now + (timeouts.beat() / 2).max(Duration::from_micros(20 * objects as u64));
+            now + (timeouts.heartbeat() / 2).max(Duration::from_micros(20 * objects as u64));
 
         let gone = |member: &&Member| {
             member.session.is_none() && now >= member.down_since + timeouts.forget
@@ -290,14 +295,14 @@ impl Leader {
     /// Nothing is admitted, and nothing taken for lost, until the nodes have had time to find this
     /// leader. One that stays away is most likely the leader before.
     fn settle(&mut self) {
-        let (up, known) = (self.cluster.circle.len(), self.cluster.members.len());
+        let (up, known) = (self.cluster.hash_ring.len(), self.cluster.members.len());
         let timeouts = self.cluster.timeouts;
-        let patience = match known - up {
+        let timeout = match known - up {
             0 => Duration::ZERO,
-            1 => timeouts.beat(),
-            _ => timeouts.grace(),
+            1 => timeouts.heartbeat(),
+            _ => timeouts.repair_delay(),
         };
-        self.cluster.settled |= up > 0 && self.cluster.now >= self.elected_at + patience;
+        self.cluster.settled |= up > 0 && self.cluster.now >= self.elected_at + timeout;
     }
 
     fn join(&mut self, session: SessionId, hello: Hello) -> Result<Welcome> {
@@ -325,7 +330,7 @@ impl Leader {
         if let Some(job) = crashed_by {
             self.count_crash(job, &spec);
         }
-        held.into_iter().for_each(|ticket| self.reject(&name, ticket));
+        held.into_iter().for_each(|token| self.reject(&name, token));
         if let Some((job, epoch, age)) = epoch
             && let Some(job) = self.jobs.get_mut(&job)
         {
@@ -337,7 +342,7 @@ impl Leader {
         }
         let member = Member { session: Some(session), slice, ..Member::new(spec, cluster.now) };
         cluster.members.insert(name.clone(), member);
-        cluster.log.once_confirmed(Action::Order(session, Order::Users(self.users.clone())));
+        cluster.log.once_confirmed(Action::Command(session, Command::Users(self.users.clone())));
         self.sessions.insert(session, name);
         self.last_join = self.cluster.now;
         Ok(Welcome { cluster: self.record.id, term: self.term })
@@ -354,37 +359,37 @@ impl Leader {
         let Some(node) = self.sessions.get(&session).cloned() else { return };
         self.reports += 1;
         let cluster = &mut self.cluster;
-        let (ticket, result) = match report {
-            Report::Beat(meters) => {
+        let (token, result) = match report {
+            Report::Heartbeat(metrics) => {
                 let now = cluster.now;
-                self.stirred |= cluster.members[&node].is_late();
-                cluster.member_mut(&node).beat(meters, now);
+                self.dirty |= cluster.members[&node].is_suspected();
+                cluster.member_mut(&node).heartbeat(metrics, now);
                 cluster.announce_return(&node);
                 let fenced = cluster.release_held_back(&node);
-                return fenced.into_iter().for_each(|ticket| self.reject(&node, ticket));
+                return fenced.into_iter().for_each(|token| self.reject(&node, token));
             }
             Report::Stored(copies) => return cluster.add_copies(&node, copies),
             Report::InventoryDone => return cluster.mark_up(&node),
             Report::Lost(copy) => return cluster.drop_copies(&node, &[copy]),
-            Report::Finished(ticket, result) => (ticket, result),
+            Report::Finished(token, result) => (token, result),
         };
-        tracing::debug!(target: "tasks", "{ticket} has ended");
+        tracing::debug!(target: "tasks", "{token} has ended");
         if let Err(failure) = &result {
-            self.fail_job_if_panicked(ticket, &node, failure);
+            self.fail_job_if_panicked(token, &node, failure);
         }
         let cluster = &mut self.cluster;
         let succeeded = result.is_ok();
         let result = result.map_err(|failure| Fault { node: node.clone(), failure });
-        if !cluster.tickets.settle(ticket, session, result) && succeeded {
-            self.reject(&node, ticket);
+        if !cluster.tokens.settle(token, session, result) && succeeded {
+            self.reject(&node, token);
         }
     }
 
-    /// Promise 3: work under a retired ticket is never merged.
-    fn reject(&mut self, node: &NodeName, ticket: Ticket) {
+    /// Promise 3: work under a retired fencing token is never merged.
+    fn reject(&mut self, node: &NodeName, token: FencingToken) {
         self.rejections += 1;
         tracing::warn!(
-            "rejected the work of {node} under ticket {ticket}, which has been fenced off"
+            "rejected the work of {node} under token {token}, which has been fenced off"
         );
     }
 }

@@ -1,7 +1,7 @@
 //! The leader's writes to etcd, and the actions that must wait for them.
 //!
 //! The leader changes its memory at once and writes behind, one transaction at a time, each of which
-//! compares its term. Whatever could be seen or could destroy something (an answer, a welcome, a
+//! compares its term. Whatever could be seen or could destroy something (a response, a welcome, a
 //! removal) is held until a transaction made after it has been accepted. A deposed leader therefore
 //! goes on deciding for a moment, but none of it has any effect.
 

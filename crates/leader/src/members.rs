@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_base::Digest;
 use rotamax_planner::task_budget_bytes;
-use rotamax_wire::{BlockRun, Meters, NodeName, NodeSpec, Object, Ticket};
+use rotamax_wire::{BlockRun, FencingToken, NodeMetrics, NodeName, NodeSpec, Object};
 
-use crate::{SessionId, pace::Gauge};
+use crate::{SessionId, throughput::MovingAverage};
 
 pub(crate) struct Member {
     pub spec: NodeSpec,
@@ -14,20 +14,20 @@ pub(crate) struct Member {
     /// In a session, with its whole inventory reported.
     pub up: bool,
     /// When it was found to have missed several heartbeats, if it is not yet taken to be down.
-    pub late_since: Option<Duration>,
-    /// When it was last heard from again after being late.
+    pub suspected_since: Option<Duration>,
+    /// When it was last heard from again after being suspected.
     pub caught_up_at: Option<Duration>,
-    /// Its retired tickets of which it will be told with its next task, or after its next heartbeat.
-    /// With each is whether it had an accumulator.
-    pub unreleased: Vec<(Ticket, bool)>,
+    /// Its retired fencing tokens of which it will be told with its next task, or after its next
+    /// heartbeat. With each is whether it had an accumulator.
+    pub unreleased: Vec<(FencingToken, bool)>,
     pub down_since: Duration,
     /// The latest totals, and when they came.
-    pub meters: Option<(Meters, Duration)>,
-    pub gauge: Gauge,
+    pub metrics: Option<(NodeMetrics, Duration)>,
+    pub moving_average: MovingAverage,
     /// Objects are read from it, and saved to it, only if other nodes will not do.
     pub has_slow_link: bool,
     /// What its tasks hold.
-    pub claimed_bytes: u64,
+    pub assigned_bytes: u64,
     /// How many of its tasks are steps of ingest, and what those hold.
     pub ingest_tasks: u32,
     pub ingest_bytes: u64,
@@ -35,9 +35,9 @@ pub(crate) struct Member {
     /// The slice that it last loaded, and the digest of its job's schedule.
     pub slice: Option<(Digest, BlockRun)>,
     /// Until then it gets work only if nobody else can do it.
-    pub benched_until: Duration,
+    pub quarantined_until: Duration,
     /// How often it has failed to reach, or be reached by, each peer while both were up.
-    pub quarrels: BTreeMap<NodeName, LinkFailures>,
+    pub link_failures: BTreeMap<NodeName, LinkFailures>,
 }
 
 /// The failures of the link between two nodes.
@@ -53,20 +53,20 @@ impl Member {
             spec,
             session: None,
             up: false,
-            late_since: None,
+            suspected_since: None,
             unreleased: Vec::new(),
             caught_up_at: None,
             down_since: now,
-            meters: None,
-            gauge: Gauge::default(),
+            metrics: None,
+            moving_average: MovingAverage::default(),
             has_slow_link: false,
-            claimed_bytes: 0,
+            assigned_bytes: 0,
             ingest_tasks: 0,
             ingest_bytes: 0,
             stored_bytes: 0,
             slice: None,
-            benched_until: Duration::ZERO,
-            quarrels: BTreeMap::new(),
+            quarantined_until: Duration::ZERO,
+            link_failures: BTreeMap::new(),
         }
     }
 
@@ -75,8 +75,8 @@ impl Member {
     }
 
     /// It has missed several heartbeats, but is not yet taken to be down.
-    pub fn is_late(&self) -> bool {
-        self.late_since.is_some()
+    pub fn is_suspected(&self) -> bool {
+        self.suspected_since.is_some()
     }
 
     /// The example blocks that it has in memory for the job with this schedule.
@@ -85,26 +85,26 @@ impl Member {
     }
 
     pub fn free_memory_bytes(&self) -> u64 {
-        task_budget_bytes(self.spec.memory_bytes).saturating_sub(self.claimed_bytes)
+        task_budget_bytes(self.spec.memory_bytes).saturating_sub(self.assigned_bytes)
     }
 
     /// The memory that its slice leaves for the steps of ingest, whether or not any are running.
     pub fn ingest_memory_bytes(&self) -> u64 {
         task_budget_bytes(self.spec.memory_bytes)
-            .saturating_sub(self.claimed_bytes - self.ingest_bytes)
+            .saturating_sub(self.assigned_bytes - self.ingest_bytes)
     }
 
     pub fn free_disk_bytes(&self) -> u64 {
         self.spec.disk_bytes.saturating_sub(self.stored_bytes)
     }
 
-    pub fn beat(&mut self, meters: Meters, now: Duration) {
-        if let Some((before, then)) = self.meters {
-            self.gauge.observe(&before, &meters, (now - then).as_secs_f64());
+    pub fn heartbeat(&mut self, metrics: NodeMetrics, now: Duration) {
+        if let Some((before, then)) = self.metrics {
+            self.moving_average.observe(&before, &metrics, (now - then).as_secs_f64());
         }
-        if self.late_since.take().is_some() {
+        if self.suspected_since.take().is_some() {
             self.caught_up_at = Some(now);
         }
-        self.meters = Some((meters, now));
+        self.metrics = Some((metrics, now));
     }
 }

@@ -61,7 +61,7 @@ impl Leader {
                     job.fail(cluster, error);
                     continue;
                 }
-                Some(Verdict::Never(error)) => Some(format!("more room: {error}")),
+                Some(Verdict::Never(error)) => Some(format!("more capacity: {error}")),
                 Some(Verdict::Later(why)) => {
                     queue_is_blocked = true;
                     Some(why)
@@ -97,7 +97,7 @@ impl Leader {
             admit(&needs, &nodes, self.taken(Some(job), &nodes))
         };
         let is_restarting = |member: &Member| {
-            !member.up && cluster.now < member.down_since + 3 * cluster.timeouts.grace()
+            !member.up && cluster.now < member.down_since + 3 * cluster.timeouts.repair_delay()
         };
         match judge(&|member| member.up) {
             Verdict::Never(_) if cluster.members.values().any(is_restarting) => {
@@ -137,7 +137,8 @@ impl Leader {
             let inheritance = job.awaited_inheritance();
             let training = job.training.as_mut().expect("it was filtered for");
             training.squeeze_into(&memories);
-            let useful = if is_alone { left } else { training.useful_nodes(cluster, &job.history) };
+            let useful =
+                if is_alone { left } else { training.useful_nodes(cluster, &job.committed_epochs) };
             let footprint = training.footprint();
             let unit = footprint.length_from_any_of(&memories);
             let has_data = training.can_reach_data(cluster);
@@ -157,7 +158,7 @@ impl Leader {
                 Some(unit) if nodes == 0 => {
                     Some(format!("{unit} nodes, which jobs ahead of it are using"))
                 }
-                Some(_) => training.waiting_for(cluster, &job.history),
+                Some(_) => training.waiting_for(cluster, &job.committed_epochs),
             };
             shares.push(Share { job: id, unit: nodes, useful: useful.min(most).max(nodes), nodes });
         }
@@ -173,18 +174,18 @@ impl Leader {
         };
         let all_held: usize = shares.iter().map(held).sum();
         let lacking: usize = shares.iter().map(|it| it.nodes.saturating_sub(held(it))).sum();
-        let others_are_short = all_held + lacking > self.cluster.circle.len();
+        let others_are_short = all_held + lacking > self.cluster.hash_ring.len();
         for share in shares {
             let training = self.jobs[&share.job].training.as_ref().expect("it has a share");
             if !training.wants_a_change(share.nodes, others_are_short) {
                 continue;
             }
-            let (free, reluctant) = self.free_nodes();
-            let offer = Offer { free, reluctant, share: share.nodes, others_are_short };
+            let (free, last_resort) = self.free_nodes();
+            let offer = Offer { free, last_resort, share: share.nodes, others_are_short };
             let job = self.jobs.get_mut(&share.job).expect("it exists");
             let training = job.training.as_mut().expect("it has a share");
             JobScope::enter(Some(share.job), || {
-                training.use_nodes(&mut self.cluster, &job.history, offer)
+                training.use_nodes(&mut self.cluster, &job.committed_epochs, offer)
             });
         }
     }
@@ -195,7 +196,7 @@ impl Leader {
         let busy: BTreeSet<&NodeName> = self.trainings().flat_map(Training::nodes).collect();
         let free = cluster.up().map(|member| member.name()).filter(|name| !busy.contains(name));
         free.cloned().partition(|it| {
-            !cluster.is_full_time_leader(it) && !cluster.is_benched(&cluster.members[it])
+            !cluster.is_full_time_leader(it) && !cluster.is_quarantined(&cluster.members[it])
         })
     }
 
@@ -207,8 +208,8 @@ impl Leader {
 /// Gives the nodes that are `left` to whichever job has fewest: a whole copy of its data at
 /// a time, and then one by one.
 fn share_out(shares: &mut [Share], mut left: usize) {
-    for whole_rings in [true, false] {
-        let step = |share: &Share| if whole_rings { share.unit } else { 1 };
+    for whole_placements in [true, false] {
+        let step = |share: &Share| if whole_placements { share.unit } else { 1 };
         while let Some(share) = (shares.iter_mut())
             .filter(|share| {
                 share.unit > 0 && step(share) <= left && share.nodes + step(share) <= share.useful

@@ -4,13 +4,13 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
-    JobId, READ_LEASE, SavedBlock,
+    JobId, READ_PIN_TIME, SavedBlock,
     pages::Pages,
     record::{JobKey, Key},
 };
 use serde::de::DeserializeOwned;
 
-use crate::{Leader, history::Committed, job::Job, members::Member};
+use crate::{Leader, committed_epochs::Committed, job::Job, members::Member};
 
 /// Records are taken out as they are used. What is left over is stale, and is deleted.
 struct Records(BTreeMap<Key, Vec<u8>>);
@@ -83,9 +83,9 @@ impl Leader {
             }
             let view = records.require(id, JobKey::Epoch(epoch))?;
             let normalizers = records.require(id, JobKey::Normalizers(epoch))?;
-            job.history.epochs.push(Committed { view, blocks, normalizers });
-            // Leases are not recorded, so any epoch might be being read.
-            job.history.read_leases.insert(epoch, self.cluster.now + READ_LEASE);
+            job.committed_epochs.epochs.push(Committed { view, blocks, normalizers });
+            // Read pins are not recorded, so any epoch might be being read.
+            job.committed_epochs.read_pins.insert(epoch, self.cluster.now + READ_PIN_TIME);
         }
         Ok(job)
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rotamax_base::{Error, ErrorKind, Result};
 
-use crate::{cluster::Cluster, tickets::Fault};
+use crate::{cluster::Cluster, fencing::Fault};
 
 /// A job fails after this many such failures, if they also span this many failure timeouts.
 const MAX_FAILURES: u32 = 40;
@@ -41,7 +41,9 @@ impl RetryLimit {
         }
         self.failures += 1;
         let span = cluster.now - self.first_at;
-        if self.failures < MAX_FAILURES || span < TIMEOUTS_OF_FAILURES * cluster.timeouts.silence {
+        if self.failures < MAX_FAILURES
+            || span < TIMEOUTS_OF_FAILURES * cluster.timeouts.failure_timeout
+        {
             return Ok(());
         }
         let (failures, seconds, error) = (self.failures, span.as_secs(), &failure.error);

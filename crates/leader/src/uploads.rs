@@ -27,7 +27,7 @@ impl Uploads {
         if !self.0.contains_key(&key) {
             let pinned = self.owned_by(user).filter(|upload| upload.pinned_until > now);
             if pinned.count() >= MAX_UPLOADS_PER_USER {
-                return Err(Error::no_room(format!(
+                return Err(Error::no_capacity(format!(
                     "{user} has {MAX_UPLOADS_PER_USER} unfinished uploads; wait a minute"
                 )));
             }

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::{Error, Result};
-use rotamax_wire::{ClusterView, JobView, Located, ModelView, NodeView, READ_LEASE, Span};
+use rotamax_wire::{
+    ClusterView, JobView, Located, ModelView, NodeView, NormalizerShard, READ_PIN_TIME,
+};
 
 use crate::{Leader, cluster::Cluster, job::Job, training::Training};
 
@@ -40,8 +42,13 @@ impl Job {
             shape: self.shape(),
             planned_epochs: self.planned_epochs(),
             committed_epoch: self.progress.committed_epoch,
-            fingerprint: self.history.epochs.last().map(|last| last.view.fingerprint),
-            epochs: self.history.epochs.iter().map(|committed| committed.view.clone()).collect(),
+            fingerprint: self.committed_epochs.epochs.last().map(|last| last.view.fingerprint),
+            epochs: self
+                .committed_epochs
+                .epochs
+                .iter()
+                .map(|committed| committed.view.clone())
+                .collect(),
             laps_done: training.map_or(0, Training::laps_done) as u32,
             laps_in_flight: training.map_or(0, Training::laps_in_flight) as u32,
             class_blocks: self.class_blocks(),
@@ -51,23 +58,23 @@ impl Job {
         }
     }
 
-    /// Promise 4: only the history is ever shown, and only a commit adds to it.
+    /// Promise 4: only committed epochs are ever shown, and only a commit adds to it.
     pub fn read_model(&mut self, cluster: &mut Cluster, epoch: Option<u32>) -> Result<ModelView> {
-        let (id, history) = (self.id, &mut self.history);
-        let epoch = epoch.unwrap_or(history.last_epoch());
+        let (id, committed_epochs) = (self.id, &mut self.committed_epochs);
+        let epoch = epoch.unwrap_or(committed_epochs.last_epoch());
         let (Some(committed), Some(data), Some(schedule)) =
-            (history.epoch(epoch), &self.data, &self.schedule)
+            (committed_epochs.epoch(epoch), &self.data, &self.schedule)
         else {
             return Err(self.uncommitted(epoch));
         };
         let whole = || committed.blocks.iter().all(|block| cluster.has(&block.object));
-        if !history.keeps(epoch) && !whole() {
+        if !committed_epochs.keeps(epoch) && !whole() {
             return Err(Error::not_found(format!(
                 "the weights of job {id} at epoch {epoch} have been collected; submit with \
                  --keep-epochs to keep them"
             )));
         }
-        let past = &history.epochs[..epoch as usize];
+        let past = &committed_epochs.epochs[..epoch as usize];
         let view = ModelView {
             job: id,
             epoch,
@@ -80,7 +87,7 @@ impl Job {
             blocks: committed.blocks.iter().map(|block| cluster.locate(block.object)).collect(),
             epochs: past.iter().map(|past| past.view.clone()).collect(),
         };
-        history.read_leases.insert(epoch, cluster.now + READ_LEASE);
+        committed_epochs.read_pins.insert(epoch, cluster.now + READ_PIN_TIME);
         Ok(view)
     }
 
@@ -88,14 +95,15 @@ impl Job {
         &self,
         cluster: &mut Cluster,
         epoch: u32,
-    ) -> Result<Vec<Span<Located>>> {
-        let committed = self.history.epoch(epoch).ok_or_else(|| self.uncommitted(epoch))?;
-        Ok(cluster.locate_spans(&committed.normalizers))
+    ) -> Result<Vec<NormalizerShard<Located>>> {
+        let committed =
+            self.committed_epochs.epoch(epoch).ok_or_else(|| self.uncommitted(epoch))?;
+        Ok(cluster.locate_shards(&committed.normalizers))
     }
 
     fn uncommitted(&self, epoch: u32) -> Error {
         let id = self.id;
-        Error::not_found(match self.history.last_epoch() {
+        Error::not_found(match self.committed_epochs.last_epoch() {
             0 => format!("job {id} has not committed an epoch yet"),
             last => format!("job {id} has committed epochs 1 to {last}, not epoch {epoch}"),
         })
@@ -122,18 +130,18 @@ impl Leader {
 
     pub(crate) fn cluster_view(&self) -> ClusterView {
         let cluster = &self.cluster;
-        let (mut holders, mut stragglers) = (BTreeMap::new(), BTreeSet::new());
+        let (mut storage_nodes, mut stragglers) = (BTreeMap::new(), BTreeSet::new());
         for training in self.trainings() {
-            holders.extend(training.nodes().map(|node| (node, training.job())));
+            storage_nodes.extend(training.nodes().map(|node| (node, training.job())));
             stragglers.extend(training.stragglers(cluster));
         }
         let nodes = cluster.members.values().map(|member| NodeView {
             spec: member.spec.clone(),
             up: member.up,
-            job: holders.get(member.name()).copied().filter(|_| member.up),
+            job: storage_nodes.get(member.name()).copied().filter(|_| member.up),
             straggler: stragglers.contains(member.name()),
             stored_bytes: member.stored_bytes,
-            meters: member.meters.map(|(meters, _)| meters).unwrap_or_default(),
+            metrics: member.metrics.map(|(metrics, _)| metrics).unwrap_or_default(),
         });
         let unavailable =
             cluster.short_since.keys().filter(|digest| cluster.replicas.of(digest).is_empty());

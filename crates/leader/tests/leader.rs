@@ -9,9 +9,10 @@ use rotamax_base::{Caller, Error, ErrorKind, Result};
 use rotamax_data::Part;
 use rotamax_leader::{Action, Event, Leader};
 use rotamax_wire::{
-    Answer, AuditAction, AuditEvent, Durability, EpochTime, EpochView, Hello, IngestStep,
-    ListParts, NodeSpec, Object, Order, Outcome, Peer, Pin, Question, ReadSchedule, Report,
-    SavedBlock, Scheduled, Source, Span, Step, StoredCopy, Submission, Task, Ticket, Timeouts,
+    AuditAction, AuditEvent, ClientRequest, ClientResponse, Command, Durability, EpochTime,
+    EpochView, FencingToken, Hello, IngestStep, ListParts, NodeSpec, NormalizerShard, Object,
+    Outcome, Peer, Pin, ReadSchedule, Report, SavedBlock, Scheduled, Source, Step, StoredCopy,
+    Submission, Task, Timeouts,
     record::{ClusterRecord, DataRecord, JobKey, Key, Progress},
 };
 use serde::Serialize;
@@ -36,7 +37,7 @@ fn submission(epochs: u32) -> Submission {
         options: Default::default(),
         bounds: Default::default(),
         priority: Default::default(),
-        rings: Some(2),
+        replicas_per_slice: Some(2),
         replicas: 2,
         keep_epochs: false,
         max_model_bytes: None,
@@ -51,13 +52,13 @@ fn shape(example_blocks: u32) -> Shape {
     Shape { example_blocks, ..Shape::new(100_000, 100_000, 10, 2) }
 }
 
-/// Job 1, with one epoch still to run. Each committed epoch's normalizers are in `spans` objects.
-fn records(committed_epoch: u32, spans: u32) -> BTreeMap<Key, Vec<u8>> {
+/// Job 1, with one epoch still to run. Each committed epoch's normalizers are in `shards` objects.
+fn records(committed_epoch: u32, shards: u32) -> BTreeMap<Key, Vec<u8>> {
     let (object, digest) = (object(), object().digest);
-    let shape = shape(spans);
+    let shape = shape(shards);
     let progress =
         Progress { committed_epoch, shape: Some(shape), started: true, ..Progress::default() };
-    let example_blocks = vec![object; spans as usize];
+    let example_blocks = vec![object; shards as usize];
     let data = DataRecord {
         hash: digest,
         shape,
@@ -68,7 +69,8 @@ fn records(committed_epoch: u32, spans: u32) -> BTreeMap<Key, Vec<u8>> {
         scaled_columns: 0,
         example_blocks,
     };
-    let spans: Vec<Span> = (0..spans).map(|at| Span { blocks: at..at + 1, object }).collect();
+    let shards: Vec<NormalizerShard> =
+        (0..shards).map(|at| NormalizerShard { blocks: at..at + 1, object }).collect();
     let epochs = (1..=committed_epoch).flat_map(|epoch| {
         let time = EpochTime::default();
         let view = EpochView {
@@ -83,9 +85,9 @@ fn records(committed_epoch: u32, spans: u32) -> BTreeMap<Key, Vec<u8>> {
             record(JobKey::Epoch(epoch), &view),
             record(
                 JobKey::Blocks(epoch, 0),
-                &[SavedBlock { object, writer: Ticket { term: 0, serial: 1 } }],
+                &[SavedBlock { object, writer: FencingToken { term: 0, serial: 1 } }],
             ),
-            record(JobKey::Normalizers(epoch), &spans),
+            record(JobKey::Normalizers(epoch), &shards),
         ]
     });
     let job = [
@@ -146,7 +148,10 @@ fn read_schedule(task: &Task) -> Option<Outcome> {
 }
 
 /// The events come as one batch, and etcd accepts whatever follows. Returns the last answer.
-fn tell(leader: &mut Leader, events: impl IntoIterator<Item = Event>) -> Option<Result<Answer>> {
+fn tell(
+    leader: &mut Leader,
+    events: impl IntoIterator<Item = Event>,
+) -> Option<Result<ClientResponse>> {
     tell_and_record(leader, events, &mut BTreeMap::new())
 }
 
@@ -155,7 +160,7 @@ fn tell_and_record(
     leader: &mut Leader,
     events: impl IntoIterator<Item = Event>,
     etcd: &mut BTreeMap<Key, Vec<u8>>,
-) -> Option<Result<Answer>> {
+) -> Option<Result<ClientResponse>> {
     events.into_iter().for_each(|event| leader.handle(Duration::ZERO, event));
     let (mut last, mut is_writing) = (None, true);
     while std::mem::take(&mut is_writing) {
@@ -173,14 +178,14 @@ fn tell_and_record(
                     leader.handle(Duration::ZERO, Event::Confirmed);
                     is_writing = true;
                 }
-                Action::Order(session, Order::Start(ticket, _, task)) => {
+                Action::Command(session, Command::Start(token, _, task)) => {
                     if let Some(outcome) = read_schedule(&task) {
-                        let report = Report::Finished(ticket, Ok(outcome));
+                        let report = Report::Finished(token, Ok(outcome));
                         leader.handle(Duration::ZERO, Event::Reported(session, report));
                         is_writing = true;
                     }
                 }
-                Action::Answer(_, answer) => last = Some(answer),
+                Action::ClientResponse(_, response) => last = Some(response),
                 _ => {}
             }
         }
@@ -188,20 +193,20 @@ fn tell_and_record(
     last
 }
 
-fn ask(leader: &mut Leader, question: Question) -> Result<Answer> {
-    tell(leader, [Event::Asked(0, Caller::Node, question)]).expect("it is answered")
+fn ask(leader: &mut Leader, request: ClientRequest) -> Result<ClientResponse> {
+    tell(leader, [Event::Asked(0, Caller::Node, request)]).expect("it is answered")
 }
 
 /// Lets the leader act on the events, and returns the steps that it starts.
-fn started_steps(leader: &mut Leader, events: Vec<Event>) -> Vec<(u64, Ticket, IngestStep)> {
+fn started_steps(leader: &mut Leader, events: Vec<Event>) -> Vec<(u64, FencingToken, IngestStep)> {
     events.into_iter().for_each(|event| leader.handle(Duration::ZERO, event));
     let mut steps = Vec::new();
     for action in leader.advance(Duration::ZERO) {
         match action {
             Action::Transact { .. } => steps.extend(started_steps(leader, vec![Event::Confirmed])),
-            Action::Order(session, Order::Start(ticket, _, task)) => {
+            Action::Command(session, Command::Start(token, _, task)) => {
                 let Task::Ingest { step, .. } = *task else { continue };
-                steps.push((session, ticket, step));
+                steps.push((session, token, step));
             }
             _ => {}
         }
@@ -227,8 +232,8 @@ fn chunks_are_large_on_idle_nodes_and_are_made_smaller_if_another_job_takes_the_
     let steps = started_steps(&mut leader, [0, 1].into_iter().flat_map(joining).collect());
     let [scheduling, listing] = &steps[..] else { panic!("{steps:?}") };
 
-    let mut chunk_sizes_after = |&(session, ticket, _): &(u64, Ticket, _), output| {
-        let report = Event::Reported(session, Report::Finished(ticket, Ok(Outcome::Step(output))));
+    let mut chunk_sizes_after = |&(session, token, _): &(u64, FencingToken, _), output| {
+        let report = Event::Reported(session, Report::Finished(token, Ok(Outcome::Step(output))));
         let mut steps = started_steps(&mut leader, vec![report]);
         steps.extend(started_steps(&mut leader, vec![Event::Left(u64::MAX)]));
         Vec::from_iter(steps.into_iter().filter_map(|(.., step)| match step {
@@ -249,7 +254,8 @@ fn nodes_taken_beside(other: Shape) -> usize {
     let mut records = records(0, shape.example_blocks);
     let data = &records[&Key::Job(1, JobKey::Data)];
     let data = DataRecord { shape, ..serde_json::from_slice(data).unwrap() };
-    let submission = Submission { rings: None, config: Config::default(), ..submission(10) };
+    let submission =
+        Submission { replicas_per_slice: None, config: Config::default(), ..submission(10) };
     records.extend([record(JobKey::Data, &data), record(JobKey::Submission, &submission)]);
     records.insert(Key::Job(2, JobKey::Submission), serde_json::to_vec(&submission).unwrap());
     for (job, shape) in [(1, shape), (2, other)] {
@@ -258,11 +264,13 @@ fn nodes_taken_beside(other: Shape) -> usize {
     }
     let mut leader =
         Leader::new("node-0".into(), 1, records, Timeouts::default(), Duration::ZERO, 0).unwrap();
-    let (session, ticket, _) = started_steps(&mut leader, (0..8).flat_map(joining).collect())[0];
+    let (session, token, _) = started_steps(&mut leader, (0..8).flat_map(joining).collect())[0];
     let layout = Layout::estimate(&submission.config, shape).into();
     let output = Outcome::Step(ReadSchedule::wrap(Scheduled { schedule: object(), layout }));
-    tell(&mut leader, [Event::Reported(session, Report::Finished(ticket, Ok(output)))]);
-    let Ok(Answer::Cluster(view)) = ask(&mut leader, Question::Cluster) else { panic!() };
+    tell(&mut leader, [Event::Reported(session, Report::Finished(token, Ok(output)))]);
+    let Ok(ClientResponse::Cluster(view)) = ask(&mut leader, ClientRequest::Cluster) else {
+        panic!()
+    };
     view.nodes.iter().filter(|node| node.job == Some(1)).count()
 }
 
@@ -275,30 +283,32 @@ fn a_job_leaves_nodes_for_a_similar_job_that_is_loading_but_not_for_a_tiny_one()
 #[test]
 fn a_model_of_a_hundred_epochs_on_a_thousand_nodes_is_described_briefly() {
     let mut leader = leader_of_two(records(100, 1000));
-    let answer = ask(&mut leader, Question::Model { job: 1, epoch: None }).unwrap();
-    let bytes = postcard::to_stdvec(&answer).unwrap().len();
+    let response = ask(&mut leader, ClientRequest::Model { job: 1, epoch: None }).unwrap();
+    let bytes = postcard::to_stdvec(&response).unwrap().len();
     assert!(bytes < 20_000, "every query would fetch {bytes} bytes, and a frame takes 8 MiB");
 }
 
 #[test]
 fn a_node_can_be_forgotten_before_its_slice_has_been_taken_away() {
     let mut leader = leader_of_two(records(0, 4));
-    let Ok(Answer::Job(job)) = ask(&mut leader, Question::Job(1)) else { panic!("no job") };
-    assert_eq!(job.slices[0].holders.len(), 2);
-    let forget = Event::Asked(1, Caller::Node, Question::Forget("node-1".into()));
-    let answer = tell(
+    let Ok(ClientResponse::Job(job)) = ask(&mut leader, ClientRequest::Job(1)) else {
+        panic!("no job")
+    };
+    assert_eq!(job.slices[0].replicas.len(), 2);
+    let forget = Event::Asked(1, Caller::Node, ClientRequest::Forget("node-1".into()));
+    let response = tell(
         &mut leader,
-        [Event::Left(1), forget, Event::Asked(2, Caller::Node, Question::Cluster)],
+        [Event::Left(1), forget, Event::Asked(2, Caller::Node, ClientRequest::Cluster)],
     );
-    let Some(Ok(Answer::Cluster(cluster))) = answer else { panic!("no cluster") };
+    let Some(Ok(ClientResponse::Cluster(cluster))) = response else { panic!("no cluster") };
     assert_eq!(cluster.nodes.len(), 1);
 }
 
 #[test]
 fn there_is_no_place_for_a_piece_of_an_absurd_size() {
     let mut leader = leader_of_two(BTreeMap::new());
-    let question = Question::Place { upload: 0, count: 1, bytes: u64::MAX, replicas: 2 };
-    assert_eq!(ask(&mut leader, question).unwrap_err().kind, rotamax_base::ErrorKind::NoRoom);
+    let request = ClientRequest::Place { upload: 0, count: 1, bytes: u64::MAX, replicas: 2 };
+    assert_eq!(ask(&mut leader, request).unwrap_err().kind, rotamax_base::ErrorKind::NoCapacity);
 }
 
 #[test]
@@ -307,10 +317,14 @@ fn a_job_whose_records_no_leader_could_read_back_is_refused() {
     let mut submit = |key: u64, epochs| {
         let source = Source::SameAs(1);
         let submission = Submission { key, source, ..submission(epochs) };
-        let Ok(Answer::Job(job)) = ask(&mut leader, Question::Submit(submission.into())) else {
+        let Ok(ClientResponse::Job(job)) =
+            ask(&mut leader, ClientRequest::Submit(submission.into()))
+        else {
             panic!("it was not recorded")
         };
-        let Ok(Answer::Job(job)) = ask(&mut leader, Question::Job(job.job)) else { panic!() };
+        let Ok(ClientResponse::Job(job)) = ask(&mut leader, ClientRequest::Job(job.job)) else {
+            panic!()
+        };
         job.error.map(|error| error.message)
     };
     assert_eq!(submit(1, 80_000), None);
@@ -325,9 +339,13 @@ fn no_task_is_started_for_a_job_that_is_not_yet_in_etcd() {
     let mut starts_a_task = |event| {
         leader.handle(Duration::ZERO, event);
         let actions = leader.advance(Duration::ZERO);
-        actions.iter().any(|action| matches!(action, Action::Order(_, Order::Start(..))))
+        actions.iter().any(|action| matches!(action, Action::Command(_, Command::Start(..))))
     };
-    assert!(!starts_a_task(Event::Asked(0, Caller::Node, Question::Submit(submission(1).into()))));
+    assert!(!starts_a_task(Event::Asked(
+        0,
+        Caller::Node,
+        ClientRequest::Submit(submission(1).into())
+    )));
     assert!(starts_a_task(Event::Confirmed));
 }
 
@@ -341,7 +359,7 @@ fn of_two_copies_on_one_node_the_newer_is_kept() {
     leader.advance(now);
     leader.handle(now, Event::Confirmed);
     let removed = |action| match action {
-        Action::Order(0, Order::Remove(numbers)) => numbers,
+        Action::Command(0, Command::Remove(numbers)) => numbers,
         _ => Vec::new(),
     };
     let removed: Vec<u64> = leader.advance(now).into_iter().flat_map(removed).collect();
@@ -358,22 +376,24 @@ fn one_user_can_neither_overflow_the_list_of_jobs_nor_keep_others_from_submittin
         let source = Source::Shared(vec!["/".repeat(300); 5]);
         let name = Some("😀".repeat(100));
         let submission = Submission { key, user: user.into(), name, source, ..submission(1) };
-        let submit = Event::Asked(0, Caller::Node, Question::Submit(submission.into()));
-        let cancel = Event::Asked(0, Caller::Node, Question::Cancel(key.max(2)));
+        let submit = Event::Asked(0, Caller::Node, ClientRequest::Submit(submission.into()));
+        let cancel = Event::Asked(0, Caller::Node, ClientRequest::Cancel(key.max(2)));
         tell(&mut leader, [cancel, submit]).expect("it is answered")
     };
     (1..=1000).for_each(|key| drop(submit("mallory", key).unwrap()));
     assert!(submit("mallory", 1001).unwrap_err().message.contains("delete some old jobs"));
     submit("ann", 1001).unwrap();
 
-    let Ok(Answer::Jobs(jobs)) = ask(&mut leader, Question::Jobs) else { panic!("no list") };
+    let Ok(ClientResponse::Jobs(jobs)) = ask(&mut leader, ClientRequest::Jobs) else {
+        panic!("no list")
+    };
     assert_eq!(jobs[0].epochs.last().unwrap().epoch, 20_000);
     let bytes = postcard::to_stdvec(&jobs).unwrap().len();
     assert!(bytes < 1 << 20, "{} jobs take {bytes} bytes, and a frame takes 8 MiB", jobs.len());
 }
 
 fn submit(submission: Submission) -> Event {
-    Event::Asked(0, Caller::Node, Question::Submit(submission.into()))
+    Event::Asked(0, Caller::Node, ClientRequest::Submit(submission.into()))
 }
 
 /// A billion rows make this many example blocks, whose list takes 2 MB.
@@ -390,11 +410,13 @@ fn a_long_record_is_written_within_the_limits_of_etcd_and_is_read_back_and_delet
     assert!(pages(&etcd) > 6);
 
     let mut successor = leader_of_two(etcd.clone());
-    let Ok(Answer::Job(job)) = ask(&mut successor, Question::Job(2)) else { panic!("no job") };
+    let Ok(ClientResponse::Job(job)) = ask(&mut successor, ClientRequest::Job(2)) else {
+        panic!("no job")
+    };
     assert_eq!(job.shape, Some(shape(20_000)));
     tell_and_record(
         &mut successor,
-        [Event::Asked(0, Caller::Node, Question::Delete(2))],
+        [Event::Asked(0, Caller::Node, ClientRequest::Delete(2))],
         &mut etcd,
     );
     assert_eq!(pages(&etcd), 0);
@@ -409,7 +431,7 @@ fn a_declared_size_that_no_returning_node_could_help_is_refused_while_one_is_dow
         submission.bounds.rows = Some(rows);
         tell(&mut leader, [submit(submission)]).unwrap().map(drop).map_err(|error| error.kind)
     };
-    assert_eq!(declare(400_000_000_000), Err(ErrorKind::NoRoom));
+    assert_eq!(declare(400_000_000_000), Err(ErrorKind::NoCapacity));
     assert_eq!(declare(1000), Ok(()), "it fits once the second machine is back");
 }
 
@@ -421,20 +443,21 @@ fn fail_every_task(error: &Error, succeeds: bool) -> Option<Error> {
     let mut events = Vec::from_iter([0, 1].into_iter().flat_map(joining));
     for tenth in 0..3000 {
         let now = Duration::from_millis(100 * tenth);
-        let beats = [0, 1].map(|node| Event::Reported(node, Report::Beat(Default::default())));
-        events.drain(..).chain(beats).for_each(|event| leader.handle(now, event));
+        let heartbeats =
+            [0, 1].map(|node| Event::Reported(node, Report::Heartbeat(Default::default())));
+        events.drain(..).chain(heartbeats).for_each(|event| leader.handle(now, event));
         events.extend(leader.advance(now).into_iter().filter_map(|action| match action {
             Action::Transact { .. } => Some(Event::Confirmed),
-            Action::Order(session, Order::Start(ticket, _, task)) => {
+            Action::Command(session, Command::Start(token, _, task)) => {
                 let outcome = read_schedule(&task).filter(|_| succeeds);
                 let result = outcome.ok_or_else(|| error.clone().into());
-                Some(Event::Reported(session, Report::Finished(ticket, result)))
+                Some(Event::Reported(session, Report::Finished(token, result)))
             }
             _ => None,
         }));
     }
-    events.push(Event::Asked(0, Caller::Node, Question::Job(1)));
-    let Some(Ok(Answer::Job(job))) = tell(&mut leader, events) else { panic!("no job") };
+    events.push(Event::Asked(0, Caller::Node, ClientRequest::Job(1)));
+    let Some(Ok(ClientResponse::Job(job))) = tell(&mut leader, events) else { panic!("no job") };
     job.error
 }
 
@@ -461,9 +484,11 @@ fn a_user_who_floods_the_audit_log_pushes_out_only_their_own_repeats() {
     }
     let mut leader = leader_of_two(records);
     for toggle in 0..20_100 {
-        ask(&mut leader, Question::Keep(1, toggle % 2 == 0)).unwrap();
+        ask(&mut leader, ClientRequest::Keep(1, toggle % 2 == 0)).unwrap();
     }
-    let Ok(Answer::Events(events)) = ask(&mut leader, Question::Events) else { panic!() };
+    let Ok(ClientResponse::Events(events)) = ask(&mut leader, ClientRequest::Events) else {
+        panic!()
+    };
     let numbers = Vec::from_iter(events.iter().map(|event| event.number));
     assert_eq!(numbers, Vec::from_iter([1, 2].into_iter().chain(105..=20_102)));
 }

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, path::Path};
 
-use rotamax_algorithm::{Config, Layout, Normalizer, Normalizers, Schedule, Tally};
+use rotamax_algorithm::{Config, Layout, Normalizer, Normalizers, PartialSum, Schedule};
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_data::{Bounds, Dataset, Spill};
 use rotamax_model::default_memory;
@@ -17,7 +17,7 @@ const BYTES_PER_BYTE_OF_SLACK: u64 = 128;
 /// Ingest cannot do with less.
 const MIN_INGEST_BYTES: u64 = 12 << 20;
 
-const ROW_STATE_BYTES: u64 = (size_of::<Normalizer>() + size_of::<Tally>()) as u64;
+const ROW_STATE_BYTES: u64 = (size_of::<Normalizer>() + size_of::<PartialSum>()) as u64;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Budget {
@@ -133,7 +133,7 @@ impl Budget {
 
     fn spare(&self, needed_bytes: u64) -> Result<u64> {
         self.bytes.checked_sub(needed_bytes).ok_or_else(|| {
-            Error::no_room(format!(
+            Error::no_capacity(format!(
                 "the job needs at least {} of memory, and has {}; give it more with --memory",
                 ByteSize(needed_bytes),
                 ByteSize(self.bytes),

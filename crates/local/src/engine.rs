@@ -16,10 +16,10 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use rotamax_algorithm::{
     ClassBlock, Combiner, Examples, Kernel, LapPart, LapRunner, LossSum, MassList, Normalizer,
-    Normalizers, Schedule, Tally, Work,
+    Normalizers, PartialSum, Schedule, Work,
 };
 use rotamax_base::Result;
-use rotamax_data::{Dataset, Shelf};
+use rotamax_data::{Dataset, SpillStore};
 use rotamax_model::NormalizerReader;
 
 use crate::{
@@ -42,7 +42,7 @@ pub(crate) struct Engine<'a> {
     store: Store,
     /// Those that the last epoch ended with.
     normalizers: Table<Normalizer>,
-    tallies: Table<Tally>,
+    partial_sums: Table<PartialSum>,
     /// The number of the slice that is in memory, and its example blocks.
     loaded: Option<(usize, Vec<Examples>)>,
     /// One for each worker.
@@ -78,7 +78,7 @@ impl<'a> Engine<'a> {
         (plan, kernel): (Plan, Kernel),
         scratch: &Path,
     ) -> Result<Self> {
-        let spill = || Shelf::new(if plan.rows_resident { u64::MAX } else { 0 }, scratch);
+        let spill = || SpillStore::new(if plan.rows_resident { u64::MAX } else { 0 }, scratch);
         let runner =
             |_| (LapRunner::new(schedule.clone()).with_kernel(kernel), MassList::default());
         Ok(Self {
@@ -86,7 +86,7 @@ impl<'a> Engine<'a> {
             data,
             store: Store::new(schedule.layout(), plan.resident_weight_bytes, scratch),
             normalizers: Table::new(data, spill())?,
-            tallies: Table::new(data, spill())?,
+            partial_sums: Table::new(data, spill())?,
             loaded: None,
             runners: (0..plan.workers).map(runner).map(Mutex::new).collect(),
             combiner_permits: (0..plan.combiners).map(|_| Mutex::default()).collect(),
@@ -180,9 +180,9 @@ impl<'a> Engine<'a> {
         let loss = Mutex::new(LossSum::default());
         self.each_example_block(|engine, examples| {
             let old = engine.normalizers(examples.index())?;
-            let (next, sum) = engine.tallies.update(examples.index(), |total| {
+            let (next, sum) = engine.partial_sums.update(examples.index(), |total| {
                 let next = engine.schedule.next_normalizers(epoch, examples, &old, total);
-                total.fill(Tally::default());
+                total.fill(PartialSum::default());
                 next
             })?;
             loss.lock().add(sum);
@@ -266,7 +266,7 @@ impl<'a> Engine<'a> {
             mass.clear();
             work += runner.run_tile(examples, &pass.normalizers[place(examples.index())], mass);
             for (index, found) in mass.tiles() {
-                self.tallies.update(index, |total| Tally::add_mass(total, found))?;
+                self.partial_sums.update(index, |total| PartialSum::add_mass(total, found))?;
             }
             unreported += 1;
             if unreported == TILES_BETWEEN_REPORTS {

@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc};
 use parking_lot::Mutex;
 use rotamax_algorithm::{ClassBlock, Layout};
 use rotamax_base::{Buffer, Result};
-use rotamax_data::Shelf;
+use rotamax_data::SpillStore;
 
 /// A place for one class block.
 #[derive(Clone, Copy, Debug)]
@@ -19,7 +19,7 @@ pub(crate) enum Slot {
 pub(crate) struct Store {
     /// By class block: the finished block's place, and then each part's.
     places: Vec<Vec<Place>>,
-    spill: Shelf,
+    spill: SpillStore,
 }
 
 struct Place {
@@ -40,7 +40,7 @@ enum Contents {
 
 impl Store {
     pub fn new(layout: &Layout, memory_bytes: u64, folder: &Path) -> Self {
-        let spill = Shelf::new(memory_bytes, folder);
+        let spill = SpillStore::new(memory_bytes, folder);
         let places = (0..layout.class_blocks()).map(|class_block| {
             let bytes = layout.max_transfer_bytes(class_block).next_multiple_of(4096);
             let place = |_| Place { offset: spill.reserve(bytes), contents: Mutex::default() };

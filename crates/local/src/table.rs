@@ -3,12 +3,12 @@
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use parking_lot::Mutex;
 use rotamax_base::{Arena, ArenaArray, Result};
-use rotamax_data::{Dataset, Shelf};
+use rotamax_data::{Dataset, SpillStore};
 
 /// It starts as all zero bits.
 pub(crate) struct Table<T> {
     blocks: Vec<Mutex<Block<T>>>,
-    spill: Shelf,
+    spill: SpillStore,
 }
 
 enum Block<T> {
@@ -17,7 +17,7 @@ enum Block<T> {
 }
 
 impl<T: Pod> Table<T> {
-    pub fn new(data: &Dataset, spill: Shelf) -> Result<Self> {
+    pub fn new(data: &Dataset, spill: SpillStore) -> Result<Self> {
         let shape = data.catalogue().shape();
         let bytes = shape.rows as usize * size_of::<T>();
         let arena =

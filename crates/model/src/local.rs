@@ -191,7 +191,7 @@ fn plan(sizes: &[u64], fixed: u64, memory: Option<ByteSize>) -> Result<(Vec<Rang
     if memory.0 < least {
         let least = ByteSize(least.next_multiple_of(1 << 20));
         let problem = format!("scoring it takes {least} of memory, and {memory} is allowed");
-        return Err(Error::no_room(problem));
+        return Err(Error::no_capacity(problem));
     }
     let spare = memory.0 - fixed;
     let batch_bytes = match spare - SMALL_BATCH_BYTES >= total {

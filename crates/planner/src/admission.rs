@@ -6,14 +6,14 @@ use rotamax_base::{ByteSize, Error};
 use rotamax_wire::NodeSpec;
 
 use crate::{
-    Booking, Needs, estimated_workload, footprint::memory_for_seat, room_bytes, seat_budget_bytes,
-    task_budget_bytes,
+    Needs, Reservation, capacity_bytes, estimated_workload, footprint::memory_for_slice_budget,
+    slice_budget_bytes, task_budget_bytes,
 };
 
 /// The disk that other jobs take.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Taken {
-    pub booked: Booking,
+    pub reserved: Reservation,
     /// By those that have started, all working at once, and by the files of those that wait.
     pub now_bytes: u64,
 }
@@ -29,28 +29,31 @@ pub enum Verdict {
 impl Needs {
     fn memory_shortage(&self, nodes: &[&NodeSpec]) -> Option<String> {
         let footprint = &self.footprint;
-        let rings = self.rings.unwrap_or(1) as usize;
+        let replicas_per_slice = self.replicas_per_slice.unwrap_or(1) as usize;
         let mut memories: Vec<u64> = nodes.iter().map(|node| node.memory_bytes).collect();
         memories.sort_unstable_by(|a, b| b.cmp(a));
-        // The holders of a slice are nodes of like size, and the smallest of them limits it.
-        let smallest_holders = memories.iter().copied().skip(rings - 1).step_by(rings);
-        if footprint.ring_length(smallest_holders).is_some() {
+        // The replicas of a slice are nodes of like size, and the smallest of them limits it.
+        let smallest_replicas =
+            memories.iter().copied().skip(replicas_per_slice - 1).step_by(replicas_per_slice);
+        if footprint.slice_count(smallest_replicas).is_some() {
             return None;
         }
         let largest = memories.first().copied().unwrap_or(0);
         let buffers = ByteSize(footprint.least_overhead_bytes());
         let data = ByteSize(footprint.all_slices_bytes());
-        let usable = ByteSize(memories.iter().copied().map(seat_budget_bytes).sum());
-        let each = footprint.least_seat_bytes()
-            + footprint.all_slices_bytes() / (nodes.len() / rings).max(1) as u64;
-        let each = memory_for_seat(each);
+        let usable = ByteSize(memories.iter().copied().map(slice_budget_bytes).sum());
+        let each = footprint.least_slice_budget_bytes()
+            + footprint.all_slices_bytes() / (nodes.len() / replicas_per_slice).max(1) as u64;
+        let each = memory_for_slice_budget(each);
         let enough = std::iter::repeat_n(largest, footprint.example_blocks() as usize);
-        let remedy = match footprint.ring_length(enough) {
-            Some(length) => format!("{} nodes of {}", length * rings, ByteSize(largest)),
+        let remedy = match footprint.slice_count(enough) {
+            Some(length) => {
+                format!("{} nodes of {}", length * replicas_per_slice, ByteSize(largest))
+            }
             None => "larger nodes".to_owned(),
         };
         Some(format!(
-            "{rings} ring(s) must each hold {data} of data and normalizers in memory, and every \
+            "{replicas_per_slice} set(s) of slice replicas must each hold {data} of data and normalizers in memory, and every \
              node {buffers} to work in, but the {} nodes have {usable} to spare in all. It \
              would fit with {remedy}, or with --memory {each} on each node",
             nodes.len()
@@ -80,7 +83,8 @@ impl Needs {
 
 /// Whether a job fits on `nodes`.
 pub fn admit(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
-    let refuse = |why: String| Verdict::Never(Error::no_room(format!("the job cannot fit: {why}")));
+    let refuse =
+        |why: String| Verdict::Never(Error::no_capacity(format!("the job cannot fit: {why}")));
     let hosts = nodes.iter().map(|node| &node.host).collect::<BTreeSet<_>>().len();
     let replicas = usize::from(needs.replicas);
     if hosts < replicas {
@@ -95,24 +99,25 @@ pub fn admit(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
     if let Err(refusal) = needs.steps.check(task_budget_bytes(largest)) {
         return Verdict::Never(refusal);
     }
-    let (room, booking) = (room_bytes(nodes, needs.replicas, |_| 0), needs.booking(nodes));
-    let (need, need_of_all) = (booking.bytes(), booking.and(taken.booked).bytes());
+    let (capacity, reservation) =
+        (capacity_bytes(nodes, needs.replicas, |_| 0), needs.reservation(nodes));
+    let (need, need_of_all) = (reservation.bytes(), reservation.and(taken.reserved).bytes());
     let figures = |taken: u64| {
         format!(
             "{replicas} copies of its data, weights and normalizers need {} of disk; there is {}, \
              of which other jobs take {}",
             ByteSize(need),
-            ByteSize(room),
+            ByteSize(capacity),
             ByteSize(taken)
         )
     };
-    if need_of_all > room {
-        let (figures, short) = (figures(need_of_all - need), ByteSize(need_of_all - room));
+    if need_of_all > capacity {
+        let (figures, short) = (figures(need_of_all - need), ByteSize(need_of_all - capacity));
         refuse(format!(
             "{figures}. It would fit with {short} more: add disk or nodes, or delete jobs{}",
             needs.model_size_advice().unwrap_or_default()
         ))
-    } else if need.saturating_add(taken.now_bytes) > room {
+    } else if need.saturating_add(taken.now_bytes) > capacity {
         Verdict::Later(format!("other jobs to finish: {}", figures(taken.now_bytes)))
     } else {
         Verdict::Fits

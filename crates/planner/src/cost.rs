@@ -1,6 +1,6 @@
 //! How long an epoch takes on a given placement. The constants are measured in journal/stages.md.
 //!
-//! Every class block passes through every slice, so each slice's holders share one whole model's
+//! Every class block passes through every slice, so each slice's replicas share one whole model's
 //! worth of transfers, and the slice's share of the arithmetic. An epoch lasts as long as the slowest
 //! slice needs for that, or as long as the longest lap does alone, and then the mass is merged.
 
@@ -11,10 +11,10 @@ use rotamax_wire::{BlockRun, Workload};
 
 use crate::{Candidate, Problem};
 
-/// Light laps are put in groups, until there are at most about this many groups for each thread.
-const GROUPS_PER_THREAD: u64 = 12;
-/// So few groups are no load on the leader, so nothing is gained by having fewer.
-const CHEAP_GROUPS: u64 = 256;
+/// Light laps are put in batches, until there are at most about this many batches for each thread.
+const BATCHES_PER_THREAD: u64 = 12;
+/// So few batches are no load on the leader, so nothing is gained by having fewer.
+const CHEAP_BATCHES: u64 = 256;
 
 /// What it costs a core to encrypt, check and copy a byte, in and then out, on a virtual machine.
 const CORE_SECONDS_PER_TRANSFERRED_BYTE: f64 = 2.5e-9;
@@ -31,8 +31,8 @@ const CORE_SECONDS_PER_SCORED_NONZERO: f64 = 12e-9;
 const SCREENED_WORK_RANGE: [f64; 2] = [0.3, 3.0];
 /// The same where every row is scored, so that few are learnt from.
 const CORE_SECONDS_PER_EXACT_NONZERO: f64 = 5e-9;
-/// The messages and wake-ups of one stage, on its holder and on the leader.
-const HOLDER_SECONDS_PER_STAGE: f64 = 200e-6;
+/// The messages and wake-ups of one stage, on its replica and on the leader.
+const REPLICA_SECONDS_PER_STAGE: f64 = 200e-6;
 const LEADER_SECONDS_PER_STAGE: f64 = 40e-6;
 /// A slow node's work spreads over this many runs of slices, divided by the share of all work that
 /// goes on hops. It is fitted to the model in `tests/timing`.
@@ -41,17 +41,17 @@ const RUNS_THAT_SHARE_WORK: f64 = 0.3;
 const HOP_SECONDS: f64 = 1e-3;
 /// Saving the last objects of an epoch, and opening the next epoch.
 const BARRIER_SECONDS: f64 = 0.045;
-/// A further part, for which the slowest holder is waited for.
-const BARRIER_SECONDS_ON_A_HOLDER: f64 = 0.005;
-/// In a merge, each holder of a slice calls each other holder twice.
-const BARRIER_SECONDS_PER_HOLDER: f64 = 2e-3;
-/// Getting the schedule to a new holder, and its first example block.
+/// A further part, for which the slowest replica is waited for.
+const BARRIER_SECONDS_ON_A_REPLICA: f64 = 0.005;
+/// In a merge, each replica of a slice calls each other replica twice.
+const BARRIER_SECONDS_PER_REPLICA: f64 = 2e-3;
+/// Getting the schedule to a new replica, and its first example block.
 const LOAD_SETUP_SECONDS: f64 = 0.1;
 /// Reading, checking and indexing one byte of a slice.
 const CORE_SECONDS_PER_LOADED_BYTE: f64 = 12e-9;
 /// Merging a row's mass, saving its normalizer, and preparing that for the next epoch.
 const CORE_SECONDS_PER_MERGED_ROW: f64 = 50e-9;
-/// What a holder sends for one row's mass, and for its true class's score if it has that.
+/// What a replica sends for one row's mass, and for its true class's score if it has that.
 const PACKED_MASS_BYTES: f64 = 2.5;
 const TRUE_SCORE_BYTES: f64 = 4.0;
 /// A class block with `n` non-zeros in its own rows usually has about `FACTOR · n^POWER` bytes.
@@ -117,16 +117,16 @@ pub fn lap_cost(layout: &Layout, class_block: u32) -> u64 {
     if layout.screened { mean_rows + layout.block(class_block).own_rows } else { mean_rows }
 }
 
-/// How many groups an epoch's laps should form, if its stages take `stage_seconds` in all.
+/// How many batches an epoch's laps should form, if its stages take `stage_seconds` in all.
 ///
-/// With `g` groups, the threads are busy for about `g / (g + threads)` of the time. But the leader
-/// orders a stage for every group on every slice. So this is the `g` at which the threads and the
+/// With `g` batches, the threads are busy for about `g / (g + threads)` of the time. But the leader
+/// starts a stage for every batch on every slice. So this is the `g` at which the threads and the
 /// leader need the same time.
-pub fn group_count(stage_seconds: f64, threads: u64, slices: usize) -> u64 {
+pub fn batch_count(stage_seconds: f64, threads: u64, slices: usize) -> u64 {
     let leader_seconds = (slices + 2) as f64 * LEADER_SECONDS_PER_STAGE;
     let half = stage_seconds / threads.max(1) as f64 / leader_seconds / 2.0;
     let balanced = half + (half * half + stage_seconds / leader_seconds).sqrt();
-    (balanced as u64).max(CHEAP_GROUPS).min(GROUPS_PER_THREAD * threads).max(1)
+    (balanced as u64).max(CHEAP_BATCHES).min(BATCHES_PER_THREAD * threads).max(1)
 }
 
 /// The rows of a dense block are long, so it has far fewer of them to each byte.
@@ -143,74 +143,78 @@ fn scored_blocks(class_blocks: f64) -> f64 {
 pub(crate) type HeldSlice<'a> = (Range<u32>, Vec<(&'a Candidate, BlockRun)>);
 
 impl Problem<'_> {
-    /// The predicted seconds of one epoch. Every holder must have room for its run.
+    /// The predicted seconds of one epoch. Every replica must have room for its run.
     pub(crate) fn epoch_seconds(&self, slices: &[HeldSlice]) -> f64 {
         let layout = self.footprint.layout();
         let (rows, all) = (layout.shape.rows as f64, f64::from(layout.shape.example_blocks));
-        let holders = || {
+        let replicas = || {
             slices
                 .iter()
                 .flat_map(|(blocks, all)| all.iter().filter(|it| it.1.first() == blocks.start))
         };
-        let threads: f64 = holders().map(|(node, _)| f64::from(node.threads)).sum();
+        let threads: f64 = replicas().map(|(node, _)| f64::from(node.threads)).sum();
         let run_share = |run: BlockRun| f64::from(run.count()) / all;
-        let stages = holders().count() as f64 / holders().map(|it| run_share(it.1)).sum::<f64>();
+        let stages = replicas().count() as f64 / replicas().map(|it| run_share(it.1)).sum::<f64>();
         let stage_seconds =
             self.workload.core_seconds + stages * hop_seconds_workload(self.workload, layout);
-        // Laps that start in different slices are never in one group. Nor are those that start at a
+        // Laps that start in different slices are never in one batch. Nor are those that start at a
         // slice's first example block and the others, or the parts of split laps.
-        let groups = group_count(stage_seconds, threads as u64, stages.ceil() as usize);
-        let groups = groups.max(2 * slices.len() as u64).min(self.laps) as f64;
-        let cost = |node, run, share| self.holder_seconds(node, run, share, groups);
+        let batches = batch_count(stage_seconds, threads as u64, stages.ceil() as usize);
+        let batches = batches.max(2 * slices.len() as u64).min(self.laps) as f64;
+        let cost = |node, run, share| self.replica_seconds(node, run, share, batches);
 
         let (mut slowest, mut lap_seconds, mut barrier) = (0.0, 0.0, 0.0);
-        // For each slice, its share of the data, and the share that its holders can do in a second
+        // For each slice, its share of the data, and the share that its replicas can do in a second
         // if they divide their time evenly over their runs.
-        let mut paces = Vec::new();
-        for (blocks, holders) in slices {
-            let (share, count) = (blocks.len() as f64 / all, holders.len() as f64);
-            let (mut per_second, mut pace, mut speed, mut least_link) =
+        let mut throughputs = Vec::new();
+        for (blocks, replicas) in slices {
+            let (share, count) = (blocks.len() as f64 / all, replicas.len() as f64);
+            let (mut per_second, mut throughput, mut speed, mut least_link) =
                 (0.0, 0.0, 0.0, f64::INFINITY);
             let mut quickest = f64::INFINITY;
-            for &(node, run) in holders {
+            for &(node, run) in replicas {
                 let share_of_run = share / run_share(run);
                 per_second += 1.0 / cost(node, run, share).busy;
                 let whole_run = cost(node, run, run_share(run));
-                pace += share / whole_run.busy;
+                throughput += share / whole_run.busy;
                 quickest = quickest.min(whole_run.alone * share_of_run);
                 speed += node.speed() * share_of_run;
-                least_link = least_link.min(node.pace.link_bytes_per_second * share_of_run);
+                least_link = least_link.min(node.throughput.link_bytes_per_second * share_of_run);
             }
             slowest = f64::max(slowest, 1.0 / per_second);
-            paces.push((share, pace));
+            throughputs.push((share, throughput));
             lap_seconds += quickest;
 
-            let tally_bytes = PACKED_MASS_BYTES + TRUE_SCORE_BYTES / count;
+            let partial_sum_bytes = PACKED_MASS_BYTES + TRUE_SCORE_BYTES / count;
             let (normalizer_bytes, others) = (if layout.screened { 2.0 } else { 8.0 }, count - 1.0);
-            let row_bytes =
-                tally_bytes * others + normalizer_bytes * (others + f64::from(self.replicas - 1));
+            let row_bytes = partial_sum_bytes * others
+                + normalizer_bytes * (others + f64::from(self.disk_replicas - 1));
             let row_seconds = row_bytes / count / least_link + CORE_SECONDS_PER_MERGED_ROW / speed;
-            barrier =
-                f64::max(barrier, rows * share * row_seconds + others * BARRIER_SECONDS_PER_HOLDER);
+            barrier = f64::max(
+                barrier,
+                rows * share * row_seconds + others * BARRIER_SECONDS_PER_REPLICA,
+            );
         }
         // Neighbours even out their work, but each one that passes some on needs more stages.
         let hop_share = stages * hop_seconds_workload(self.workload, layout) / stage_seconds;
         let reach = RUNS_THAT_SHARE_WORK / hop_share * slices.len() as f64 / stages;
         let length = (reach as usize).clamp(1, slices.len());
-        let mut window = paces[..length].iter().fold((0.0, 0.0), |a, b| (a.0 + b.0, a.1 + b.1));
-        for (leaves, joins) in paces.iter().zip(paces.iter().cycle().skip(length)) {
+        let mut window =
+            throughputs[..length].iter().fold((0.0, 0.0), |a, b| (a.0 + b.0, a.1 + b.1));
+        for (leaves, joins) in throughputs.iter().zip(throughputs.iter().cycle().skip(length)) {
             slowest = slowest.max(window.0 / window.1);
             window = (window.0 + joins.0 - leaves.0, window.1 + joins.1 - leaves.1);
         }
-        let leader = groups * (stages + 2.0) * LEADER_SECONDS_PER_STAGE;
-        let usual_lap = lap_seconds / groups + stages * HOP_SECONDS;
+        let leader = batches * (stages + 2.0) * LEADER_SECONDS_PER_STAGE;
+        let usual_lap = lap_seconds / batches + stages * HOP_SECONDS;
         let longest_lap = lap_seconds * self.longest_lap_share + stages * HOP_SECONDS;
-        // Holders are partly idle while the first laps set out and the last ones come in.
+        // Replicas are partly idle while the first laps set out and the last ones come in.
         // That is no loss if each lap has a thread to itself, and then more threads gain nothing.
-        let share_alone = (threads / groups).min(1.0) * (1.0 - stages / threads);
+        let share_alone = (threads / batches).min(1.0) * (1.0 - stages / threads);
         let laps = (slowest.max(leader) + usual_lap * (1.0 - share_alone)).max(longest_lap);
-        let least_speed = holders().map(|(node, _)| node.pace.speed).fold(f64::INFINITY, f64::min);
-        laps + barrier + BARRIER_SECONDS + BARRIER_SECONDS_ON_A_HOLDER / least_speed
+        let least_speed =
+            replicas().map(|(node, _)| node.throughput.speed).fold(f64::INFINITY, f64::min);
+        laps + barrier + BARRIER_SECONDS + BARRIER_SECONDS_ON_A_REPLICA / least_speed
     }
 
     /// A stage opens, closes and passes on its class blocks, however short it is. For the whole
@@ -222,26 +226,33 @@ impl Problem<'_> {
     }
 
     /// How long a node that holds `run` would take to run every lap on this `share` of the data.
-    fn holder_seconds(&self, node: &Candidate, run: BlockRun, share: f64, groups: f64) -> Seconds {
+    fn replica_seconds(
+        &self,
+        node: &Candidate,
+        run: BlockRun,
+        share: f64,
+        batches: f64,
+    ) -> Seconds {
         let (footprint, Workload { core_seconds, model_bytes }) = (self.footprint, self.workload);
         let hops = if share < 1.0 { 1.0 } else { 0.0 };
         // Laps that start here also read their blocks, and end by saving them.
-        let link_bytes = model_bytes * (hops + share * f64::from(self.replicas - 1));
+        let link_bytes = model_bytes * (hops + share * f64::from(self.disk_replicas - 1));
         let work = core_seconds * share
             + model_bytes * (1.0 + hops * share) * seconds_per_opened_byte(footprint.layout())
             + link_bytes * CORE_SECONDS_PER_TRANSFERRED_BYTE
-            + groups * HOLDER_SECONDS_PER_STAGE;
-        let (work, link) = (work / node.pace.speed, link_bytes / node.pace.link_bytes_per_second);
-        let allowance = footprint.allowance(run, node.memory_bytes, node.threads);
-        let allowance = allowance.expect("the holder has room");
+            + batches * REPLICA_SECONDS_PER_STAGE;
+        let (work, link) =
+            (work / node.throughput.speed, link_bytes / node.throughput.link_bytes_per_second);
+        let slice_budget = footprint.slice_budget(run, node.memory_bytes, node.threads);
+        let slice_budget = slice_budget.expect("the replica has room");
         // A stage has a place in the window and the buffer while its input arrives and while it runs.
-        let buffered = allowance.buffer_bytes as f64 / footprint.usual_block_bytes() as f64;
-        let at_once = f64::from(allowance.window).min(buffered / 2.0);
-        let busy = (work / f64::from(allowance.threads)).max(link).max((work + link) / at_once);
+        let buffered = slice_budget.buffer_bytes as f64 / footprint.usual_block_bytes() as f64;
+        let at_once = f64::from(slice_budget.window).min(buffered / 2.0);
+        let busy = (work / f64::from(slice_budget.threads)).max(link).max((work + link) / at_once);
         Seconds { busy, alone: work + link }
     }
 
-    /// The predicted seconds that are lost while holders fetch the example blocks that they lack.
+    /// The predicted seconds that are lost while replicas fetch the example blocks that they lack.
     pub(crate) fn load_seconds(&self, slices: &[HeldSlice]) -> f64 {
         let shape = self.footprint.layout().shape;
         let block_bytes = shape.data_bytes() as f64 / f64::from(shape.example_blocks);
@@ -251,12 +262,12 @@ impl Problem<'_> {
             let bytes = f64::from(missing) * block_bytes;
             let setup = if missing > 0 { LOAD_SETUP_SECONDS } else { 0.0 };
             // Fetching and indexing overlap only in part, because both wait for other nodes' disks.
-            let fetching = 1.0 / node.pace.link_bytes_per_second;
+            let fetching = 1.0 / node.throughput.link_bytes_per_second;
             setup + bytes * (indexing.max(fetching) + indexing.min(fetching) / 2.0)
         };
-        // A slice can begin once its first holder is ready, and runs slowly until the last is.
-        let delay = |(_, holders): &HeldSlice| {
-            holders.iter().map(seconds).sum::<f64>() / holders.len() as f64
+        // A slice can begin once its first replica is ready, and runs slowly until the last is.
+        let delay = |(_, replicas): &HeldSlice| {
+            replicas.iter().map(seconds).sum::<f64>() / replicas.len() as f64
         };
         slices.iter().map(delay).fold(0.0, f64::max)
     }
@@ -275,12 +286,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_long_ring_gets_no_more_groups_than_its_leader_can_order() {
-        assert_eq!(group_count(280.0, 64, 4), 64 * GROUPS_PER_THREAD);
+    fn a_long_ring_gets_no_more_batches_than_its_leader_can_order() {
+        assert_eq!(batch_count(280.0, 64, 4), 64 * BATCHES_PER_THREAD);
         let (stage_seconds, threads, slices) = (4000.0, 900, 450);
-        let groups = group_count(stage_seconds, threads, slices) as f64;
-        let leader_seconds = groups * slices as f64 * LEADER_SECONDS_PER_STAGE;
-        let thread_seconds = stage_seconds / threads as f64 * (1.0 + threads as f64 / groups);
-        assert!((leader_seconds / thread_seconds - 1.0).abs() < 0.02, "{groups} groups");
+        let batches = batch_count(stage_seconds, threads, slices) as f64;
+        let leader_seconds = batches * slices as f64 * LEADER_SECONDS_PER_STAGE;
+        let thread_seconds = stage_seconds / threads as f64 * (1.0 + threads as f64 / batches);
+        assert!((leader_seconds / thread_seconds - 1.0).abs() < 0.02, "{batches} batches");
     }
 }

@@ -1,15 +1,16 @@
 //! What a job takes of the cluster's disks.
 //!
-//! A job books two amounts: what it keeps while it rests, and what it needs on top of that to get on.
-//! The first is its own. The second can be shared, because jobs can take turns.
+//! A job reserves two amounts: what it retains while it is idle, and the working space that it
+//! needs on top of that to make progress. The first is its own. The second can be shared, because
+//! jobs can take turns.
 
 use std::collections::BTreeMap;
 
 use rotamax_algorithm::{Normalizer, Sampler};
-use rotamax_base::Sabotage;
+use rotamax_base::Failpoint;
 use rotamax_wire::NodeSpec;
 
-use crate::{Needs, seat_budget_bytes};
+use crate::{Needs, slice_budget_bytes};
 
 /// Each copy carries a checksum for every page, and a disk cannot be filled to its last byte.
 const DISK_SLACK: f64 = 1.05;
@@ -21,26 +22,26 @@ const RUN_ROW_BYTES: u64 = 6;
 
 /// The disk that one job, or several, may take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Booking {
-    pub resting_bytes: u64,
+pub struct Reservation {
+    pub retained_bytes: u64,
     /// For the epoch being written, a rebuild or ingest. Of several jobs, the most that any needs.
     pub working_bytes: u64,
 }
 
-impl Booking {
-    pub fn resting(resting_bytes: u64) -> Self {
-        Self { resting_bytes, working_bytes: 0 }
+impl Reservation {
+    pub fn retained(retained_bytes: u64) -> Self {
+        Self { retained_bytes, working_bytes: 0 }
     }
 
     /// On this much disk each job can finish, if need be one at a time.
     pub fn bytes(self) -> u64 {
-        self.resting_bytes.saturating_add(self.working_bytes)
+        self.retained_bytes.saturating_add(self.working_bytes)
     }
 
     #[must_use]
     pub fn and(self, other: Self) -> Self {
         Self {
-            resting_bytes: self.resting_bytes.saturating_add(other.resting_bytes),
+            retained_bytes: self.retained_bytes.saturating_add(other.retained_bytes),
             working_bytes: self.working_bytes.max(other.working_bytes),
         }
     }
@@ -51,7 +52,7 @@ impl Needs {
     /// and a job whose model passes the size that it declared is stopped.
     pub fn stored_weights_bytes(&self) -> u64 {
         self.footprint.layout().max_model_bytes().min(self.max_model_bytes.unwrap_or(u64::MAX))
-            / if Sabotage::Underbooked.is_on() { 100 } else { 1 }
+            / if Failpoint::Underbooked.is_on() { 100 } else { 1 }
     }
 
     /// Every copy of what stays on disk once the job is done.
@@ -68,21 +69,21 @@ impl Needs {
         )
     }
 
-    pub fn booking(&self, nodes: &[&NodeSpec]) -> Booking {
-        self.booking_for(self.stored_weights_bytes(), nodes)
+    pub fn reservation(&self, nodes: &[&NodeSpec]) -> Reservation {
+        self.reservation_for(self.stored_weights_bytes(), nodes)
     }
 
     /// If each epoch's class blocks take this much.
-    pub fn booking_for(&self, weights_bytes: u64, nodes: &[&NodeSpec]) -> Booking {
+    pub fn reservation_for(&self, weights_bytes: u64, nodes: &[&NodeSpec]) -> Reservation {
         let loading = self.on_disk(self.upload_bytes + self.data_set_bytes());
-        Booking {
-            resting_bytes: self.finished_bytes(weights_bytes).max(loading),
+        Reservation {
+            retained_bytes: self.finished_bytes(weights_bytes).max(loading),
             working_bytes: self.working_bytes(weights_bytes, nodes),
         }
     }
 
     /// A second epoch of weights and normalizers, with the parts of its split laps, or else ingest's
-    /// scratch. A rebuild fits in the same room, with one copy of each of two old epochs.
+    /// scratch. A rebuild fits in the same space, with one copy of each of two old epochs.
     fn working_bytes(&self, weights_bytes: u64, nodes: &[&NodeSpec]) -> u64 {
         let split = self.footprint.layout().blocks().iter().filter(|block| block.parts > 1);
         let parts: u64 = split.map(|block| u64::from(block.parts) * block.max_stored_bytes).sum();
@@ -91,8 +92,8 @@ impl Needs {
         let training = self
             .on_disk(second_epoch.saturating_add(self.per_row_bytes::<Normalizer>()))
             .saturating_add((parts as f64 * DISK_SLACK) as u64);
-        let margins = room_bytes(nodes, self.replicas, |_| 0)
-            - room_bytes(nodes, self.replicas, |node| self.margin(node));
+        let margins = capacity_bytes(nodes, self.replicas, |_| 0)
+            - capacity_bytes(nodes, self.replicas, |node| self.margin(node));
         training.max(self.ingest_bytes(nodes.len() as u64)).saturating_add(margins)
     }
 
@@ -130,7 +131,7 @@ impl Needs {
         let example_block = layout.shape.data_bytes() / u64::from(layout.shape.example_blocks);
         let class_block = layout.blocks().iter().map(|block| block.max_stored_bytes).max();
         let share =
-            seat_budget_bytes(memory_bytes) as f64 / self.footprint.all_slices_bytes() as f64;
+            slice_budget_bytes(memory_bytes) as f64 / self.footprint.all_slices_bytes() as f64;
         let normalizers = (self.per_row_bytes::<Normalizer>() as f64 * share.min(1.0)) as u64;
         class_block.unwrap_or(0).max(example_block).max(normalizers)
     }
@@ -149,7 +150,7 @@ impl Needs {
         self.footprint.layout().shape.data_bytes() + self.catalogue_bytes()
     }
 
-    /// One `T` for each row, however they are cut into spans.
+    /// One `T` for each row, however they are cut into shards.
     fn per_row_bytes<T>(&self) -> u64 {
         let shape = self.footprint.layout().shape;
         shape.rows * size_of::<T>() as u64 + u64::from(shape.example_blocks) * INDEX_BYTES
@@ -162,7 +163,11 @@ impl Needs {
 
 /// What the disks can hold of objects that have so many `replicas`, less `unusable` of each disk. No
 /// host can usefully hold more than one copy of everything, however large its disk.
-pub fn room_bytes(nodes: &[&NodeSpec], replicas: u8, unusable: impl Fn(&NodeSpec) -> u64) -> u64 {
+pub fn capacity_bytes(
+    nodes: &[&NodeSpec],
+    replicas: u8,
+    unusable: impl Fn(&NodeSpec) -> u64,
+) -> u64 {
     let mut hosts: BTreeMap<&str, u64> = BTreeMap::new();
     for node in nodes {
         *hosts.entry(&node.host).or_default() += node.disk_bytes.saturating_sub(unusable(node));

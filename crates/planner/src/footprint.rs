@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
-use rotamax_algorithm::{Layout, Normalizer, Tally};
+use rotamax_algorithm::{Layout, Normalizer, PartialSum};
 use rotamax_base::ByteSize;
 use rotamax_wire::BlockRun;
 
 /// What a node keeps for the process itself, unless it is very small or very large.
 const PROCESS_BYTES: u64 = 32 << 20;
 
-/// A holder has two epochs open at most: the next one, and an old one that is being run again. Each
-/// has a row's normalizer, two bytes that follow from it, and its tally. A merge writes one more.
+/// A slice replica has two epochs open at most: the next one, and an old one that is being run
+/// again. Each has a row's normalizer, two bytes that follow from it, and its partial sum. A merge
+/// writes one more.
 const STATE_ROW_BYTES: u64 =
-    (2 * (size_of::<Normalizer>() + 2 + size_of::<Tally>()) + size_of::<Normalizer>()) as u64;
+    (2 * (size_of::<Normalizer>() + 2 + size_of::<PartialSum>()) + size_of::<Normalizer>()) as u64;
 
 /// The program, its threads' stacks, its connections, the pieces that they are moving, and a
 /// leader's state. A larger node is given larger jobs, which leave more in its heap.
@@ -44,25 +45,26 @@ fn rounded_up(bytes: u64) -> ByteSize {
     ByteSize(bytes.saturating_mul(10).div_ceil(unit).saturating_mul(unit).div_ceil(10))
 }
 
-/// A holder of a slice leaves this much, so that queries, repairs and other jobs' ingest go on beside it.
+/// A replica of a slice leaves this much, so that queries, repairs and other jobs' ingest go on
+/// beside it.
 pub fn side_bytes(memory_bytes: u64) -> u64 {
     (memory_bytes / 16).max(8 << 20)
 }
 
 /// The most that a node gives to holding a slice and running its stages.
-pub fn seat_budget_bytes(memory_bytes: u64) -> u64 {
+pub fn slice_budget_bytes(memory_bytes: u64) -> u64 {
     task_budget_bytes(memory_bytes).saturating_sub(side_bytes(memory_bytes))
 }
 
-/// A node with this much memory has a seat budget of at least `seat_bytes`.
-pub(crate) fn memory_for_seat(seat_bytes: u64) -> ByteSize {
-    let small = (seat_bytes + PROCESS_BYTES + (8 << 20)) / 15 * 16;
-    rounded_up(small.max(seat_bytes + seat_bytes / 8))
+/// A node with this much memory has at least `slice_budget` bytes for a slice.
+pub(crate) fn memory_for_slice_budget(slice_budget: u64) -> ByteSize {
+    let small = (slice_budget + PROCESS_BYTES + (8 << 20)) / 15 * 16;
+    rounded_up(small.max(slice_budget + slice_budget / 8))
 }
 
-/// How a holder divides the memory that its slice leaves.
+/// How a replica divides the memory that its slice leaves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Allowance {
+pub struct SliceBudget {
     /// How many threads may run stages at once. Each needs a workspace.
     pub threads: u32,
     /// How many stages it may have been given and not have finished. Those that have no thread
@@ -70,7 +72,7 @@ pub struct Allowance {
     pub window: u32,
     /// For class blocks that are arriving, being worked on, or waiting for their next stage.
     pub buffer_bytes: u64,
-    /// The buffer has room to combine any split lap. One holder of each job must have.
+    /// The buffer has room to combine any split lap. One replica of each job must have.
     pub can_combine: bool,
     /// All but the example blocks themselves.
     pub working_bytes: u64,
@@ -82,7 +84,7 @@ pub struct Allowance {
 #[derive(Clone, Debug)]
 pub struct Footprint {
     layout: Arc<Layout>,
-    /// The memory for example blocks `0..i`, with their normalizers and tallies.
+    /// The memory for example blocks `0..i`, with their normalizers and partial sums.
     before: Vec<u64>,
     largest_block_bytes: u64,
     /// For stages and for combining a split lap, and for stages alone.
@@ -146,7 +148,7 @@ impl Footprint {
         self.layout.shape.example_blocks
     }
 
-    /// The memory for these example blocks, with their normalizers and tallies.
+    /// The memory for these example blocks, with their normalizers and partial sums.
     pub fn slice_bytes(&self, run: BlockRun) -> u64 {
         run.ranges().map(|it| self.before[it.end as usize] - self.before[it.start as usize]).sum()
     }
@@ -156,23 +158,23 @@ impl Footprint {
         self.before[self.example_blocks() as usize]
     }
 
-    /// What a holder needs beside its slice to run one stage at a time.
+    /// What a replica needs beside its slice to run one stage at a time.
     pub fn least_overhead_bytes(&self) -> u64 {
         self.schedule_bytes() + self.runner_bytes + self.least_buffer_bytes
     }
 
-    /// What it needs if it leaves the combining of split laps to other holders.
+    /// What it needs if it leaves the combining of split laps to other replicas.
     pub(crate) fn lean_overhead_bytes(&self) -> u64 {
         self.schedule_bytes() + self.runner_bytes + self.lean_buffer_bytes
     }
 
     /// What it needs to keep all its threads and its link busy.
-    pub(crate) fn roomy_overhead_bytes(&self, threads: u32) -> u64 {
+    pub(crate) fn ample_overhead_bytes(&self, threads: u32) -> u64 {
         let runners = u64::from(threads) * self.runner_bytes;
-        self.schedule_bytes() + runners + self.roomy_buffer_bytes(threads)
+        self.schedule_bytes() + runners + self.ample_buffer_bytes(threads)
     }
 
-    pub(crate) fn roomy_buffer_bytes(&self, threads: u32) -> u64 {
+    pub(crate) fn ample_buffer_bytes(&self, threads: u32) -> u64 {
         self.least_buffer_bytes + 2 * u64::from(window(threads)) * self.usual_block_bytes
     }
 
@@ -186,8 +188,13 @@ impl Footprint {
     }
 
     /// How a node would hold this slice, or `None` if it is too small to.
-    pub fn allowance(&self, slice: BlockRun, memory_bytes: u64, threads: u32) -> Option<Allowance> {
-        let (budget, slice_bytes) = (seat_budget_bytes(memory_bytes), self.slice_bytes(slice));
+    pub fn slice_budget(
+        &self,
+        slice: BlockRun,
+        memory_bytes: u64,
+        threads: u32,
+    ) -> Option<SliceBudget> {
+        let (budget, slice_bytes) = (slice_budget_bytes(memory_bytes), self.slice_bytes(slice));
         let spare = budget.checked_sub(slice_bytes + self.lean_overhead_bytes())?;
         let combining_bytes = self.least_buffer_bytes - self.lean_buffer_bytes;
         let can_combine = spare >= combining_bytes;
@@ -196,11 +203,11 @@ impl Footprint {
         let used_threads = u64::from(threads).min(1 + more_threads);
         let available = self.lean_buffer_bytes + spare - (used_threads - 1) * self.runner_bytes;
         // The rest is left for other jobs' ingest.
-        let buffer_bytes = available.min((4 * self.roomy_buffer_bytes(threads)).max(budget / 4));
+        let buffer_bytes = available.min((4 * self.ample_buffer_bytes(threads)).max(budget / 4));
         let overhead = self.schedule_bytes() + used_threads * self.runner_bytes + buffer_bytes;
         let rows = self.layout.shape.rows.div_ceil(self.example_blocks().into());
         let used_threads = used_threads as u32;
-        Some(Allowance {
+        Some(SliceBudget {
             threads: used_threads,
             // Every stage in the window may be given a thread at once, if the node has one idle.
             window: if used_threads == threads { window(threads) } else { used_threads },
@@ -218,10 +225,10 @@ impl Footprint {
     }
 
     /// How many nodes with these memories, taken in order, can hold one copy of the data.
-    pub fn ring_length(&self, memories: impl Iterator<Item = u64>) -> Option<usize> {
-        let (mut end, mut members, least) = (0, 0, self.least_seat_bytes());
-        for memory in memories.filter(|&memory| seat_budget_bytes(memory) >= least) {
-            end = self.slice_end(end, seat_budget_bytes(memory) - self.least_overhead_bytes());
+    pub fn slice_count(&self, memories: impl Iterator<Item = u64>) -> Option<usize> {
+        let (mut end, mut members, least) = (0, 0, self.least_slice_budget_bytes());
+        for memory in memories.filter(|&memory| slice_budget_bytes(memory) >= least) {
+            end = self.slice_end(end, slice_budget_bytes(memory) - self.least_overhead_bytes());
             members += 1;
             if end == self.example_blocks() {
                 return Some(members);
@@ -234,16 +241,17 @@ impl Footprint {
     /// memories. Uneven example blocks may fit in one order and not in another, so it tries the one
     /// that placement falls back on: largest first.
     pub fn length_from_any_of(&self, memories: &[u64]) -> Option<usize> {
-        let is_too_small = |&memory: &u64| seat_budget_bytes(memory) < self.least_seat_bytes();
+        let is_too_small =
+            |&memory: &u64| slice_budget_bytes(memory) < self.least_slice_budget_bytes();
         let usable = &memories[memories.partition_point(is_too_small)..];
         let too_few =
-            |&count: &usize| self.ring_length(usable[..count].iter().rev().copied()).is_none();
+            |&count: &usize| self.slice_count(usable[..count].iter().rev().copied()).is_none();
         let counts: Vec<usize> = (1..=usable.len()).collect();
         counts.get(counts.partition_point(too_few)).copied()
     }
 
     /// The least memory with which a node can hold any one example block.
-    pub fn least_seat_bytes(&self) -> u64 {
+    pub fn least_slice_budget_bytes(&self) -> u64 {
         self.largest_block_bytes + self.least_overhead_bytes()
     }
 }

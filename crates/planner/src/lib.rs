@@ -12,17 +12,17 @@ mod steps;
 
 pub use admission::{Taken, Verdict, admit};
 pub use cost::{
-    estimated_workload, group_count, hop_seconds_workload, lap_cost, measured_workload,
+    batch_count, estimated_workload, hop_seconds_workload, lap_cost, measured_workload,
     plausible_workloads, rescaled_workload,
 };
-pub use disk::{Booking, room_bytes};
+pub use disk::{Reservation, capacity_bytes};
 pub use footprint::{
-    Allowance, Footprint, ORDERING_STEP, allocator_slack_bytes, memory_for_task, process_bytes,
-    seat_budget_bytes, side_bytes, task_budget_bytes,
+    Footprint, ORDERING_STEP, SliceBudget, allocator_slack_bytes, memory_for_task, process_bytes,
+    side_bytes, slice_budget_bytes, task_budget_bytes,
 };
 pub use needs::Needs;
 pub use placement::Placement;
-pub use problem::{Candidate, Pace, Problem};
+pub use problem::{Candidate, Problem, Throughput};
 pub use steps::{
     PAGES_AT_ONCE, StepMemory, VALIDATION_GROUP_BYTES, VALIDATION_TABLE_BYTES, check_step_fits,
 };

@@ -13,7 +13,7 @@ pub struct Needs {
     /// The size that the job has declared its model will stay within.
     pub max_model_bytes: Option<u64>,
     pub warm_start: bool,
-    pub rings: Option<u32>,
+    pub replicas_per_slice: Option<u32>,
     /// The files that the client streamed in. They are kept until the example blocks are saved.
     pub upload_bytes: u64,
     /// It has its data still to ingest, or may have to again.

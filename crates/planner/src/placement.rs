@@ -21,7 +21,7 @@ use std::{cmp::Reverse, collections::BTreeSet, ops::Range};
 use rotamax_wire::{BlockRun, Workload};
 
 use crate::{
-    Candidate, Footprint, Problem, estimated_workload, footprint::seat_budget_bytes, lap_cost,
+    Candidate, Footprint, Problem, estimated_workload, footprint::slice_budget_bytes, lap_cost,
 };
 
 /// Placements are compared by their time multiplied by this power of their nodes. So twice the nodes
@@ -30,9 +30,9 @@ const PRICE_OF_NODES: f64 = 0.15;
 /// A new cut of the data must save this share of the time, because the estimates are rough.
 const WORTH_A_NEW_CUT: f64 = 0.04;
 
-/// When a slice's only holder is slow or lost, every other node waits for it. So two holders are
+/// When a slice's only replica is slow or lost, every other node waits for it. So two replicas are
 /// preferred unless one saves over this share of the time.
-const RISK_OF_ONE_HOLDER: f64 = 0.3;
+const RISK_OF_ONE_REPLICA: f64 = 0.3;
 
 /// Runs that overlap are preferred, unless others save over this share of the time.
 const RISK_OF_NO_OVERLAP: f64 = 0.05;
@@ -48,7 +48,7 @@ const MAX_SHIFTS_TRIED: u32 = 512;
 
 impl Candidate {
     pub(crate) fn speed(&self) -> f64 {
-        self.pace.speed * f64::from(self.threads)
+        self.throughput.speed * f64::from(self.threads)
     }
 
     pub(crate) fn blocks_held(&self, run: BlockRun) -> u32 {
@@ -65,7 +65,7 @@ pub struct Placement {
     pub slices: Vec<(Range<u32>, usize)>,
     /// For each epoch.
     pub epoch_seconds: f64,
-    /// To fetch what the holders do not yet have of their slices.
+    /// To fetch what the replicas do not yet have of their slices.
     pub load_seconds: f64,
 }
 
@@ -77,7 +77,7 @@ impl Placement {
 
     /// The fewest nodes that hold any slice.
     pub fn copies(&self) -> usize {
-        self.slices.iter().map(|&(_, holders)| holders).min().unwrap_or(0)
+        self.slices.iter().map(|&(_, replicas)| replicas).min().unwrap_or(0)
     }
 }
 
@@ -89,22 +89,22 @@ struct Chain {
     run_slices: usize,
 }
 
-/// How much memory a slice leaves its holders.
+/// How much memory a slice leaves its replicas.
 #[derive(Clone, Copy)]
 enum Margin {
-    Roomy,
+    Ample,
     Least,
-    /// None for combining split laps, which is left to the holders of a shorter slice.
+    /// None for combining split laps, which is left to the replicas of a shorter slice.
     Lean,
 }
 
 impl<'a> Problem<'a> {
-    /// With `holders_each`, every slice gets as near that many holders as the nodes allow.
+    /// With `replicas_per_slice`, every slice gets as near that many replicas as the nodes allow.
     pub fn new(
         footprint: &'a Footprint,
-        replicas: u8,
+        disk_replicas: u8,
         epochs_left: u32,
-        holders_each: Option<u32>,
+        replicas_per_slice: Option<u32>,
     ) -> Self {
         let layout = footprint.layout();
         let (mut laps, mut all, mut longest) = (0, 0, 0);
@@ -118,12 +118,12 @@ impl<'a> Problem<'a> {
         Self {
             footprint,
             workload,
-            replicas,
+            disk_replicas,
             laps,
             longest_lap_share,
             epochs_left,
             steady_seconds: f64::INFINITY,
-            holders_each,
+            replicas_per_slice,
         }
     }
 
@@ -166,7 +166,7 @@ impl<'a> Problem<'a> {
                 && self.score(fresh) < (1.0 - WORTH_A_NEW_CUT) * self.score(&held)
         };
         // Copies that were asked for come before speed.
-        let is_better = |fresh: &Placement| match self.holders_each {
+        let is_better = |fresh: &Placement| match self.replicas_per_slice {
             Some(wanted) if held.copies() < wanted as usize => {
                 let is_lasting = self.steady_seconds > BRIEF_OUTAGE_SECONDS;
                 (is_lasting && fresh.copies() > held.copies())
@@ -184,7 +184,9 @@ impl<'a> Problem<'a> {
     /// hold nothing join the slowest slices, until `most_nodes` besides the stragglers are used.
     pub fn placement_as_held(&self, nodes: &[Candidate], most_nodes: usize) -> Option<Placement> {
         let fits = |node: usize, run| {
-            self.footprint.allowance(run, nodes[node].memory_bytes, nodes[node].threads).is_some()
+            self.footprint
+                .slice_budget(run, nodes[node].memory_bytes, nodes[node].threads)
+                .is_some()
         };
         let held = |node: usize| nodes[node].held.filter(|&run| fits(node, run));
         let all = self.footprint.example_blocks();
@@ -204,21 +206,21 @@ impl<'a> Problem<'a> {
         // Stragglers come last, so a free node takes the place of one if the copies are limited.
         let mut order = Vec::from_iter(0..nodes.len());
         order.sort_by_key(|&node| (nodes[node].straggler, held(node).is_none()));
-        let (mut runs, mut holders, mut speeds) =
+        let (mut runs, mut replicas, mut speeds) =
             (Vec::new(), vec![0; cut.len()], vec![0.0; cut.len()]);
         for node in order {
-            let burden =
+            let relative_load =
                 |&run: &BlockRun| slices_of(run).map(|it| 1.0 / (0.01 + speeds[it])).sum::<f64>();
             let slowest = || {
                 let options = (0..cut.len()).map(run_from).filter(|&run| fits(node, run));
-                options.max_by(|a, b| burden(a).total_cmp(&burden(b)))
+                options.max_by(|a, b| relative_load(a).total_cmp(&relative_load(b)))
             };
             let is_wanted =
-                |slice: usize| self.holders_each.is_none_or(|most| holders[slice] < most);
+                |slice: usize| self.replicas_per_slice.is_none_or(|most| replicas[slice] < most);
             let run = held(node).or_else(|| (runs.len() < most_nodes).then(slowest)?);
             let Some(run) = run.filter(|&run| slices_of(run).any(is_wanted)) else { continue };
             for slice in slices_of(run) {
-                holders[slice] += 1;
+                replicas[slice] += 1;
                 speeds[slice] += nodes[node].speed();
             }
             runs.push((node, run));
@@ -232,48 +234,48 @@ impl<'a> Problem<'a> {
         placement.load_seconds + f64::from(self.epochs_left) * placement.epoch_seconds
     }
 
-    /// What placements are compared by: their time, and more if slices have only one holder.
+    /// What placements are compared by: their time, and more if slices have only one replica.
     fn score(&self, placement: &Placement) -> f64 {
         self.with_risk(placement, self.job_seconds(placement))
     }
 
     fn with_risk(&self, placement: &Placement, seconds: f64) -> f64 {
         let slices = &placement.slices;
-        let alone = slices.iter().filter(|&&(_, holders)| holders == 1).count();
+        let alone = slices.iter().filter(|&&(_, replicas)| replicas == 1).count();
         let share = if slices.len() > 1 { alone as f64 / slices.len() as f64 } else { 0.0 };
-        seconds * (1.0 + RISK_OF_ONE_HOLDER * share)
+        seconds * (1.0 + RISK_OF_ONE_REPLICA * share)
     }
 
     /// Whether each node has room for its run, and one of them has room to combine split laps too.
     fn fits(&self, runs: &[(usize, BlockRun)], nodes: &[Candidate]) -> bool {
-        let allowance = |&(node, run): &(usize, BlockRun)| {
-            self.footprint.allowance(run, nodes[node].memory_bytes, nodes[node].threads)
+        let slice_budget = |&(node, run): &(usize, BlockRun)| {
+            self.footprint.slice_budget(run, nodes[node].memory_bytes, nodes[node].threads)
         };
-        runs.iter().all(|it| allowance(it).is_some())
-            && runs.iter().filter_map(allowance).any(|it| it.can_combine)
+        runs.iter().all(|it| slice_budget(it).is_some())
+            && runs.iter().filter_map(slice_budget).any(|it| it.can_combine)
     }
 
     fn assess(&self, runs: Vec<(usize, BlockRun)>, nodes: &[Candidate]) -> Placement {
         let cut = BlockRun::cut(runs.iter().map(|it| it.1), self.footprint.example_blocks());
-        let mut holders = vec![Vec::new(); cut.len()];
+        let mut replicas = vec![Vec::new(); cut.len()];
         for &(node, run) in &runs {
             let slices = run.slices(&cut).expect("the cut was made from the runs");
-            slices.for_each(|slice| holders[slice].push((&nodes[node], run)));
+            slices.for_each(|slice| replicas[slice].push((&nodes[node], run)));
         }
-        let slices = Vec::from_iter(cut.into_iter().zip(holders));
+        let slices = Vec::from_iter(cut.into_iter().zip(replicas));
         Placement {
             epoch_seconds: self.epoch_seconds(&slices),
             load_seconds: self.load_seconds(&slices),
-            slices: slices.into_iter().map(|(blocks, holders)| (blocks, holders.len())).collect(),
+            slices: slices.into_iter().map(|(blocks, replicas)| (blocks, replicas.len())).collect(),
             runs,
         }
     }
 
     /// Ignores what the nodes hold, so that every option is charged for loading all of its slices.
     fn best_new_placement(&self, nodes: &[Candidate]) -> Option<Placement> {
-        let least_bytes = self.footprint.least_seat_bytes();
+        let least_bytes = self.footprint.least_slice_budget_bytes();
         let mut usable = Vec::from_iter(0..nodes.len());
-        usable.retain(|&it| seat_budget_bytes(nodes[it].memory_bytes) >= least_bytes);
+        usable.retain(|&it| slice_budget_bytes(nodes[it].memory_bytes) >= least_bytes);
         usable.sort_by_key(|&it| Reverse(nodes[it].memory_bytes));
         let mut preferred = usable.clone();
         preferred.sort_by(|&a, &b| nodes[b].speed().total_cmp(&nodes[a].speed()));
@@ -300,7 +302,7 @@ impl<'a> Problem<'a> {
             let options = options.filter_map(|(count, chain)| options_with(count, chain));
             options.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, placement)| placement)
         };
-        match self.holders_each {
+        match self.replicas_per_slice {
             Some(most) => {
                 (1..=usable.len().min(most as usize)).rev().find_map(|it| best_with(&[it]))
             }
@@ -326,7 +328,7 @@ impl<'a> Problem<'a> {
         for count in counts {
             for run_slices in BTreeSet::from_iter(longest.into_iter().chain([1])) {
                 let slices = (count * run_slices / copies).min(most_slices);
-                let is_even = self.holders_each.is_some() || copies == 1;
+                let is_even = self.replicas_per_slice.is_some() || copies == 1;
                 let count = if is_even { slices * copies / run_slices } else { count };
                 if run_slices == 1 || run_slices < slices {
                     chains.push((count, Chain { slices, run_slices }));
@@ -336,26 +338,26 @@ impl<'a> Problem<'a> {
         chains
     }
 
-    /// Gives each of `crew` its run. The slices are in proportion to their holders' speeds, as far
+    /// Gives each of `subset` its run. The slices are in proportion to their replicas' speeds, as far
     /// as memory allows.
     fn lay_out(
         &self,
-        crew: &[usize],
+        subset: &[usize],
         chain: Chain,
         nodes: &[Candidate],
     ) -> Option<Vec<(usize, BlockRun)>> {
         let (footprint, Chain { slices, run_slices }) = (self.footprint, chain);
-        let set_of = |place: usize| place * slices / crew.len();
-        [Margin::Roomy, Margin::Least, Margin::Lean].into_iter().find_map(|margin| {
+        let set_of = |place: usize| place * slices / subset.len();
+        [Margin::Ample, Margin::Least, Margin::Lean].into_iter().find_map(|margin| {
             let mut sets = vec![(0.0, u64::MAX); slices];
-            for (place, node) in crew.iter().map(|&it| &nodes[it]).enumerate() {
-                let room = seat_budget_bytes(node.memory_bytes).saturating_sub(match margin {
-                    Margin::Roomy => footprint.roomy_overhead_bytes(node.threads),
+            for (place, node) in subset.iter().map(|&it| &nodes[it]).enumerate() {
+                let capacity = slice_budget_bytes(node.memory_bytes).saturating_sub(match margin {
+                    Margin::Ample => footprint.ample_overhead_bytes(node.threads),
                     Margin::Least => footprint.least_overhead_bytes(),
                     Margin::Lean => footprint.lean_overhead_bytes(),
                 });
-                let (speed, least_room) = &mut sets[set_of(place)];
-                (*speed, *least_room) = (*speed + node.speed(), room.min(*least_room));
+                let (speed, least_capacity) = &mut sets[set_of(place)];
+                (*speed, *least_capacity) = (*speed + node.speed(), capacity.min(*least_capacity));
             }
             // Bisects for the fewest bytes for each unit of speed at which the slices cover the data.
             let mut best = self.fill(&sets, run_slices, f64::MAX)?;
@@ -368,25 +370,25 @@ impl<'a> Problem<'a> {
                     None => too_few = level,
                 }
             }
-            let runs = crew.iter().enumerate().map(|(place, &node)| (node, best[set_of(place)]));
+            let runs = subset.iter().enumerate().map(|(place, &node)| (node, best[set_of(place)]));
             Some(Vec::from_iter(runs)).filter(|runs| self.fits(runs, nodes))
         })
     }
 
     /// The run of each of these sets of nodes, which are given by their speed and their least room.
-    /// Each slice in turn gets `level` bytes for each unit of its holders' speed, less the cost of a
+    /// Each slice in turn gets `level` bytes for each unit of its replicas' speed, less the cost of a
     /// hop, or what their memory allows.
     fn fill(&self, sets: &[(f64, u64)], run_slices: usize, level: f64) -> Option<Vec<BlockRun>> {
         let (footprint, count, hop_bytes) = (self.footprint, sets.len(), self.hop_cost_in_bytes());
         let (all, mut starts, mut bytes) = (footprint.example_blocks(), vec![0], 0.0);
         for slice in 0..count {
-            let holders = || (0..run_slices).map(|back| sets[(slice + count - back) % count]);
-            let (speed, room) =
-                (holders().map(|it| it.0).sum::<f64>(), holders().map(|it| it.1).min()?);
-            bytes += (level * speed - hop_bytes).clamp(0.0, room as f64) / run_slices as f64;
+            let replicas = || (0..run_slices).map(|back| sets[(slice + count - back) % count]);
+            let (speed, capacity) =
+                (replicas().map(|it| it.0).sum::<f64>(), replicas().map(|it| it.1).min()?);
+            bytes += (level * speed - hop_bytes).clamp(0.0, capacity as f64) / run_slices as f64;
             let firsts = slice.saturating_sub(run_slices - 1)..=slice;
-            let roomy_end = firsts.map(|it| footprint.slice_end(starts[it], sets[it].1)).min()?;
-            let end = footprint.slice_end(0, bytes as u64).max(starts[slice] + 1).min(roomy_end);
+            let ample_end = firsts.map(|it| footprint.slice_end(starts[it], sets[it].1)).min()?;
+            let end = footprint.slice_end(0, bytes as u64).max(starts[slice] + 1).min(ample_end);
             starts.push(
                 Some(end.min(all - (count - 1 - slice) as u32)).filter(|&it| it > starts[slice])?,
             );

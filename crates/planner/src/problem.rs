@@ -8,14 +8,14 @@ use crate::Footprint;
 pub struct Problem<'a> {
     pub(crate) footprint: &'a Footprint,
     pub(crate) workload: Workload,
-    pub(crate) replicas: u8,
+    pub(crate) disk_replicas: u8,
     /// Each part of a split lap counts as one.
     pub(crate) laps: u64,
     pub(crate) longest_lap_share: f64,
     pub(crate) epochs_left: u32,
     /// How long the nodes are expected to stay as they are.
     pub(crate) steady_seconds: f64,
-    pub(crate) holders_each: Option<u32>,
+    pub(crate) replicas_per_slice: Option<u32>,
 }
 
 /// A node that a job may use.
@@ -26,7 +26,7 @@ pub struct Candidate {
     /// The node's `--threads`.
     pub threads: u32,
     /// How fast it has been, or is assumed to be.
-    pub pace: Pace,
+    pub throughput: Throughput,
     /// It is much slower than the rest, so placements without it are tried too.
     pub straggler: bool,
     /// The job's example blocks that it already has in memory.
@@ -35,14 +35,14 @@ pub struct Candidate {
 
 /// How fast a node is.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Pace {
+pub struct Throughput {
     /// The speed of one thread, where a usual one has 1.
     pub speed: f64,
     /// In each direction.
     pub link_bytes_per_second: f64,
 }
 
-impl Pace {
+impl Throughput {
     /// Assumed until a node has been measured: usual threads, and 625 Mbit/s for each.
     pub fn assumed(threads: u32) -> Self {
         Self { speed: 1.0, link_bytes_per_second: 78e6 * f64::from(threads) }

@@ -161,7 +161,7 @@ pub fn check_step_fits(step: &str, bytes: u64, largest_task_bytes: u64) -> Resul
     if bytes <= largest_task_bytes {
         return Ok(());
     }
-    Err(Error::no_room(format!(
+    Err(Error::no_capacity(format!(
         "the job cannot fit: {step} needs {} of memory on one node, and the largest has {} for all \
          its work. It would fit with --memory {} on one node",
         ByteSize(bytes),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rotamax_algorithm::{Config, Layout, Shape};
-use rotamax_planner::{Candidate, Footprint, Pace, Placement, Problem};
+use rotamax_planner::{Candidate, Footprint, Placement, Problem, Throughput};
 
 /// The standard workload `many`.
 fn footprint() -> Footprint {
@@ -12,21 +12,22 @@ fn footprint() -> Footprint {
 }
 
 fn nodes(count: usize, memory_bytes: u64) -> Vec<Candidate> {
-    let pace = Pace::assumed(1);
-    vec![Candidate { memory_bytes, threads: 1, pace, straggler: false, held: None }; count]
+    let throughput = Throughput::assumed(1);
+    vec![Candidate { memory_bytes, threads: 1, throughput, straggler: false, held: None }; count]
 }
 
 /// Checks that the slices cover the data, and that each node holds at most one run, which it has room for.
-fn place(nodes: &[Candidate], holders_each: Option<u32>) -> Placement {
+fn place(nodes: &[Candidate], replicas_per_slice: Option<u32>) -> Placement {
     let footprint = footprint();
-    let placement = Problem::new(&footprint, 2, 1000, holders_each).place(nodes).expect("it fits");
+    let placement =
+        Problem::new(&footprint, 2, 1000, replicas_per_slice).place(nodes).expect("it fits");
     let blocks = placement.slices.iter().flat_map(|(blocks, _)| blocks.clone());
     assert!(blocks.eq(0..footprint.example_blocks()) && placement.copies() > 0);
     let mut is_used = vec![false; nodes.len()];
-    for &(holder, run) in &placement.runs {
-        assert!(!std::mem::replace(&mut is_used[holder], true));
-        let Candidate { memory_bytes, threads, .. } = nodes[holder];
-        assert!(footprint.allowance(run, memory_bytes, threads).is_some());
+    for &(replica, run) in &placement.runs {
+        assert!(!std::mem::replace(&mut is_used[replica], true));
+        let Candidate { memory_bytes, threads, .. } = nodes[replica];
+        assert!(footprint.slice_budget(run, memory_bytes, threads).is_some());
     }
     placement
 }
@@ -36,11 +37,11 @@ fn load(nodes: &mut [Candidate], placement: &Placement) {
 }
 
 #[test]
-fn more_memory_gives_fewer_slices_with_more_holders() {
-    let [tight, roomy] = [256 << 20, 1 << 30].map(|memory| place(&nodes(24, memory), None));
-    assert!(roomy.slices.len() < tight.slices.len());
-    assert!(roomy.copies() > tight.copies());
-    assert!(roomy.epoch_seconds < tight.epoch_seconds);
+fn more_memory_gives_fewer_slices_with_more_replicas() {
+    let [tight, ample] = [256 << 20, 1 << 30].map(|memory| place(&nodes(24, memory), None));
+    assert!(ample.slices.len() < tight.slices.len());
+    assert!(ample.copies() > tight.copies());
+    assert!(ample.epoch_seconds < tight.epoch_seconds);
 }
 
 #[test]
@@ -49,14 +50,14 @@ fn nodes_that_would_gain_nothing_are_left_for_other_jobs() {
 }
 
 #[test]
-fn a_number_of_holders_that_was_asked_for_is_kept_as_far_as_the_nodes_allow() {
-    let holders = |count| place(&nodes(count, 1 << 30), Some(5)).copies();
-    assert_eq!(holders(100), 5);
-    assert!((1..5).contains(&holders(6)));
+fn a_number_of_replicas_that_was_asked_for_is_kept_as_far_as_the_nodes_allow() {
+    let replicas = |count| place(&nodes(count, 1 << 30), Some(5)).copies();
+    assert_eq!(replicas(100), 5);
+    assert!((1..5).contains(&replicas(6)));
 }
 
 #[test]
-fn losing_one_of_many_holders_moves_no_data() {
+fn losing_one_of_many_replicas_moves_no_data() {
     let mut nodes = nodes(48, 1 << 30);
     let before = place(&nodes, None);
     load(&mut nodes, &before);
@@ -72,7 +73,7 @@ fn a_very_slow_link_loses_its_slice_to_a_spare_node() {
     load(&mut nodes, &before);
     nodes.extend(self::nodes(1, 256 << 20));
     let slow = before.runs[3].0;
-    (nodes[slow].pace.link_bytes_per_second, nodes[slow].straggler) = (2e6, true);
+    (nodes[slow].throughput.link_bytes_per_second, nodes[slow].straggler) = (2e6, true);
     assert!(place(&nodes, Some(1)).runs.iter().all(|it| it.0 != slow));
 }
 

@@ -49,7 +49,7 @@ struct Submission {
     local_parts: Option<u32>,
     data_of: Option<JobId>,
     parent: Option<(JobId, u32)>,
-    rings: Option<u32>,
+    replicas_per_slice: Option<u32>,
     replicas: u8,
     keep_epochs: bool,
     max_model_size: Option<String>,
@@ -75,7 +75,7 @@ impl Submission {
                 .map(Folder::open)
                 .transpose()?
                 .map(Into::into),
-            rings: self.rings,
+            replicas_per_slice: self.replicas_per_slice,
             replicas: self.replicas,
             keep_epochs: self.keep_epochs,
             max_model_bytes: max_model_size.transpose()?.map(|size| size.0),
@@ -187,11 +187,11 @@ impl Cluster {
     fn ask<'a, T: Serialize, F: Future<Output = Result<T>>>(
         &'a self,
         py: Python,
-        question: impl FnOnce(&'a Blocking) -> F + Send,
+        request: impl FnOnce(&'a Blocking) -> F + Send,
     ) -> PyResult<String> {
         Task::run(py, 1, None, |_| {
             let cluster = self.0.get()?;
-            Ok(to_json(&cluster.run(question(cluster))?))
+            Ok(to_json(&cluster.run(request(cluster))?))
         })
     }
 

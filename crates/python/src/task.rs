@@ -44,7 +44,7 @@ impl Task {
             .num_threads(threads)
             .start_handler(move |_| CURRENT.with(|current| drop(current.set(shared.clone()))))
             .build()
-            .map_err(|error| exception(Error::no_room(error).at("starting threads")))?;
+            .map_err(|error| exception(Error::no_capacity(error).at("starting threads")))?;
         let task = &*task;
         py.detach(|| {
             // The scope waits for the work to end, and passes on its panic if it has one.

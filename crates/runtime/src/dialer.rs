@@ -1,4 +1,4 @@
-//! Outgoing connections. Each carries one conversation at a time, and a few idle ones are kept.
+//! Outgoing connections. Each carries one call at a time, and a few idle ones are kept.
 
 use std::{
     collections::VecDeque,
@@ -36,7 +36,7 @@ pub struct Dialer {
     network: Arc<dyn Network>,
     runtime: Arc<dyn Runtime>,
     protocol: FormatVersion,
-    patience: Duration,
+    timeout: Duration,
     idle: Mutex<VecDeque<Idle>>,
     most_idle: usize,
 }
@@ -47,13 +47,13 @@ impl Dialer {
         network: Arc<dyn Network>,
         runtime: Arc<dyn Runtime>,
         protocol: FormatVersion,
-        patience: Duration,
+        timeout: Duration,
     ) -> Self {
         Self {
             network,
             runtime,
             protocol,
-            patience,
+            timeout,
             idle: Mutex::default(),
             most_idle: MAX_IDLE_CONNECTIONS,
         }
@@ -66,15 +66,15 @@ impl Dialer {
     }
 
     pub async fn connect(&self, address: &str) -> Result<Connection> {
-        let stream = self.runtime.within(self.patience, self.network.connect(address)).await?;
-        let mut connection = Connection::new(stream, self.runtime.clone(), self.patience);
+        let stream = self.runtime.within(self.timeout, self.network.connect(address)).await?;
+        let mut connection = Connection::new(stream, self.runtime.clone(), self.timeout);
         connection.offer_version(self.protocol);
         Ok(connection)
     }
 
     pub async fn is_refused(&self, address: &str) -> bool {
         let probe = async { Ok(self.network.is_refused(address).await) };
-        self.runtime.within(self.patience / 8, probe).await == Ok(true)
+        self.runtime.within(self.timeout / 8, probe).await == Ok(true)
     }
 
     /// Sends a request and waits for its first reply. The request may arrive twice.
@@ -82,7 +82,7 @@ impl Dialer {
         &self,
         address: &str,
         request: &impl Serialize,
-    ) -> Result<(Conversation<'_>, T)> {
+    ) -> Result<(Call<'_>, T)> {
         let mut reused = self.take_idle(address);
         loop {
             let was_idle = reused.is_some();
@@ -98,10 +98,10 @@ impl Dialer {
             match exchange.await {
                 Ok(reply) => {
                     let address = address.to_owned();
-                    return Ok((Conversation { dialer: self, address, connection }, reply?));
+                    return Ok((Call { dialer: self, address, connection }, reply?));
                 }
                 // The peer closed it while it lay idle. Silence, though, is not worth a second wait.
-                Err(_) if was_idle && self.runtime.now() - started < self.patience => {}
+                Err(_) if was_idle && self.runtime.now() - started < self.timeout => {}
                 Err(error) => {
                     // If the peer's machine lost power, its other idle connections are silent too,
                     // and each would cost a later request the same wait.
@@ -112,14 +112,14 @@ impl Dialer {
         }
     }
 
-    /// A conversation of one request and one reply.
+    /// A call that is one request and one reply.
     pub async fn call<T: DeserializeOwned>(
         &self,
         address: &str,
         request: &impl Serialize,
     ) -> Result<T> {
-        let (conversation, reply) = self.open(address, request).await?;
-        conversation.end();
+        let (started, reply) = self.open(address, request).await?;
+        started.end();
         Ok(reply)
     }
 
@@ -139,13 +139,13 @@ impl Dialer {
 }
 
 /// Dropping it closes the connection, which is right after an error. `end` keeps it for reuse.
-pub struct Conversation<'a> {
+pub struct Call<'a> {
     dialer: &'a Dialer,
     address: String,
     connection: Connection,
 }
 
-impl Conversation<'_> {
+impl Call<'_> {
     pub fn end(self) {
         let Self { dialer, address, connection } = self;
         let mut idle = dialer.idle.lock().unwrap();
@@ -156,7 +156,7 @@ impl Conversation<'_> {
     }
 }
 
-impl Deref for Conversation<'_> {
+impl Deref for Call<'_> {
     type Target = Connection;
 
     fn deref(&self) -> &Connection {
@@ -164,7 +164,7 @@ impl Deref for Conversation<'_> {
     }
 }
 
-impl DerefMut for Conversation<'_> {
+impl DerefMut for Call<'_> {
     fn deref_mut(&mut self) -> &mut Connection {
         &mut self.connection
     }
@@ -210,9 +210,9 @@ mod tests {
 
     #[test]
     fn a_connection_that_another_thread_has_just_put_back_can_be_taken() {
-        let (host, patience) = (Arc::new(Earlier), Duration::from_secs(3));
-        let dialer = Dialer::new(host.clone(), host.clone(), FormatVersion::new("it", 1), patience);
-        let connection = Connection::new(Box::new(tokio::io::duplex(1).0), host.clone(), patience);
+        let (host, timeout) = (Arc::new(Earlier), Duration::from_secs(3));
+        let dialer = Dialer::new(host.clone(), host.clone(), FormatVersion::new("it", 1), timeout);
+        let connection = Connection::new(Box::new(tokio::io::duplex(1).0), host.clone(), timeout);
         let since = host.now() + Duration::from_micros(1);
         dialer.idle.lock().unwrap().push_back(Idle { address: "peer".into(), connection, since });
         assert!(dialer.take_idle("peer").is_some());

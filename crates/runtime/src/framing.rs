@@ -2,7 +2,7 @@
 //!
 //! A message is `length, CRC-32, postcard`. Bulk bytes follow the message that announces them, in
 //! pieces of `bytes, CRC-32`, and are read straight into memory that the receiver has set aside.
-//! Each piece must move within the connection's patience, so no wait here is unbounded.
+//! Each piece must move within the connection's timeout, so no wait here is unbounded.
 //!
 //! A caller's first message is a handshake that gives its protocol version. It travels with the
 //! first request, so it costs no round trip. The frame, the handshake and the encoding of a reply
@@ -43,12 +43,12 @@ enum Reply<T> {
 }
 
 #[derive(Clone)]
-struct Patience {
+struct Timeout {
     runtime: Arc<dyn Runtime>,
     limit: Duration,
 }
 
-impl Patience {
+impl Timeout {
     async fn allow<T>(&self, io: impl Future<Output = std::io::Result<T>>) -> Result<T> {
         let explain = |error: std::io::Error| match error.kind() {
             std::io::ErrorKind::UnexpectedEof => Error::unavailable("the connection was closed"),
@@ -62,7 +62,7 @@ pub struct Sender {
     stream: WriteHalf<Stream>,
     /// The handshake, until it is sent with the first message.
     unsent: Vec<u8>,
-    patience: Patience,
+    timeout: Timeout,
 }
 
 impl Sender {
@@ -77,12 +77,12 @@ impl Sender {
             frames = append_frame(frames, message)?;
             if frames.len() >= PIECE_BYTES || index + 1 == messages.len() {
                 for piece in frames.chunks(PIECE_BYTES) {
-                    self.patience.allow(self.stream.write_all(piece)).await?;
+                    self.timeout.allow(self.stream.write_all(piece)).await?;
                 }
                 frames.clear();
             }
         }
-        self.patience.allow(self.stream.flush()).await
+        self.timeout.allow(self.stream.flush()).await
     }
 
     pub async fn send_bytes(&mut self, bytes: &[u8]) -> Result<()> {
@@ -101,10 +101,10 @@ impl Sender {
                 bytes <= WRITE_BYTES
             });
             let (some, later) = unsent.split_at(fitting.count());
-            self.patience.allow(write_pieces(&mut self.stream, some)).await?;
+            self.timeout.allow(write_pieces(&mut self.stream, some)).await?;
             unsent = later;
         }
-        self.patience.allow(self.stream.flush()).await
+        self.timeout.allow(self.stream.flush()).await
     }
 }
 
@@ -150,22 +150,25 @@ fn append_frame(mut frames: Vec<u8>, message: &impl Serialize) -> Result<Vec<u8>
 
 pub struct Receiver {
     stream: ReadHalf<Stream>,
-    patience: Patience,
+    timeout: Timeout,
 }
 
 impl Receiver {
     pub async fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
-        self.receive_within(self.patience.limit).await
+        self.receive_within(self.timeout.limit).await
     }
 
-    /// Waits up to `silence` for the message to begin.
-    pub async fn receive_within<T: DeserializeOwned>(&mut self, silence: Duration) -> Result<T> {
-        let body = self.receive_frame(silence).await?;
+    /// Waits up to `failure_timeout` for the message to begin.
+    pub async fn receive_within<T: DeserializeOwned>(
+        &mut self,
+        failure_timeout: Duration,
+    ) -> Result<T> {
+        let body = self.receive_frame(failure_timeout).await?;
         postcard::from_bytes(&body).map_err(|error| Error::damaged(error).at("a frame"))
     }
 
-    async fn receive_frame(&mut self, silence: Duration) -> Result<Vec<u8>> {
-        let first = Patience { limit: silence, ..self.patience.clone() };
+    async fn receive_frame(&mut self, failure_timeout: Duration) -> Result<Vec<u8>> {
+        let first = Timeout { limit: failure_timeout, ..self.timeout.clone() };
         let mut header = [[0; 4]; 2];
         first.allow(self.stream.read_exact(header.as_flattened_mut())).await?;
         let [length, checksum] = header.map(u32::from_le_bytes);
@@ -178,7 +181,7 @@ impl Receiver {
         while body.len() < length {
             let filled = body.len();
             body.resize(length.min(filled + PIECE_BYTES), 0);
-            self.patience.allow(self.stream.read_exact(&mut body[filled..])).await?;
+            self.timeout.allow(self.stream.read_exact(&mut body[filled..])).await?;
         }
         verify(&body, checksum)?;
         Ok(body)
@@ -190,7 +193,7 @@ impl Receiver {
                 self.stream.read_exact(piece).await?;
                 self.stream.read_u32_le().await
             };
-            let checksum = self.patience.allow(read).await?;
+            let checksum = self.timeout.allow(read).await?;
             verify(piece, checksum)?;
         }
         Ok(())
@@ -211,12 +214,12 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(stream: Stream, runtime: Arc<dyn Runtime>, patience: Duration) -> Self {
-        let patience = Patience { runtime, limit: patience };
+    pub fn new(stream: Stream, runtime: Arc<dyn Runtime>, timeout: Duration) -> Self {
+        let timeout = Timeout { runtime, limit: timeout };
         let (read, write) = tokio::io::split(stream);
         Self {
-            sender: Sender { stream: write, unsent: Vec::new(), patience: patience.clone() },
-            receiver: Receiver { stream: read, patience },
+            sender: Sender { stream: write, unsent: Vec::new(), timeout: timeout.clone() },
+            receiver: Receiver { stream: read, timeout },
         }
     }
 
@@ -227,16 +230,17 @@ impl Connection {
     }
 
     /// The server's side of the handshake. A caller with another version is told both versions, as
-    /// the reply to its first request. Waits up to `silence` for the caller to begin.
+    /// the reply to its first request. Waits up to `failure_timeout` for the caller to begin.
     pub async fn accept_version(
         &mut self,
         protocol: FormatVersion,
-        silence: Duration,
+        failure_timeout: Duration,
     ) -> Result<()> {
-        let version = match postcard::from_bytes(&self.receiver.receive_frame(silence).await?) {
-            Ok((HANDSHAKE_MAGIC, version)) => version,
-            _ => UNNUMBERED_VERSION,
-        };
+        let version =
+            match postcard::from_bytes(&self.receiver.receive_frame(failure_timeout).await?) {
+                Ok((HANDSHAKE_MAGIC, version)) => version,
+                _ => UNNUMBERED_VERSION,
+            };
         let Err(refusal) = protocol.check(version) else { return Ok(()) };
         self.reply::<()>(Err(refusal.clone().at("the node refuses this program"))).await?;
         // Closing a socket that has unread bytes resets it, and the caller could lose the refusal.
@@ -256,7 +260,7 @@ impl Connection {
 
     /// Runs `work` while telling the peer to go on waiting for its reply.
     pub async fn keep_waiting<T>(&mut self, work: impl Future<Output = T>) -> Result<T> {
-        let Patience { runtime, limit } = self.sender.patience.clone();
+        let Timeout { runtime, limit } = self.sender.timeout.clone();
         let mut work = std::pin::pin!(work);
         loop {
             tokio::select! {
@@ -269,9 +273,9 @@ impl Connection {
         }
     }
 
-    /// The outer error is the connection's, and the inner one is the peer's answer.
+    /// The outer error is the connection's, and the inner one is the peer's response.
     pub async fn await_reply<T: DeserializeOwned>(&mut self) -> Result<Result<T>> {
-        let runtime = self.receiver.patience.runtime.clone();
+        let runtime = self.receiver.timeout.runtime.clone();
         let deadline = runtime.now() + LONGEST_WAIT;
         loop {
             if let Reply::Done(result) = self.receiver.receive().await? {

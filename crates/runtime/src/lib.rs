@@ -12,7 +12,7 @@ mod framing;
 mod runtime;
 
 pub use async_trait::async_trait;
-pub use dialer::{Conversation, Dialer, Network};
+pub use dialer::{Call, Dialer, Network};
 pub use disk::{Disk, NewFile, OpenFile};
 pub use etcd::{Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict};
 pub use framing::{

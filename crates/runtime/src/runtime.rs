@@ -3,7 +3,7 @@
 use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use futures::future::{AbortHandle, BoxFuture, FutureExt, abortable};
-use rotamax_base::{Error, JobScope, Panic, Result, Sabotage};
+use rotamax_base::{Error, Failpoint, JobScope, Panic, Result};
 use tokio::sync::oneshot;
 
 pub trait Runtime: Send + Sync + 'static {
@@ -83,7 +83,7 @@ impl dyn Runtime {
         let (runtime, scope) = (self.clone(), JobScope::current());
         move || {
             let result = scope.run(|| {
-                if Sabotage::FaultyJobs.is_on() {
+                if Failpoint::FaultyJobs.is_on() {
                     misbehave(scope.job());
                 }
                 work()
@@ -125,7 +125,7 @@ impl dyn Runtime {
     }
 }
 
-/// The failpoints of [`Sabotage::FaultyJobs`].
+/// The failpoints of [`Failpoint::FaultyJobs`].
 fn misbehave(job: Option<u64>) {
     match job {
         Some(1) => panic!("the failpoint of job 1"),

@@ -48,7 +48,7 @@ impl Pool {
 
     fn new(builder: ThreadPoolBuilder, places: usize) -> Result<Self> {
         let threads =
-            builder.build().map_err(|error| Error::no_room(error).at("starting threads"))?;
+            builder.build().map_err(|error| Error::no_capacity(error).at("starting threads"))?;
         Ok(Self { threads, places: Arc::new(Semaphore::new(places)) })
     }
 

@@ -43,7 +43,7 @@ impl From<Error> for Refusal {
     fn from(error: Error) -> Self {
         let status = match error.kind {
             ErrorKind::BadInput => StatusCode::BAD_REQUEST,
-            ErrorKind::Unavailable | ErrorKind::NoRoom => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorKind::Unavailable | ErrorKind::NoCapacity => StatusCode::SERVICE_UNAVAILABLE,
             _ => StatusCode::INTERNAL_SERVER_ERROR,
         };
         Self::new(status, error)

@@ -172,7 +172,7 @@ fn open_folder(path: &Path) -> Result<LocalModel> {
     let model = LocalModel::open(path, None)?;
     match model.streamed_bytes().map(ByteSize) {
         None => Ok(model),
-        Some(size) => Err(Error::no_room(format!(
+        Some(size) => Err(Error::no_capacity(format!(
             "its {size} of weights do not fit in memory; serve the file that `rotamax compact` makes"
         ))
         .at(path.display())),

@@ -16,7 +16,7 @@ use rotamax_base::{Error, Result};
 use rotamax_runtime::{
     Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict, async_trait,
 };
-use rotamax_transport::{Credentials, Holder, Identity};
+use rotamax_transport::{Credentials, Identity, Role};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Address;
@@ -42,9 +42,9 @@ pub struct EtcdTls {
 }
 
 impl EtcdTls {
-    pub fn of(credentials: &Credentials, holder: Holder) -> Result<Self> {
-        let server_name = Some(Holder::Etcd.server_name());
-        Ok(Self { identity: credentials.identity(holder)?, server_name })
+    pub fn of(credentials: &Credentials, role: Role) -> Result<Self> {
+        let server_name = Some(Role::Etcd.server_name());
+        Ok(Self { identity: credentials.identity(role)?, server_name })
     }
 }
 
@@ -67,12 +67,12 @@ pub async fn connect_to_member(
 pub struct EtcdCluster {
     members: Vec<Address>,
     tls: Option<EtcdTls>,
-    favourite: Mutex<Favourite>,
+    preferred: Mutex<PreferredMember>,
 }
 
 /// The member that answered last.
 #[derive(Clone)]
-struct Favourite {
+struct PreferredMember {
     member: usize,
     client: Option<Client>,
 }
@@ -87,9 +87,9 @@ struct Contact {
 impl EtcdCluster {
     /// `spread` picks the first member to try. It should differ from node to node.
     pub fn new(members: Vec<Address>, tls: Option<EtcdTls>, spread: u64) -> Self {
-        let favourite =
-            Favourite { member: (spread % members.len() as u64) as usize, client: None };
-        Self { members, tls, favourite: Mutex::new(favourite) }
+        let preferred =
+            PreferredMember { member: (spread % members.len() as u64) as usize, client: None };
+        Self { members, tls, preferred: Mutex::new(preferred) }
     }
 
     /// Makes a call that is safe to repeat on one member after another, until one succeeds.
@@ -101,7 +101,7 @@ impl EtcdCluster {
     where
         F: Future<Output = Result<T, etcd_client::Error>>,
     {
-        let Favourite { member: first, client } = self.favourite.lock().unwrap().clone();
+        let PreferredMember { member: first, client } = self.preferred.lock().unwrap().clone();
         let mut clients = vec![None; self.members.len()];
         clients[first] = client;
         let mut turns = (0..self.members.len()).cycle().skip(first);
@@ -123,7 +123,7 @@ impl EtcdCluster {
                 biased;
                 Some((member, client, answer)) = open.next() => match answer {
                     Ok(value) => {
-                        self.favour(member, Some(client.clone()));
+                        self.prefer(member, Some(client.clone()));
                         return Ok((member, client, value));
                     }
                     Err(error) => {
@@ -135,7 +135,7 @@ impl EtcdCluster {
             }
         }
         // After a partition, a new connection works long before TCP has revived the old one.
-        self.favour((first + 1) % self.members.len(), None);
+        self.prefer((first + 1) % self.members.len(), None);
         Err(failure.at("etcd"))
     }
 
@@ -144,8 +144,8 @@ impl EtcdCluster {
         client.map_err(|error| self.explain(member, error))
     }
 
-    fn favour(&self, member: usize, client: Option<Client>) {
-        *self.favourite.lock().unwrap() = Favourite { member, client };
+    fn prefer(&self, member: usize, client: Option<Client>) {
+        *self.preferred.lock().unwrap() = PreferredMember { member, client };
     }
 
     fn explain(&self, member: usize, error: etcd_client::Error) -> Error {
@@ -167,7 +167,7 @@ impl EtcdCluster {
 
     /// Returns when a transaction sent through `sent` is unlikely ever to be answered. etcd drops a
     /// proposal silently when its leader changes.
-    async fn lose_hope(&self, sent: &Contact) -> Error {
+    async fn until_unanswerable(&self, sent: &Contact) -> Error {
         let deadline = Instant::now() + TRANSACTION_TIME;
         let mut pause = RENEWAL_HEDGE;
         while Instant::now() < deadline {
@@ -196,7 +196,7 @@ impl Etcd for EtcdCluster {
             reply = store.txn(Txn::new().when(when).and_then(then)) => {
                 reply.map_err(|error| self.explain(contact.member, error).at("etcd"))?
             }
-            error = self.lose_hope(&contact) => return Err(error),
+            error = self.until_unanswerable(&contact) => return Err(error),
         };
         let mut read = Vec::new();
         for response in reply.op_responses() {

@@ -10,7 +10,7 @@ use std::{
 use rotamax_base::{Error, Result};
 
 /// A process that has just been killed keeps its lock until its last fsync returns.
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Held until it is dropped or the process ends.
 pub struct FolderLock {
@@ -20,15 +20,15 @@ pub struct FolderLock {
 impl FolderLock {
     /// Makes the folder if it is missing.
     pub fn acquire(folder: &Path) -> Result<Self> {
-        Self::acquire_within(folder, PATIENCE)
+        Self::acquire_within(folder, TIMEOUT)
     }
 
-    pub fn acquire_within(folder: &Path, patience: Duration) -> Result<Self> {
+    pub fn acquire_within(folder: &Path, timeout: Duration) -> Result<Self> {
         let at = |error| Error::from(error).at(folder.display());
         fs::create_dir_all(folder).map_err(at)?;
         let file =
             File::options().append(true).create(true).open(folder.join("lock")).map_err(at)?;
-        let deadline = Instant::now() + patience;
+        let deadline = Instant::now() + timeout;
         loop {
             match file.try_lock() {
                 Ok(()) => return Ok(Self { _file: file }),

@@ -40,7 +40,7 @@ fn allow_many_sockets() {
 }
 
 /// The holes that a burst of small allocations leaves in the heap would otherwise stay resident,
-/// and count against the budget beside whatever is leased next.
+/// and count against the budget beside whatever gets a memory permit next.
 pub async fn trim_heap() {
     loop {
         tokio::time::sleep(Duration::from_millis(500)).await;

@@ -4,7 +4,7 @@ use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc};
 
 use rotamax_base::Result;
 use rotamax_transport::{
-    BitRate, Credentials, Holder, Link, Listener, ServerTls, TcpNetwork, TokioRuntime,
+    BitRate, Credentials, Link, Listener, Role, ServerTls, TcpNetwork, TokioRuntime,
 };
 use rotamax_wire::{NodeSpec, Peer, Timeouts};
 use rotamax_worker::{Host, Node};
@@ -92,7 +92,7 @@ async fn serve(mut settings: Settings) -> Result<Infallible> {
 
 fn real_host(settings: &Settings, link: Arc<Link>, objects: Arc<Folder>) -> Result<Host> {
     let runtime = TokioRuntime::current();
-    let identity = settings.credentials.as_ref().map(|c| c.identity(Holder::Node)).transpose()?;
+    let identity = settings.credentials.as_ref().map(|c| c.identity(Role::Node)).transpose()?;
     let etcd = EtcdCluster::new(settings.etcd.clone(), settings.etcd_tls.clone(), runtime.random());
     Ok(Host {
         runtime,

@@ -4,13 +4,13 @@ use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
 use rotamax_base::{FormatVersion, Result};
 use rotamax_client::Client;
-use rotamax_planner::seat_budget_bytes;
+use rotamax_planner::slice_budget_bytes;
 use rotamax_runtime::{Connection, Dialer};
 use rotamax_wire::{NodeSpec, Peer, RecoverOptions, Recovery, Timeouts};
 use rotamax_worker::{Host, Machine, Node};
 
 use crate::{
-    diary, random,
+    random, trace,
     world::{
         disk::{self, Folder},
         etcd::{self, Session},
@@ -25,7 +25,7 @@ pub struct NodePlan {
     pub zone: Option<usize>,
     pub threads: u32,
     /// What holding a slice may take of its memory.
-    pub seat_bytes: u64,
+    pub slice_budget: u64,
     pub disk_bytes: u64,
     pub clock_rate: f64,
     /// The longest that any piece of arithmetic or disk work takes.
@@ -34,12 +34,12 @@ pub struct NodePlan {
 
 impl NodePlan {
     /// Nodes with room for any tiny job, each on a machine of its own.
-    pub fn roomy(count: usize) -> Vec<Self> {
+    pub fn large(count: usize) -> Vec<Self> {
         let node = |host| Self {
             host,
             zone: None,
             threads: 1,
-            seat_bytes: 16 << 20,
+            slice_budget: 16 << 20,
             disk_bytes: 1 << 30,
             clock_rate: 1.0,
             longest_work: Duration::from_millis(20),
@@ -49,7 +49,7 @@ impl NodePlan {
 
     pub fn memory_bytes(&self) -> u64 {
         const AMPLE_BYTES: u64 = 64 << 20;
-        AMPLE_BYTES - seat_budget_bytes(AMPLE_BYTES) + self.seat_bytes
+        AMPLE_BYTES - slice_budget_bytes(AMPLE_BYTES) + self.slice_budget
     }
 
     pub fn spec(&self, index: usize) -> NodeSpec {
@@ -133,7 +133,7 @@ impl Cluster {
         protocol: FormatVersion,
     ) -> Result<Connection> {
         let (network, runtime) = (Arc::new(Interface(from)), Arc::new(Process::WORLD));
-        let dialer = Dialer::new(network, runtime, protocol, self.timeouts.silence);
+        let dialer = Dialer::new(network, runtime, protocol, self.timeouts.failure_timeout);
         dialer.connect(&network::address(node)).await
     }
 
@@ -173,7 +173,7 @@ impl Cluster {
         if self.process(node).is_some() {
             return;
         }
-        diary::note(format_args!("node{node} starts"));
+        trace::note(format_args!("node{node} starts"));
         let plan = &self.plans[node];
         let process = Process::new(format!("node{node}"), plan.clock_rate, plan.longest_work);
         self.processes.borrow_mut()[node] = Some(process);

@@ -7,8 +7,9 @@ use rotamax_base::ErrorKind;
 use rotamax_wire::Object;
 
 use crate::{
-    Cluster, JobRecords, Moment, diary, promises,
+    Cluster, JobRecords, Moment, promises,
     random::{self, below, chance, pick},
+    trace,
     world::{
         disk::{self, Image},
         etcd,
@@ -32,7 +33,7 @@ pub enum Fault {
     Isolation,
     Minority,
     OneWay,
-    RingLink,
+    LinkBetweenSlices,
     Flapping,
     CutFromEtcd,
     EtcdOutage,
@@ -58,7 +59,7 @@ pub const FAULTS: [(Fault, &str); 22] = [
     (Fault::Isolation, "fault: node cut off"),
     (Fault::Minority, "fault: minority cut off"),
     (Fault::OneWay, "fault: one-way cut"),
-    (Fault::RingLink, "fault: link cut inside a ring"),
+    (Fault::LinkBetweenSlices, "fault: link cut between slices"),
     (Fault::Flapping, "fault: flapping link"),
     (Fault::CutFromEtcd, "fault: node cut from etcd"),
     (Fault::EtcdOutage, "fault: etcd without quorum"),
@@ -82,7 +83,7 @@ pub async fn take_aim(cluster: &Cluster) -> usize {
             }
         }
         if aimed.is_some() {
-            diary::count("faults aimed at a moment");
+            trace::count("faults aimed at a moment");
         }
     } else {
         sleep(random::up_to_seconds(3)).await;
@@ -103,7 +104,7 @@ pub const LASTING: [Fault; 10] = [
     Fault::FailingDisk,
     Fault::Isolation,
     Fault::OneWay,
-    Fault::RingLink,
+    Fault::LinkBetweenSlices,
     Fault::CutFromEtcd,
     Fault::EmptyDisk,
 ];
@@ -122,7 +123,7 @@ impl Fault {
         duration: Duration,
         mended: impl Future<Output = ()>,
     ) {
-        diary::note(format_args!("FAULT {self:?} of node{node} for {duration:.3?}"));
+        trace::note(format_args!("FAULT {self:?} of node{node} for {duration:.3?}"));
         match self {
             Self::Crash | Self::PowerLoss | Self::EmptyDisk | Self::OldDisk => {
                 self.restart(cluster, node, mended).await
@@ -135,28 +136,33 @@ impl Fault {
             }
             Self::Pause => cluster.pause(node, mended).await,
             Self::FullDisk | Self::FailingDisk => {
-                let kind = if self == Self::FullDisk { ErrorKind::NoRoom } else { ErrorKind::Io };
+                let kind =
+                    if self == Self::FullDisk { ErrorKind::NoCapacity } else { ErrorKind::Io };
                 disk::fail_writes(node, Some(kind));
                 mended.await;
                 disk::fail_writes(node, None);
             }
             Self::FlippedBit => {
                 let copies = disk::all_copies().into_iter();
-                let doomed = copies.filter(|&(holder, _)| holder == node && chance(0.2));
+                let doomed = copies.filter(|&(replica, _)| replica == node && chance(0.2));
                 doomed.for_each(|(_, copy)| disk::flip_bit(node, copy.object.digest));
             }
             Self::ResetConnections => network::reset_connections(node, duration),
             Self::Isolation
             | Self::Minority
             | Self::OneWay
-            | Self::RingLink
+            | Self::LinkBetweenSlices
             | Self::CutFromEtcd => {
                 let _cut = self.cut(cluster, node);
                 mended.await;
             }
             Self::Flapping => {
-                let kind =
-                    pick(&[Self::Isolation, Self::OneWay, Self::RingLink, Self::CutFromEtcd]);
+                let kind = pick(&[
+                    Self::Isolation,
+                    Self::OneWay,
+                    Self::LinkBetweenSlices,
+                    Self::CutFromEtcd,
+                ]);
                 for _ in 0..4 {
                     let cut = kind.cut(cluster, node);
                     sleep(random::up_to(duration)).await;
@@ -203,23 +209,23 @@ impl Fault {
         let mut outside = cluster.others(&inside);
         outside.extend([ETCD, CLIENTS].into_iter().filter(|_| chance(0.6)));
         match self {
-            Self::RingLink => (inside, outside) = ring_link(cluster, node),
+            Self::LinkBetweenSlices => (inside, outside) = link_between_slices(cluster, node),
             Self::CutFromEtcd => outside = vec![ETCD],
             _ => {}
         }
-        diary::note(format_args!("cutting {inside:?} from {outside:?}"));
+        trace::note(format_args!("cutting {inside:?} from {outside:?}"));
         match (self, below(4)) {
-            (Self::OneWay, 0 | 1) | (Self::RingLink | Self::CutFromEtcd, 0) => {
+            (Self::OneWay, 0 | 1) | (Self::LinkBetweenSlices | Self::CutFromEtcd, 0) => {
                 network::cut_one_way(&inside, &outside)
             }
-            (Self::OneWay, _) | (Self::RingLink | Self::CutFromEtcd, 1) => {
+            (Self::OneWay, _) | (Self::LinkBetweenSlices | Self::CutFromEtcd, 1) => {
                 network::cut_one_way(&outside, &inside)
             }
             _ => network::cut(&inside, &outside),
         }
     }
 
-    /// Destroys every copy of one object, by flipped bits or by emptying its holders' disks.
+    /// Destroys every copy of one object, by flipped bits or by emptying its storage nodes' disks.
     async fn destroy(self, cluster: &Cluster) {
         let Some(records) = any_job() else { return };
         let objects: Vec<Object> = match self {
@@ -235,14 +241,14 @@ impl Fault {
             return;
         }
         let digest = pick(&objects).digest;
-        diary::note(format_args!("destroying {digest:?}"));
-        diary::count("objects destroyed on purpose");
-        let holders = disk::saved_copies(digest).into_iter().map(|copy| copy.node);
+        trace::note(format_args!("destroying {digest:?}"));
+        trace::count("objects destroyed on purpose");
+        let replicas = disk::saved_copies(digest).into_iter().map(|copy| copy.node);
         if chance(0.7) {
-            return holders.for_each(|node| disk::flip_bit(node, digest));
+            return replicas.for_each(|node| disk::flip_bit(node, digest));
         }
         let wipe = |node| Self::EmptyDisk.restart(cluster, node, sleep(random::up_to_seconds(8)));
-        join_all(holders.map(wipe)).await;
+        join_all(replicas.map(wipe)).await;
     }
 }
 
@@ -251,12 +257,12 @@ fn any_job() -> Option<JobRecords> {
     promises::records(*jobs.get(below(jobs.len()))?)
 }
 
-/// The link from `node` to a holder of the slice after its own, or to any node if it holds none.
-fn ring_link(cluster: &Cluster, node: usize) -> (Vec<usize>, Vec<usize>) {
+/// The link from `node` to a replica of the slice after its own, or to any node if it holds none.
+fn link_between_slices(cluster: &Cluster, node: usize) -> (Vec<usize>, Vec<usize>) {
     let slices = any_job().map(|records| records.slices).unwrap_or_default();
     let from_its_own =
         slices.iter().cycle().take(2 * slices.len()).skip_while(|it| !it.contains(&node));
-    let after_its_own = from_its_own.clone().find(|holders| !holders.contains(&node));
+    let after_its_own = from_its_own.clone().find(|replicas| !replicas.contains(&node));
     let mut next = after_its_own.or(from_its_own.last()).cloned().unwrap_or_default();
     next.retain(|&other| other != node);
     (vec![node], vec![pick(&if next.is_empty() { cluster.others(&[node]) } else { next })])

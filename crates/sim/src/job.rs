@@ -94,7 +94,7 @@ pub struct JobPlan {
     pub exact: bool,
     /// Splits the laps of class blocks that have at least twice this many rows.
     pub part_rows: Option<u64>,
-    pub rings: Option<u32>,
+    pub replicas_per_slice: Option<u32>,
     pub replicas: u8,
     pub keep_epochs: bool,
     pub user: &'static str,
@@ -114,7 +114,7 @@ impl Default for JobPlan {
             block_width: 2,
             exact: false,
             part_rows: None,
-            rings: None,
+            replicas_per_slice: None,
             replicas: 2,
             keep_epochs: false,
             user: "ada",
@@ -123,7 +123,7 @@ impl Default for JobPlan {
 }
 
 /// The reference's model at the end of one epoch.
-pub(crate) struct Truth {
+pub(crate) struct Oracle {
     pub fingerprint: Digest,
     pub loss: f64,
     pub blocks: Vec<Digest>,
@@ -142,7 +142,7 @@ pub struct TinyJob {
     /// The size of the final model.
     pub model_bytes: u64,
     /// From epoch 1.
-    pub(crate) truths: Vec<Truth>,
+    pub(crate) oracles: Vec<Oracle>,
     /// As admission estimates it.
     pub needs: Needs,
     /// The final model, for a warm start to begin from.
@@ -162,11 +162,12 @@ impl JobPlan {
     }
 
     fn train(self, name: String, parent: Option<&TinyJob>) -> Result<TinyJob> {
-        let Self { seed, epochs, block_width, rings, replicas, keep_epochs, .. } = self;
+        let Self { seed, epochs, block_width, replicas_per_slice, replicas, keep_epochs, .. } =
+            self;
         let mut config =
             Config { seed, epochs, block_width: Some(block_width), ..Config::default() };
         (config.exact, config.part_rows) = (self.exact, self.part_rows.filter(|_| !self.exact));
-        config.parent = parent.and_then(|parent| Some(parent.truths.last()?.fingerprint));
+        config.parent = parent.and_then(|parent| Some(parent.oracles.last()?.fingerprint));
         let parts = self.write_parts();
         let options = self.values.read_options();
         let text = Vec::from_iter(parts.iter().flat_map(|part| &part.1).copied());
@@ -197,9 +198,9 @@ impl JobPlan {
         };
         let initial = (0..layout.class_blocks()).map(initial).collect::<Result<_>>()?;
         let examples = (0..).zip(&stored).map(|(index, block)| schedule.index(index, block));
-        let (examples, mut truths) = (examples.collect::<Result<Vec<_>>>()?, Vec::new());
+        let (examples, mut oracles) = (examples.collect::<Result<Vec<_>>>()?, Vec::new());
         let last = reference(&schedule, Kernel::fastest(), &examples, initial, |state| {
-            truths.push(Truth::of(state, &catalogue, &queries, TOP.min(layout.shape.classes))?);
+            oracles.push(Oracle::of(state, &catalogue, &queries, TOP.min(layout.shape.classes))?);
             Ok(())
         })?;
 
@@ -209,7 +210,14 @@ impl JobPlan {
             Layout::worst_case(&config, layout.shape, measured.scaled_columns, &parent_bytes);
         let (name, defaults) = (Some(name), NewJob::new(self.user, config));
         Ok(TinyJob {
-            submission: NewJob { name, options, rings, replicas, keep_epochs, ..defaults },
+            submission: NewJob {
+                name,
+                options,
+                replicas_per_slice,
+                replicas,
+                keep_epochs,
+                ..defaults
+            },
             schedule: Digest::of(&schedule.to_bytes()),
             has_split_laps: layout.blocks().iter().any(|block| block.parts > 1),
             model_bytes: last.blocks.iter().map(|block| block.as_bytes().len() as u64).sum(),
@@ -222,7 +230,7 @@ impl JobPlan {
                 epochs,
                 replicas,
                 keep_epochs,
-                rings,
+                replicas_per_slice,
                 upload_bytes: parts.iter().map(|(_, text)| text.len() as u64).sum(),
                 reads_files: true,
                 measured,
@@ -230,7 +238,7 @@ impl JobPlan {
             plan: self,
             parts,
             queries,
-            truths,
+            oracles,
             catalogue,
             blocks: last.blocks,
         })
@@ -343,7 +351,7 @@ fn measure(
     })
 }
 
-impl Truth {
+impl Oracle {
     fn of(state: &EpochEnd, catalogue: &Catalogue, queries: &[Query], top: u32) -> Result<Self> {
         let mut answers = vec![Partial::new(top); queries.len()];
         state.blocks.iter().try_for_each(|block| score(block, queries, &mut answers))?;
@@ -360,11 +368,11 @@ impl Truth {
 impl TinyJob {
     /// A warm start has one more than its plan says.
     pub fn epochs(&self) -> u32 {
-        self.truths.len() as u32
+        self.oracles.len() as u32
     }
 
-    pub(crate) fn truth(&self, epoch: u32) -> Option<&Truth> {
-        self.truths.get(epoch.checked_sub(1)? as usize)
+    pub(crate) fn oracle(&self, epoch: u32) -> Option<&Oracle> {
+        self.oracles.get(epoch.checked_sub(1)? as usize)
     }
 
     pub(crate) fn inputs(&self) -> Vec<Input> {

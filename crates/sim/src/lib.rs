@@ -4,10 +4,10 @@
 //! A run lives on one thread, and so does its world: each part of it is a thread-local that
 //! [`simulate`] resets. The handles that nodes hold are just numbers.
 //!
-//! [`run_seed`] draws a cluster, users and faults at random. The stories in `tests/` script theirs.
+//! [`run_seed`] draws a cluster, users and faults at random. The regression tests in `tests/`
+//! script theirs.
 
 mod cluster;
-mod diary;
 mod faults;
 mod job;
 mod moments;
@@ -15,30 +15,31 @@ mod promises;
 mod random;
 mod scenario;
 mod sweep;
+mod trace;
 mod users;
 mod world;
 
 pub use cluster::{Cluster, NodePlan};
-pub use diary::{Counts, Run, count_of};
 pub use job::{JobPlan, TinyJob, Values};
 pub use moments::Moment;
 pub use promises::{JobRecords, records};
 pub use scenario::{run_seed, run_seed_on, run_text_seed, run_tight_seed};
 pub use sweep::{Sweep, sweep};
+pub use trace::{Counts, Run, count_of};
 pub use world::{
-    Weather, disk, etcd,
+    FaultRates, disk, etcd,
     executor::{now, sleep},
     network,
 };
 
-/// Runs `story` in a fresh world until it ends or a promise is broken.
-pub fn simulate(seed: u64, story: impl Future<Output = ()> + 'static) -> Run {
+/// Runs `test` in a fresh world until it ends or a promise is broken.
+pub fn simulate(seed: u64, test: impl Future<Output = ()> + 'static) -> Run {
     random::reset(seed);
-    diary::reset();
+    trace::reset();
     moments::reset();
     promises::reset();
     world::reset();
-    let simulated = world::executor::run(story);
+    let simulated = world::executor::run(test);
     network::close();
-    diary::close(simulated)
+    trace::close(simulated)
 }

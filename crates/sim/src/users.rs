@@ -8,18 +8,18 @@ use rotamax_wire::{JobId, JobView, Source};
 
 use crate::{
     Cluster, TinyJob,
-    diary::{self, require},
     job::TOP,
     promises::{self, records},
+    trace::{self, require},
     world::executor::{self, now, sleep},
 };
 
 /// With no fault in its way, anything that a tiny job needs is done well within this.
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 /// Jobs with more arithmetic than that allows may go on for this long after each commit.
 const OVERTIME: Duration = Duration::from_secs(60);
 /// How long the cluster keeps an upload that was never submitted, and a little more.
-const UPLOAD_PATIENCE: Duration = Duration::from_secs(900);
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(900);
 
 impl Cluster {
     /// Streams the job's data in.
@@ -82,34 +82,34 @@ impl Cluster {
 
     /// A hang is a violation.
     pub async fn eventually(&self, what: &str, mut holds: impl AsyncFnMut() -> bool) {
-        until_no(PATIENCE, async || (!holds().await).then(|| format!("never: {what}"))).await;
+        until_no(TIMEOUT, async || (!holds().await).then(|| format!("never: {what}"))).await;
     }
 
     /// Waits until every job has ended.
     pub async fn finish_jobs(&self) {
-        // The other half is for merging, saving, and waiting for the rest of the ring.
+        // The other half is for merging, saving, and waiting for the other slices.
         let deadline = now() + 2 * self.slowest_nodes_work_left();
         let (commits, last_commit) = (Cell::new(0), Cell::new(now()));
         let unfinished = async || {
-            if commits.replace(diary::count_of("epochs committed")) != commits.get() {
+            if commits.replace(trace::count_of("epochs committed")) != commits.get() {
                 last_commit.set(now());
             }
             Some(format!("job {} is not done", promises::unfinished_job()?))
         };
-        let mut limit = PATIENCE;
+        let mut limit = TIMEOUT;
         while is_there_still(limit, unfinished).await.is_some() {
             limit = deadline.min(last_commit.get() + OVERTIME).saturating_sub(now());
             if limit.is_zero() {
                 let job = promises::unfinished_job().expect("there was one");
                 let view = self.client.job(job).await;
                 let view = view.map(|it| (it.committed_epoch, it.waiting_for));
-                return diary::violate(format_args!("hang: job {job} is stuck at {view:?}"));
+                return trace::violate(format_args!("hang: job {job} is stuck at {view:?}"));
             }
         }
     }
 
     /// How long the slowest node would take to run one visit of every lap that is still to run. It
-    /// may have to: with little memory there is one ring, which needs every node.
+    /// may have to: with little memory each slice has one replica, and the job needs every node.
     fn slowest_nodes_work_left(&self) -> Duration {
         let jobs = promises::job_ids().into_iter().filter_map(records).filter(|it| it.is_active());
         let laps = jobs.map(|it| {
@@ -119,35 +119,35 @@ impl Cluster {
         self.slowest_visit() * laps.sum()
     }
 
-    /// The end of every story: the jobs finish, their models answer, and the disks hold just what
+    /// The end of every test: the jobs finish, their models answer, and the disks hold just what
     /// they should.
     pub async fn come_to_rest(&self) {
         let began = now();
         self.finish_jobs().await;
-        diary::count(match (now() - began).as_secs() {
+        trace::count(match (now() - began).as_secs() {
             0..10 => "at rest: jobs ended within 10 s",
             10..40 => "at rest: jobs ended within 40 s",
             _ => "at rest: jobs took longer",
         });
         self.hear_from_every_job().await;
-        until_no(PATIENCE, async || promises::untidy_copy(false).or_else(promises::untidy_record))
+        until_no(TIMEOUT, async || promises::untidy_copy(false).or_else(promises::untidy_record))
             .await;
     }
 
     pub(crate) async fn hear_from_every_job(&self) {
         for job in promises::job_ids() {
-            until_no(PATIENCE, async || self.failure_to_answer(job).await).await;
+            until_no(TIMEOUT, async || self.failure_to_answer(job).await).await;
         }
     }
 
-    /// Waits out the lease on abandoned uploads too.
+    /// Waits for abandoned uploads to expire too.
     pub async fn come_to_a_long_rest(&self) {
         self.come_to_rest().await;
-        until_no(UPLOAD_PATIENCE, async || promises::untidy_copy(true)).await;
+        until_no(UPLOAD_TIMEOUT, async || promises::untidy_copy(true)).await;
         // An idle node follows and scrubs, and its leader serves its session.
         let most = 3 * self.nodes().len() + 8;
         let tasks = async || Some(executor::tasks()).filter(|&count| count > most);
-        until_no(PATIENCE, async || Some(format!("{} tasks still run", tasks().await?))).await;
+        until_no(TIMEOUT, async || Some(format!("{} tasks still run", tasks().await?))).await;
     }
 
     async fn failure_to_answer(&self, job: JobId) -> Option<String> {
@@ -166,7 +166,7 @@ impl Cluster {
 
 async fn until_no(limit: Duration, problem: impl AsyncFnMut() -> Option<String>) {
     if let Some(problem) = is_there_still(limit, problem).await {
-        diary::violate(format_args!("hang: {problem}"));
+        trace::violate(format_args!("hang: {problem}"));
         std::future::pending().await
     }
 }

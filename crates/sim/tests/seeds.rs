@@ -20,7 +20,7 @@ fn the_first_seeds_keep_every_promise() {
         "jobs: refused",
         "jobs: warm starts",
         "placements: of 4 or more slices",
-        "placements: of several slices with several holders",
+        "placements: of several slices with several replicas",
         "epochs committed with split laps",
         "answers: queries checked",
     ] {

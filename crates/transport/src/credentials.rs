@@ -23,14 +23,14 @@ const CLIENT_AUTHORITY: &str = "rotamax clients";
 const FIRST_ADMIN_LIFETIME: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Holder {
+pub enum Role {
     Node,
     Etcd,
     /// The first admin: whoever made the credentials.
     Client,
 }
 
-impl Holder {
+impl Role {
     fn file_stem(self) -> &'static str {
         match self {
             Self::Node => "node",
@@ -127,20 +127,16 @@ impl Credentials {
         self.folder.join("ca.pem")
     }
 
-    pub fn certificate_path(&self, holder: Holder) -> PathBuf {
-        self.folder.join(holder.file_stem()).with_extension("pem")
+    pub fn certificate_path(&self, role: Role) -> PathBuf {
+        self.folder.join(role.file_stem()).with_extension("pem")
     }
 
-    pub fn key_path(&self, holder: Holder) -> PathBuf {
-        self.folder.join(holder.file_stem()).with_extension("key")
+    pub fn key_path(&self, role: Role) -> PathBuf {
+        self.folder.join(role.file_stem()).with_extension("key")
     }
 
-    pub fn identity(&self, holder: Holder) -> Result<Identity> {
-        Identity::read(
-            &self.authority_path(),
-            &self.certificate_path(holder),
-            &self.key_path(holder),
-        )
+    pub fn identity(&self, role: Role) -> Result<Identity> {
+        Identity::read(&self.authority_path(), &self.certificate_path(role), &self.key_path(role))
     }
 
     /// Signs a certificate for a user. The cluster accepts it only once an admin has registered it.
@@ -175,13 +171,13 @@ impl Credentials {
     fn issue(&self, hosts: &[String]) -> Result<Vec<(PathBuf, String)>, rcgen::Error> {
         let (members, clients) = (authority("rotamax members")?, authority(CLIENT_AUTHORITY)?);
         let mut files = Vec::new();
-        for (holder, issuer) in
-            [(Holder::Node, &members), (Holder::Etcd, &members), (Holder::Client, &clients)]
+        for (role, issuer) in
+            [(Role::Node, &members), (Role::Etcd, &members), (Role::Client, &clients)]
         {
             let key = new_key()?;
-            let certificate = leaf(holder, hosts)?.signed_by(&key, issuer)?;
-            files.push((self.certificate_path(holder), certificate.pem()));
-            files.push((self.key_path(holder), key.serialize_pem()));
+            let certificate = leaf(role, hosts)?.signed_by(&key, issuer)?;
+            files.push((self.certificate_path(role), certificate.pem()));
+            files.push((self.key_path(role), key.serialize_pem()));
         }
         files.push((self.client_authority_path(), clients.pem()));
         files.push((self.client_authority_key_path(), clients.key().serialize_pem()));
@@ -219,16 +215,16 @@ fn user_leaf(name: &str, serial: u64, lifetime: Duration) -> CertificateParams {
     params
 }
 
-fn leaf(holder: Holder, hosts: &[String]) -> Result<CertificateParams, rcgen::Error> {
-    if holder == Holder::Client {
+fn leaf(role: Role, hosts: &[String]) -> Result<CertificateParams, rcgen::Error> {
+    if role == Role::Client {
         let name = login_name().unwrap_or_else(|| "admin".to_owned());
         return Ok(user_leaf(&name, UserCertificate::FIRST_ADMIN_SERIAL, FIRST_ADMIN_LIFETIME));
     }
-    let mut names = vec![holder.server_name()];
+    let mut names = vec![role.server_name()];
     names.extend(["localhost", "127.0.0.1", "::1"].map(String::from));
     names.extend_from_slice(hosts);
     let mut params = CertificateParams::new(names)?;
-    params.distinguished_name.push(DnType::CommonName, holder.server_name());
+    params.distinguished_name.push(DnType::CommonName, role.server_name());
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];

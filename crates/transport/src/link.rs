@@ -1,6 +1,6 @@
 //! A process's share of the network: what all its sockets have carried, and how fast they may.
 //!
-//! A socket moves at most one quantum, pays for it afterwards, and rests until the link has caught
+//! A socket moves at most one quantum, pays for it afterwards, and waits until the link has caught
 //! up with that payment. So busy sockets take turns, and a heartbeat on a quiet one never waits.
 
 use std::{
@@ -55,14 +55,14 @@ impl fmt::Display for BitRate {
 }
 
 pub struct Link {
-    pub(crate) outgoing: Lane,
-    pub(crate) incoming: Lane,
+    pub(crate) outgoing: Direction,
+    pub(crate) incoming: Direction,
 }
 
 impl Link {
     /// `rate` caps each direction.
     pub fn new(rate: Option<BitRate>) -> Arc<Self> {
-        Arc::new(Self { outgoing: Lane::new(rate), incoming: Lane::new(rate) })
+        Arc::new(Self { outgoing: Direction::new(rate), incoming: Direction::new(rate) })
     }
 
     /// As they went on the wire, TLS included.
@@ -72,13 +72,13 @@ impl Link {
 }
 
 /// One direction of a link.
-pub(crate) struct Lane {
+pub(crate) struct Direction {
     carried_bytes: AtomicU64,
     bytes_per_second: Option<f64>,
     busy_until: Mutex<Instant>,
 }
 
-impl Lane {
+impl Direction {
     fn new(rate: Option<BitRate>) -> Self {
         Self {
             carried_bytes: AtomicU64::new(0),

@@ -37,10 +37,10 @@ const MAX_CLIENT_CONNECTIONS: usize = 512;
 
 pub struct Listener {
     socket: TcpListener,
-    door: Arc<Door>,
+    acceptor: Arc<Acceptor>,
 }
 
-struct Door {
+struct Acceptor {
     tls: Option<ServerTls>,
     link: Arc<Link>,
     nodes: Arc<Semaphore>,
@@ -63,7 +63,7 @@ impl Listener {
         let pauses_since_admission = AtomicU32::new(0);
         Ok(Self {
             socket,
-            door: Arc::new(Door { tls, link, nodes, clients, pauses_since_admission }),
+            acceptor: Arc::new(Acceptor { tls, link, nodes, clients, pauses_since_admission }),
         })
     }
 
@@ -81,8 +81,8 @@ impl Listener {
         loop {
             match self.socket.accept().await {
                 Ok((stream, _)) => {
-                    self.door.make_room(&mut handshakes).await;
-                    let task = tokio::spawn(self.door.clone().admit(stream, serve.clone()));
+                    self.acceptor.make_room(&mut handshakes).await;
+                    let task = tokio::spawn(self.acceptor.clone().admit(stream, serve.clone()));
                     handshakes.push_back((Instant::now(), task));
                 }
                 // Out of descriptors, most likely. Some will be closed soon.
@@ -95,7 +95,7 @@ impl Listener {
     }
 }
 
-impl Door {
+impl Acceptor {
     /// Age alone does not mark a stranger. When a thousand nodes call at once, honest handshakes are
     /// slow because this thread is busy, and ending them only makes more work. So a stall is counted
     /// in pauses, each of which lasts until every handshake that can go on has had its turn.
@@ -132,9 +132,9 @@ impl Door {
         let Ok(place) = places.clone().try_acquire_owned() else {
             return tracing::debug!("turned a caller away: no place for {}", caller.name());
         };
-        let conversations = Box::pin(serve(stream, caller));
+        let calls = Box::pin(serve(stream, caller));
         tokio::spawn(async move {
-            conversations.await;
+            calls.await;
             drop(place);
         });
     }

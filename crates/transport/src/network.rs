@@ -9,7 +9,7 @@ use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
-use crate::{Holder, Identity, Link, socket::Socket, tls};
+use crate::{Identity, Link, Role, socket::Socket, tls};
 
 /// When each attempt to connect begins, if no earlier one has ended by then.
 const ATTEMPTS_AT_MILLISECONDS: [u64; 3] = [0, 40, 250];
@@ -27,7 +27,7 @@ impl TcpNetwork {
     async fn open(&self, address: &str) -> io::Result<Stream> {
         let socket = Socket::new(connect_hedged(address).await?, self.link.clone())?;
         let Some(connector) = &self.tls else { return Ok(Box::new(socket.trusted())) };
-        let name = ServerName::try_from(Holder::Node.server_name()).expect("it is a DNS name");
+        let name = ServerName::try_from(Role::Node.server_name()).expect("it is a DNS name");
         let mut stream = connector.connect(name, socket).await?;
         let (socket, session) = stream.get_mut();
         socket.trust();

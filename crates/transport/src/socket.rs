@@ -23,9 +23,9 @@ const HANDSHAKE_BYTES: usize = 8 << 10;
 
 /// The wait for a socket's next turn on one lane.
 #[derive(Default)]
-struct Rest(Option<Pin<Box<Sleep>>>);
+struct ThrottleWait(Option<Pin<Box<Sleep>>>);
 
-impl Rest {
+impl ThrottleWait {
     fn until(turn: Option<Instant>) -> Self {
         Self(turn.map(|turn| Box::pin(sleep_until(turn))))
     }
@@ -42,8 +42,8 @@ impl Rest {
 pub(crate) struct Socket {
     stream: TcpStream,
     link: Arc<Link>,
-    reading: Rest,
-    writing: Rest,
+    reading: ThrottleWait,
+    writing: ThrottleWait,
     /// Allocated only while bytes are arriving, so that a leader's thousand quiet sockets are cheap.
     ahead: Vec<u8>,
     consumed: usize,
@@ -58,8 +58,8 @@ impl Socket {
         Ok(Self {
             stream,
             link,
-            reading: Rest::default(),
-            writing: Rest::default(),
+            reading: ThrottleWait::default(),
+            writing: ThrottleWait::default(),
             ahead: Vec::new(),
             consumed: 0,
             allowance: Some(HANDSHAKE_BYTES),
@@ -94,7 +94,7 @@ impl Socket {
         }
         (self.ahead, self.consumed) = (ahead, 0);
         self.allowance = self.allowance.map(|left| left.saturating_sub(bytes));
-        self.reading = Rest::until(self.link.incoming.pay(bytes));
+        self.reading = ThrottleWait::until(self.link.incoming.pay(bytes));
         Poll::Ready(Ok(()))
     }
 }
@@ -155,7 +155,7 @@ impl AsyncWrite for Socket {
             room -= taken.len();
         }
         let bytes = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, &turn))?;
-        self.writing = Rest::until(self.link.outgoing.pay(bytes));
+        self.writing = ThrottleWait::until(self.link.outgoing.pay(bytes));
         Poll::Ready(Ok(bytes))
     }
 

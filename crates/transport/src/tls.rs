@@ -13,7 +13,7 @@ use rustls::{
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{
-    Credentials, Holder, Identity,
+    Credentials, Identity, Role,
     credentials::read_user_certificate,
     pem::{certificates, unusable},
 };
@@ -69,7 +69,7 @@ pub struct ServerTls {
 
 impl ServerTls {
     pub fn new(credentials: &Credentials) -> Result<Self> {
-        let node = credentials.identity(Holder::Node)?;
+        let node = credentials.identity(Role::Node)?;
         let everyone = verifier(&[&node.authority, &credentials.client_authority()?])?;
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
@@ -101,10 +101,10 @@ mod tests {
     async fn two_nodes_agree_on_the_cheapest_key_exchange() {
         let folder = tempfile::tempdir().unwrap();
         let credentials = Credentials::create(folder.path(), &[]).unwrap();
-        let connector = connector(&credentials.identity(Holder::Node).unwrap()).unwrap();
+        let connector = connector(&credentials.identity(Role::Node).unwrap()).unwrap();
         let acceptor = ServerTls::new(&credentials).unwrap().acceptor;
         let (near, far) = tokio::io::duplex(1 << 16);
-        let name = Holder::Node.server_name().try_into().unwrap();
+        let name = Role::Node.server_name().try_into().unwrap();
         let (client, _) =
             tokio::try_join!(connector.connect(name, near), acceptor.accept(far)).unwrap();
         let group = client.get_ref().1.negotiated_key_exchange_group().unwrap();

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::future::join_all;
 use rotamax_runtime::{Connection, Network, PIECE_BYTES, Stream};
 use rotamax_transport::{
-    Credentials, Holder, Identity, Link, Listener, ServerTls, TcpNetwork, TokioRuntime,
+    Credentials, Identity, Link, Listener, Role, ServerTls, TcpNetwork, TokioRuntime,
 };
 use tempfile::TempDir;
 use tokio::{
@@ -61,10 +61,10 @@ async fn nodes_and_clients_are_told_apart_and_others_are_refused() {
     let address = serve(&ours, Link::new(None));
     let role = async |identity| call(&identity, Link::new(None), &address).await.map(|c| c.1);
 
-    let node = ours.identity(Holder::Node).unwrap();
-    let stranger = theirs.identity(Holder::Node).unwrap();
+    let node = ours.identity(Role::Node).unwrap();
+    let stranger = theirs.identity(Role::Node).unwrap();
     assert_eq!(role(node.clone()).await, Some(true));
-    assert_eq!(role(ours.identity(Holder::Client).unwrap()).await, Some(false));
+    assert_eq!(role(ours.identity(Role::Client).unwrap()).await, Some(false));
     assert_eq!(
         role(Identity { authority: node.authority.clone(), ..stranger.clone() }).await,
         None
@@ -88,7 +88,7 @@ async fn garbage_and_a_crowd_of_silent_callers_keep_nobody_out() {
         caller.write_all(&[0x16, 3, 1]).await.unwrap();
         crowd.push(caller);
     }
-    let client = ours.identity(Holder::Client).unwrap();
+    let client = ours.identity(Role::Client).unwrap();
     let admitted = timeout(Duration::from_secs(5), call(&client, Link::new(None), &address)).await;
     assert!(admitted.unwrap().is_some());
     let oldest = timeout(Duration::from_secs(1), crowd[0].read_u8()).await;
@@ -98,7 +98,7 @@ async fn garbage_and_a_crowd_of_silent_callers_keep_nobody_out() {
 #[tokio::test]
 async fn a_cap_is_shared_by_all_connections_and_starves_no_heartbeat() {
     let (_folder, ours) = credentials();
-    let node = ours.identity(Holder::Node).unwrap();
+    let node = ours.identity(Role::Node).unwrap();
     let capped = || Link::new(Some("32Mbit".parse().unwrap()));
     for (sender, receiver) in [(capped(), Link::new(None)), (Link::new(None), capped())] {
         let address = serve(&ours, receiver);
@@ -127,7 +127,7 @@ async fn a_cap_is_shared_by_all_connections_and_starves_no_heartbeat() {
 async fn a_big_request_may_follow_the_handshake_at_once() {
     let (_folder, ours) = credentials();
     let address = serve(&ours, Link::new(None));
-    let network = TcpNetwork::new(Some(&ours.identity(Holder::Node).unwrap()), Link::new(None));
+    let network = TcpNetwork::new(Some(&ours.identity(Role::Node).unwrap()), Link::new(None));
     let mut stream = network.unwrap().connect(&address).await.unwrap();
     // What `send` takes for the acknowledgement is the greeting, and the real one follows.
     send(&mut stream, 100_000).await;
@@ -145,7 +145,7 @@ async fn a_crowd_of_honest_callers_all_get_in_to_a_busy_node() {
             tokio::task::yield_now().await;
         }
     });
-    let node = ours.identity(Holder::Node).unwrap();
+    let node = ours.identity(Role::Node).unwrap();
     let calls = join_all((0..400).map(|_| call(&node, Link::new(None), &address))).await;
     busy.abort();
     assert_eq!(calls.iter().flatten().count(), 400);

@@ -1,7 +1,7 @@
-//! What a client asks the leader, and what it is told. Any node passes a question on.
+//! What a client asks the leader, and what it is told. Any node passes a request on.
 //!
-//! Every answer is held back until a transaction has confirmed that its leader still led after the
-//! answer was made, so no client ever sees a counter go back.
+//! Every response is held back until a transaction has confirmed that its leader still led after the
+//! response was made, so no client ever sees a counter go back.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -11,12 +11,12 @@ use rotamax_data::LeastSize;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdminChange, AuditEvent, Destination, IngestPhase, JobId, Located, Meters, NodeName, NodeSpec,
-    OptionValue, Policy, Priority, SliceView, Span, Submission, Term, UserView, Validation,
-    Workload,
+    AdminChange, AuditEvent, Destination, IngestPhase, JobId, Located, NodeMetrics, NodeName,
+    NodeSpec, NormalizerShard, OptionValue, Policy, Priority, SliceView, Submission, Term,
+    UserView, Validation, Workload,
 };
 
-/// The longest that the leader holds back the answer to [`Question::Wait`].
+/// The longest that the leader holds back the answer to [`ClientRequest::Wait`].
 pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 /// How far a job must get for a wait to end.
@@ -47,7 +47,7 @@ impl Until {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Question {
+pub enum ClientRequest {
     /// Where to upload `count` pieces of about `bytes` each. Asking keeps the upload's pin alive.
     /// If they are very many there are fewer places, to be used in turn.
     Place {
@@ -86,12 +86,13 @@ pub enum Question {
     Jobs,
     Cancel(JobId),
     Delete(JobId),
-    /// A committed model, by default the latest. Its weights are kept for `READ_LEASE` from now.
+    /// A committed model, by default the latest. Its weights are kept for `READ_PIN_TIME` from now.
     Model {
         job: JobId,
         epoch: Option<u32>,
     },
-    /// Apart from the model, because there is a span for each node and epoch, and no query needs any.
+    /// Apart from the model, because there is a shard for each node and epoch, and no query needs
+    /// any.
     Normalizers {
         job: JobId,
         epoch: u32,
@@ -110,7 +111,7 @@ pub enum Question {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Answer {
+pub enum ClientResponse {
     Done,
     Places(Vec<Destination>),
     /// The submission was not taken: these uploads lack copies. Send them again.
@@ -118,7 +119,7 @@ pub enum Answer {
     Job(Box<JobView>),
     Jobs(Vec<JobView>),
     Model(Box<ModelView>),
-    Normalizers(Vec<Span<Located>>),
+    Normalizers(Vec<NormalizerShard<Located>>),
     Cluster(Box<ClusterView>),
     Users(Vec<UserView>, Policy),
     Events(Vec<AuditEvent>),
@@ -159,7 +160,7 @@ pub struct JobView {
     pub sources: Vec<String>,
     /// Present if it was submitted with held-out rows, unless it failed or was cancelled.
     pub validation: Option<Validation>,
-    /// Why it failed. A refusal has the kind `NoRoom` or `OverQuota`.
+    /// Why it failed. A refusal has the kind `NoCapacity` or `OverQuota`.
     pub error: Option<Error>,
     /// What looks like a mistake in its data.
     pub warnings: Vec<String>,
@@ -198,7 +199,8 @@ pub struct EpochView {
     pub work: Workload,
 }
 
-/// Where an epoch's time went, for the average thread of its holders. The four times add up to it.
+/// Where an epoch's time went, for the average thread of its slice replicas. The four times add up
+/// to it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct EpochTime {
     pub arithmetic_seconds: f64,
@@ -224,7 +226,7 @@ pub struct ModelView {
     /// The parts of the catalogue, which are read end to end.
     pub catalogue: Vec<Located>,
     pub schedule: Located,
-    /// The class blocks. One whose every copy is down or lost has no holders.
+    /// The class blocks. One whose every copy is down or lost has no storage nodes.
     pub blocks: Vec<Located>,
     /// From 1 to `epoch`.
     pub epochs: Vec<EpochView>,
@@ -240,7 +242,7 @@ pub struct ClusterView {
     pub objects_unavailable: u64,
     /// The machines that are up and hold a replica of the records. The node that leads fills it in.
     pub record_replicas: u64,
-    /// What this leader has refused from fenced-off senders. Each node's meters count its own.
+    /// What this leader has refused from fenced-off senders. Each node's metrics count its own.
     pub rejections: u64,
     /// This leader's load.
     pub transactions: u64,
@@ -254,5 +256,5 @@ pub struct NodeView {
     pub job: Option<JobId>,
     pub straggler: bool,
     pub stored_bytes: u64,
-    pub meters: Meters,
+    pub metrics: NodeMetrics,
 }

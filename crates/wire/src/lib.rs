@@ -4,10 +4,10 @@
 mod api;
 mod block_run;
 pub mod limits;
+mod log_position;
 mod measurements;
 mod names;
 pub mod pages;
-mod position;
 mod progress;
 pub mod record;
 mod request;
@@ -22,9 +22,9 @@ pub mod versions;
 
 pub use api::*;
 pub use block_run::*;
+pub use log_position::*;
 pub use measurements::*;
 pub use names::*;
-pub use position::*;
 pub use progress::*;
 pub use request::*;
 pub use score::*;

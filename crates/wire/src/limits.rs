@@ -7,7 +7,7 @@ use rotamax_base::{Error, Result, UserCertificate};
 use rotamax_data::{BadRow, BadRows};
 use serde_json::Value;
 
-use crate::{AdminChange, Question, Request, ScoreWork, Source, Submission};
+use crate::{AdminChange, ClientRequest, Request, ScoreWork, Source, Submission};
 
 /// The most bytes in one message, other than the objects that follow it.
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
@@ -30,7 +30,7 @@ const MAX_SUBMISSION_BYTES: usize = 1 << 20;
 const MAX_FILE_BYTES: u64 = 1 << 46;
 const MAX_NONZEROS: u64 = 1 << 50;
 const REPLICAS: RangeInclusive<u8> = 2..=5;
-const MAX_RINGS: u32 = 4096;
+const MAX_REPLICAS_PER_SLICE: u32 = 4096;
 const MAX_LOCAL_PARTS: u32 = 1 << 20;
 /// The most objects that one read or one query may name.
 const MAX_OBJECTS_PER_REQUEST: usize = 1 << 17;
@@ -39,7 +39,7 @@ impl Request {
     /// Refuses a request in which any field that a client can set is out of bounds.
     pub fn check(&self) -> Result<()> {
         match self {
-            Self::Ask { question, .. } => question.check(),
+            Self::Ask { client_request, .. } => client_request.check(),
             Self::Read(ranges) => {
                 within("the number of ranges", ranges.len(), 0..=MAX_OBJECTS_PER_REQUEST)?;
                 ranges.iter().try_for_each(|(_, range)| check_byte_range(range.start, range.end))
@@ -64,8 +64,8 @@ impl Request {
     }
 }
 
-impl Question {
-    /// Refuses a question in which any field is out of bounds.
+impl ClientRequest {
+    /// Refuses a request in which any field is out of bounds.
     pub fn check(&self) -> Result<()> {
         match self {
             Self::Place { bytes, replicas, .. } => {
@@ -103,7 +103,9 @@ impl Submission {
         check_name("the user's name", &self.user, MAX_USER_NAME_CHARS)?;
         self.name.iter().try_for_each(|name| check_name("--name", name, MAX_JOB_NAME_CHARS))?;
         within("--replicas", self.replicas, REPLICAS)?;
-        self.rings.map_or(Ok(()), |rings| within("--rings", rings, 1..=MAX_RINGS))?;
+        self.replicas_per_slice.map_or(Ok(()), |replicas_per_slice| {
+            within("--replicas-per-slice", replicas_per_slice, 1..=MAX_REPLICAS_PER_SLICE)
+        })?;
         if self.stored_bytes() > MAX_SUBMISSION_BYTES {
             return Err(Error::bad_input(
                 "the submission names too many files or labels; join the files, or use --shared",
@@ -244,7 +246,7 @@ mod tests {
             options: Default::default(),
             bounds: Default::default(),
             priority: Default::default(),
-            rings: None,
+            replicas_per_slice: None,
             replicas: 2,
             keep_epochs: false,
             max_model_bytes: None,
@@ -267,7 +269,7 @@ mod tests {
             |it| it.user = " ".into(),
             |it| it.replicas = 200,
             |it| it.bounds.rows = Some(u64::MAX),
-            |it| it.rings = Some(u32::MAX),
+            |it| it.replicas_per_slice = Some(u32::MAX),
             |it| it.config.label_weights.extend([("\u{1b}[2J".into(), 1.0)]),
             |it| it.options.label_column = Some("x".repeat(5000)),
             |it| it.source = Source::Shared(Vec::new()),
@@ -280,8 +282,8 @@ mod tests {
         for (index, change) in changes.into_iter().enumerate() {
             let mut changed = submission();
             change(&mut changed);
-            let question = Question::Submit(Box::new(changed));
-            let error = question.check().expect_err(&format!("change {index} is refused"));
+            let client_request = ClientRequest::Submit(Box::new(changed));
+            let error = client_request.check().expect_err(&format!("change {index} is refused"));
             assert_eq!(error.message, printable(&error.message));
         }
     }

@@ -14,8 +14,8 @@ pub struct Workload {
 /// Ingest combines this many summaries at a time.
 pub const SUMMARY_FAN_IN: usize = 6;
 
-/// Sizes that no shape gives, and that are known once the files have been parsed. A job is booked
-/// by its shape unless these show that it needs more.
+/// Sizes that no shape gives, and that are known once the files have been parsed. A job's disk is
+/// reserved by its shape unless these show that it needs more.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Measured {
     /// With the stats.

@@ -11,18 +11,18 @@ pub type NodeName = Arc<str>;
 pub type JobId = u64;
 
 /// The etcd revision at which a leader was elected, raised after each recovery of the records
-/// ([`Position::term_at`](crate::Position::term_at)). A later leader has a higher one.
+/// ([`LogPosition::term_at`](crate::LogPosition::term_at)). A later leader has a higher one.
 pub type Term = u64;
 
 /// Names a task. No leader ever repeats one, so it is also the
 /// fencing token: once it is retired, nothing that carries it is accepted again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Ticket {
+pub struct FencingToken {
     pub term: Term,
     pub serial: u64,
 }
 
-impl fmt::Display for Ticket {
+impl fmt::Display for FencingToken {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{}", self.term, self.serial)
     }
@@ -77,11 +77,11 @@ impl Object {
     }
 }
 
-/// An object and where to find it, best holder first.
+/// An object and where to find it, best storage node first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Located {
     pub object: Object,
-    pub holders: Vec<Peer>,
+    pub storage_nodes: Vec<Peer>,
 }
 
 /// Where to save: on the first `copies` candidates that take it. They are on different hosts.
@@ -103,8 +103,8 @@ pub enum Durability {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pin {
     None,
-    /// Until this ticket is retired.
-    Ticket(Ticket),
+    /// Until this fencing token is retired.
+    FencingToken(FencingToken),
     /// Until the submission with this key is made or abandoned.
     Upload(u64),
 }

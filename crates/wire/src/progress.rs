@@ -32,7 +32,7 @@ pub enum IngestPhase {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SliceView {
     pub example_blocks: Range<u32>,
-    pub holders: Vec<NodeName>,
+    pub replicas: Vec<NodeName>,
 }
 
 /// How a job's last epoch does on the held-out rows that were submitted with it.

@@ -45,7 +45,7 @@ pub enum JobKey {
     Epoch(u32),
     /// An epoch and a page: a list of [`SavedBlock`](crate::SavedBlock).
     Blocks(u32, u32),
-    /// An epoch's normalizers: a list of [`Span`](crate::Span).
+    /// An epoch's normalizers: a list of [`NormalizerShard`](crate::NormalizerShard).
     Normalizers(u32),
     /// A [`PlacementRecord`], while the job has nodes.
     Placement,

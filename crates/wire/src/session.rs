@@ -1,8 +1,9 @@
 //! The one connection between a worker and its leader.
 //!
-//! It is ordered and reliable while it lasts. When it ends, the leader retires every ticket that it
-//! gave on it and forgets the node's copies; the next session starts from a fresh inventory. So a
-//! node that comes back with an empty disk, or an old one, is simply believed about what it has now.
+//! It is ordered and reliable while it lasts. When it ends, the leader retires every fencing token
+//! that it gave on it and forgets the node's copies; the next session starts from a fresh
+//! inventory. So a node that comes back with an empty disk, or an old one, is simply believed about
+//! what it has now.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,8 +11,8 @@ use rotamax_base::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockRun, DiskPositions, Failure, JobId, NodeName, NodeSpec, Outcome, Position, SourcesAt,
-    StoredCopy, Task, Term, Ticket, Users,
+    BlockRun, DiskPositions, Failure, FencingToken, JobId, LogPosition, NodeName, NodeSpec,
+    Outcome, SourcesAt, StoredCopy, Task, Term, Users,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,8 +24,8 @@ pub struct Hello {
     pub records: DiskPositions,
     /// The newest term that this node has served.
     pub term: Term,
-    /// Tickets from an earlier session that it was still working on. They are all rejected.
-    pub held: Vec<Ticket>,
+    /// Fencing tokens from an earlier session that it was still working on. They are all rejected.
+    pub held: Vec<FencingToken>,
     /// The example blocks still in its memory, and the digest of its job's schedule.
     pub slice: Option<(Digest, BlockRun)>,
     /// The epoch that it last worked on, and how long ago it began to.
@@ -41,22 +42,22 @@ pub struct Welcome {
 
 /// Leader to worker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Order {
-    Beat,
+pub enum Command {
+    Heartbeat,
     /// Run a task. A panic or a crash in it is charged to the job, if there is one.
-    Start(Ticket, Option<JobId>, Box<Task>),
+    Start(FencingToken, Option<JobId>, Box<Task>),
     /// Stop the task if it is running, and free what it holds.
-    Release(Ticket),
+    Release(FencingToken),
     /// This peer's heartbeats have stopped. Give up every transfer with it, until it is back.
-    PeerIsLate(NodeName),
-    /// A peer that was late has been heard from again.
+    PeerIsSuspected(NodeName),
+    /// A peer that was suspected has been heard from again.
     PeerIsBack(NodeName),
     /// These objects, which the task reads, are no longer where it was told.
-    SourcesMoved(Ticket, Arc<[SourcesAt]>),
+    SourcesMoved(FencingToken, Arc<[SourcesAt]>),
     /// Delete the copies with these numbers.
     Remove(Vec<u64>),
     /// The records have reached this position. The node saves it, to notice if etcd goes back.
-    Position(Position),
+    LogPosition(LogPosition),
     /// The users to serve from now on. It is sent when a session begins, and at every change.
     Users(Arc<Users>),
 }
@@ -64,18 +65,18 @@ pub enum Order {
 /// Worker to leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Report {
-    Beat(Meters),
+    Heartbeat(NodeMetrics),
     Stored(Vec<StoredCopy>),
     /// Every copy that was on the disk when the session began has now been reported.
     InventoryDone,
     /// The copy was found damaged, and is gone.
     Lost(StoredCopy),
-    Finished(Ticket, Result<Outcome, Failure>),
+    Finished(FencingToken, Result<Outcome, Failure>),
 }
 
 /// Running totals since the process started.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Meters {
+pub struct NodeMetrics {
     /// The work done by tiles, in rows scored, and the thread-seconds that took.
     pub arithmetic: Rate,
     /// Bytes of class blocks, and the seconds during which any were moving.

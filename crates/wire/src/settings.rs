@@ -3,34 +3,34 @@
 use std::time::Duration;
 
 /// How long a model's weights are kept after a client last asked for them.
-pub const READ_LEASE: Duration = Duration::from_secs(10);
+pub const READ_PIN_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timeouts {
     /// A leader that has not reached etcd for this long is replaced.
-    pub lease: Duration,
+    pub etcd_lease: Duration,
     /// A peer that says nothing for this long is taken to be down.
-    pub silence: Duration,
+    pub failure_timeout: Duration,
     /// A node that has been down for this long is taken to be gone for good.
     pub forget: Duration,
 }
 
 impl Timeouts {
-    pub fn beat(&self) -> Duration {
-        self.silence / 8
+    pub fn heartbeat(&self) -> Duration {
+        self.failure_timeout / 8
     }
 
     /// How long a node that restarts is given before its copies are made again.
-    pub fn grace(&self) -> Duration {
-        self.silence
+    pub fn repair_delay(&self) -> Duration {
+        self.failure_timeout
     }
 }
 
 impl Default for Timeouts {
     fn default() -> Self {
         Self {
-            lease: Duration::from_secs(3),
-            silence: Duration::from_secs(3),
+            etcd_lease: Duration::from_secs(3),
+            failure_timeout: Duration::from_secs(3),
             forget: Duration::from_secs(15 * 60),
         }
     }

@@ -54,11 +54,11 @@ impl Submission {
     pub fn chosen_options(&self) -> BTreeMap<String, OptionValue> {
         let training = differences(&self.config, &Config::default());
         let reading = differences(&self.options, &ReadOptions::default());
-        let mut room = OPTION_VALUES_BYTES;
+        let mut capacity = OPTION_VALUES_BYTES;
         let shorten =
-            |(key, value): (String, Value)| match room.checked_sub(value.to_string().len()) {
+            |(key, value): (String, Value)| match capacity.checked_sub(value.to_string().len()) {
                 Some(rest) => {
-                    room = rest;
+                    capacity = rest;
                     (key, OptionValue(value))
                 }
                 None => (key, OptionValue("...".into())),
@@ -120,7 +120,7 @@ pub struct Submission {
     #[serde(default)]
     pub bounds: Bounds,
     /// Fixes how many nodes hold each slice, which the planner otherwise chooses.
-    pub rings: Option<u32>,
+    pub replicas_per_slice: Option<u32>,
     pub replicas: u8,
     /// Keep every epoch's weights, not only the latest.
     pub keep_epochs: bool,

@@ -1,7 +1,7 @@
 //! The work that a leader gives to a worker, and what comes of it.
 //!
 //! Every task is a deterministic function of stored objects, so running one twice is harmless. A
-//! task's outputs stay pinned, and its memory held, until the leader releases its ticket.
+//! task's outputs stay pinned, and its memory held, until the leader releases its fencing token.
 
 use std::ops::Range;
 
@@ -11,13 +11,14 @@ use rotamax_data::Piece;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockRun, Destination, Durability, IngestStep, JobId, Located, NodeName, Object, Peer,
-    StepOutput, Ticket,
+    BlockRun, Destination, Durability, FencingToken, IngestStep, JobId, Located, NodeName, Object,
+    Peer, StepOutput,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Task {
-    /// One step of ingest. It fails with `NoRoom` if it needs more memory than this and finds none.
+    /// One step of ingest. It fails with `NoCapacity` if it needs more memory than this and finds
+    /// none.
     Ingest { step: IngestStep, memory_bytes: u64 },
     /// Load a slice, and hold it in memory until this task is released.
     Hold(Box<Hold>),
@@ -26,10 +27,10 @@ pub enum Task {
     /// Run some laps' tiles on a slice, and keep their class blocks in memory until released.
     Stage(Stage),
     /// Save the class blocks that this node's task `stage` has made, each as an object.
-    Save { stage: Ticket, to: Destination },
+    Save { stage: FencingToken, to: Destination },
     /// Combine the parts of a split lap, and save the class block.
     Combine(Box<Combine>),
-    /// Add up the holders' mass for some example blocks, and save their next normalizers.
+    /// Add up the slice replicas' mass for some example blocks, and save their next normalizers.
     Merge(Merge),
     /// Make a copy here.
     Copy { from: Located, durability: Durability },
@@ -119,14 +120,14 @@ pub struct Hold {
     pub working_bytes: u64,
 }
 
-/// See [`Task::Open`]. The task's ticket names the accumulator.
+/// See [`Task::Open`]. The task's token names the accumulator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Open {
     /// The task that holds the slice.
-    pub hold: Ticket,
+    pub hold: FencingToken,
     pub epoch: u32,
     /// Last epoch's, covering the slice. Empty in the first epoch.
-    pub normalizers: Vec<Span<Located>>,
+    pub normalizers: Vec<NormalizerShard<Located>>,
 }
 
 /// A cyclic run of the tiles of one lap, or of one part of a split lap.
@@ -149,12 +150,12 @@ impl LapTiles {
 /// See [`Task::Stage`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stage {
-    pub accumulator: Ticket,
+    pub accumulator: FencingToken,
     pub laps: Vec<LapTiles>,
     /// Whether to add the tiles' mass to the accumulator. If not, another has it already.
     pub counts: bool,
     /// The memory for its class blocks. If they come out larger, they are dropped.
-    pub room_bytes: u64,
+    pub capacity_bytes: u64,
     pub input: StageInput,
     /// Of the stages that wait for a thread, the one with the highest goes first. It is 0 unless the
     /// epoch is likely to wait for this lap.
@@ -169,14 +170,14 @@ pub enum StageInput {
     /// From the disks, at the start of any other epoch.
     Stored(Vec<Located>),
     /// From the memory of the node that ran the stage before.
-    Output { from: Peer, stage: Ticket },
+    Output { from: Peer, stage: FencingToken },
 }
 
 /// See [`Task::Combine`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Combine {
     /// The task that holds a slice on this node, and with it the schedule.
-    pub hold: Ticket,
+    pub hold: FencingToken,
     pub class_block: u32,
     /// The block from which the parts started. Absent in the first epoch of a cold start.
     pub start: Option<Located>,
@@ -189,16 +190,16 @@ pub struct Combine {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Merge {
     /// This node's own, which has the old normalizers.
-    pub accumulator: Ticket,
+    pub accumulator: FencingToken,
     pub blocks: Range<u32>,
     /// All the slice's accumulators, this node's among them.
-    pub sources: Vec<(Peer, Ticket)>,
+    pub sources: Vec<(Peer, FencingToken)>,
     pub to: Destination,
 }
 
 /// An object with one section for each of a run of example blocks: their normalizers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Span<T = Object> {
+pub struct NormalizerShard<T = Object> {
     pub blocks: Range<u32>,
     pub object: T,
 }
@@ -209,7 +210,7 @@ pub struct SavedBlock {
     /// Its bytes, whose hash goes into the fingerprint.
     pub object: Object,
     /// Promise 3: the fencing token of the one task whose result was accepted.
-    pub writer: Ticket,
+    pub writer: FencingToken,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

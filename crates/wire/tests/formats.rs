@@ -154,8 +154,9 @@ fn check(format: &str, version: FormatVersion, shape: &str) {
 
 #[test]
 fn messages_have_the_shape_of_their_version() {
-    let requests = ["Request", "Order", "Report", "Query"];
-    let replies = ["Reply", "Answer", "Welcome", "Scores", "Recovery", "DiskPositions", "Change"];
+    let requests = ["Request", "Command", "Report", "Query"];
+    let replies =
+        ["Reply", "ClientResponse", "Welcome", "Scores", "Recovery", "DiskPositions", "Change"];
     check("protocol", PROTOCOL, &shape(requests.into_iter().chain(replies)));
 }
 
@@ -163,13 +164,13 @@ fn messages_have_the_shape_of_their_version() {
 fn records_have_the_shape_of_their_version() {
     // That file defines each key, and its comments name the type of each value.
     let named = words(include_str!("../src/record.rs"));
-    check("records", RECORDS, &shape(named.chain(["History", "Alarm"])));
+    check("records", RECORDS, &shape(named.chain(["RecordLineage", "Alarm"])));
 }
 
 /// Blocks and catalogues begin with versions of their own.
 #[test]
 fn objects_and_replicas_have_the_shape_of_their_version() {
-    check("node-folder", NODE_FOLDER, &shape(["DataStats", "Change", "Position"]));
+    check("node-folder", NODE_FOLDER, &shape(["DataStats", "Change", "LogPosition"]));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! One epoch on one holder: the normalizers that its tiles read, and the mass that they find.
+//! One epoch on one slice replica: the normalizers that its tiles read, and the mass that they find.
 
 use std::{
     ops::Range,
@@ -10,10 +10,10 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::{
-    Mass, Normalizers, Tally, add_packed_tallies, pack_tallies, unpack_normalizers,
+    Mass, Normalizers, PartialSum, add_packed_partial_sums, pack_partial_sums, unpack_normalizers,
 };
-use rotamax_base::{Arena, ArenaArray, Error, Result, Sabotage};
-use rotamax_wire::{Failure, Located, Open, Span, Ticket};
+use rotamax_base::{Arena, ArenaArray, Error, Failpoint, Result};
+use rotamax_wire::{Failure, FencingToken, Located, NormalizerShard, Open};
 
 use crate::{Node, slice::HeldSlice, transfer::staggered};
 
@@ -23,25 +23,25 @@ pub(crate) struct Sum {
     /// By class block, how often its mass has been added.
     counts: Vec<u8>,
     /// By row.
-    tallies: ArenaArray<Tally>,
+    partial_sums: ArenaArray<PartialSum>,
 }
 
 impl Sum {
     /// Adds another accumulator's sum for the same example block.
     pub fn add_packed(&mut self, packed: &[u8]) -> Result<()> {
-        let (counts, tallies) = packed
+        let (counts, partial_sums) = packed
             .split_at_checked(self.counts.len())
-            .ok_or_else(|| Error::damaged("a holder's mass is for another job"))?;
+            .ok_or_else(|| Error::damaged("a replica's mass is for another job"))?;
         for (count, &other) in self.counts.iter_mut().zip(counts) {
             *count = count.saturating_add(other);
         }
-        add_packed_tallies(&mut self.tallies, tallies)
+        add_packed_partial_sums(&mut self.partial_sums, partial_sums)
     }
 
-    /// The tallies if every class block is counted exactly once, and otherwise what is wrong.
-    pub fn complete_tallies(&self) -> Result<&[Tally], String> {
+    /// The partial sums if every class block is counted exactly once, and otherwise what is wrong.
+    pub fn complete_partial_sums(&self) -> Result<&[PartialSum], String> {
         let Some(class_block) = self.counts.iter().position(|&count| count != 1) else {
-            return Ok(&self.tallies);
+            return Ok(&self.partial_sums);
         };
         let how = if self.counts[class_block] == 0 { "not counted" } else { "counted twice" };
         Err(format!("the mass of class block {class_block} was {how}"))
@@ -85,9 +85,9 @@ impl Accumulator {
         let mut sum = self.sums[self.slice.place_of(example_block)].lock().unwrap();
         let count = &mut sum.counts[class_block as usize];
         *count = count.saturating_add(1);
-        Tally::add_mass(&mut sum.tallies, mass);
-        if Sabotage::MassTwice.is_on() && class_block == 0 {
-            Tally::add_mass(&mut sum.tallies, mass);
+        PartialSum::add_mass(&mut sum.partial_sums, mass);
+        if Failpoint::MassTwice.is_on() && class_block == 0 {
+            PartialSum::add_mass(&mut sum.partial_sums, mass);
         }
     }
 
@@ -102,7 +102,7 @@ impl Accumulator {
         let pack = |block| {
             let sum = self.sums[self.slice.place_of(block)].lock().unwrap();
             bytes.clone_from(&sum.counts);
-            pack_tallies(&sum.tallies, &mut bytes);
+            pack_partial_sums(&sum.partial_sums, &mut bytes);
             bytes.clone()
         };
         blocks.map(pack).collect()
@@ -112,15 +112,15 @@ impl Accumulator {
 /// The memory of an accumulator, which tiles read and write at random.
 struct Arenas {
     normalizers: Arena,
-    tallies: Arena,
+    partial_sums: Arena,
 }
 
 impl Arenas {
     fn new(slice: &HeldSlice) -> Self {
         let blocks = Vec::from_iter(slice.blocks().blocks().map(|block| slice.examples(block)));
         let rows: usize = blocks.iter().map(|block| block.rows()).sum();
-        let tallies = Arena::new(rows * size_of::<Tally>(), blocks.len());
-        Self { normalizers: Normalizers::arena_for(blocks), tallies }
+        let partial_sums = Arena::new(rows * size_of::<PartialSum>(), blocks.len());
+        Self { normalizers: Normalizers::arena_for(blocks), partial_sums }
     }
 }
 
@@ -128,46 +128,47 @@ impl Arenas {
 type Prepared = (u32, (Normalizers, Mutex<Sum>));
 
 impl Node {
-    /// Makes an empty accumulator. Each span of normalizers is unpacked as soon as it has arrived.
+    /// Makes an empty accumulator. Each shard of normalizers is unpacked as soon as it has arrived.
     pub(crate) async fn open_epoch(
         &self,
-        ticket: Ticket,
+        token: FencingToken,
         open: Open,
     ) -> Result<Accumulator, Failure> {
-        let Open { hold, epoch, normalizers: spans } = open;
+        let Open { hold, epoch, normalizers: shards } = open;
         let slice = self.tasks.slices.get(hold)?;
         self.note_epoch(slice.job(), epoch);
         let held = slice.blocks();
-        let mut runs: Vec<(Range<u32>, Option<&Span<Located>>)> = Vec::new();
-        for span in &spans {
-            runs.extend(held.intersect(span.blocks.clone()).map(|blocks| (blocks, Some(span))));
+        let mut runs: Vec<(Range<u32>, Option<&NormalizerShard<Located>>)> = Vec::new();
+        for shard in &shards {
+            runs.extend(held.intersect(shard.blocks.clone()).map(|blocks| (blocks, Some(shard))));
         }
-        for Range { start, end } in held.ranges().filter(|_| spans.is_empty()) {
+        for Range { start, end } in held.ranges().filter(|_| shards.is_empty()) {
             let length = held.count().div_ceil(self.spec.threads);
             let run = |first: u32| (first..end.min(first + length), None);
             runs.extend((start..end).step_by(length as usize).map(run));
         }
         let arenas = Arc::new(Arenas::new(&slice));
-        let runs =
-            runs.into_iter().map(|(blocks, span)| self.prepare_run(&slice, &arenas, blocks, span));
-        let runs = stream::iter(staggered(runs, ticket)).buffer_unordered(self.calls_at_once());
+        let runs = runs
+            .into_iter()
+            .map(|(blocks, shard)| self.prepare_run(&slice, &arenas, blocks, shard));
+        let runs = stream::iter(staggered(runs, token)).buffer_unordered(self.calls_at_once());
         let mut prepared: Vec<Prepared> = runs.try_concat().await?;
         prepared.sort_by_key(|&(block, _)| held.place_of(block));
-        assert!(prepared.iter().map(|it| it.0).eq(held.blocks()), "the spans cover the slice");
+        assert!(prepared.iter().map(|it| it.0).eq(held.blocks()), "the shards cover the slice");
         let (normalizers, sums) = prepared.into_iter().map(|(_, parts)| parts).unzip();
         Ok(Accumulator { epoch, slice, normalizers, sums, is_released: AtomicBool::new(false) })
     }
 
-    /// With no `span`, the example blocks have the normalizers that every job starts from.
+    /// With no `shard`, the example blocks have the normalizers that every job starts from.
     async fn prepare_run(
         &self,
         slice: &Arc<HeldSlice>,
         arenas: &Arc<Arenas>,
         blocks: Range<u32>,
-        span: Option<&Span<Located>>,
+        shard: Option<&NormalizerShard<Located>>,
     ) -> Result<Vec<Prepared>, Failure> {
-        let stored = match span {
-            Some(span) => Some(self.read_sections(span, blocks.clone()).await?),
+        let stored = match shard {
+            Some(shard) => Some(self.read_sections(shard, blocks.clone()).await?),
             None => None,
         };
         let (slice, arenas) = (slice.clone(), arenas.clone());
@@ -178,7 +179,7 @@ impl Node {
                 None => schedule.initial_normalizers(examples),
             };
             let counts = vec![0; schedule.layout().class_blocks() as usize];
-            let sum = Sum { counts, tallies: arenas.tallies.zeroed(examples.rows()) };
+            let sum = Sum { counts, partial_sums: arenas.partial_sums.zeroed(examples.rows()) };
             Ok((block, (Normalizers::new(examples, &values, &arenas.normalizers), Mutex::new(sum))))
         };
         let prepare_all = move || blocks.enumerate().map(prepare).collect::<Result<_>>();

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_base::{Buffer, Result};
 use rotamax_runtime::{Connection, PIECE_BYTES};
 use rotamax_wire::{
-    Destination, Durability, Failure, Located, NodeName, Object, Peer, Pin, Request, Ticket,
+    Destination, Durability, Failure, FencingToken, Located, NodeName, Object, Peer, Pin, Request,
     limits::{MAX_BATCH_BYTES, MAX_BATCH_OBJECTS},
 };
 
@@ -46,47 +46,57 @@ impl Node {
 
     /// Reads whole objects, and returns them in order. Those on one node are asked for together.
     pub(crate) async fn fetch_many(&self, objects: &[Located]) -> Result<Vec<Buffer>, Failure> {
-        let mut by_holder: BTreeMap<Option<&NodeName>, Vec<(usize, &Located)>> = BTreeMap::new();
+        let mut by_storage_node: BTreeMap<Option<&NodeName>, Vec<(usize, &Located)>> =
+            BTreeMap::new();
         for (place, object) in objects.iter().enumerate() {
-            by_holder
-                .entry(self.nearest_holder(object).map(|it| &it.name))
+            by_storage_node
+                .entry(self.nearest_storage_node(object).map(|it| &it.name))
                 .or_default()
                 .push((place, object));
         }
         let cut =
             |objects| batches(objects, self.batch_bytes(), |it: &(_, &Located)| it.1.object.bytes);
-        let reads =
-            by_holder.values().flat_map(|objects| cut(objects)).map(|it| self.fetch_batch(it));
+        let reads = by_storage_node
+            .values()
+            .flat_map(|objects| cut(objects))
+            .map(|it| self.fetch_batch(it));
         let reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(BATCHES_AT_ONCE);
         let mut read: Vec<(usize, Buffer)> = reads.try_concat().await?;
         read.sort_unstable_by_key(|&(place, _)| place);
         Ok(read.into_iter().map(|(_, bytes)| bytes).collect())
     }
 
-    /// This node if it has the object, and otherwise the holder that the leader prefers.
-    fn nearest_holder<'a>(&'a self, from: &'a Located) -> Option<&'a Peer> {
-        self.store.find(from.object.digest).map(|_| &self.spec.peer).or(from.holders.first())
+    /// This node if it has the object, and otherwise the storage node that the leader prefers.
+    fn nearest_storage_node<'a>(&'a self, from: &'a Located) -> Option<&'a Peer> {
+        self.store.find(from.object.digest).map(|_| &self.spec.peer).or(from.storage_nodes.first())
     }
 
-    /// Reads objects that have the same nearest holder. If that fails, each is read by itself, which
-    /// tries its other holders and finds out which object is at fault.
+    /// Reads objects that have the same nearest storage node. If that fails, each is read by
+    /// itself, which tries its other storage nodes and finds out which object is at fault.
     async fn fetch_batch(
         &self,
         batch: &[(usize, &Located)],
     ) -> Result<Vec<(usize, Buffer)>, Failure> {
         let places = batch.iter().map(|&(place, _)| place);
-        let mut failed_holder = None;
-        if let Some(holder) = self.nearest_holder(batch[0].1).filter(|_| batch.len() > 1) {
-            match self.read_together(holder, batch.iter().map(|it| it.1.object).collect()).await {
+        let mut failed_storage_node = None;
+        if let Some(storage_node) =
+            self.nearest_storage_node(batch[0].1).filter(|_| batch.len() > 1)
+        {
+            match self
+                .read_together(storage_node, batch.iter().map(|it| it.1.object).collect())
+                .await
+            {
                 Ok(buffers) => return Ok(places.zip(buffers).collect()),
-                Err(failure) => failed_holder = failure.peer,
+                Err(failure) => failed_storage_node = failure.peer,
             }
         }
         let mut buffers = Vec::new();
         for &(_, from) in batch {
-            // A holder that has just been waited for in vain is asked last.
+            // A storage node that has just been waited for in vain is asked last.
             let mut from = from.clone();
-            from.holders.sort_by_key(|holder| Some(&holder.name) == failed_holder.as_ref());
+            from.storage_nodes.sort_by_key(|storage_node| {
+                Some(&storage_node.name) == failed_storage_node.as_ref()
+            });
             buffers.push(self.fetch(&from).await?);
         }
         Ok(places.zip(buffers).collect())
@@ -94,12 +104,12 @@ impl Node {
 
     async fn read_together(
         &self,
-        holder: &Peer,
+        storage_node: &Peer,
         objects: Vec<Object>,
     ) -> Result<Vec<Buffer>, Failure> {
         let ranges = objects.iter().map(|object| (object.digest, 0..object.bytes)).collect();
         let into = Buffer::zeroed(Object::total_bytes(&objects) as usize);
-        let (bytes, read) = self.read_ranges(holder, ranges, into).await;
+        let (bytes, read) = self.read_ranges(storage_node, ranges, into).await;
         read?;
         // A batch is small enough to be hashed on this thread.
         Ok(split_objects(&bytes, &objects, false)?.into_iter().map(Buffer::copy_of).collect())
@@ -110,14 +120,14 @@ impl Node {
         &self,
         contents: &[Arc<Buffer>],
         to: &Destination,
-        ticket: Ticket,
+        token: FencingToken,
     ) -> Result<Vec<Object>, Failure> {
         let batches = batches(contents, self.batch_bytes(), |bytes| bytes.len() as u64);
         let save = async |contents: &[Arc<Buffer>]| match contents {
-            [only] => Ok(vec![self.save(only.clone(), to, ticket).await?]),
+            [only] => Ok(vec![self.save(only.clone(), to, token).await?]),
             _ => {
                 let contents = Vec::from_iter(contents.iter().map(|bytes| &bytes[..]));
-                self.save_batch(&contents, to, ticket).await
+                self.save_batch(&contents, to, token).await
             }
         };
         let saves = Vec::from_iter(batches.into_iter().map(save));
@@ -129,16 +139,16 @@ impl Node {
         &self,
         contents: &[&[u8]],
         to: &Destination,
-        ticket: Ticket,
+        token: FencingToken,
     ) -> Result<Vec<Object>, Failure> {
         let batch = Batch {
             objects: contents.iter().map(|bytes| Object::of(bytes)).collect(),
             bytes: Arc::new(contents.concat()),
             is_trusted: true,
             durability: to.durability,
-            pin: Pin::Ticket(ticket),
+            pin: Pin::FencingToken(token),
         };
-        self.write_copies(to, batch.objects[0], |peer| self.write_batch_to(peer, &batch, ticket))
+        self.write_copies(to, batch.objects[0], |peer| self.write_batch_to(peer, &batch, token))
             .await?;
         Ok(batch.objects)
     }
@@ -147,7 +157,7 @@ impl Node {
         &self,
         peer: &Peer,
         batch: &Batch,
-        ticket: Ticket,
+        token: FencingToken,
     ) -> Result<(), Failure> {
         if peer.name == self.spec.peer.name {
             return Ok(self.store.write_batch(batch.clone()).await?);
@@ -155,14 +165,14 @@ impl Node {
         let send = async {
             let (objects, sender) = (batch.objects.clone(), self.spec.peer.clone());
             let request =
-                Request::WriteBatch { objects, durability: batch.durability, ticket, sender };
-            let (mut conversation, ()) = self.dialer.open(&peer.address, &request).await?;
-            conversation.sender.send_bytes(&batch.bytes).await?;
-            conversation.await_reply::<()>().await??;
-            conversation.end();
+                Request::WriteBatch { objects, durability: batch.durability, token, sender };
+            let (mut call, ()) = self.dialer.open(&peer.address, &request).await?;
+            call.sender.send_bytes(&batch.bytes).await?;
+            call.await_reply::<()>().await??;
+            call.end();
             Ok(())
         };
-        self.unless_late(peer, send).await.map_err(|error| blame(peer, error))
+        self.unless_suspected(peer, send).await.map_err(|error| blame(peer, error))
     }
 
     /// The receiver's side of [`Request::WriteBatch`].
@@ -171,16 +181,16 @@ impl Node {
         connection: &mut Connection,
         objects: Vec<Object>,
         durability: Durability,
-        ticket: Ticket,
+        token: FencingToken,
     ) -> Result<()> {
-        if let Err(fenced) = self.check_writer(ticket) {
+        if let Err(fenced) = self.check_writer(token) {
             return connection.reply::<()>(Err(fenced)).await;
         }
         let _turn = connection.keep_waiting(self.store.permit(Traffic::PeerWrite)).await?;
         connection.reply(Ok(())).await?;
         let mut bytes = vec![0; Object::total_bytes(&objects) as usize];
         connection.receiver.receive_bytes(&mut bytes).await?;
-        let (bytes, pin) = (Arc::new(bytes), Pin::Ticket(ticket));
+        let (bytes, pin) = (Arc::new(bytes), Pin::FencingToken(token));
         let batch = Batch { objects, bytes, is_trusted: false, durability, pin };
         let written = connection.keep_waiting(self.store.write_batch(batch)).await?;
         connection.reply(written).await

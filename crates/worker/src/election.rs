@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use rotamax_base::{Error, Result, Sabotage};
+use rotamax_base::{Error, Failpoint, Result};
 use rotamax_runtime::{Compare, LeaseId, Operation, Transaction};
 use rotamax_wire::Peer;
 
@@ -21,8 +21,9 @@ pub(crate) const KEY_PREFIX: &str = "rotamax/";
 pub const LEADER_KEY: &str = "rotamax/leader";
 /// The records of [`rotamax_wire::record`] are below this.
 pub const STATE_PREFIX: &str = "rotamax/state/";
-/// The records' version and [`History`](rotamax_wire::History). It changes with every record.
-pub const HISTORY_KEY: &str = "rotamax/history";
+/// The records' version and [`RecordLineage`](rotamax_wire::RecordLineage). It changes with every
+/// record.
+pub const LINEAGE_KEY: &str = "rotamax/history";
 /// Who made the last transaction, and that transaction's number. See [`Fence`].
 const SEQUENCE_KEY: &str = "rotamax/sequence";
 /// Below this, each node notes the last election whose winner it could not reach.
@@ -33,7 +34,7 @@ const TRANSACTION_TIMEOUTS: u32 = 5;
 /// The etcd revision at which a leader key was created.
 pub(crate) type Revision = u64;
 
-pub(crate) struct Mandate {
+pub(crate) struct ElectionResult {
     pub fence: Fence,
     pub lease: LeaseId,
     pub records: Records,
@@ -132,20 +133,20 @@ impl Node {
     }
 
     /// The state is read by the transaction that wins, so it cannot be stale.
-    pub(crate) async fn campaign(&self) -> Result<Option<Mandate>> {
-        let lease = self.etcd.grant(self.timeouts.lease.as_secs_f64().ceil() as u64).await?;
+    pub(crate) async fn campaign(&self) -> Result<Option<ElectionResult>> {
+        let lease = self.etcd.grant(self.timeouts.etcd_lease.as_secs_f64().ceil() as u64).await?;
         let value = serde_json::to_vec(&self.spec.peer).expect("a peer is plain data");
         let owner = self.runtime.random();
         let when = vec![leads(0), Compare::CreatedAt { key: ALARM_KEY.to_owned(), revision: 0 }];
         let then = vec![
             Operation::Put { key: LEADER_KEY.to_owned(), value, lease: Some(lease) },
             Fence::first_sequence(owner),
-            Operation::Read { prefix: HISTORY_KEY.to_owned() },
+            Operation::Read { prefix: LINEAGE_KEY.to_owned() },
             Operation::Read { prefix: STATE_PREFIX.to_owned() },
         ];
         // Many records take longer to read than the lease lasts. A loser is told before this begins.
         let renewals = async {
-            self.runtime.sleep(self.timeouts.lease / 3).await;
+            self.runtime.sleep(self.timeouts.etcd_lease / 3).await;
             self.keep_lease(lease).await
         };
         let verdict = tokio::select! {
@@ -157,7 +158,7 @@ impl Node {
             return Ok(None);
         }
         let fence = Fence::new(LEADER_KEY, verdict.revision, owner);
-        Ok(Some(Mandate { fence, lease, records: Records::from_etcd(verdict.read) }))
+        Ok(Some(ElectionResult { fence, lease, records: Records::from_etcd(verdict.read) }))
     }
 
     /// Ends a term without waiting for its lease. It is always safe, whoever does it.
@@ -174,7 +175,7 @@ impl Node {
         changes: Vec<Change>,
     ) -> Result<()> {
         let mut transaction = fence.transaction(sequence, changes);
-        if Sabotage::FencingOff.is_on() {
+        if Failpoint::FencingOff.is_on() {
             transaction.when.clear();
         }
         match self.transact_in_sequence(transaction).await {
@@ -194,30 +195,30 @@ impl Node {
     /// Tries a [`Fence`]'s transaction, for a bounded time, until etcd says whether it was applied.
     /// Applying it twice in a row changes nothing.
     pub(crate) async fn transact_in_sequence(&self, transaction: Transaction) -> Result<bool> {
-        let deadline = self.runtime.now() + TRANSACTION_TIMEOUTS * self.timeouts.silence;
+        let deadline = self.runtime.now() + TRANSACTION_TIMEOUTS * self.timeouts.failure_timeout;
         loop {
             match self.etcd.transact(transaction.clone()).await {
                 Ok(verdict) => return Ok(verdict.applied),
                 Err(error) if self.runtime.now() > deadline => return Err(error),
                 Err(error) => tracing::warn!("etcd did not answer a transaction: {error}"),
             }
-            self.runtime.sleep(self.timeouts.beat() / 4).await;
+            self.runtime.sleep(self.timeouts.heartbeat() / 4).await;
         }
     }
 
     /// Stays out of elections for long enough for another node to win one.
     pub(crate) fn abstain(&self) {
-        self.allegiance.lock().unwrap().abstain_until =
-            self.runtime.now() + 4 * self.timeouts.silence;
+        self.follower.lock().unwrap().abstain_until =
+            self.runtime.now() + 4 * self.timeouts.failure_timeout;
     }
 
-    pub(crate) async fn complain(&self, term: Revision) -> Result<()> {
+    pub(crate) async fn report_unreachable(&self, term: Revision) -> Result<()> {
         let then = vec![put(format!("{UNREACHED_PREFIX}{}", self.spec.peer.name), number(term))];
         self.etcd.transact(Transaction { when: vec![leads(term)], then }).await.map(drop)
     }
 
     /// How many nodes can reach etcd but not this term's leader.
-    pub(crate) async fn complaints(&self, term: Revision) -> Result<usize> {
+    pub(crate) async fn unreachable_reports(&self, term: Revision) -> Result<usize> {
         Ok(self
             .etcd
             .peek(UNREACHED_PREFIX)

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Mutex, time::Duration};
 use futures::{StreamExt, stream};
 use rotamax_base::{Buffer, Digest, ErrorKind};
 use rotamax_data::sections::{index_range, read_offsets};
-use rotamax_wire::{Failure, NodeName, Peer, Sources, SourcesAt, Ticket};
+use rotamax_wire::{Failure, FencingToken, NodeName, Peer, Sources, SourcesAt};
 
 use crate::{Node, transfer::staggered};
 
@@ -14,18 +14,18 @@ const MOST_TIMEOUTS_OF_WAITING: u32 = 5;
 
 /// For each task, the sources that have moved since it was started, and where they are now.
 #[derive(Default)]
-pub(crate) struct MovedSources(Mutex<BTreeMap<Ticket, BTreeMap<Digest, Peer>>>);
+pub(crate) struct MovedSources(Mutex<BTreeMap<FencingToken, BTreeMap<Digest, Peer>>>);
 
 impl MovedSources {
     /// Records what the leader has told one task.
-    pub fn note(&self, ticket: Ticket, moved: &[SourcesAt]) {
+    pub fn note(&self, token: FencingToken, moved: &[SourcesAt]) {
         let moves = moved.iter().flat_map(|at| at.objects.iter().map(|it| (it.1, at.peer.clone())));
-        self.0.lock().unwrap().entry(ticket).or_default().extend(moves);
+        self.0.lock().unwrap().entry(token).or_default().extend(moves);
     }
 
     /// Call it when the task is released.
-    pub fn forget(&self, ticket: Ticket) {
-        self.0.lock().unwrap().remove(&ticket);
+    pub fn forget(&self, token: FencingToken) {
+        self.0.lock().unwrap().remove(&token);
     }
 
     /// Call it when every task is released.
@@ -34,9 +34,9 @@ impl MovedSources {
     }
 
     /// The same objects, grouped by the nodes that have them now.
-    fn regroup(&self, ticket: Ticket, groups: Vec<SourcesAt>) -> Vec<SourcesAt> {
+    fn regroup(&self, token: FencingToken, groups: Vec<SourcesAt>) -> Vec<SourcesAt> {
         let tasks = self.0.lock().unwrap();
-        let Some(moved) = tasks.get(&ticket) else { return groups };
+        let Some(moved) = tasks.get(&token) else { return groups };
         let mut regrouped: BTreeMap<&NodeName, SourcesAt> = BTreeMap::new();
         for at in &groups {
             for &(position, digest) in &at.objects {
@@ -108,14 +108,14 @@ impl Gathered {
 /// and then call [`gather`](Self::gather).
 pub(crate) struct SourceReader<'a> {
     node: &'a Node,
-    ticket: Ticket,
+    token: FencingToken,
     sources: &'a Sources,
 }
 
 impl<'a> SourceReader<'a> {
-    /// `ticket` is the step's.
-    pub fn new(node: &'a Node, ticket: Ticket, sources: &'a Sources) -> Self {
-        Self { node, ticket, sources }
+    /// `token` is the step's.
+    pub fn new(node: &'a Node, token: FencingToken, sources: &'a Sources) -> Self {
+        Self { node, token, sources }
     }
 
     /// Finds where these sections lie in every source.
@@ -171,12 +171,12 @@ impl<'a> SourceReader<'a> {
         at_once: usize,
         read: impl Fn(SourcesAt) -> F,
     ) -> Result<Vec<T>, Failure> {
-        let Self { node, ticket, sources } = *self;
-        let timeout = MOST_TIMEOUTS_OF_WAITING * node.timeouts.silence;
+        let Self { node, token, sources } = *self;
+        let timeout = MOST_TIMEOUTS_OF_WAITING * node.timeouts.failure_timeout;
         let mut deadline = node.runtime.now() + timeout;
         let (mut unread, mut results) = (sources.nodes.to_vec(), Vec::new());
         loop {
-            let groups = node.tasks.moved_sources.regroup(ticket, std::mem::take(&mut unread));
+            let groups = node.tasks.moved_sources.regroup(token, std::mem::take(&mut unread));
             let attempt = |at: SourcesAt| {
                 let reading = read(at.clone());
                 async move {
@@ -184,7 +184,7 @@ impl<'a> SourceReader<'a> {
                     (at, began, result)
                 }
             };
-            let attempts = Vec::from_iter(staggered(groups, ticket).into_iter().map(attempt));
+            let attempts = Vec::from_iter(staggered(groups, token).into_iter().map(attempt));
             let mut attempts = stream::iter(attempts).buffer_unordered(at_once);
             let mut last_failure = None;
             while let Some((at, began, result)) = attempts.next().await {
@@ -203,7 +203,7 @@ impl<'a> SourceReader<'a> {
             match last_failure {
                 None => return Ok(results),
                 Some(failure) if node.runtime.now() >= deadline => return Err(failure),
-                Some(_) => node.runtime.sleep(node.timeouts.beat()).await,
+                Some(_) => node.runtime.sleep(node.timeouts.heartbeat()).await,
             }
         }
     }
@@ -213,9 +213,9 @@ impl<'a> SourceReader<'a> {
     /// the read has timed out although the leader hears the node, the link to it is broken.
     fn may_pass(&self, at: &SourcesAt, began: Duration, failure: &Failure) -> bool {
         let (node, now) = (self.node, self.node.runtime.now());
-        let places = node.tasks.moved_sources.regroup(self.ticket, vec![at.clone()]);
-        let has_broken_link = now >= began + node.timeouts.silence
-            && !node.late_peers.contains(&at.peer.name, now)
+        let places = node.tasks.moved_sources.regroup(self.token, vec![at.clone()]);
+        let has_broken_link = now >= began + node.timeouts.failure_timeout
+            && !node.suspected_peers.contains(&at.peer.name, now)
             && places.iter().any(|it| it.peer == at.peer);
         matches!(failure.error.kind, ErrorKind::Unavailable | ErrorKind::NotFound)
             && !has_broken_link

@@ -9,12 +9,12 @@ use tokio::sync::mpsc;
 
 use crate::{Node, election::Revision};
 
-/// How many waiting orders, or reports, are sent together.
+/// How many waiting commands, or reports, are sent together.
 pub(crate) const MESSAGES_AT_ONCE: usize = 64;
 
 /// What a node remembers from one session to the next.
 #[derive(Default)]
-pub(crate) struct Allegiance {
+pub(crate) struct FollowerState {
     /// It never goes back to an earlier one.
     pub term: Term,
     /// While it is in a session.
@@ -49,14 +49,14 @@ impl Reports {
 
 impl Node {
     pub(crate) fn note_epoch(&self, job: JobId, epoch: u32) {
-        let noted = &mut self.allegiance.lock().unwrap().epoch;
+        let noted = &mut self.follower.lock().unwrap().epoch;
         noted.take_if(|noted| (noted.0, noted.1) != (job, epoch));
         noted.get_or_insert((job, epoch, self.runtime.now()));
     }
 
     pub(crate) async fn follow_leaders(self: Arc<Self>) {
         let (mut known, mut waiting_since) = (None, self.runtime.now());
-        let mut complained_of = 0;
+        let mut reported_leader = 0;
         loop {
             let look = self.look_for_leader().await;
             let reaches_etcd = look.is_ok();
@@ -72,11 +72,11 @@ impl Node {
                     if matches!(error.kind, ErrorKind::NeedsRecovery | ErrorKind::BadInput) =>
                 {
                     known = None;
-                    let before = self.allegiance.lock().unwrap().obstacle.replace(error.clone());
+                    let before = self.follower.lock().unwrap().obstacle.replace(error.clone());
                     if before.as_ref() != Some(&error) {
                         tracing::error!("this node cannot lead: {error}");
                     }
-                    self.runtime.sleep(self.timeouts.beat()).await;
+                    self.runtime.sleep(self.timeouts.heartbeat()).await;
                 }
                 // The last leader may still be there for a node that has only lost etcd.
                 Err(error) => tracing::warn!("cannot reach etcd: {error}"),
@@ -93,16 +93,17 @@ impl Node {
                     }
                     Err(error) if error.kind == ErrorKind::BadInput => {
                         tracing::error!("{} refuses this node: {error}", leader.name);
-                        self.runtime.sleep(self.timeouts.silence).await;
+                        self.runtime.sleep(self.timeouts.failure_timeout).await;
                     }
                     Err(error) => {
                         tracing::debug!("cannot join {}: {error}", leader.name);
                         // A report that cannot reach etcd would only put off the next try.
                         let is_new = reaches_etcd
-                            && *term > complained_of
-                            && self.runtime.now() > waiting_since + 2 * self.timeouts.silence;
-                        if is_new && self.complain(*term).await.is_ok() {
-                            complained_of = *term;
+                            && *term > reported_leader
+                            && self.runtime.now()
+                                > waiting_since + 2 * self.timeouts.failure_timeout;
+                        if is_new && self.report_unreachable(*term).await.is_ok() {
+                            reported_leader = *term;
                         }
                     }
                 }
@@ -112,10 +113,12 @@ impl Node {
         }
     }
 
-    /// For at least `least_beats`, and up to `spread_beats` more.
-    async fn sleep_at_random(&self, least_beats: f64, spread_beats: f64) {
+    /// For at least `least_heartbeats`, and up to `spread_heartbeats` more.
+    async fn sleep_at_random(&self, least_heartbeats: f64, spread_heartbeats: f64) {
         let share = (self.runtime.random() % 1000) as f64 / 1000.0;
-        self.runtime.sleep(self.timeouts.beat().mul_f64(least_beats + spread_beats * share)).await;
+        self.runtime
+            .sleep(self.timeouts.heartbeat().mul_f64(least_heartbeats + spread_heartbeats * share))
+            .await;
     }
 
     /// A leader whose machine says that its process is gone is not worth waiting a lease for.
@@ -133,7 +136,7 @@ impl Node {
     }
 
     async fn look_for_leader(self: &Arc<Self>) -> Result<Option<(Peer, Revision)>> {
-        let is_leading = self.office.lock().unwrap().is_some();
+        let is_leading = self.leader_handle.lock().unwrap().is_some();
         match self.find_leader().await? {
             // It is this node before its restart, so there is no need to wait for the lease.
             Some((leader, term)) if leader.name == self.spec.peer.name && !is_leading => {
@@ -141,25 +144,25 @@ impl Node {
             }
             None if !is_leading => {}
             found => {
-                self.allegiance.lock().unwrap().obstacle = None;
+                self.follower.lock().unwrap().obstacle = None;
                 return Ok(found);
             }
         }
         self.check_alarm().await?;
-        if self.runtime.now() < self.allegiance.lock().unwrap().abstain_until {
+        if self.runtime.now() < self.follower.lock().unwrap().abstain_until {
             return Ok(None);
         }
-        self.allegiance.lock().unwrap().obstacle = None;
-        let Some(mandate) = self.campaign().await? else { return self.find_leader().await };
-        let term = mandate.fence.revision();
-        self.take_office(mandate).await?;
+        self.follower.lock().unwrap().obstacle = None;
+        let Some(election_result) = self.campaign().await? else { return self.find_leader().await };
+        let term = election_result.fence.revision();
+        self.become_leader(election_result).await?;
         Ok(Some((self.spec.peer.clone(), term)))
     }
 
     async fn join(&self, leader: &Peer) -> Result<Connection> {
         let hello = {
-            let allegiance = self.allegiance.lock().unwrap();
-            let (term, slice) = (allegiance.term, allegiance.slice);
+            let follower = self.follower.lock().unwrap();
+            let (term, slice) = (follower.term, follower.slice);
             Hello {
                 spec: self.spec.clone(),
                 cluster: self.store.cluster(),
@@ -168,7 +171,7 @@ impl Node {
                 held: self.tasks.open_accumulators(),
                 slice,
                 crashed_by: self.machine.crashed_by(),
-                epoch: allegiance.epoch.map(|(job, epoch, began)| {
+                epoch: follower.epoch.map(|(job, epoch, began)| {
                     (job, epoch, self.runtime.now().saturating_sub(began))
                 }),
             }
@@ -182,7 +185,7 @@ impl Node {
             let join = move || files.keep_only(cluster).and_then(|()| store.join_cluster(cluster));
             self.runtime.blocking(join).await?;
         }
-        self.allegiance.lock().unwrap().term = welcome.term;
+        self.follower.lock().unwrap().term = welcome.term;
         tracing::info!("following {} in term {}", leader.name, welcome.term);
         Ok(connection)
     }
@@ -192,39 +195,39 @@ impl Node {
         connection: Connection,
         leader: &Peer,
     ) -> Result<Infallible> {
-        // The leader has retired the last session's tickets, if it is even the same leader.
+        // The leader has retired the last session's fencing tokens, if it is even the same leader.
         self.tasks.release_all();
-        self.late_peers.forget_all();
+        self.suspected_peers.forget_all();
         // If the last session ended in a partition, TCP may take seconds to revive these.
         self.dialer.close_idle();
         let (reports, unsent) = Reports::channel();
         self.store.report_to(reports.clone());
-        self.allegiance.lock().unwrap().leader_address = Some(leader.address.clone());
+        self.follower.lock().unwrap().leader_address = Some(leader.address.clone());
         let ended = tokio::select! {
             biased;
-            ended = self.take_orders(connection.receiver, &reports) => ended,
+            ended = self.take_commands(connection.receiver, &reports) => ended,
             ended = send_reports(connection.sender, unsent) => ended,
-            ended = self.beat(&reports) => ended,
+            ended = self.heartbeat(&reports) => ended,
         };
-        self.allegiance.lock().unwrap().leader_address = None;
+        self.follower.lock().unwrap().leader_address = None;
         ended
     }
 
-    async fn take_orders(
+    async fn take_commands(
         self: &Arc<Self>,
         mut receiver: Receiver,
         reports: &Reports,
     ) -> Result<Infallible> {
         loop {
-            self.obey(receiver.receive().await?, reports);
+            self.execute(receiver.receive().await?, reports);
         }
     }
 
-    async fn beat(&self, reports: &Reports) -> Result<Infallible> {
+    async fn heartbeat(&self, reports: &Reports) -> Result<Infallible> {
         loop {
             self.store.watchdog().check()?;
-            reports.send(Report::Beat(self.meters()));
-            self.runtime.sleep(self.timeouts.beat()).await;
+            reports.send(Report::Heartbeat(self.metrics()));
+            self.runtime.sleep(self.timeouts.heartbeat()).await;
         }
     }
 }

@@ -8,24 +8,24 @@ use std::{
 use rotamax_base::{Error, ErrorKind};
 use rotamax_data::{Part, Summary, list_parts};
 use rotamax_wire::{
-    Destination, Failure, IngestStep, ListParts, Object, Sources, Step, StepOutput, StoredSummary,
-    Ticket,
+    Destination, Failure, FencingToken, IngestStep, ListParts, Object, Sources, Step, StepOutput,
+    StoredSummary,
 };
 
 use crate::{
     Node,
     exchange::{Gathered, Indexes, SourceReader},
-    memory::Lease,
+    memory::MemoryPermit,
     numbering, shuffle,
 };
 
 /// What every step has: its node, the fencing token that pins what it saves, and its memory permit.
 pub(crate) struct StepContext {
     pub node: Arc<Node>,
-    pub ticket: Ticket,
+    pub token: FencingToken,
     /// It is shared with the threads that work for the step, so that the memory stays taken until
     /// they have finished, even if the step is stopped first.
-    permit: Arc<std::sync::Mutex<Lease>>,
+    permit: Arc<std::sync::Mutex<MemoryPermit>>,
 }
 
 impl StepContext {
@@ -48,7 +48,7 @@ impl StepContext {
         sections: Range<u32>,
         other_bytes: impl FnOnce(&Indexes) -> u64,
     ) -> Result<Arc<Gathered>, Failure> {
-        let reader = SourceReader::new(&self.node, self.ticket, sources);
+        let reader = SourceReader::new(&self.node, self.token, sources);
         let indexes = reader.indexes(sections).await?;
         self.reserve(indexes.memory_bytes() + other_bytes(&indexes))?;
         reader.gather(indexes).await.map(Arc::new)
@@ -59,7 +59,7 @@ impl StepContext {
     where
         B: Deref<Target = [u8]> + Send + Sync + 'static,
     {
-        self.node.save(Arc::new(bytes), to, self.ticket).await
+        self.node.save(Arc::new(bytes), to, self.token).await
     }
 }
 
@@ -80,19 +80,19 @@ impl Node {
     /// Runs any step, once this much memory is free for it.
     pub(crate) async fn run_step(
         self: &Arc<Self>,
-        ticket: Ticket,
+        token: FencingToken,
         step: IngestStep,
         memory_bytes: u64,
     ) -> Result<StepOutput, Failure> {
-        let permit = self.memory.lease(memory_bytes).await?;
-        let context = |permit: Lease| StepContext {
+        let permit = self.memory.permit(memory_bytes).await?;
+        let context = |permit: MemoryPermit| StepContext {
             node: self.clone(),
-            ticket,
+            token,
             permit: Arc::new(permit.into()),
         };
         match &step {
             IngestStep::ListParts(it) => output_of(&**it, list(context(permit), it)).await,
-            IngestStep::Parse(it) => output_of(&**it, self.parse(ticket, it, permit)).await,
+            IngestStep::Parse(it) => output_of(&**it, self.parse(token, it, permit)).await,
             IngestStep::MergeSummaries(it) => {
                 output_of(&**it, numbering::merge_summaries(context(permit), it)).await
             }
@@ -118,12 +118,12 @@ impl Node {
                 output_of(&**it, shuffle::order(context(permit), it)).await
             }
             IngestStep::MakeSchedule(it) => {
-                output_of(&**it, self.make_schedule(ticket, it, permit)).await
+                output_of(&**it, self.make_schedule(token, it, permit)).await
             }
             IngestStep::ReadSchedule(it) => {
                 output_of(&**it, self.describe_schedule(&it.schedule)).await
             }
-            IngestStep::Inherit(it) => output_of(&**it, self.inherit(ticket, it, permit)).await,
+            IngestStep::Inherit(it) => output_of(&**it, self.inherit(token, it, permit)).await,
             IngestStep::Validate(it) => output_of(&**it, self.validate(it, permit)).await,
         }
     }
@@ -133,11 +133,11 @@ impl Node {
         &self,
         summary: Summary,
         to: &Destination,
-        ticket: Ticket,
+        token: FencingToken,
     ) -> Result<StoredSummary, Failure> {
         let memory_bytes = summary.memory_bytes() as u64;
         let bytes = self.runtime.blocking(move || summary.to_bytes()).await;
-        Ok(StoredSummary { object: self.save(Arc::new(bytes), to, ticket).await?, memory_bytes })
+        Ok(StoredSummary { object: self.save(Arc::new(bytes), to, token).await?, memory_bytes })
     }
 }
 

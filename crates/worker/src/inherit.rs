@@ -9,15 +9,15 @@ use rotamax_base::{Buffer, Error};
 use rotamax_data::{CatalogueHeader, FeatureMatcher};
 use rotamax_model::Inheritance;
 use rotamax_planner::PAGES_AT_ONCE;
-use rotamax_wire::{Failure, Inherit, Located, Object, ParentModel, Ticket};
+use rotamax_wire::{Failure, FencingToken, Inherit, Located, Object, ParentModel};
 
-use crate::{Node, memory::Lease};
+use crate::{Node, memory::MemoryPermit};
 
 /// What making any block needs. It carries the memory permit to whichever thread is doing the work.
 struct Inheriting {
     schedule: Schedule,
     inheritance: Inheritance,
-    lease: Lease,
+    permit: MemoryPermit,
 }
 
 impl Node {
@@ -25,15 +25,15 @@ impl Node {
     pub(crate) async fn parent_blocks(
         &self,
         parent: &ParentModel,
-        lease: &mut Lease,
+        permit: &mut MemoryPermit,
     ) -> Result<Vec<ParentBlock>, Failure> {
-        let (inheritance, _) = self.match_classes(parent, lease).await?;
+        let (inheritance, _) = self.match_classes(parent, permit).await?;
         // A schedule takes a few times its stored size once it is read, and so does the result.
         let held_bytes = inheritance.memory_bytes() as u64 + 4 * parent.schedule.object.bytes;
         // All blocks have the same calibration, so the smallest one is read to find it.
         let smallest = parent.blocks.iter().min_by_key(|block| block.object.bytes);
         let smallest = smallest.ok_or_else(|| Error::damaged("the parent has no class blocks"))?;
-        lease.grow_to(held_bytes + smallest.object.bytes)?;
+        permit.grow_to(held_bytes + smallest.object.bytes)?;
         let calibration = ClassBlock::from_buffer(self.fetch(smallest).await?)?.calibration();
         let schedule = self.fetch(&parent.schedule).await?;
         let sizes = Vec::from_iter(parent.blocks.iter().map(|block| block.object.bytes));
@@ -53,14 +53,14 @@ impl Node {
     /// Makes and saves the step's class blocks, and returns them in order.
     pub(crate) async fn inherit(
         &self,
-        ticket: Ticket,
+        token: FencingToken,
         step: &Inherit,
-        mut lease: Lease,
+        mut permit: MemoryPermit,
     ) -> Result<Vec<Object>, Failure> {
-        let inheritance = self.match_parent(&step.parent, &mut lease).await?;
+        let inheritance = self.match_parent(&step.parent, &mut permit).await?;
         let schedule = self.fetch(&step.schedule).await?;
         let schedule = self.runtime.blocking(move || Schedule::from_bytes(&schedule)).await?;
-        let mut work = Inheriting { schedule, inheritance, lease };
+        let mut work = Inheriting { schedule, inheritance, permit };
         let mut saved = Vec::new();
         for class_block in step.class_blocks.clone() {
             let mut parent = None;
@@ -72,7 +72,7 @@ impl Node {
             let make = move || work.make_block(class_block, parent).map(|block| (work, block));
             let block;
             (work, block) = self.runtime.blocking(make).await?;
-            saved.push(self.save(Arc::new(block.into_buffer()), &step.to, ticket).await?);
+            saved.push(self.save(Arc::new(block.into_buffer()), &step.to, token).await?);
         }
         Ok(saved)
     }
@@ -81,9 +81,9 @@ impl Node {
     async fn match_classes(
         &self,
         parent: &ParentModel,
-        lease: &mut Lease,
+        permit: &mut MemoryPermit,
     ) -> Result<(Inheritance, [CatalogueHeader; 2]), Failure> {
-        lease.grow_to(parent.headers_bytes)?;
+        permit.grow_to(parent.headers_bytes)?;
         let (Some(child), Some(parent)) =
             (parent.child_catalogue.first(), parent.catalogue.first())
         else {
@@ -102,15 +102,15 @@ impl Node {
     async fn match_parent(
         &self,
         model: &ParentModel,
-        lease: &mut Lease,
+        permit: &mut MemoryPermit,
     ) -> Result<Inheritance, Failure> {
-        let (classes, [child, parent]) = self.match_classes(model, lease).await?;
+        let (classes, [child, parent]) = self.match_classes(model, permit).await?;
         let (child_pages, parent_pages) = (&model.child_catalogue[1..], &model.catalogue[1..]);
         let pages: Vec<&Located> = child_pages.iter().chain(parent_pages).collect();
         let page_bytes = pages.iter().map(|page| page.object.bytes).max().unwrap_or(0);
         let table_bytes =
             FeatureMatcher::most_memory_bytes(child.stats().shape, parent.stats().shape);
-        lease.grow_to(model.headers_bytes + table_bytes + PAGES_AT_ONCE as u64 * page_bytes)?;
+        permit.grow_to(model.headers_bytes + table_bytes + PAGES_AT_ONCE as u64 * page_bytes)?;
 
         let mut matcher = self.runtime.blocking(move || FeatureMatcher::new(child, parent)).await;
         let mut fetches = stream::iter(Vec::from_iter(pages.iter().map(|page| self.fetch(page))))
@@ -132,7 +132,7 @@ impl Inheriting {
     /// Makes sure of this much memory beside the schedule and the inheritance.
     fn reserve(&mut self, bytes: u64) -> Result<(), Failure> {
         let held = self.schedule.memory_bytes() + self.inheritance.memory_bytes();
-        self.lease.grow_to(held as u64 + bytes)
+        self.permit.grow_to(held as u64 + bytes)
     }
 
     fn make_block(&mut self, index: u32, parent: Option<Buffer>) -> Result<ClassBlock, Failure> {

@@ -11,16 +11,17 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::Fuse, stream::FuturesUnordered};
 use rotamax_base::{Caller, Error, ErrorKind, Result};
-use rotamax_leader::{Action, Attendance, Event, Leader, QuestionId, SessionId};
+use rotamax_leader::{Action, Event, Leader, MembershipSummary, RequestId, SessionId};
 use rotamax_runtime::{Connection, LeaseId, MAX_FRAME_BYTES, Receiver, Sender, check_message_size};
 use rotamax_wire::{
-    Answer, Hello, History, Order, Position, Question, Report, Welcome, limits::MAX_MESSAGE_BYTES,
+    ClientRequest, ClientResponse, Command, Hello, LogPosition, RecordLineage, Report, Welcome,
+    limits::MAX_MESSAGE_BYTES,
 };
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     Node,
-    election::{Fence, Mandate, Revision},
+    election::{ElectionResult, Fence, Revision},
     follow::MESSAGES_AT_ONCE,
     records::{Alarm, Replicator},
 };
@@ -32,79 +33,80 @@ const _: () = assert!(MAX_MESSAGE_BYTES <= MAX_FRAME_BYTES, "admission counts on
 
 /// The way in to the leader that runs on this node.
 #[derive(Clone)]
-pub(crate) struct Office {
-    letters: mpsc::Sender<Letter>,
+pub(crate) struct LeaderHandle {
+    messages: mpsc::Sender<Message>,
     next_id: Arc<AtomicU64>,
     safe_position: SafePosition,
 }
 
 /// How far the records are saved on the nodes' disks. Every session passes it on to its node.
-type SafePosition = Arc<Mutex<Option<Position>>>;
+type SafePosition = Arc<Mutex<Option<LogPosition>>>;
 
 /// An event, and where any reply to it goes.
-enum Letter {
+enum Message {
     Plain(Event),
     Join(SessionId, Box<Hello>, SessionEnd),
-    Ask(QuestionId, Caller, Question, oneshot::Sender<Result<Answer>>),
+    Ask(RequestId, Caller, ClientRequest, oneshot::Sender<Result<ClientResponse>>),
 }
 
 struct SessionEnd {
     welcome: Option<oneshot::Sender<Result<Welcome>>>,
-    /// At most an order or two for each task, and a stalled worker is dropped after one silence.
-    orders: mpsc::UnboundedSender<Order>,
+    /// At most a command or two for each task, and a stalled worker is dropped after one failure
+    /// timeout.
+    commands: mpsc::UnboundedSender<Command>,
 }
 
-fn out_of_office<T>(_: T) -> Error {
+fn stepped_down<T>(_: T) -> Error {
     Error::unavailable("the leader has stepped down")
 }
 
-impl Office {
+impl LeaderHandle {
     fn new_id(&self) -> u64 {
         self.next_id.fetch_add(1, Ordering::Relaxed)
     }
 
-    async fn post(&self, letter: Letter) -> Result<()> {
-        self.letters.send(letter).await.map_err(out_of_office)
+    async fn send(&self, message: Message) -> Result<()> {
+        self.messages.send(message).await.map_err(stepped_down)
     }
 
-    pub async fn ask(&self, caller: Caller, question: Question) -> Result<Answer> {
-        let (reply, answer) = oneshot::channel();
-        self.post(Letter::Ask(self.new_id(), caller, question, reply)).await?;
-        answer.await.map_err(out_of_office)?
+    pub async fn ask(&self, caller: Caller, request: ClientRequest) -> Result<ClientResponse> {
+        let (reply, response) = oneshot::channel();
+        self.send(Message::Ask(self.new_id(), caller, request, reply)).await?;
+        response.await.map_err(stepped_down)?
     }
 }
 
 /// The leader, and those who are waiting to hear from it.
-struct Desk {
+struct LeaderDriver {
     leader: Leader,
     sessions: BTreeMap<SessionId, SessionEnd>,
-    askers: BTreeMap<QuestionId, oneshot::Sender<Result<Answer>>>,
+    waiting_clients: BTreeMap<RequestId, oneshot::Sender<Result<ClientResponse>>>,
     replicator: Replicator,
-    /// Answers and removals, each with the position that must be safe before it goes out.
-    held: VecDeque<(Position, Action)>,
+    /// Responses and removals, each with the position that must be safe before it goes out.
+    held: VecDeque<(LogPosition, Action)>,
     /// The failures of tasks that could not be sent, which the leader has yet to hear of.
     unsent_tasks: Vec<Event>,
     safe_position: SafePosition,
 }
 
-impl Desk {
-    fn open(&mut self, letter: Letter) -> Result<Event, Alarm> {
-        Ok(match letter {
-            Letter::Plain(event) => {
+impl LeaderDriver {
+    fn open(&mut self, message: Message) -> Result<Event, Alarm> {
+        Ok(match message {
+            Message::Plain(event) => {
                 if let Event::Left(session) = event {
                     self.sessions.remove(&session);
                     self.replicator.remove(session);
                 }
                 event
             }
-            Letter::Join(session, mut hello, end) => {
+            Message::Join(session, mut hello, end) => {
                 self.replicator.admit(session, &mut hello)?;
                 self.sessions.insert(session, end);
                 Event::Joined(session, hello)
             }
-            Letter::Ask(id, caller, question, reply) => {
-                self.askers.insert(id, reply);
-                Event::Asked(id, caller, question)
+            Message::Ask(id, caller, request, reply) => {
+                self.waiting_clients.insert(id, reply);
+                Event::Asked(id, caller, request)
             }
         })
     }
@@ -112,13 +114,13 @@ impl Desk {
     /// Holds back whatever would be wrong or harmful if etcd then lost the records behind it.
     fn deliver_or_hold(&mut self, mut action: Action) {
         let must_wait = match &mut action {
-            Action::Answer(_, Ok(Answer::Cluster(view))) => {
+            Action::ClientResponse(_, Ok(ClientResponse::Cluster(view))) => {
                 let safe = self.safe_position.lock().unwrap().unwrap_or(self.replicator.position());
                 view.record_replicas = self.replicator.replicas_at(safe) as u64;
                 false
             }
-            Action::Answer(_, Err(error)) => error.kind != ErrorKind::Unavailable,
-            Action::Answer(..) | Action::Order(_, Order::Remove(_)) => true,
+            Action::ClientResponse(_, Err(error)) => error.kind != ErrorKind::Unavailable,
+            Action::ClientResponse(..) | Action::Command(_, Command::Remove(_)) => true,
             _ => false,
         };
         if must_wait {
@@ -129,7 +131,7 @@ impl Desk {
     }
 
     /// The records are safe up to this position.
-    fn release(&mut self, safe: Option<Position>) {
+    fn release(&mut self, safe: Option<LogPosition>) {
         let safe = {
             let mut shared = self.safe_position.lock().unwrap();
             *shared = safe.max(*shared);
@@ -146,23 +148,25 @@ impl Desk {
             Action::Welcome(session, welcome) => {
                 self.sessions.get_mut(&session)?.welcome.take()?.send(welcome).ok()
             }
-            Action::Order(session, order) => {
+            Action::Command(session, command) => {
                 // A task that is too long to send fails, and the session goes on with the others.
-                if let Order::Start(ticket, ..) = order
-                    && let Err(error) = check_message_size(&order)
+                if let Command::Start(token, ..) = command
+                    && let Err(error) = check_message_size(&command)
                 {
                     let failure = error.at("a task names too many files or blocks").into();
                     self.unsent_tasks
-                        .push(Event::Reported(session, Report::Finished(ticket, Err(failure))));
+                        .push(Event::Reported(session, Report::Finished(token, Err(failure))));
                     return None;
                 }
-                self.sessions.get(&session)?.orders.send(order).ok()
+                self.sessions.get(&session)?.commands.send(command).ok()
             }
             Action::Close(session) => {
                 self.replicator.remove(session);
                 self.sessions.remove(&session).map(drop)
             }
-            Action::Answer(id, answer) => self.askers.remove(&id)?.send(answer).ok(),
+            Action::ClientResponse(id, response) => {
+                self.waiting_clients.remove(&id)?.send(response).ok()
+            }
             Action::Transact { .. } => unreachable!("transactions go to etcd"),
         }
     }
@@ -170,27 +174,30 @@ impl Desk {
 
 impl Node {
     /// Starts leading. If this node cannot lead with these records, it gives up the leader key.
-    pub(crate) async fn take_office(self: &Arc<Self>, mandate: Mandate) -> Result<()> {
-        let lease = mandate.lease;
-        let taken = self.start_leader(mandate).await;
+    pub(crate) async fn become_leader(
+        self: &Arc<Self>,
+        election_result: ElectionResult,
+    ) -> Result<()> {
+        let lease = election_result.lease;
+        let taken = self.start_leader(election_result).await;
         if taken.is_err() {
             let _ = self.etcd.revoke(lease).await;
         }
         taken
     }
 
-    async fn start_leader(self: &Arc<Self>, mandate: Mandate) -> Result<()> {
-        let Mandate { fence, lease, records } = mandate;
+    async fn start_leader(self: &Arc<Self>, election_result: ElectionResult) -> Result<()> {
+        let ElectionResult { fence, lease, records } = election_result;
         let (now, name) = (self.runtime.now(), self.spec.peer.name.clone());
-        let history = records.history().inspect_err(|_| self.abstain())?;
-        let history = history.unwrap_or_else(|| History::new(self.runtime.random()));
+        let lineage = records.lineage().inspect_err(|_| self.abstain())?;
+        let lineage = lineage.unwrap_or_else(|| RecordLineage::new(self.runtime.random()));
         let (cluster, term) =
-            (history.position().cluster(), history.position().term_at(fence.revision()));
+            (lineage.position().cluster(), lineage.position().term_at(fence.revision()));
         let own = self.disk_positions().latest;
-        if let Err(alarm) = Alarm::check(&name, own, &records, &history) {
+        if let Err(alarm) = Alarm::check(&name, own, &records, &lineage) {
             return Err(self.raise_alarm(fence, alarm).await);
         }
-        if own.is_some_and(|own| own.cluster() != cluster && !history.has_replaced(own.cluster())) {
+        if own.is_some_and(|own| own.cluster() != cluster && !lineage.has_replaced(own.cluster())) {
             self.abstain();
             return Err(Error::bad_input(
                 "its disk belongs to another cluster than etcd's records",
@@ -203,30 +210,30 @@ impl Node {
             .inspect_err(|_| self.abstain())?;
         leader.set_unix_time(self.runtime.unix_time());
         tracing::info!("leading in term {term}");
-        let (letters, inbox) = mpsc::channel(MAX_EVENTS);
-        let desk = Desk {
+        let (messages, inbox) = mpsc::channel(MAX_EVENTS);
+        let driver = LeaderDriver {
             leader,
             sessions: BTreeMap::new(),
-            askers: BTreeMap::new(),
-            replicator: Replicator::new(records, history, term, fence.owner(), self.timeouts),
+            waiting_clients: BTreeMap::new(),
+            replicator: Replicator::new(records, lineage, term, fence.owner(), self.timeouts),
             held: VecDeque::new(),
             unsent_tasks: Vec::new(),
             safe_position: SafePosition::default(),
         };
-        let safe_position = desk.safe_position.clone();
-        *self.office.lock().unwrap() =
-            Some(Office { letters, next_id: Arc::default(), safe_position });
+        let safe_position = driver.safe_position.clone();
+        *self.leader_handle.lock().unwrap() =
+            Some(LeaderHandle { messages, next_id: Arc::default(), safe_position });
         let node = self.clone();
         self.runtime.spawn_boxed(Box::pin(async move {
-            let attendance = Mutex::new(desk.leader.attendance());
+            let membership_summary = Mutex::new(driver.leader.membership_summary());
             let Err(why) = tokio::select! {
                 biased;
                 ended = node.keep_lease(lease) => ended,
-                ended = node.stay_reachable(fence.revision(), &attendance) => ended,
-                ended = node.lead(fence, desk, inbox, &attendance) => ended,
+                ended = node.stay_reachable(fence.revision(), &membership_summary) => ended,
+                ended = node.lead(fence, driver, inbox, &membership_summary) => ended,
             };
             tracing::warn!("no longer leading term {term}: {why}");
-            *node.office.lock().unwrap() = None;
+            *node.leader_handle.lock().unwrap() = None;
             let _ = node.etcd.revoke(lease).await;
         }));
         Ok(())
@@ -235,48 +242,49 @@ impl Node {
     async fn lead(
         self: &Arc<Self>,
         fence: Fence,
-        mut desk: Desk,
-        mut inbox: mpsc::Receiver<Letter>,
-        attendance: &Mutex<Attendance>,
+        mut driver: LeaderDriver,
+        mut inbox: mpsc::Receiver<Message>,
+        membership_summary: &Mutex<MembershipSummary>,
     ) -> Result<Infallible> {
         let mut transaction = Box::pin(Fuse::terminated());
         let mut updates = FuturesUnordered::new();
-        let mut letters = Vec::new();
+        let mut messages = Vec::new();
         loop {
-            for action in desk.leader.advance(self.runtime.now()) {
+            for action in driver.leader.advance(self.runtime.now()) {
                 match action {
                     Action::Transact { sequence, writes } => {
-                        let changes = desk.replicator.begin(writes);
+                        let changes = driver.replicator.begin(writes);
                         transaction.set(self.clone().write_fenced(fence, sequence, changes).fuse())
                     }
-                    action => desk.deliver_or_hold(action),
+                    action => driver.deliver_or_hold(action),
                 }
             }
             // Until the nodes have had time to join, one of them may yet show that etcd has gone back.
-            if desk.leader.is_settled() {
+            if driver.leader.is_settled() {
                 let send = |update| async move { (self.send_update(&update).await, update) };
-                updates
-                    .extend(desk.replicator.next_updates(self.runtime.now()).into_iter().map(send));
-                desk.release(desk.replicator.safe_position(self.runtime.now()));
+                updates.extend(
+                    driver.replicator.next_updates(self.runtime.now()).into_iter().map(send),
+                );
+                driver.release(driver.replicator.safe_position(self.runtime.now()));
             }
-            *attendance.lock().unwrap() = desk.leader.attendance();
+            *membership_summary.lock().unwrap() = driver.leader.membership_summary();
             tokio::select! {
                 biased;
                 written = &mut transaction => {
                     written?;
-                    desk.replicator.confirm();
-                    letters.push(Letter::Plain(Event::Confirmed));
+                    driver.replicator.confirm();
+                    messages.push(Message::Plain(Event::Confirmed));
                 }
                 Some((result, update)) = updates.next() => {
-                    desk.replicator.finish(self.runtime.now(), &update, result);
+                    driver.replicator.finish(self.runtime.now(), &update, result);
                 }
-                _ = inbox.recv_many(&mut letters, MAX_EVENTS) => {}
-                () = self.runtime.sleep(self.timeouts.beat() / 4) => {}
+                _ = inbox.recv_many(&mut messages, MAX_EVENTS) => {}
+                () = self.runtime.sleep(self.timeouts.heartbeat() / 4) => {}
             }
-            letters.extend(desk.unsent_tasks.drain(..).map(Letter::Plain));
-            for letter in letters.drain(..) {
-                match desk.open(letter) {
-                    Ok(event) => desk.leader.handle(self.runtime.now(), event),
+            messages.extend(driver.unsent_tasks.drain(..).map(Message::Plain));
+            for message in messages.drain(..) {
+                match driver.open(message) {
+                    Ok(event) => driver.leader.handle(self.runtime.now(), event),
                     Err(alarm) => return Err(self.raise_alarm(fence, alarm).await),
                 }
             }
@@ -291,15 +299,15 @@ impl Node {
                 Ok(true) => renewed_at = self.runtime.now(),
                 Ok(false) => break,
                 // etcd extends every lease when it elects a leader of its own, so this one may live.
-                Err(error) if self.runtime.now() > renewed_at + 2 * self.timeouts.lease => {
+                Err(error) if self.runtime.now() > renewed_at + 2 * self.timeouts.etcd_lease => {
                     return Err(error);
                 }
                 Err(error) => tracing::warn!("cannot renew the leader's lease: {error}"),
             }
-            self.runtime.sleep(self.timeouts.lease / 8).await;
+            self.runtime.sleep(self.timeouts.etcd_lease / 8).await;
         }
-        // A transaction that is on its way gets its answer, so that its rejection is on record.
-        self.runtime.sleep(self.timeouts.beat()).await;
+        // A transaction that is on its way gets its response, so that its rejection is on record.
+        self.runtime.sleep(self.timeouts.heartbeat()).await;
         Err(Error::fenced("its lease has expired"))
     }
 
@@ -309,18 +317,22 @@ impl Node {
     async fn stay_reachable(
         &self,
         term: Revision,
-        attendance: &Mutex<Attendance>,
+        membership_summary: &Mutex<MembershipSummary>,
     ) -> Result<Infallible> {
-        const SILENCES_STALLED: u32 = 5;
+        const FAILURE_TIMEOUTS_STALLED: u32 = 5;
         let mut stalls = 0;
         loop {
-            self.runtime.sleep(self.timeouts.silence).await;
-            let Attendance { up, known, needs_the_rest, is_stalled } = *attendance.lock().unwrap();
+            self.runtime.sleep(self.timeouts.failure_timeout).await;
+            let MembershipSummary { up, known, needs_the_rest, is_stalled } =
+                *membership_summary.lock().unwrap();
             stalls = if is_stalled { stalls + 1 } else { 0 };
-            let has_stalled = stalls >= SILENCES_STALLED;
+            let has_stalled = stalls >= FAILURE_TIMEOUTS_STALLED;
             let most_borne = if has_stalled { 0 } else { up.saturating_sub(needs_the_rest.into()) };
             if (has_stalled || 2 * up <= known)
-                && self.complaints(term).await.is_ok_and(|complaints| complaints > most_borne)
+                && self
+                    .unreachable_reports(term)
+                    .await
+                    .is_ok_and(|unreachable_reports| unreachable_reports > most_borne)
             {
                 self.abstain();
                 return Err(Error::unavailable("nodes that it needs cannot reach it"));
@@ -333,65 +345,67 @@ impl Node {
         connection: &mut Connection,
         hello: Box<Hello>,
     ) -> Result<()> {
-        let Some(office) = self.office.lock().unwrap().clone() else {
-            return connection.reply::<Welcome>(Err(out_of_office(()))).await;
+        let Some(leader_handle) = self.leader_handle.lock().unwrap().clone() else {
+            return connection.reply::<Welcome>(Err(stepped_down(()))).await;
         };
-        let (session, (welcome, welcomed), (orders, unsent)) =
-            (office.new_id(), oneshot::channel(), mpsc::unbounded_channel());
-        office
-            .post(Letter::Join(session, hello, SessionEnd { welcome: Some(welcome), orders }))
+        let (session, (welcome, welcomed), (commands, unsent)) =
+            (leader_handle.new_id(), oneshot::channel(), mpsc::unbounded_channel());
+        leader_handle
+            .send(Message::Join(session, hello, SessionEnd { welcome: Some(welcome), commands }))
             .await?;
         let run = async {
-            let welcome = connection.keep_waiting(welcomed).await?.map_err(out_of_office).flatten();
+            let welcome = connection.keep_waiting(welcomed).await?.map_err(stepped_down).flatten();
             connection.reply(welcome.clone()).await?;
             welcome?;
             tokio::select! {
                 biased;
-                ended = self.send_orders(&mut connection.sender, unsent, &office) => ended,
-                ended = take_reports(&mut connection.receiver, &office, session) => ended,
+                ended = self.send_commands(&mut connection.sender, unsent, &leader_handle) => ended,
+                ended = take_reports(&mut connection.receiver, &leader_handle, session) => ended,
             }
         };
         let Err(why) = run.await;
-        office.post(Letter::Plain(Event::Left(session))).await?;
+        leader_handle.send(Message::Plain(Event::Left(session))).await?;
         Err(why)
     }
 
-    async fn send_orders(
+    async fn send_commands(
         &self,
         sender: &mut Sender,
-        mut unsent: mpsc::UnboundedReceiver<Order>,
-        office: &Office,
+        mut unsent: mpsc::UnboundedReceiver<Command>,
+        leader_handle: &LeaderHandle,
     ) -> Result<Infallible> {
         let (mut told, mut next_telling) = (None, self.runtime.now());
         loop {
-            let mut orders = Vec::new();
+            let mut commands = Vec::new();
             tokio::select! {
                 biased;
-                _ = unsent.recv_many(&mut orders, MESSAGES_AT_ONCE) => {}
-                () = async { self.runtime.sleep(self.timeouts.beat()).await } => {
-                    orders.push(Order::Beat);
+                _ = unsent.recv_many(&mut commands, MESSAGES_AT_ONCE) => {}
+                () = async { self.runtime.sleep(self.timeouts.heartbeat()).await } => {
+                    commands.push(Command::Heartbeat);
                 }
             }
-            if orders.is_empty() {
-                return Err(out_of_office(()));
+            if commands.is_empty() {
+                return Err(stepped_down(()));
             }
             // At most once a heartbeat, because the node writes it to its disk.
-            let position = *office.safe_position.lock().unwrap();
+            let position = *leader_handle.safe_position.lock().unwrap();
             if position != told && self.runtime.now() >= next_telling {
-                (told, next_telling) = (position, self.runtime.now() + self.timeouts.beat());
-                orders.extend(position.map(Order::Position));
+                (told, next_telling) = (position, self.runtime.now() + self.timeouts.heartbeat());
+                commands.extend(position.map(Command::LogPosition));
             }
-            sender.send_all(&orders).await?;
+            sender.send_all(&commands).await?;
         }
     }
 }
 
 async fn take_reports(
     receiver: &mut Receiver,
-    office: &Office,
+    leader_handle: &LeaderHandle,
     session: SessionId,
 ) -> Result<Infallible> {
     loop {
-        office.post(Letter::Plain(Event::Reported(session, receiver.receive().await?))).await?;
+        leader_handle
+            .send(Message::Plain(Event::Reported(session, receiver.receive().await?)))
+            .await?;
     }
 }

@@ -1,4 +1,5 @@
-//! The end of an epoch: the holders' mass for some example blocks becomes their next normalizers.
+//! The end of an epoch: the slice replicas' mass for some example blocks becomes their next
+//! normalizers.
 
 use std::{
     ops::Range,
@@ -8,7 +9,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use rotamax_algorithm::{LossSum, pack_normalizers};
 use rotamax_base::{Buffer, Error};
-use rotamax_wire::{Failure, Merge, Outcome, Peer, Pull, Ticket};
+use rotamax_wire::{Failure, FencingToken, Merge, Outcome, Peer, Pull};
 
 use crate::{
     Node,
@@ -17,8 +18,12 @@ use crate::{
 };
 
 impl Node {
-    /// Adds up the slice's accumulators for a run of example blocks, and saves one span.
-    pub(crate) async fn merge(&self, ticket: Ticket, merge: Merge) -> Result<Outcome, Failure> {
+    /// Adds up the slice's accumulators for a run of example blocks, and saves one shard.
+    pub(crate) async fn merge(
+        &self,
+        token: FencingToken,
+        merge: Merge,
+    ) -> Result<Outcome, Failure> {
         let Merge { accumulator, blocks, sources, to } = merge;
         let own = self.tasks.accumulators.get(accumulator)?;
         let (held, run) = (own.clone(), blocks.clone());
@@ -27,7 +32,7 @@ impl Node {
         let others = sources.iter().filter(|(_, source)| *source != accumulator);
         let pulls =
             others.map(|(peer, source)| self.add_mass(peer, *source, blocks.clone(), &totals));
-        let pulls = stream::iter(staggered(pulls, ticket)).buffer_unordered(self.calls_at_once());
+        let pulls = stream::iter(staggered(pulls, token)).buffer_unordered(self.calls_at_once());
         pulls.try_collect::<()>().await?;
 
         // The next epoch is waiting, so every thread takes some of the example blocks.
@@ -50,15 +55,15 @@ impl Node {
                 Err(problem) => return Ok(Outcome::Miscounted(problem)),
             }
         }
-        let span = self.runtime.blocking(move || rotamax_data::sections::join(packed)).await;
-        Ok(Outcome::Merged { normalizers: self.save(Arc::new(span), &to, ticket).await?, loss })
+        let shard = self.runtime.blocking(move || rotamax_data::sections::join(packed)).await;
+        Ok(Outcome::Merged { normalizers: self.save(Arc::new(shard), &to, token).await?, loss })
     }
 
-    /// Adds one other holder's sums to `totals`, which has an entry for each of `blocks`.
+    /// Adds one other replica's sums to `totals`, which has an entry for each of `blocks`.
     async fn add_mass(
         &self,
         peer: &Peer,
-        accumulator: Ticket,
+        accumulator: FencingToken,
         blocks: Range<u32>,
         totals: &Mutex<Vec<Sum>>,
     ) -> Result<(), Failure> {
@@ -76,8 +81,9 @@ impl Node {
 fn finish(own: &Accumulator, (block, total): (u32, Sum)) -> Result<(Vec<u8>, LossSum), String> {
     let (slice, epoch) = (own.slice(), own.epoch());
     let miscounted = |problem| format!("{problem} for example block {block} in epoch {epoch}");
-    let (old, tallies) =
-        (own.normalizers(block).values(), total.complete_tallies().map_err(miscounted)?);
-    let (new, loss) = slice.schedule().next_normalizers(epoch, slice.examples(block), old, tallies);
+    let (old, partial_sums) =
+        (own.normalizers(block).values(), total.complete_partial_sums().map_err(miscounted)?);
+    let (new, loss) =
+        slice.schedule().next_normalizers(epoch, slice.examples(block), old, partial_sums);
     Ok((pack_normalizers(&new), loss))
 }

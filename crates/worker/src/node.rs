@@ -5,20 +5,22 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Caller, Error, ErrorKind, Result, Sabotage};
+use rotamax_base::{Caller, Error, ErrorKind, Failpoint, Result};
 use rotamax_runtime::{Connection, Dialer, Disk, Etcd, Network, Runtime, Stream};
-use rotamax_wire::{Answer, JobId, NodeSpec, Pin, Question, Request, Timeouts, versions::PROTOCOL};
+use rotamax_wire::{
+    ClientRequest, ClientResponse, JobId, NodeSpec, Pin, Request, Timeouts, versions::PROTOCOL,
+};
 use tokio::sync::Semaphore;
 
 use crate::{
     cores::Cores,
-    follow::Allegiance,
-    late_peers::LatePeers,
-    lead::Office,
+    follow::FollowerState,
+    lead::LeaderHandle,
     memory::Memory,
-    meters::Counters,
+    metrics::Counters,
     records::RecordFiles,
     store::{ObjectStore, Traffic},
+    suspected_peers::SuspectedPeers,
     tasks::Tasks,
 };
 
@@ -71,10 +73,10 @@ pub struct Node {
     pub(crate) scorers: Arc<Semaphore>,
     pub(crate) counters: Counters,
     pub(crate) tasks: Tasks,
-    pub(crate) late_peers: LatePeers,
-    pub(crate) allegiance: Mutex<Allegiance>,
+    pub(crate) suspected_peers: SuspectedPeers,
+    pub(crate) follower: Mutex<FollowerState>,
     /// Present while this node leads.
-    pub(crate) office: Mutex<Option<Office>>,
+    pub(crate) leader_handle: Mutex<Option<LeaderHandle>>,
 }
 
 impl Node {
@@ -88,7 +90,7 @@ impl Node {
         };
         let (record_files, store) = runtime.blocking(open).await?;
         let node = Arc::new(Self {
-            dialer: Dialer::new(network, runtime.clone(), PROTOCOL, timeouts.silence)
+            dialer: Dialer::new(network, runtime.clone(), PROTOCOL, timeouts.failure_timeout)
                 .keeping_idle(idle_connections(spec.memory_bytes)),
             store,
             record_files: Arc::new(record_files),
@@ -97,9 +99,9 @@ impl Node {
             scorers: Arc::new(Semaphore::new(spec.threads.div_ceil(2) as usize)),
             counters: Counters::default(),
             tasks: Tasks::default(),
-            late_peers: LatePeers::default(),
-            allegiance: Mutex::default(),
-            office: Mutex::default(),
+            suspected_peers: SuspectedPeers::default(),
+            follower: Mutex::default(),
+            leader_handle: Mutex::default(),
             spec,
             timeouts,
             runtime,
@@ -113,28 +115,29 @@ impl Node {
 
     /// Serves one connection until it closes, falls idle or misbehaves.
     pub async fn serve(self: &Arc<Self>, stream: Stream, caller: Caller) {
-        let mut connection = Connection::new(stream, self.runtime.clone(), self.timeouts.silence);
+        let mut connection =
+            Connection::new(stream, self.runtime.clone(), self.timeouts.failure_timeout);
         if let Err(error) = connection.accept_version(PROTOCOL, IDLE_LIMIT).await {
             return tracing::debug!("a handshake failed: {error}");
         }
         while let Ok(request) = connection.receiver.receive_within(IDLE_LIMIT).await {
             // A session is part of the leader, which must not carry on after a panic.
             let is_session = matches!(request, Request::Join(_));
-            let conversation = self.converse(&mut connection, request, caller.clone());
+            let call = self.serve_call(&mut connection, request, caller.clone());
             let ended = match is_session {
-                true => Ok(conversation.await),
-                false => self.runtime.isolate(None, conversation).await,
+                true => Ok(call.await),
+                false => self.runtime.isolate(None, call).await,
             };
             if let Err(panic) = &ended {
                 let _ = connection.reply::<()>(Err(panic.clone().at(&self.spec.peer.name))).await;
             }
             if let Err(error) = ended.flatten() {
-                return tracing::debug!("a conversation ended early: {error}");
+                return tracing::debug!("a call ended early: {error}");
             }
         }
     }
 
-    async fn converse(
+    async fn serve_call(
         self: &Arc<Self>,
         connection: &mut Connection,
         request: Request,
@@ -143,7 +146,7 @@ impl Node {
         let for_nodes_only = match &request {
             Request::Join(_) | Request::Pull(_) | Request::WriteBatch { .. } => true,
             Request::SaveRecords { .. }
-            | Request::SurveyRecords
+            | Request::ScanRecords
             | Request::ReadRecords
             | Request::Recover(_) => true,
             Request::Ask { passed_on_for, .. } => passed_on_for.is_some(),
@@ -155,21 +158,22 @@ impl Node {
         if for_nodes_only && caller != Caller::Node {
             return connection.reply::<()>(Err(Error::bad_input("only a node may ask that"))).await;
         }
-        // The leader judges a question, since it has the latest list of users.
-        let is_question = matches!(request, Request::Ask { .. });
-        let admitted = if is_question { Ok(()) } else { self.admit(&caller) };
+        // The leader judges a request, since it has the latest list of users.
+        let is_client_request = matches!(request, Request::Ask { .. });
+        let admitted = if is_client_request { Ok(()) } else { self.admit(&caller) };
         if let Err(error) = admitted.and_then(|()| request.check()) {
             return connection.reply::<()>(Err(error)).await;
         }
         let watchdog = self.store.watchdog();
-        // Boxed, so that an idle connection does not carry the state of the largest conversation.
+        // Boxed, so that an idle connection does not carry the state of the largest call.
         match request {
             Request::Join(hello) => Box::pin(self.serve_session(connection, hello)).await,
-            Request::Ask { question, passed_on_for } => {
+            Request::Ask { client_request, passed_on_for } => {
                 let passed_on = passed_on_for.is_some();
-                let answer = self.answer(passed_on_for.unwrap_or(caller), question, passed_on);
-                let answer = Box::pin(connection.keep_waiting(answer)).await?;
-                connection.reply(answer).await
+                let response =
+                    self.response(passed_on_for.unwrap_or(caller), client_request, passed_on);
+                let response = Box::pin(connection.keep_waiting(response)).await?;
+                connection.reply(response).await
             }
             Request::Read(ranges) => {
                 let traffic =
@@ -187,20 +191,20 @@ impl Node {
                 let write = Box::pin(watchdog.guard(write));
                 // A silent sender would keep its turn to write, and hold up every other sender.
                 match sender {
-                    Some(sender) => self.unless_late(&sender, write).await,
+                    Some(sender) => self.unless_suspected(&sender, write).await,
                     None => write.await,
                 }
             }
-            Request::WriteBatch { objects, durability, ticket, sender } => {
-                let write = self.serve_write_batch(connection, objects, durability, ticket);
-                self.unless_late(&sender, Box::pin(watchdog.guard(write))).await
+            Request::WriteBatch { objects, durability, token, sender } => {
+                let write = self.serve_write_batch(connection, objects, durability, token);
+                self.unless_suspected(&sender, Box::pin(watchdog.guard(write))).await
             }
             Request::Pull(what) => Box::pin(self.serve_pull(connection, what)).await,
             Request::SaveRecords { incarnation, after, position } => {
                 let save = self.serve_save_records(connection, incarnation, after, position);
                 Box::pin(watchdog.guard(save)).await
             }
-            Request::SurveyRecords => Box::pin(watchdog.guard(self.serve_survey(connection))).await,
+            Request::ScanRecords => Box::pin(watchdog.guard(self.serve_scan(connection))).await,
             Request::ReadRecords => {
                 Box::pin(watchdog.guard(self.serve_read_records(connection))).await
             }
@@ -209,7 +213,7 @@ impl Node {
                 connection.reply(recovery).await
             }
             Request::Score(request) => {
-                assert!(!Sabotage::FaultyQueries.is_on(), "the failpoint of queries");
+                assert!(!Failpoint::FaultyQueries.is_on(), "the failpoint of queries");
                 Box::pin(watchdog.guard(self.serve_score(connection, request))).await
             }
         }
@@ -217,18 +221,18 @@ impl Node {
 
     /// Whether a leader has told this process who the users are.
     pub fn knows_users(&self) -> bool {
-        self.allegiance.lock().unwrap().users.is_some()
+        self.follower.lock().unwrap().users.is_some()
     }
 
     /// Refuses a user whose certificate is not valid now. It is checked for every request, so that
     /// a revocation also reaches connections that are already open.
     pub fn admit(&self, caller: &Caller) -> Result<()> {
         let Caller::User(certificate) = caller else { return Ok(()) };
-        let allegiance = self.allegiance.lock().unwrap();
+        let follower = self.follower.lock().unwrap();
         let now = self.runtime.unix_time().as_secs();
-        match allegiance.users.as_ref().map(|users| users.admit(certificate, now)) {
+        match follower.users.as_ref().map(|users| users.admit(certificate, now)) {
             Some(Ok(())) => Ok(()),
-            Some(Err(denied)) if allegiance.leader_address.is_some() => Err(denied),
+            Some(Err(denied)) if follower.leader_address.is_some() => Err(denied),
             // Its list may lack a new user, so the client should try another node.
             _ => Err(Error::unavailable(format!(
                 "{} has no leader to check the certificate with",
@@ -240,25 +244,30 @@ impl Node {
     /// Asks the leader whether the caller's quota allows `bytes` more. Uploads go on through an
     /// election: the next leader counts the copies that it finds, and refuses the pieces after them.
     async fn charge_upload(&self, caller: Caller, upload: u64, bytes: u64) -> Result<()> {
-        let answer = self.answer(caller, Question::ChargeUpload { upload, bytes }, false);
-        match self.runtime.within(self.timeouts.silence, answer).await {
+        let response = self.response(caller, ClientRequest::ChargeUpload { upload, bytes }, false);
+        match self.runtime.within(self.timeouts.failure_timeout, response).await {
             Err(error) if error.kind != ErrorKind::Unavailable => Err(error),
             _ => Ok(()),
         }
     }
 
-    pub async fn ask(&self, question: Question) -> Result<Answer> {
-        self.answer(Caller::Node, question, false).await
+    pub async fn ask(&self, client_request: ClientRequest) -> Result<ClientResponse> {
+        self.response(Caller::Node, client_request, false).await
     }
 
-    async fn answer(&self, caller: Caller, question: Question, passed_on: bool) -> Result<Answer> {
-        let office = self.office.lock().unwrap().clone();
-        let leader = self.allegiance.lock().unwrap().leader_address.clone();
-        match (office, leader) {
-            (Some(office), _) => office.ask(caller, question).await,
+    async fn response(
+        &self,
+        caller: Caller,
+        client_request: ClientRequest,
+        passed_on: bool,
+    ) -> Result<ClientResponse> {
+        let leader_handle = self.leader_handle.lock().unwrap().clone();
+        let leader = self.follower.lock().unwrap().leader_address.clone();
+        match (leader_handle, leader) {
+            (Some(leader_handle), _) => leader_handle.ask(caller, client_request).await,
             (None, Some(leader)) if !passed_on => {
                 self.dialer
-                    .call(&leader, &Request::Ask { question, passed_on_for: Some(caller) })
+                    .call(&leader, &Request::Ask { client_request, passed_on_for: Some(caller) })
                     .await
             }
             _ => Err(self.why_no_leader().await),
@@ -266,7 +275,7 @@ impl Node {
     }
 
     async fn why_no_leader(&self) -> Error {
-        let mut obstacle = self.allegiance.lock().unwrap().obstacle.clone();
+        let mut obstacle = self.follower.lock().unwrap().obstacle.clone();
         // A recovery may have ended since this node last looked, and the client would not try again.
         if obstacle.as_ref().is_some_and(|it| it.kind == ErrorKind::NeedsRecovery) {
             obstacle = self.check_alarm().await.err();
@@ -278,7 +287,7 @@ impl Node {
 
     /// Counts and logs something refused because its sender had been fenced off.
     pub(crate) fn reject(&self, what: impl std::fmt::Display) -> Error {
-        self.counters.update(|meters| meters.rejections += 1);
+        self.counters.update(|metrics| metrics.rejections += 1);
         tracing::warn!("rejected {what}, which has been fenced off");
         Error::fenced(format!("{} rejected {what}", self.spec.peer.name))
     }

@@ -33,7 +33,7 @@ pub(crate) async fn merge_summaries(
         };
         total = cx.compute(merge).await;
     }
-    cx.node.save_summary(total, &step.to, cx.ticket).await
+    cx.node.save_summary(total, &step.to, cx.token).await
 }
 
 /// See [`CountTerms`].

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use rotamax_base::{Error, Result};
 use rotamax_data::{Chunk, ExcessSearch, Parser, StoredBytes, decompressor_bytes};
-use rotamax_wire::{Failure, Object, Parse, Parsed, StoredChunk, StoredCopy, Ticket};
+use rotamax_wire::{Failure, FencingToken, Object, Parse, Parsed, StoredChunk, StoredCopy};
 
 use crate::{
     Node,
     ingest::unreadable,
-    memory::{GrowingLease, Lease, Need},
+    memory::{GrowingPermit, MemoryPermit, Need},
     store::Reader,
 };
 
@@ -31,21 +31,21 @@ struct Parsing {
     node: Arc<Node>,
     step: Parse,
     copy: Option<StoredCopy>,
-    budget: Arc<GrowingLease>,
+    budget: Arc<GrowingPermit>,
 }
 
 impl Node {
     pub(crate) async fn parse(
         self: &Arc<Self>,
-        ticket: Ticket,
+        token: FencingToken,
         step: &Parse,
-        lease: Lease,
+        permit: MemoryPermit,
     ) -> Result<Parsed, Failure> {
         let copy = step.upload.map(|upload| {
             let gone = || Error::not_found(format!("there is no copy of {:?}", upload.digest));
             self.store.find(upload.digest).ok_or_else(gone)
         });
-        let budget = GrowingLease::new(lease);
+        let budget = GrowingPermit::new(permit);
         let work = Arc::new(Parsing {
             node: self.clone(),
             step: step.clone(),
@@ -78,24 +78,24 @@ impl Node {
             (chunk, parser) = self.runtime.blocking(next).await?;
             let Some(chunk) = chunk else { break };
             rows += chunk.rows;
-            let saved = self.save_chunk(chunk, step, ticket).await;
+            let saved = self.save_chunk(chunk, step, token).await;
             chunks
                 .push(saved.map_err(|it| Failure { error: it.error.at(&step.piece.name), ..it })?);
         }
         let summary = self.runtime.blocking(move || parser.finish()).await;
-        Ok(Parsed { chunks, rows, summary: self.save_summary(summary, &step.to, ticket).await? })
+        Ok(Parsed { chunks, rows, summary: self.save_summary(summary, &step.to, token).await? })
     }
 
     async fn save_chunk(
         &self,
         chunk: Chunk,
         step: &Parse,
-        ticket: Ticket,
+        token: FencingToken,
     ) -> Result<StoredChunk, Failure> {
         let Chunk { bytes, term_list, .. } = chunk;
-        let term_list = self.save(Arc::new(term_list), &step.to, ticket).await?;
+        let term_list = self.save(Arc::new(term_list), &step.to, token).await?;
         let rows = match step.keep_rows {
-            true => self.save(Arc::new(bytes), &step.to, ticket).await?,
+            true => self.save(Arc::new(bytes), &step.to, token).await?,
             false => self.runtime.blocking(move || Object::of(&bytes)).await,
         };
         Ok(StoredChunk { rows, term_list })

@@ -1,10 +1,10 @@
-//! Reading from another holder's memory, and that holder's side of it.
+//! Reading from another slice replica's memory, and that replica's side of it.
 
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_runtime::Connection;
 use rotamax_wire::{Failure, Peer, Pull, Request};
 
-use crate::{Node, memory::ResidentKey, meters::Direction, store::Traffic, transfer::blame};
+use crate::{Node, memory::CachedBlockKey, metrics::Direction, store::Traffic, transfer::blame};
 
 impl Node {
     /// Gives each byte string to `take` as it arrives.
@@ -15,7 +15,7 @@ impl Node {
         mut take: impl FnMut(Buffer) -> Result<()>,
     ) -> Result<(), Failure> {
         let transfer = async {
-            let (mut conversation, lengths): (_, Vec<u64>) =
+            let (mut call, lengths): (_, Vec<u64>) =
                 self.dialer.open(&peer.address, &Request::Pull(what)).await?;
             let began = self.runtime.now();
             for &length in &lengths {
@@ -23,15 +23,15 @@ impl Node {
                     return Err(Error::damaged(format!("it offers {length} bytes")));
                 }
                 let mut bytes = Buffer::zeroed(length as usize);
-                conversation.receiver.receive_bytes(&mut bytes).await?;
+                call.receiver.receive_bytes(&mut bytes).await?;
                 take(bytes)?;
             }
             self.count_transfer(Direction::In, lengths.iter().sum(), began);
-            conversation.sender.send(&()).await?;
-            conversation.end();
+            call.sender.send(&()).await?;
+            call.end();
             Ok(())
         };
-        self.unless_late(peer, transfer).await.map_err(|error| blame(peer, error))
+        self.unless_suspected(peer, transfer).await.map_err(|error| blame(peer, error))
     }
 
     pub(crate) async fn pull_all(&self, peer: &Peer, what: Pull) -> Result<Vec<Buffer>, Failure> {
@@ -61,12 +61,13 @@ impl Node {
                 _ => self.reject(format!("a transfer of the mass of accumulator {accumulator}")),
             },
             Pull::Examples { schedule, number, example_block } => {
-                match self.memory.resident(ResidentKey { schedule, number, example_block }) {
-                    Some(resident) => {
+                match self.memory.cached_block(CachedBlockKey { schedule, number, example_block }) {
+                    Some(cached_block) => {
                         let _turn =
                             connection.keep_waiting(self.store.permit(Traffic::PeerRead)).await?;
-                        let encode =
-                            self.runtime.blocking(move || resident.examples.as_bytes().to_vec());
+                        let encode = self
+                            .runtime
+                            .blocking(move || cached_block.examples.as_bytes().to_vec());
                         let bytes = connection.keep_waiting(encode).await?;
                         return self.send_pulled(connection, [&bytes[..]]).await;
                     }

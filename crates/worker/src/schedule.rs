@@ -4,19 +4,19 @@ use std::sync::Arc;
 
 use rotamax_algorithm::{ClassOrder, DataStats, Schedule};
 use rotamax_base::{Error, Result};
-use rotamax_wire::{Failure, Located, MakeSchedule, Scheduled, Ticket};
+use rotamax_wire::{Failure, FencingToken, Located, MakeSchedule, Scheduled};
 
-use crate::{Node, memory::Lease};
+use crate::{Node, memory::MemoryPermit};
 
 impl Node {
     pub(crate) async fn make_schedule(
         &self,
-        ticket: Ticket,
+        token: FencingToken,
         step: &MakeSchedule,
-        mut lease: Lease,
+        mut permit: MemoryPermit,
     ) -> Result<Scheduled, Failure> {
         let parent = match &step.parent {
-            Some(parent) => self.parent_blocks(parent, &mut lease).await?,
+            Some(parent) => self.parent_blocks(parent, &mut permit).await?,
             None => Vec::new(),
         };
         let (stats, order) = futures::try_join!(self.fetch(&step.stats), self.fetch(&step.order))?;
@@ -28,7 +28,7 @@ impl Node {
             Ok((schedule.to_bytes(), Arc::new(schedule.layout().clone())))
         };
         let (bytes, layout) = self.runtime.blocking(make).await?;
-        Ok(Scheduled { schedule: self.save(Arc::new(bytes), &step.to, ticket).await?, layout })
+        Ok(Scheduled { schedule: self.save(Arc::new(bytes), &step.to, token).await?, layout })
     }
 
     /// The same output, for a schedule that is saved already.

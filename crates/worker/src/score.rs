@@ -13,7 +13,7 @@ use rotamax_planner::side_bytes;
 use rotamax_runtime::Connection;
 use rotamax_wire::{Object, ScoreRequest, ScoreWork, Scores};
 
-use crate::{Node, memory::Lease, store::ObjectStore};
+use crate::{Node, memory::MemoryPermit, store::ObjectStore};
 
 /// One turn on a thread scores at most this many class blocks, and stops once it has read this many
 /// bytes of them.
@@ -29,7 +29,7 @@ struct Scoring {
     sent: Option<Buffer>,
     selections: Vec<Selection>,
     scores: Scores,
-    lease: Lease,
+    permit: MemoryPermit,
     rows_bytes: u64,
     table_bytes: u64,
 }
@@ -68,10 +68,10 @@ impl Node {
         let every_feature = Selection::memory_bytes(nonzeros.min(side_bytes) as usize) as u64;
         // With twice the least that will do, several blocks can share a table.
         let table_bytes = (2 * every_feature).min(side_bytes / 3);
-        let lease = self.memory.lease(rows_bytes.saturating_add(table_bytes)).await;
-        let lease = lease.map_err(|failure| failure.error)?;
+        let permit = self.memory.permit(rows_bytes.saturating_add(table_bytes)).await;
+        let permit = permit.map_err(|failure| failure.error)?;
         let (sent, selections, scores) = Default::default();
-        Ok(Scoring { work, sent, selections, scores, lease, rows_bytes, table_bytes })
+        Ok(Scoring { work, sent, selections, scores, permit, rows_bytes, table_bytes })
     }
 
     async fn score_blocks(&self, mut scoring: Scoring, mut blocks: &[Object]) -> Result<Scoring> {
@@ -92,9 +92,9 @@ impl Node {
 fn next_turn<'a>(blocks: &mut &'a [Object]) -> &'a [Object] {
     let mut bytes = 0_u64;
     let taken = blocks.iter().take(BLOCKS_PER_TURN).take_while(|block| {
-        let has_room = bytes < BYTES_PER_TURN;
+        let has_capacity = bytes < BYTES_PER_TURN;
         bytes = bytes.saturating_add(block.bytes);
-        has_room
+        has_capacity
     });
     blocks.split_off(..taken.count()).expect("they were counted in this list")
 }
@@ -135,7 +135,7 @@ impl Scoring {
         // One row is never cut, so a very long one needs a larger table than was set aside.
         let longest = queries.iter().map(|query| query.nonzeros.len()).max().unwrap_or(0);
         let least_bytes = self.rows_bytes + Selection::memory_bytes(longest) as u64;
-        self.lease.grow_to(least_bytes).map_err(|failure| failure.error.at("a very long row"))?;
+        self.permit.grow_to(least_bytes).map_err(|failure| failure.error.at("a very long row"))?;
         self.selections = Selection::cut(queries, self.table_bytes as usize);
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! Reads a span of normalizers, which has a section for each of a run of example blocks. Its layout
+//! Reads a shard of normalizers, which has a section for each of a run of example blocks. Its layout
 //! is that of [`rotamax_data::sections`].
 
 use std::ops::Range;
@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytemuck::cast_slice;
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_data::sections::index_range;
-use rotamax_wire::{Failure, Located, Span};
+use rotamax_wire::{Failure, Located, NormalizerShard};
 
 use crate::Node;
 
@@ -33,19 +33,19 @@ fn garbled() -> Error {
 }
 
 impl Node {
-    /// Reads a span's sections for these example blocks. A whole span takes only one call.
+    /// Reads a shard's sections for these example blocks. A whole shard takes only one call.
     pub(crate) async fn read_sections(
         &self,
-        span: &Span<Located>,
+        shard: &NormalizerShard<Located>,
         blocks: Range<u32>,
     ) -> Result<Sections, Failure> {
         let read = |range: Range<u64>| {
             let into = Buffer::zeroed((range.end - range.start) as usize);
-            self.read_part(&span.object, range, into)
+            self.read_part(&shard.object, range, into)
         };
-        let index = index_range(blocks.start - span.blocks.start..blocks.end - span.blocks.start);
-        let object_bytes = span.object.object.bytes;
-        if blocks == span.blocks {
+        let index = index_range(blocks.start - shard.blocks.start..blocks.end - shard.blocks.start);
+        let object_bytes = shard.object.object.bytes;
+        if blocks == shard.blocks {
             let bytes = read(0..object_bytes).await?;
             let index = bytes.get(..index.end as usize).ok_or_else(garbled)?;
             return Ok(Sections { offsets: cast_slice(index).to_vec(), bytes, first_byte: 0 });

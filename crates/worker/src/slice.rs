@@ -8,11 +8,11 @@ use std::{
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use rotamax_algorithm::{ExampleBlock, Examples, LapRunner, Schedule};
 use rotamax_base::{Buffer, Error};
-use rotamax_wire::{BlockRun, Failure, Hold, JobId, Located, Pull, Ticket};
+use rotamax_wire::{BlockRun, Failure, FencingToken, Hold, JobId, Located, Pull};
 
 use crate::{
     Node,
-    memory::{Lease, Resident, ResidentKey},
+    memory::{CachedBlock, CachedBlockKey, MemoryPermit},
     transfer::staggered,
 };
 
@@ -24,11 +24,11 @@ pub(crate) struct HeldSlice {
     job: JobId,
     schedule: Arc<Schedule>,
     blocks: BlockRun,
-    residents: Vec<Arc<Resident>>,
+    cached_blocks: Vec<Arc<CachedBlock>>,
     /// Workspaces that no stage is using. There are never more than stages that ran at once.
     idle_runners: Mutex<Vec<LapRunner>>,
     /// For the workspaces, the normalizers, the accumulators and the class blocks.
-    _lease: Lease,
+    _permit: MemoryPermit,
 }
 
 impl HeldSlice {
@@ -51,7 +51,7 @@ impl HeldSlice {
     }
 
     pub fn examples(&self, example_block: u32) -> &Examples {
-        &self.residents[self.place_of(example_block)].examples
+        &self.cached_blocks[self.place_of(example_block)].examples
     }
 
     /// Lends `work` a workspace.
@@ -68,46 +68,46 @@ impl Node {
     /// Loads what is not in memory already.
     pub(crate) async fn load_slice(
         &self,
-        ticket: Ticket,
+        token: FencingToken,
         hold: Hold,
     ) -> Result<HeldSlice, Failure> {
-        let key = |(number, block): (u32, &Located)| ResidentKey {
+        let key = |(number, block): (u32, &Located)| CachedBlockKey {
             schedule: hold.schedule.object.digest,
             number,
             example_block: block.object.digest,
         };
         let keys = Vec::from_iter(hold.slice.blocks().zip(&hold.example_blocks).map(key));
         // These are claimed first, so that making room for the rest does not evict them.
-        let present = Vec::from_iter(keys.iter().map(|&key| self.memory.resident(key)));
+        let present = Vec::from_iter(keys.iter().map(|&key| self.memory.cached_block(key)));
         let schedule = Arc::new(self.read_schedule(&hold.schedule).await?);
 
         let loads = keys.into_iter().zip(present).map(|(key, present)| {
             let (hold, schedule) = (&hold, &schedule);
             let load = async move {
                 match present {
-                    Some(resident) => Ok(resident),
+                    Some(cached_block) => Ok(cached_block),
                     None => self.load_block(hold, schedule, key).await,
                 }
             };
-            load.map_ok(move |resident| (hold.slice.place_of(key.number), resident))
+            load.map_ok(move |cached_block| (hold.slice.place_of(key.number), cached_block))
         });
         // The stored blocks take the place of the working memory, which is not yet in use.
         let largest = hold.example_blocks.iter().map(|block| block.object.bytes).max().unwrap_or(1);
         let at_once = (hold.working_bytes / (3 * largest)) as usize;
         let at_once = at_once.clamp(1, self.spec.threads as usize + EXTRA_FETCHES);
-        let lease = self.memory.lease(hold.working_bytes).await?;
-        // The slice's other holders are loading the same blocks from the same disks.
-        let loads = stream::iter(staggered(loads, ticket)).buffer_unordered(at_once);
-        let loaded: BTreeMap<_, Arc<Resident>> = loads.try_collect().await?;
+        let permit = self.memory.permit(hold.working_bytes).await?;
+        // The slice's other replicas are loading the same blocks from the same disks.
+        let loads = stream::iter(staggered(loads, token)).buffer_unordered(at_once);
+        let loaded: BTreeMap<_, Arc<CachedBlock>> = loads.try_collect().await?;
 
-        self.allegiance.lock().unwrap().slice = Some((hold.schedule.object.digest, hold.slice));
+        self.follower.lock().unwrap().slice = Some((hold.schedule.object.digest, hold.slice));
         Ok(HeldSlice {
             job: hold.job,
             schedule,
             blocks: hold.slice,
-            residents: loaded.into_values().collect(),
+            cached_blocks: loaded.into_values().collect(),
             idle_runners: Mutex::default(),
-            _lease: lease,
+            _permit: permit,
         })
     }
 
@@ -115,8 +115,8 @@ impl Node {
         &self,
         hold: &Hold,
         schedule: &Arc<Schedule>,
-        key: ResidentKey,
-    ) -> Result<Arc<Resident>, Failure> {
+        key: CachedBlockKey,
+    ) -> Result<Arc<CachedBlock>, Failure> {
         let index = key.number;
         let place = hold.slice.place_of(index).expect("it is one of the hold's");
         let examples = match self.fetch(&hold.example_blocks[place as usize]).await {
@@ -127,13 +127,13 @@ impl Node {
             }
             Err(failure) => self.copy_from_memory(hold, key).await.ok_or(failure)?,
         };
-        let lease = self.memory.lease(examples.memory_bytes() as u64).await?;
-        Ok(self.memory.keep(key, examples, lease))
+        let permit = self.memory.permit(examples.memory_bytes() as u64).await?;
+        Ok(self.memory.keep(key, examples, permit))
     }
 
     /// For when both disks that have an example block are out of reach.
-    async fn copy_from_memory(&self, hold: &Hold, key: ResidentKey) -> Option<Examples> {
-        let ResidentKey { schedule, number, example_block } = key;
+    async fn copy_from_memory(&self, hold: &Hold, key: CachedBlockKey) -> Option<Examples> {
+        let CachedBlockKey { schedule, number, example_block } = key;
         for (peer, _) in hold.in_memory_of.iter().filter(|(_, held)| held.contains(number)) {
             let Ok(mut found) =
                 self.pull_all(peer, Pull::Examples { schedule, number, example_block }).await

@@ -5,10 +5,10 @@ use std::{sync::Arc, time::Duration};
 use rotamax_algorithm::{ClassBlock, Combiner, LapPart, LapRunner, MassList};
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_wire::{
-    Combine, Destination, Failure, LapTiles, Object, Outcome, Pull, Stage, StageInput, Ticket,
+    Combine, Destination, Failure, FencingToken, LapTiles, Object, Outcome, Pull, Stage, StageInput,
 };
 
-use crate::{Node, accumulator::Accumulator, meters};
+use crate::{Node, accumulator::Accumulator, metrics};
 
 /// Deciding whether to score a row takes about this many times less than scoring it.
 const SCREENINGS_PER_SCORED_ROW: u64 = 256;
@@ -45,7 +45,7 @@ impl Node {
         };
         let (Made { output, bytes, rows_scored }, time) =
             self.cores.run_with_priority(priority, work).await?;
-        self.counters.update(|totals| meters::add(&mut totals.arithmetic, rows_scored, time));
+        self.counters.update(|totals| metrics::add(&mut totals.arithmetic, rows_scored, time));
         Ok((Outcome::Ran { bytes, seconds: time.as_secs_f32() }, output))
     }
 
@@ -60,17 +60,17 @@ impl Node {
     /// Saves each class block that this node's task `stage` has made.
     pub(crate) async fn save_output(
         &self,
-        ticket: Ticket,
-        stage: Ticket,
+        token: FencingToken,
+        stage: FencingToken,
         to: &Destination,
     ) -> Result<Vec<Object>, Failure> {
-        self.save_many(&self.tasks.outputs.get(stage)?, to, ticket).await
+        self.save_many(&self.tasks.outputs.get(stage)?, to, token).await
     }
 
     /// The next part is fetched while the last one is being added.
     pub(crate) async fn combine(
         &self,
-        ticket: Ticket,
+        token: FencingToken,
         combine: Combine,
     ) -> Result<Object, Failure> {
         let Combine { hold, class_block, start, parts, to } = combine;
@@ -92,7 +92,7 @@ impl Node {
             combiner = added.await?;
         }
         let block = self.runtime.blocking(move || combiner.finish()).await?;
-        self.save(Arc::new(block.into_buffer()), &to, ticket).await
+        self.save(Arc::new(block.into_buffer()), &to, token).await
     }
 }
 
@@ -139,7 +139,7 @@ fn run_laps(
         let block = runner.close().into_buffer();
         made.bytes += block.len() as u64;
         made.output.push(Arc::new(block));
-        if made.bytes > stage.room_bytes {
+        if made.bytes > stage.capacity_bytes {
             made.output.clear();
         }
     }

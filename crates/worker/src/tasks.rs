@@ -5,27 +5,27 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use rotamax_base::{Error, JobScope, Sabotage};
+use rotamax_base::{Error, Failpoint, JobScope};
 use rotamax_runtime::{MAX_FRAME_BYTES, Spawned, check_message_size};
-use rotamax_wire::{Failure, Object, Order, Outcome, Report, Task, Ticket};
+use rotamax_wire::{Command, Failure, FencingToken, Object, Outcome, Report, Task};
 
 use crate::{
     Node, accumulator::Accumulator, exchange::MovedSources, follow::Reports, slice::HeldSlice,
     stage::Output,
 };
 
-/// What tasks hold in memory is found by their tickets, and only until they are released. So
+/// What tasks hold in memory is found by their fencing tokens, and only until they are released. So
 /// nothing can be added to, or read from, work that the leader has fenced off.
 #[derive(Default)]
 pub(crate) struct Tasks {
-    running: Mutex<BTreeMap<Ticket, Spawned>>,
+    running: Mutex<BTreeMap<FencingToken, Spawned>>,
     pub slices: Register<HeldSlice>,
     pub accumulators: Register<Accumulator>,
     pub outputs: Register<Output>,
     pub moved_sources: MovedSources,
 }
 
-pub(crate) struct Register<T>(Mutex<BTreeMap<Ticket, Arc<T>>>);
+pub(crate) struct Register<T>(Mutex<BTreeMap<FencingToken, Arc<T>>>);
 
 impl<T> Default for Register<T> {
     fn default() -> Self {
@@ -34,33 +34,39 @@ impl<T> Default for Register<T> {
 }
 
 impl<T> Register<T> {
-    pub fn get(&self, ticket: Ticket) -> Result<Arc<T>, Error> {
+    pub fn get(&self, token: FencingToken) -> Result<Arc<T>, Error> {
         self.0
             .lock()
             .unwrap()
-            .get(&ticket)
+            .get(&token)
             .cloned()
-            .ok_or_else(|| Error::fenced(format!("{ticket} has been retired")))
+            .ok_or_else(|| Error::fenced(format!("{token} has been retired")))
     }
 
     /// Keeps `value` here until the calling task is released, and then calls `retire` on it.
-    async fn hold(&self, ticket: Ticket, value: Arc<T>, retire: fn(&T), announce: impl FnOnce()) {
-        struct Held<'a, T>(&'a Register<T>, Ticket, fn(&T));
+    async fn hold(
+        &self,
+        token: FencingToken,
+        value: Arc<T>,
+        retire: fn(&T),
+        announce: impl FnOnce(),
+    ) {
+        struct Held<'a, T>(&'a Register<T>, FencingToken, fn(&T));
         impl<T> Drop for Held<'_, T> {
             fn drop(&mut self) {
                 let value = self.0.0.lock().unwrap().remove(&self.1);
                 value.as_deref().map(self.2);
             }
         }
-        self.0.lock().unwrap().insert(ticket, value);
-        let _held = Held(self, ticket, retire);
+        self.0.lock().unwrap().insert(token, value);
+        let _held = Held(self, token, retire);
         announce();
         std::future::pending().await
     }
 }
 
 impl Tasks {
-    pub fn open_accumulators(&self) -> Vec<Ticket> {
+    pub fn open_accumulators(&self) -> Vec<FencingToken> {
         self.accumulators.0.lock().unwrap().keys().copied().collect()
     }
 
@@ -71,82 +77,82 @@ impl Tasks {
 }
 
 impl Node {
-    pub(crate) fn obey(self: &Arc<Self>, order: Order, reports: &Reports) {
-        match order {
-            Order::Beat => self.save_position(),
-            Order::Position(position) => {
+    pub(crate) fn execute(self: &Arc<Self>, command: Command, reports: &Reports) {
+        match command {
+            Command::Heartbeat => self.save_position(),
+            Command::LogPosition(position) => {
                 self.record_files.note(position);
                 self.save_position();
             }
-            Order::Users(users) => self.allegiance.lock().unwrap().users = Some(users),
-            Order::Start(ticket, job, task) => {
+            Command::Users(users) => self.follower.lock().unwrap().users = Some(users),
+            Command::Start(token, job, task) => {
                 let (node, reports) = (self.clone(), reports.clone());
                 let run = async move {
-                    let ended = node.runtime.isolate(job, node.run(ticket, *task, &reports)).await;
+                    let ended = node.runtime.isolate(job, node.run(token, *task, &reports)).await;
                     if let Err(failure) = ended.unwrap_or_else(|panic| Err(panic.into())) {
-                        reports.send(Report::Finished(ticket, Err(failure)));
+                        reports.send(Report::Finished(token, Err(failure)));
                     }
                 };
-                self.tasks.running.lock().unwrap().insert(ticket, self.runtime.spawn(run));
+                self.tasks.running.lock().unwrap().insert(token, self.runtime.spawn(run));
             }
-            Order::PeerIsLate(peer) => self.note_late_peer(peer),
-            Order::PeerIsBack(peer) => self.late_peers.forget(&peer),
-            Order::SourcesMoved(ticket, moved) => self.tasks.moved_sources.note(ticket, &moved),
-            Order::Release(ticket) => {
-                drop(self.tasks.running.lock().unwrap().remove(&ticket));
-                self.tasks.moved_sources.forget(ticket);
+            Command::PeerIsSuspected(peer) => self.note_suspected_peer(peer),
+            Command::PeerIsBack(peer) => self.suspected_peers.forget(&peer),
+            Command::SourcesMoved(token, moved) => self.tasks.moved_sources.note(token, &moved),
+            Command::Release(token) => {
+                drop(self.tasks.running.lock().unwrap().remove(&token));
+                self.tasks.moved_sources.forget(token);
             }
-            Order::Remove(numbers) => self.store.remove(&numbers),
+            Command::Remove(numbers) => self.store.remove(&numbers),
         }
     }
 
     async fn run(
         self: &Arc<Self>,
-        ticket: Ticket,
+        token: FencingToken,
         task: Task,
         reports: &Reports,
     ) -> Result<(), Failure> {
         let finish = |mut outcome| {
-            if Sabotage::OversizedMessages.is_on() && JobScope::current().job() == Some(2) {
+            if Failpoint::OversizedMessages.is_on() && JobScope::current().job() == Some(2) {
                 outcome = Outcome::Saved(vec![Object::of(&[]); MAX_FRAME_BYTES / 32]);
             }
-            let report = Report::Finished(ticket, Ok(outcome));
+            let report = Report::Finished(token, Ok(outcome));
             // Trying to send it would end the session, and with it the work of every other job.
             let fail = |error: Error| {
                 let failure = error.at("a task's result names too many files or blocks").into();
-                Report::Finished(ticket, Err(failure))
+                Report::Finished(token, Err(failure))
             };
             reports.send(check_message_size(&report).map_or_else(fail, |()| report))
         };
         match task {
             Task::Ingest { step, memory_bytes } => {
-                finish(Outcome::Step(Box::pin(self.run_step(ticket, step, memory_bytes)).await?))
+                finish(Outcome::Step(Box::pin(self.run_step(token, step, memory_bytes)).await?))
             }
             Task::Hold(hold) => {
-                let slice = Arc::new(Box::pin(self.load_slice(ticket, *hold)).await?);
-                self.tasks.slices.hold(ticket, slice, |_| {}, || finish(Outcome::Done)).await;
+                let slice = Arc::new(Box::pin(self.load_slice(token, *hold)).await?);
+                self.tasks.slices.hold(token, slice, |_| {}, || finish(Outcome::Done)).await;
             }
             Task::Open(open) => {
-                let accumulator = Arc::new(Box::pin(self.open_epoch(ticket, open)).await?);
+                let accumulator = Arc::new(Box::pin(self.open_epoch(token, open)).await?);
                 let announce = || finish(Outcome::Done);
                 self.tasks
                     .accumulators
-                    .hold(ticket, accumulator, Accumulator::release, announce)
+                    .hold(token, accumulator, Accumulator::release, announce)
                     .await;
             }
             Task::Stage(stage) => {
                 let (outcome, output) = Box::pin(self.run_stage(stage)).await?;
-                self.tasks.outputs.hold(ticket, Arc::new(output), |_| {}, || finish(outcome)).await;
+                self.tasks.outputs.hold(token, Arc::new(output), |_| {}, || finish(outcome)).await;
             }
             Task::Save { stage, to } => {
-                finish(Outcome::Saved(Box::pin(self.save_output(ticket, stage, &to)).await?))
+                finish(Outcome::Saved(Box::pin(self.save_output(token, stage, &to)).await?))
             }
             Task::Combine(combine) => {
-                finish(Outcome::Saved(vec![Box::pin(self.combine(ticket, *combine)).await?]))
+                finish(Outcome::Saved(vec![Box::pin(self.combine(token, *combine)).await?]))
             }
-            Task::Merge(merge) => finish(Box::pin(self.merge(ticket, merge)).await?),
+            Task::Merge(merge) => finish(Box::pin(self.merge(token, merge)).await?),
             Task::Copy { from, durability } => {
-                Box::pin(self.copy_here(&from, durability, ticket)).await?;
+                Box::pin(self.copy_here(&from, durability, token)).await?;
                 finish(Outcome::Done);
             }
         }

@@ -8,7 +8,9 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use rotamax_base::{Buffer, Digest, Error, Result};
 use rotamax_runtime::{Connection, PIECE_BYTES};
-use rotamax_wire::{Destination, Durability, Failure, Located, Object, Peer, Pin, Request, Ticket};
+use rotamax_wire::{
+    Destination, Durability, Failure, FencingToken, Located, Object, Peer, Pin, Request,
+};
 
 use crate::{
     Node,
@@ -23,12 +25,13 @@ pub(crate) fn blame(peer: &Peer, error: Error) -> Failure {
     Failure { peer: unreachable.then(|| peer.name.clone()), ..error.at(&peer.name).into() }
 }
 
-/// The same items, starting at a place that is far from that of the tickets issued just before.
-/// Tasks that read the same holders would otherwise all queue at the first, then at the second.
-pub(crate) fn staggered<T>(items: impl IntoIterator<Item = T>, ticket: Ticket) -> Vec<T> {
+/// The same items, starting at a place that is far from that of the fencing tokens issued just
+/// before. Tasks that read the same storage nodes would otherwise all queue at the first, then at
+/// the second.
+pub(crate) fn staggered<T>(items: impl IntoIterator<Item = T>, token: FencingToken) -> Vec<T> {
     const GOLDEN_FRACTION: u64 = 0x9E37_79B9_7F4A_7C15;
     let mut items: Vec<T> = items.into_iter().collect();
-    let fraction = ticket.serial.wrapping_mul(GOLDEN_FRACTION) >> 32;
+    let fraction = token.serial.wrapping_mul(GOLDEN_FRACTION) >> 32;
     let first = (fraction * items.len() as u64) >> 32;
     items.rotate_left(first as usize);
     items
@@ -57,11 +60,11 @@ impl Node {
             }
         };
         let (mut candidates, now) = (Vec::from_iter(&to.candidates), self.runtime.now());
-        candidates.sort_by_key(|peer| self.late_peers.has_timed_out(&peer.name, now));
+        candidates.sort_by_key(|peer| self.suspected_peers.has_timed_out(&peer.name, now));
         let mut candidates = candidates.into_iter();
         let mut writes: FuturesUnordered<_> =
             candidates.by_ref().take(to.copies.into()).map(&attempt).collect();
-        let mut result = Err(Error::no_room("no node has room on its disk").into());
+        let mut result = Err(Error::no_capacity("no node has room on its disk").into());
         while let Some(written) = writes.next().await {
             if written.is_err() {
                 writes.extend(candidates.next().map(&attempt));
@@ -80,7 +83,7 @@ impl Node {
     /// Fills `into` with these ranges, end to end. The buffer comes back either way.
     pub(crate) async fn read_ranges(
         &self,
-        holder: &Peer,
+        storage_node: &Peer,
         ranges: Ranges,
         mut into: Buffer,
     ) -> (Buffer, Result<(), Failure>) {
@@ -88,7 +91,7 @@ impl Node {
             into.len() as u64,
             ranges.iter().map(|(_, it)| it.end - it.start).sum::<u64>()
         );
-        let (into, result) = if holder.name == self.spec.peer.name {
+        let (into, result) = if storage_node.name == self.spec.peer.name {
             let store = self.store.clone();
             let read = move || {
                 let result = RangeReader::new(store, ranges).fill(&mut into);
@@ -96,25 +99,35 @@ impl Node {
             };
             self.runtime.blocking(read).await
         } else {
-            let result =
-                self.unless_late(holder, self.read_from_peer(holder, ranges, &mut into[..])).await;
+            let result = self
+                .unless_suspected(
+                    storage_node,
+                    self.read_from_peer(storage_node, ranges, &mut into[..]),
+                )
+                .await;
             (into, result)
         };
-        (into, result.map_err(|error| blame(holder, error)))
+        (into, result.map_err(|error| blame(storage_node, error)))
     }
 
-    async fn read_from_peer(&self, holder: &Peer, ranges: Ranges, into: &mut [u8]) -> Result<()> {
-        let (mut conversation, ()) =
-            self.dialer.open(&holder.address, &Request::Read(ranges)).await?;
+    async fn read_from_peer(
+        &self,
+        storage_node: &Peer,
+        ranges: Ranges,
+        into: &mut [u8],
+    ) -> Result<()> {
+        let (mut call, ()) =
+            self.dialer.open(&storage_node.address, &Request::Read(ranges)).await?;
         for piece in into.chunks_mut(PIECE_BYTES) {
-            conversation.await_reply::<()>().await??;
-            conversation.receiver.receive_bytes(piece).await?;
+            call.await_reply::<()>().await??;
+            call.receiver.receive_bytes(piece).await?;
         }
-        conversation.end();
+        call.end();
         Ok(())
     }
 
-    /// Reads part of an object from the first holder that has it sound, starting with this node.
+    /// Reads part of an object from the first storage node that has it sound, starting with this
+    /// node.
     pub(crate) async fn read_part(
         &self,
         from: &Located,
@@ -123,10 +136,13 @@ impl Node {
     ) -> Result<Buffer, Failure> {
         let digest = from.object.digest;
         let here = self.store.find(digest).map(|_| &self.spec.peer);
-        let others = from.holders.iter().filter(|holder| holder.name != self.spec.peer.name);
+        let others = from
+            .storage_nodes
+            .iter()
+            .filter(|storage_node| storage_node.name != self.spec.peer.name);
         let mut failure = Failure::from(Error::unavailable("no node that is up has it"));
-        for holder in here.into_iter().chain(others) {
-            match self.read_ranges(holder, vec![(digest, range.clone())], into).await {
+        for storage_node in here.into_iter().chain(others) {
+            match self.read_ranges(storage_node, vec![(digest, range.clone())], into).await {
                 (filled, Ok(())) => return Ok(filled),
                 (spoilt, Err(this)) => (into, failure) = (spoilt, this),
             }
@@ -164,30 +180,30 @@ impl Node {
         &self,
         from: &Located,
         durability: Durability,
-        ticket: Ticket,
+        token: FencingToken,
     ) -> Result<(), Failure> {
         let Object { digest, bytes } = from.object;
         let _turn = self.store.permit(Traffic::PeerWrite).await;
         let mut failure =
             Failure::from(Error::unavailable(format!("no node that is up has {digest:?}")));
-        for holder in &from.holders {
-            let mut writer = self.begin_write(from.object, durability, Pin::Ticket(ticket)).await?;
+        for storage_node in &from.storage_nodes {
+            let mut writer =
+                self.begin_write(from.object, durability, Pin::FencingToken(token)).await?;
             let copy = async {
                 let request = Request::Read(vec![(digest, 0..bytes)]);
-                let (mut conversation, ()) = self.dialer.open(&holder.address, &request).await?;
+                let (mut call, ()) = self.dialer.open(&storage_node.address, &request).await?;
                 let mut piece = Vec::new();
                 for offset in (0..bytes).step_by(PIECE_BYTES) {
-                    conversation.await_reply::<()>().await??;
-                    (writer, piece) = self
-                        .receive_piece(&mut conversation, bytes - offset, writer, piece)
-                        .await?;
+                    call.await_reply::<()>().await??;
+                    (writer, piece) =
+                        self.receive_piece(&mut call, bytes - offset, writer, piece).await?;
                 }
-                conversation.end();
+                call.end();
                 Ok(writer)
             };
-            match self.unless_late(holder, copy).await {
+            match self.unless_suspected(storage_node, copy).await {
                 Ok(writer) => return Ok(self.runtime.blocking(move || writer.finish()).await?),
-                Err(error) => failure = blame(holder, error),
+                Err(error) => failure = blame(storage_node, error),
             }
         }
         Err(failure)
@@ -199,18 +215,19 @@ impl Node {
         &self,
         bytes: Arc<B>,
         to: &Destination,
-        ticket: Ticket,
+        token: FencingToken,
     ) -> Result<Object, Failure>
     where
         B: Deref<Target = [u8]> + Send + Sync + 'static,
     {
         if bytes.len() <= PIECE_BYTES {
-            return Ok(self.save_batch(&[&bytes], to, ticket).await?[0]);
+            return Ok(self.save_batch(&[&bytes], to, token).await?[0]);
         }
         let hashed = bytes.clone();
         let object = self.runtime.blocking(move || Object::of(&hashed)).await;
-        let write =
-            |peer| self.write_to(peer, bytes.clone(), object, to.durability, Pin::Ticket(ticket));
+        let write = |peer| {
+            self.write_to(peer, bytes.clone(), object, to.durability, Pin::FencingToken(token))
+        };
         self.write_copies(to, object, write).await.map(|()| object)
     }
 
@@ -233,16 +250,16 @@ impl Node {
         }
         let send = async {
             let sender = Some(self.spec.peer.clone());
-            let (mut conversation, ()) = self
+            let (mut call, ()) = self
                 .dialer
                 .open(&peer.address, &Request::Write { object, durability, pin, sender })
                 .await?;
-            conversation.sender.send_bytes(&bytes).await?;
-            conversation.await_reply::<()>().await??;
-            conversation.end();
+            call.sender.send_bytes(&bytes).await?;
+            call.await_reply::<()>().await??;
+            call.end();
             Ok(())
         };
-        self.unless_late(peer, send).await.map_err(|error| blame(peer, error))
+        self.unless_suspected(peer, send).await.map_err(|error| blame(peer, error))
     }
 
     pub(crate) async fn serve_read(
@@ -275,8 +292,8 @@ impl Node {
         durability: Durability,
         pin: Pin,
     ) -> Result<()> {
-        if let Pin::Ticket(ticket) = pin
-            && let Err(fenced) = self.check_writer(ticket)
+        if let Pin::FencingToken(token) = pin
+            && let Err(fenced) = self.check_writer(token)
         {
             return connection.reply::<()>(Err(fenced)).await;
         }
@@ -301,10 +318,10 @@ impl Node {
     }
 
     /// Refuses a write by a task that an earlier leader started.
-    pub(crate) fn check_writer(&self, ticket: Ticket) -> Result<()> {
-        let term = self.allegiance.lock().unwrap().term;
-        match ticket.term < term {
-            true => Err(self.reject(format!("a write under ticket {ticket}"))),
+    pub(crate) fn check_writer(&self, token: FencingToken) -> Result<()> {
+        let term = self.follower.lock().unwrap().term;
+        match token.term < term {
+            true => Err(self.reject(format!("a write under token {token}"))),
             false => Ok(()),
         }
     }

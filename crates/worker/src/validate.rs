@@ -12,7 +12,7 @@ use rotamax_wire::{Failure, Located, Validate};
 
 use crate::{
     Node,
-    memory::{GrowingLease, Lease, Need},
+    memory::{GrowingPermit, MemoryPermit, Need},
 };
 
 /// A schedule takes up to this many times its stored size while it is being read.
@@ -34,8 +34,12 @@ impl StoredBytes for Fetched {
 
 impl Node {
     /// Gives the same bits as `evaluate`.
-    pub(crate) async fn validate(&self, step: &Validate, lease: Lease) -> Result<Metrics, Failure> {
-        let budget = GrowingLease::new(lease);
+    pub(crate) async fn validate(
+        &self,
+        step: &Validate,
+        permit: MemoryPermit,
+    ) -> Result<Metrics, Failure> {
+        let budget = GrowingPermit::new(permit);
         let scored = self.score_pieces(step, &budget).await;
         scored.map_err(|failure| budget.take_shortage().unwrap_or(failure))
     }
@@ -43,7 +47,7 @@ impl Node {
     async fn score_pieces(
         &self,
         step: &Validate,
-        budget: &Arc<GrowingLease>,
+        budget: &Arc<GrowingPermit>,
     ) -> Result<Metrics, Failure> {
         budget.set(Need::Fixed, READING_FACTOR * step.schedule.object.bytes)?;
         let bytes = self.fetch(&step.schedule).await?;
@@ -62,10 +66,10 @@ impl Node {
             let bytes = self.fetch(upload).await?;
             let window_bytes = decompressor_bytes(&bytes[..]);
             budget.set(Need::Piece, upload.object.bytes.saturating_add(window_bytes))?;
-            let (piece, format, allowance) = (piece.clone(), step.format, budget.clone());
+            let (piece, format, memory_limit) = (piece.clone(), step.format, budget.clone());
             let open = move || {
                 let upload = Arc::new(Fetched(bytes));
-                (encoder.open(&piece, upload, format, allowance, longest_line), encoder)
+                (encoder.open(&piece, upload, format, memory_limit, longest_line), encoder)
             };
             let reader;
             (reader, encoder) = self.runtime.blocking(open).await;
@@ -112,7 +116,7 @@ impl Node {
     async fn score_batch(
         &self,
         step: &Validate,
-        budget: &Arc<GrowingLease>,
+        budget: &Arc<GrowingPermit>,
         rows: LabelledRows,
         evaluation: &mut Evaluation,
     ) -> Result<f64, Failure> {

@@ -15,8 +15,8 @@ use rotamax_base::{Error, Result};
 use rotamax_runtime::{Disk, NewFile, OpenFile, Runtime};
 use rotamax_wire::Timeouts;
 
-/// An operation is allowed this many silences, and time to write its file this slowly.
-const PATIENCE_IN_SILENCES: u32 = 5;
+/// An operation is allowed this many failure timeouts, and time to write its file this slowly.
+const LIMIT_IN_FAILURE_TIMEOUTS: u32 = 5;
 const SLOWEST_BYTES_PER_SECOND: f64 = 5e6;
 
 pub(crate) struct Watchdog {
@@ -48,7 +48,7 @@ impl Watchdog {
     pub async fn guard(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
         let hangs = async {
             loop {
-                self.runtime.sleep(self.timeouts.beat()).await;
+                self.runtime.sleep(self.timeouts.heartbeat()).await;
                 self.check()?;
             }
         };
@@ -65,7 +65,7 @@ impl Watchdog {
     }
 
     fn time<T>(&self, bytes: usize, operation: impl FnOnce() -> T) -> T {
-        let allowed = self.timeouts.silence * PATIENCE_IN_SILENCES
+        let allowed = self.timeouts.failure_timeout * LIMIT_IN_FAILURE_TIMEOUTS
             + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
         let entry = {
             let (deadlines, count) = &mut *self.deadlines.lock().unwrap();

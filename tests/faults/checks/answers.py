@@ -9,8 +9,8 @@ def _reference(run: Run, job: int, epoch: int) -> dict:
     return run.references.get((submit and submit["spec"], "train", None, epoch), {})
 
 
-def _covered(spans: list[dict]) -> list[int]:
-    return sorted(b for s in spans for b in range(s["blocks"]["start"], s["blocks"]["end"]))
+def _covered(shards: list[dict]) -> list[int]:
+    return sorted(b for s in shards for b in range(s["blocks"]["start"], s["blocks"]["end"]))
 
 
 def commits_equal_the_reference(run: Run):
@@ -18,7 +18,7 @@ def commits_equal_the_reference(run: Run):
         for epoch, commit in job.commits.items():
             reference = _reference(run, job.number, epoch)
             everything = list(range(reference.get("example_blocks", 0)))
-            if any(_covered(spans) != everything for spans in commit.normalizers.values()):
+            if any(_covered(shards) != everything for shards in commit.normalizers.values()):
                 yield f"job {job.number}'s epoch {epoch} lacks normalizers, or has some twice"
             found = {
                 "fingerprint": commit.summary["fingerprint"],

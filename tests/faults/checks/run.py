@@ -25,7 +25,7 @@ class Commit:
     revision: int
     summary: dict
     blocks: list[dict]
-    normalizers: dict[int, list[dict]]  # By revision: a rebuild may cut them into other spans.
+    normalizers: dict[int, list[dict]]  # By revision: a rebuild may cut them into other shards.
 
 
 @dataclass
@@ -148,8 +148,8 @@ class Run:
                 elif kind == "epochs" and value:
                     epoch = int(rest[0])
                     blocks = [b for _, page in sorted(pages[number, epoch].items()) for b in page]
-                    spans = revision.changes.get(f"jobs/{number}/normalizers/{epoch}") or []
-                    commit = Commit(revision.number, value, blocks, {revision.number: spans})
+                    shards = revision.changes.get(f"jobs/{number}/normalizers/{epoch}") or []
+                    commit = Commit(revision.number, value, blocks, {revision.number: shards})
                     jobs[number].commits.setdefault(epoch, commit)
                 elif kind == "normalizers" and value and int(rest[0]) in jobs[number].commits:
                     jobs[number].commits[int(rest[0])].normalizers[revision.number] = value

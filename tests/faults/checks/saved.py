@@ -67,9 +67,9 @@ def _needs(run: Run):
                 what = f"class block {index} of epoch {epoch}"
                 yield Need(job, what, block["object"]["digest"], commit.revision, released)
             for written, replaced in itertools.pairwise([*commit.normalizers, deleted]):
-                for span in commit.normalizers[written]:
-                    what = f"normalizers from {span['blocks']['start']} of epoch {epoch}"
-                    yield Need(job, what, span["object"]["digest"], written, replaced)
+                for shard in commit.normalizers[written]:
+                    what = f"normalizers from {shard['blocks']['start']} of epoch {epoch}"
+                    yield Need(job, what, shard["object"]["digest"], written, replaced)
         if job.schedule:
             schedule, since = job.schedule
             yield Need(job, "schedule", schedule["digest"], since, deleted, False)
@@ -138,8 +138,8 @@ class _Disks:
             for join in self._joins[copy.node]
         )
 
-    def holders(self, need: Need, start: float, end: float) -> set[str]:
-        """The machines that had a copy at some time in this span, or would have but for us."""
+    def nodes(self, need: Need, start: float, end: float) -> set[str]:
+        """The machines that had a copy at some time in this interval, or would have but for us."""
         return {
             self.host[copy.node]
             for copy in self.copies[need.digest]
@@ -151,13 +151,14 @@ def saved_means_two_machines(run: Run):
     disks = _Disks(run)
     for need in _needs(run):
         start, end = run.latest(need.revision), run.earliest(need.released) - run.slack
-        # When an epoch is replaced within a tick or two, its commit is known only to a span.
+        # When an epoch is replaced within a tick or two, its commit is known only to within an
+        # interval.
         moments = [(start if start < end else run.earliest(need.revision), start)]
         moments += [(c.until, c.until) for c in disks.copies[need.digest] if start < c.until < end]
         for low, high in moments:
-            holders = disks.holders(need, low - run.slack * (high == start), high + run.slack)
-            if len(holders) < need.replicas:
-                yield f"{need}, saved by {start:.3f}, was only on {sorted(holders)} at {high:.3f}"
+            nodes = disks.nodes(need, low - run.slack * (high == start), high + run.slack)
+            if len(nodes) < need.replicas:
+                yield f"{need}, saved by {start:.3f}, was only on {sorted(nodes)} at {high:.3f}"
                 break
 
 
@@ -174,6 +175,6 @@ def lost_copies_are_made_again(run: Run):
             unread[digest_of(name)].add(disks.host[node])
     for need in _needs(run):
         if need.released is None:
-            holders = {disks.host[c.node] for c in disks.copies[need.digest] if c.until == math.inf}
-            if len(holders | unread[need.digest]) < need.replicas:
-                yield f"{need} ended up only on {sorted(holders)}"
+            nodes = {disks.host[c.node] for c in disks.copies[need.digest] if c.until == math.inf}
+            if len(nodes | unread[need.digest]) < need.replicas:
+                yield f"{need} ended up only on {sorted(nodes)}"

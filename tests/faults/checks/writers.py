@@ -24,7 +24,7 @@ def only_the_leader_writes(run: Run):
 
 
 class _Ledger:
-    """The holders that the leaders had, and what they accepted in each run of an epoch."""
+    """The slice replicas that the leaders had, and what they accepted in each run of an epoch."""
 
     def __init__(self):
         self.runs = defaultdict(list)
@@ -35,7 +35,7 @@ class _Ledger:
         match step["step"]:
             case "hold":
                 if (job, step["hold"]) in self._live or step["hold"] in self._fenced:
-                    yield f"ticket {step['hold']} was used again at {step['t']:.3f}"
+                    yield f"token {step['hold']} was used again at {step['t']:.3f}"
                 self._live.add((job, step["hold"]))
             case "fence":
                 self._live.discard((job, step["hold"]))
@@ -52,12 +52,12 @@ class _Ledger:
         piece = step["block"], step["part"]
         what = f"job {job}'s class block and part {piece} of epoch {step['epoch']}"
         if (job, hold) not in self._live or hold.split(".")[0] != writer.split(".")[0]:
-            yield f"{what} was accepted at {step['t']:.3f}, after holder {hold} was fenced off"
+            yield f"{what} was accepted at {step['t']:.3f}, after replica {hold} was fenced off"
         if piece in accepted or (step["block"], None) in accepted:
             yield f"{what} was given a second writer at {step['t']:.3f}"
         task = job, step["epoch"], hold
         if self._tasks.setdefault(writer, task) != task:
-            yield f"ticket {writer} was used again at {step['t']:.3f}"
+            yield f"token {writer} was used again at {step['t']:.3f}"
         if step["part"] is None:
             # The class block takes the place of the parts that it was combined from.
             for part in [each for each in accepted if each[0] == step["block"]]:
@@ -66,7 +66,7 @@ class _Ledger:
 
 
 def one_writer_and_none_after_its_fence(run: Run):
-    """A result comes from a live holder, and replaces another only if that one was dropped.
+    """A result comes from a live replica, and replaces another only if that one was dropped.
 
     A commit in etcd is made of exactly the class blocks that one run of its epoch had accepted.
     """

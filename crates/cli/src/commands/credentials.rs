@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use rotamax_base::Result;
 use rotamax_server::Address;
-use rotamax_transport::{ConnectionFile, Credentials, Holder};
+use rotamax_transport::{ConnectionFile, Credentials, Role};
 use serde_json::json;
 
 use crate::Global;
@@ -29,7 +29,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let credentials = Credentials::create(&args.out, &hosts)?;
     let path = args.out.join(ConnectionFile::NAME);
     let nodes = args.nodes.iter().map(Address::to_string).collect();
-    ConnectionFile { nodes, tls: Some(credentials.identity(Holder::Client)?) }.save(&path)?;
+    ConnectionFile { nodes, tls: Some(credentials.identity(Role::Client)?) }.save(&path)?;
     global.report(&json!({ "credentials": args.out, "connection_file": path }), |_| {
         format!(
             "For nodes and etcd members:  --credentials {}\nFor you, the first admin:    --cluster {}",

@@ -25,7 +25,7 @@ pub struct Args {
     /// The address to listen on [default: the advertised one]
     #[arg(long, value_name = "IP")]
     listen: Option<IpAddr>,
-    /// How long members wait for a silent leader. Keep it well under the nodes' --lease
+    /// How long members wait for a silent leader. Keep it well under the nodes' --etcd-lease
     #[arg(long, default_value = "750ms", value_parser = humantime::parse_duration, value_name = "TIME")]
     election_timeout: Duration,
     #[command(flatten)]

@@ -74,14 +74,14 @@ fn list(jobs: &[JobView], width: usize) -> String {
 fn columns_that_fit(rows: &[[String; COLUMNS.len()]], width: usize) -> Vec<(usize, usize)> {
     let mut by_rank = Vec::from_iter(0..COLUMNS.len());
     by_rank.sort_by_key(|&column| COLUMNS[column].1);
-    let (mut shown, mut room) = (Vec::new(), width + GAP.len());
+    let (mut shown, mut placement) = (Vec::new(), width + GAP.len());
     for column in by_rank {
         let cells = rows.iter().map(|row| &row[column]).filter(|&cell| cell != NOTHING);
         let Some(widest) = cells.map(|cell| measure_text_width(cell)).max() else { continue };
         let width = widest.clamp(COLUMNS[column].0.len(), LONGEST_CELL);
-        if let Some(left) = room.checked_sub(width + GAP.len()) {
+        if let Some(left) = placement.checked_sub(width + GAP.len()) {
             shown.push((column, width));
-            room = left;
+            placement = left;
         }
     }
     shown.sort_unstable();

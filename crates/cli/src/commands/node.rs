@@ -2,7 +2,7 @@ use std::{num::NonZeroU32, path::PathBuf, time::Duration};
 
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_server::{Address, EtcdTls, Settings, process};
-use rotamax_transport::{BitRate, Credentials, Holder, Identity};
+use rotamax_transport::{BitRate, Credentials, Identity, Role};
 use rotamax_wire::Timeouts;
 
 use crate::{Global, security_args::SecurityArgs};
@@ -74,11 +74,11 @@ struct NetworkArgs {
 #[command(next_help_heading = "Time-outs (give every node the same)")]
 struct TimeoutArgs {
     /// A leader that has not reached etcd for this long is replaced [default: 3s]
-    #[arg(long, value_parser = positive_time, value_name = "TIME")]
-    lease: Option<Duration>,
+    #[arg(long, alias = "lease", value_parser = positive_time, value_name = "TIME")]
+    etcd_lease: Option<Duration>,
     /// A peer that says nothing for this long is down [default: 3s]
-    #[arg(long, value_parser = positive_time, value_name = "TIME")]
-    silence: Option<Duration>,
+    #[arg(long, alias = "silence", value_parser = positive_time, value_name = "TIME")]
+    failure_timeout: Option<Duration>,
     /// A node that has been down for this long is gone for good [default: 15m]
     #[arg(long, value_parser = positive_time, value_name = "TIME")]
     forget_after: Option<Duration>,
@@ -163,8 +163,8 @@ impl TimeoutArgs {
     fn or_default(self) -> Timeouts {
         let usual = Timeouts::default();
         Timeouts {
-            lease: self.lease.unwrap_or(usual.lease),
-            silence: self.silence.unwrap_or(usual.silence),
+            etcd_lease: self.etcd_lease.unwrap_or(usual.etcd_lease),
+            failure_timeout: self.failure_timeout.unwrap_or(usual.failure_timeout),
             forget: self.forget_after.unwrap_or(usual.forget),
         }
     }
@@ -176,6 +176,6 @@ impl OwnEtcdArgs {
             let identity = Identity::read(&ca, &cert, &key)?;
             return Ok(Some(EtcdTls { identity, server_name: None }));
         }
-        credentials.map(|credentials| EtcdTls::of(credentials, Holder::Node)).transpose()
+        credentials.map(|credentials| EtcdTls::of(credentials, Role::Node)).transpose()
     }
 }

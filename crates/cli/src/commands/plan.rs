@@ -4,7 +4,7 @@ use rotamax_algorithm::{Config, Layout, Sampler, Shape};
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::SharedName;
 use rotamax_planner::{
-    Candidate, Footprint, Needs, ORDERING_STEP, Pace, Placement, Problem, StepMemory, Taken,
+    Candidate, Footprint, Needs, ORDERING_STEP, Placement, Problem, StepMemory, Taken, Throughput,
     Verdict, admit, check_step_fits, plausible_workloads, process_bytes, rescaled_workload,
     task_budget_bytes,
 };
@@ -12,7 +12,7 @@ use rotamax_transport::BitRate;
 use rotamax_wire::{Measured, NodeSpec, Peer, Workload};
 use serde::Serialize;
 
-use super::submit::RoomArgs;
+use super::submit::PlacementArgs;
 use crate::{Global, job_args::JobArgs};
 
 /// Say whether a job would fit on a cluster, how it would be placed, and how long it would take
@@ -48,7 +48,7 @@ pub struct Args {
     #[command(flatten)]
     cluster: ClusterArgs,
     #[command(flatten)]
-    room: RoomArgs,
+    placement: PlacementArgs,
     #[command(flatten)]
     job: JobArgs,
 }
@@ -89,7 +89,7 @@ struct Report {
     final_disk_bytes: u64,
     slices: usize,
     /// How many nodes hold each slice.
-    rings: usize,
+    replicas_per_slice: usize,
     nodes_used: usize,
     /// On the node that needs most.
     node_memory_bytes: u64,
@@ -110,7 +110,8 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let earlier =
         args.like.as_deref().map(|job| EarlierJob::find(job, &config, global)).transpose()?;
     let shape = args.shape(earlier.as_ref().map(|job| job.shape))?;
-    let RoomArgs { rings, replicas, keep_epochs, max_model_size } = args.room;
+    let PlacementArgs { replicas_per_slice, replicas, keep_epochs, max_model_size } =
+        args.placement;
     let footprint = Footprint::estimated(Arc::new(Layout::worst_case(&config, shape, 0, &[])));
     let needs = Needs {
         steps: StepMemory::new(footprint.layout(), Measured::default()),
@@ -121,7 +122,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         replicas,
         keep_epochs,
         max_model_bytes: max_model_size.map(|size| size.0),
-        rings,
+        replicas_per_slice,
         reads_files: true,
         measured: Measured::default(),
     };
@@ -134,7 +135,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         return Err(refusal);
     }
     let footprint = &needs.footprint;
-    let mut problem = Problem::new(footprint, replicas, needs.epochs, rings);
+    let mut problem = Problem::new(footprint, replicas, needs.epochs, replicas_per_slice);
     if let Some(earlier) = &earlier {
         let from = Layout::worst_case(&config, earlier.shape, 0, &[]);
         problem = problem.with_workload(rescaled_workload(earlier.work, &from, footprint.layout()));
@@ -146,12 +147,15 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let candidates = vec![args.cluster.candidate()?; nodes.len()];
     let place = |problem: &Problem| {
         let placement = problem.place(&candidates);
-        placement.ok_or_else(|| Error::no_room("the job fits, but on no set of nodes"))
+        placement.ok_or_else(|| Error::no_capacity("the job fits, but on no set of nodes"))
     };
     let mut report = Report::new(&needs, &nodes, &problem, &place(&problem)?);
     if earlier.is_none() && footprint.layout().screened {
         let [easy, hard] = plausible_workloads(problem.workload()).map(|workload| {
-            place(&Problem::new(footprint, replicas, needs.epochs, rings).with_workload(workload))
+            place(
+                &Problem::new(footprint, replicas, needs.epochs, replicas_per_slice)
+                    .with_workload(workload),
+            )
         });
         report.epoch_seconds_range = Some([easy?.epoch_seconds, hard?.epoch_seconds]);
     }
@@ -227,11 +231,11 @@ impl ClusterArgs {
         if !(speed > 0.0 && speed.is_finite()) {
             return Err(Error::bad_input("--speed must be positive"));
         }
-        let mut pace = Pace { speed, ..Pace::assumed(threads) };
+        let mut throughput = Throughput { speed, ..Throughput::assumed(threads) };
         if let Some(rate) = self.link_rate {
-            pace.link_bytes_per_second = rate.bytes_per_second();
+            throughput.link_bytes_per_second = rate.bytes_per_second();
         }
-        Ok(Candidate { memory_bytes: memory.0, threads, pace, straggler: false, held: None })
+        Ok(Candidate { memory_bytes: memory.0, threads, throughput, straggler: false, held: None })
     }
 }
 
@@ -241,9 +245,9 @@ impl Report {
         let (layout, slices, node) = (footprint.layout(), &placement.slices, nodes[0]);
         let runs = placement.runs.iter().map(|&(_, run)| run);
         let largest = runs.max_by_key(|&it| footprint.slice_bytes(it)).expect("there is a node");
-        let allowance = footprint.allowance(largest, node.memory_bytes, node.threads);
-        let allowance = allowance.expect("the slice was cut to fit");
-        let rings = placement.copies();
+        let slice_budget = footprint.slice_budget(largest, node.memory_bytes, node.threads);
+        let slice_budget = slice_budget.expect("the slice was cut to fit");
+        let replicas_per_slice = placement.copies();
         let model_bytes = problem.workload().model_bytes as u64;
         Self {
             shape: layout.shape,
@@ -252,15 +256,19 @@ impl Report {
             data_bytes: layout.shape.data_bytes(),
             weights_bytes: needs.stored_weights_bytes(),
             expected_weights_bytes: model_bytes,
-            peak_disk_bytes: needs.booking(nodes).bytes(),
+            peak_disk_bytes: needs.reservation(nodes).bytes(),
             final_disk_bytes: needs.final_disk_bytes(),
             slices: slices.len(),
-            rings,
+            replicas_per_slice,
             nodes_used: placement.nodes(),
-            node_memory_bytes: process_bytes(node.memory_bytes) + allowance.memory_bytes,
+            node_memory_bytes: process_bytes(node.memory_bytes) + slice_budget.memory_bytes,
             slice_bytes: footprint.slice_bytes(largest),
-            buffer_bytes: allowance.buffer_bytes,
-            bytes_per_link: if slices.len() > 1 { model_bytes / rings as u64 } else { 0 },
+            buffer_bytes: slice_budget.buffer_bytes,
+            bytes_per_link: if slices.len() > 1 {
+                model_bytes / replicas_per_slice as u64
+            } else {
+                0
+            },
             load_seconds: placement.load_seconds,
             epoch_seconds: placement.epoch_seconds,
             epoch_seconds_range: None,
@@ -272,7 +280,7 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { class_blocks, block_width, slices, rings, nodes_used, .. } = self;
+        let Self { class_blocks, block_width, slices, replicas_per_slice, nodes_used, .. } = self;
         let Self { load_seconds, epoch_seconds, planned_epochs, job_seconds, .. } = self;
         let [data, weights, expected, peak_disk, final_disk, memory, slice, buffer, link] = [
             self.data_bytes,
@@ -293,7 +301,10 @@ impl fmt::Display for Report {
             "weights   about {expected}, and at most {weights}, in {class_blocks} class blocks of {block_width}"
         )?;
         writeln!(f, "disk      {peak_disk} in all at the peak, {final_disk} when done")?;
-        writeln!(f, "slices    {slices}, each held by {rings}, using {nodes_used} nodes")?;
+        writeln!(
+            f,
+            "slices    {slices}, each held by {replicas_per_slice}, using {nodes_used} nodes"
+        )?;
         writeln!(
             f,
             "memory    {memory} a node, with {slice} of data and {buffer} for class blocks"

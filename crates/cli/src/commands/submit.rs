@@ -59,7 +59,7 @@ pub struct Args {
     #[arg(long)]
     key: Option<String>,
     #[command(flatten)]
-    room: RoomArgs,
+    placement: PlacementArgs,
     #[command(flatten)]
     job: JobArgs,
     #[command(flatten)]
@@ -71,10 +71,10 @@ pub struct Args {
 /// What a job takes of a cluster. None of it changes the model.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Placement")]
-pub struct RoomArgs {
+pub struct PlacementArgs {
     /// How many copies of the data to hold in memory [default: the fastest number that fits]
-    #[arg(long, value_name = "R", value_parser = clap::value_parser!(u32).range(1..))]
-    pub rings: Option<u32>,
+    #[arg(long, alias = "rings", value_name = "R", value_parser = clap::value_parser!(u32).range(1..))]
+    pub replicas_per_slice: Option<u32>,
     /// How many machines hold each saved thing
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(2..=5))]
     pub replicas: u8,
@@ -106,10 +106,10 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         parent_folder: parent_folder.map(Arc::new),
         options: args.read.over(read)?,
         bounds: args.bounds.into(),
-        rings: args.room.rings,
-        replicas: args.room.replicas,
-        keep_epochs: args.room.keep_epochs,
-        max_model_bytes: args.room.max_model_size.map(|size| size.0),
+        replicas_per_slice: args.placement.replicas_per_slice,
+        replicas: args.placement.replicas,
+        keep_epochs: args.placement.keep_epochs,
+        max_model_bytes: args.placement.max_model_size.map(|size| size.0),
         ..NewJob::new(user, config)
     };
     if args.data_of.is_none() {

@@ -6,7 +6,7 @@ use std::{
 
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::Blocking;
-use rotamax_transport::{ConnectionFile, Credentials, Holder};
+use rotamax_transport::{ConnectionFile, Credentials, Role};
 use rotamax_wire::{AdminChange, UserView};
 use serde_json::json;
 
@@ -101,7 +101,7 @@ fn add(args: AddArgs, global: &Global) -> Result<()> {
         return Err(Error::bad_input("--credentials and --cluster are not of the same cluster"));
     }
     if args.as_operator {
-        own.tls = Some(credentials.identity(Holder::Node)?);
+        own.tls = Some(credentials.identity(Role::Node)?);
     }
     let cluster = Blocking::connect_with(&own)?;
     if cluster.user() == args.name && !args.as_operator {

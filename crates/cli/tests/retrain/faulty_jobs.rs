@@ -92,7 +92,7 @@ fn nothing_that_a_user_sends_spoils_the_list_of_jobs() {
 
 #[test]
 fn a_job_that_cannot_move_is_shown_as_stalled_until_it_can() {
-    let cluster = Cluster::start(MEDIUM, 2, "--memory 128MiB --set silence=2s");
+    let cluster = Cluster::start(MEDIUM, 2, "--memory 128MiB --set failure-timeout=2s");
     let job = cluster.submit("data/train --epochs 500");
     cluster.committed(job, 1);
     let status = cluster.json("cluster status");

@@ -15,7 +15,7 @@ use std::{
 use serde_json::Value;
 use tempfile::TempDir;
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 /// More clusters than this at once would starve a small machine's heartbeats.
 const CLUSTERS_AT_ONCE: usize = 4;
 
@@ -96,10 +96,10 @@ impl Cluster {
         cluster
     }
 
-    /// Starts the nodes again with one of the failpoints that `ROTAMAX_SABOTAGE` names.
+    /// Starts the nodes again with one of the failpoints that `ROTAMAX_FAILPOINT` names.
     pub fn restart_with_failpoint(&self, name: &str) {
         self.text("cluster down");
-        let output = self.command("cluster up").env("ROTAMAX_SABOTAGE", name).output().unwrap();
+        let output = self.command("cluster up").env("ROTAMAX_FAILPOINT", name).output().unwrap();
         assert!(output.status.success(), "{output:?}");
     }
 
@@ -198,7 +198,7 @@ pub fn eventually<T>(mut look: impl FnMut() -> Result<T, String>) -> T {
     loop {
         match look() {
             Ok(found) => return found,
-            Err(seen) => assert!(started.elapsed() < PATIENCE, "it never happened: {seen}"),
+            Err(seen) => assert!(started.elapsed() < TIMEOUT, "it never happened: {seen}"),
         }
         thread::sleep(Duration::from_millis(20));
     }

@@ -1,15 +1,15 @@
 //! Retrains from submission to committed model, through the command, on real processes and etcd.
 
+mod capacity;
 mod early_refusal;
 mod faulty_jobs;
 mod guide;
 mod harness;
 mod jobs;
-mod least_room;
+mod least_capacity;
 mod operations;
 mod queries;
 mod recovery;
-mod room;
 mod sources;
 mod tables;
 mod training;

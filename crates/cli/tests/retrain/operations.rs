@@ -8,7 +8,7 @@ use std::{
 };
 
 use rotamax_runtime::Network;
-use rotamax_transport::{Credentials, Holder, Link, TcpNetwork};
+use rotamax_transport::{Credentials, Link, Role, TcpNetwork};
 use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -155,8 +155,7 @@ fn a_node_started_by_hand_joins_and_keeps_its_page_behind_the_credentials() {
         let _ = stream.read_to_end(&mut response).await;
         String::from_utf8_lossy(&response).contains("rotamax_node_up{node=\"extra\"} 1")
     };
-    let user =
-        Credentials::at(cluster.path("cluster/credentials")).identity(Holder::Client).unwrap();
+    let user = Credentials::at(cluster.path("cluster/credentials")).identity(Role::Client).unwrap();
     let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     assert!(tokio.block_on(get(Some(&user))));
     assert!(!tokio.block_on(get(None)));

@@ -72,7 +72,7 @@ fn answers_during_training_come_from_the_epoch_that_they_name() {
 }
 
 #[test]
-fn a_paused_or_dead_holder_costs_a_query_under_five_seconds() {
+fn a_paused_or_dead_storage_node_costs_a_query_under_five_seconds() {
     let cluster = Cluster::start(TINY, 3, "--memory 96MiB");
     write_one_row(&cluster);
     cluster.text("submit data/train --epochs 1 --wait");
@@ -88,7 +88,7 @@ fn a_paused_or_dead_holder_costs_a_query_under_five_seconds() {
 }
 
 #[test]
-fn a_query_outlasts_a_stall_of_every_holder_at_once() {
+fn a_query_outlasts_a_stall_of_every_storage_node_at_once() {
     let cluster = Cluster::start(TINY, 2, "--memory 96MiB");
     write_one_row(&cluster);
     cluster.text("submit data/train --epochs 1 --wait");
@@ -100,7 +100,7 @@ fn a_query_outlasts_a_stall_of_every_holder_at_once() {
 
     (0..2).for_each(|node| cluster.signal("STOP", node));
     predict.stdin.take().unwrap().write_all(&fs::read(cluster.path("row.svm")).unwrap()).unwrap();
-    // Longer than the client's patience with one node.
+    // Longer than the client's timeout for one node.
     thread::sleep(Duration::from_millis(2600));
     (0..2).for_each(|node| cluster.signal("CONT", node));
     let answer = String::from_utf8(predict.wait_with_output().unwrap().stdout).unwrap();
@@ -112,7 +112,7 @@ fn a_block_with_no_reachable_copy_is_an_error_and_not_a_guess() {
     let cluster = Cluster::start(TINY, 4, "--memory 96MiB");
     // A node keeps a copy of each block that it trains. So all four must share the work, or the one
     // that survives might have the whole model.
-    cluster.text("submit data/train --epochs 3 --block-width 1 --rings 4 --wait");
+    cluster.text("submit data/train --epochs 3 --block-width 1 --replicas-per-slice 4 --wait");
     let expected = cluster.json("predict 1 data/test.svm");
     let leader = cluster.json("cluster status")["leader"].clone();
     for node in (0..4).filter(|node| leader != format!("node-{node}")) {

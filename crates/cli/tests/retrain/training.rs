@@ -8,16 +8,18 @@ use serde_json::Value;
 
 use crate::harness::{Cluster, MEDIUM, TINY, assert_same_files, eventually, files_under};
 
-fn same_bits_in_rings(nodes: usize, ring_counts: &[usize]) {
+fn same_bits_with_replicas(nodes: usize, replica_counts: &[usize]) {
     let cluster = Cluster::start(TINY, nodes, "--memory 96MiB");
     let job = "data/train --epochs 3 --seed 7 --block-width 4";
     let reference = cluster.reference(job, "reference");
-    let forced = ring_counts.iter().map(|rings| format!("--rings {rings}"));
-    for rings in forced.chain([String::new()]) {
-        let done = cluster.json(&format!("submit {job} {rings} --wait"));
+    let forced = replica_counts
+        .iter()
+        .map(|replicas_per_slice| format!("--replicas-per-slice {replicas_per_slice}"));
+    for replicas_per_slice in forced.chain([String::new()]) {
+        let done = cluster.json(&format!("submit {job} {replicas_per_slice} --wait"));
         assert_eq!(done["state"], "done");
         assert_eq!(done["committed_epoch"], 3);
-        assert_eq!(done["fingerprint"], reference, "{nodes} nodes {rings}");
+        assert_eq!(done["fingerprint"], reference, "{nodes} nodes {replicas_per_slice}");
         cluster.text(&format!("export {} --out exported", done["job"]));
         assert_same_files(&cluster.path("exported"), &cluster.path("reference"));
     }
@@ -25,22 +27,22 @@ fn same_bits_in_rings(nodes: usize, ring_counts: &[usize]) {
 
 #[test]
 fn two_nodes() {
-    same_bits_in_rings(2, &[1, 2]);
+    same_bits_with_replicas(2, &[1, 2]);
 }
 
 #[test]
 fn three_nodes() {
-    same_bits_in_rings(3, &[1, 2, 3]);
+    same_bits_with_replicas(3, &[1, 2, 3]);
 }
 
 #[test]
 fn seven_nodes() {
-    same_bits_in_rings(7, &[1, 3, 7]);
+    same_bits_with_replicas(7, &[1, 3, 7]);
 }
 
 #[test]
 fn twenty_four_nodes() {
-    same_bits_in_rings(24, &[1, 5, 24]);
+    same_bits_with_replicas(24, &[1, 5, 24]);
 }
 
 #[test]
@@ -72,15 +74,18 @@ fn unequal_nodes() {
     let cluster = Cluster::start(MEDIUM, 4, options);
     let job = "data/train --epochs 2";
     let reference = cluster.reference(job, "reference");
-    for rings in ["--rings 1", ""] {
-        assert_eq!(cluster.json(&format!("submit {job} {rings} --wait"))["fingerprint"], reference);
+    for replicas_per_slice in ["--replicas-per-slice 1", ""] {
+        assert_eq!(
+            cluster.json(&format!("submit {job} {replicas_per_slice} --wait"))["fingerprint"],
+            reference
+        );
     }
 }
 
 fn members(status: &Value) -> BTreeSet<&str> {
     let slices = status["slices"].as_array().unwrap().iter();
-    let holders = slices.flat_map(|slice| slice["holders"].as_array().unwrap());
-    holders.map(|holder| holder.as_str().unwrap()).collect()
+    let replicas = slices.flat_map(|slice| slice["replicas"].as_array().unwrap());
+    replicas.map(|replica| replica.as_str().unwrap()).collect()
 }
 
 #[test]
@@ -93,7 +98,7 @@ fn nodes_come_and_go_during_a_job() {
     let number = cluster.submit(job);
     cluster.committed(number, 1);
     cluster.up(5);
-    // Every slice has equally many holders, so the planner may leave one of five nodes out.
+    // Every slice has equally many replicas, so the planner may leave one of five nodes out.
     cluster.status_when(number, |status| {
         members(status).len() > 3 && members(status).contains("node-0")
     });
@@ -173,7 +178,7 @@ fn columns_that_are_out_of_scale() {
     let job = "data/train --epochs 3 --block-width 4";
     let reference = cluster.reference(job, "reference");
     assert!(cluster.json("evaluate reference data/train")["top1"].as_f64() > Some(0.7));
-    let done = cluster.json(&format!("submit {job} --rings 1 --wait"));
+    let done = cluster.json(&format!("submit {job} --replicas-per-slice 1 --wait"));
     assert_eq!(done["fingerprint"], reference);
     cluster.text(&format!("export {} --out exported", done["job"]));
     assert_same_files(&cluster.path("exported"), &cluster.path("reference"));

@@ -6,7 +6,9 @@ use rotamax_base::{Caller, Digest, ErrorKind, Result};
 use rotamax_client::Blocking;
 use rotamax_runtime::Dialer;
 use rotamax_transport::{ConnectionFile, Credentials, TokioRuntime};
-use rotamax_wire::{Answer, Durability, Object, Pin, Question, Request, versions::PROTOCOL};
+use rotamax_wire::{
+    ClientRequest, ClientResponse, Durability, Object, Pin, Request, versions::PROTOCOL,
+};
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, MEDIUM, TINY, eventually};
@@ -93,13 +95,16 @@ fn a_worker_refuses_a_revoked_user_even_on_an_open_connection() {
 
     for node in &file.nodes {
         eventually(|| read(node).map_err(|error| error.message));
-        // A user cannot claim to be passing on someone else's question.
-        let forged =
-            Request::Ask { question: Question::Delete(job), passed_on_for: Some(Caller::Node) };
-        let error = threads.run(dialer.call::<Answer>(node, &forged)).unwrap_err();
+        // A user cannot claim to be passing on someone else's request.
+        let forged = Request::Ask {
+            client_request: ClientRequest::Delete(job),
+            passed_on_for: Some(Caller::Node),
+        };
+        let error = threads.run(dialer.call::<ClientResponse>(node, &forged)).unwrap_err();
         assert!(error.message.contains("only a node"), "{error}");
-        let direct = Request::Ask { question: Question::Delete(job), passed_on_for: None };
-        let error = threads.run(dialer.call::<Answer>(node, &direct)).unwrap_err();
+        let direct =
+            Request::Ask { client_request: ClientRequest::Delete(job), passed_on_for: None };
+        let error = threads.run(dialer.call::<ClientResponse>(node, &direct)).unwrap_err();
         assert_eq!(error.kind, ErrorKind::Denied);
         read(node).unwrap();
     }
@@ -203,8 +208,8 @@ fn unfinished_uploads_count_against_the_quota_and_are_recorded() {
     assert!(refusal.message.contains("over the quota of mallory"), "{refusal}");
     assert!(cluster.json("user quota mallory 1MiB")["used_bytes"].as_u64().unwrap() >= 800 << 10);
 
-    let abandon = Request::Ask { question: Question::Abandon(1), passed_on_for: None };
-    client.run(dialer.call::<Answer>(&file.nodes[0], &abandon)).unwrap();
+    let abandon = Request::Ask { client_request: ClientRequest::Abandon(1), passed_on_for: None };
+    client.run(dialer.call::<ClientResponse>(&file.nodes[0], &abandon)).unwrap();
     eventually(|| upload(3).map_err(|error| error.message));
     assert!(events(&cluster).contains(&json!(["mallory", "abandon_upload", null])));
 }

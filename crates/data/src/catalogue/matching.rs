@@ -23,7 +23,7 @@ pub const NO_MATCH: u32 = u32::MAX;
 const LEAST_EXPECTED_ROWS: f64 = 8.0;
 /// It has moved if it is this many times rarer there than expected.
 const MOVED_RATIO: f64 = 4.0;
-const FEWEST_WITNESSES: usize = 10;
+const FEWEST_SHARED_TERMS: usize = 10;
 /// The indices differ in meaning if the features that moved hold this share of the evidence.
 const MOVED_SHARE: f64 = 1.0 / 3.0;
 
@@ -245,7 +245,7 @@ impl<'a> Frequencies<'a> {
     /// `other`. For each feature here, `matches` has the one there with the same index.
     fn moved_share(&self, other: &Self, matches: &[u32]) -> f64 {
         let most_rows_if_dropped = other.header.options.min_count.unwrap_or(1).saturating_sub(1);
-        let (mut witnesses, mut all, mut moved) = (0, 0.0, 0.0);
+        let (mut shared_terms, mut all, mut moved) = (0, 0.0, 0.0);
         for (feature, &counterpart) in (0..).zip(matches) {
             let [rows, expected] = [self.rows, other.rows].map(|n| n * self.share(feature, other));
             if rows.min(expected) >= LEAST_EXPECTED_ROWS {
@@ -253,13 +253,13 @@ impl<'a> Frequencies<'a> {
                     NO_MATCH => most_rows_if_dropped as f64,
                     _ => other.rows * other.share(counterpart, self),
                 };
-                witnesses += 1;
+                shared_terms += 1;
                 all += rows;
                 if there * MOVED_RATIO < expected {
                     moved += rows;
                 }
             }
         }
-        if witnesses < FEWEST_WITNESSES { 0.0 } else { moved / all }
+        if shared_terms < FEWEST_SHARED_TERMS { 0.0 } else { moved / all }
     }
 }

@@ -11,7 +11,7 @@ use super::header::{
 };
 use crate::{
     CharNgrams, Format, ReadOptions,
-    features::{FeatureGroups, Group},
+    features::{FeatureGroup, FeatureGroups},
     support::names::Names,
 };
 
@@ -66,7 +66,7 @@ struct Options2 {
 
 #[derive(Deserialize)]
 struct Vocabulary2 {
-    groups: Vec<Group>,
+    groups: Vec<FeatureGroup>,
     centres: Vec<Vec<f32>>,
     group_of: Vec<u16>,
     terms: Names,
@@ -92,7 +92,7 @@ pub(super) fn convert_version_1(bytes: &[u8]) -> Option<(CatalogueHeader, Vec<u8
         ..ReadOptions::default()
     };
     let vocabulary = vocabulary.map(|Vocabulary1 { ngrams, terms, idf }| Vocabulary2 {
-        groups: vec![Group::of_words(ngrams)],
+        groups: vec![FeatureGroup::of_words(ngrams)],
         centres: vec![Vec::new()],
         group_of: vec![0; idf.len()],
         terms,

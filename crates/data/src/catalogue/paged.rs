@@ -7,7 +7,7 @@ use rotamax_base::Result;
 
 use super::{Catalogue, CatalogueHeader, header::PageReader};
 use crate::{
-    Allowance, EncodedRow, Format, Piece, RawRow, RowReader, StoredBytes, features::NumberedRow,
+    EncodedRow, Format, MemoryLimit, Piece, RawRow, RowReader, StoredBytes, features::NumberedRow,
 };
 
 /// The memory for each non-zero of a batch: its key and its value.
@@ -56,10 +56,17 @@ impl PagedEncoder {
         piece: &Piece,
         upload: Arc<dyn StoredBytes>,
         format: Format,
-        allowance: Arc<dyn Allowance>,
+        memory_limit: Arc<dyn MemoryLimit>,
         longest_line: usize,
     ) -> Result<RowReader<'static>> {
-        RowReader::of_upload(piece, upload, format, self.catalogue.clone(), allowance, longest_line)
+        RowReader::of_upload(
+            piece,
+            upload,
+            format,
+            self.catalogue.clone(),
+            memory_limit,
+            longest_line,
+        )
     }
 
     /// Adds rows to the batch until it takes `bytes`, with `answer_bytes` more for each row. It is false

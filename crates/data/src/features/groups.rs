@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClassSample, Featuriser, Group, Kind, NumberSamples, bins, scaling::Scaling};
+use super::{ClassSample, FeatureGroup, Featuriser, Kind, NumberSamples, bins, scaling::Scaling};
 use crate::ReadOptions;
 
 /// What a model that reads text or tables knows about each of its groups of features. Its size
 /// does not grow with the number of terms.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct FeatureGroups {
-    groups: Vec<Group>,
+    groups: Vec<FeatureGroup>,
     /// By group: the centres of a number column's bins. The bins have consecutive feature numbers,
     /// and a row's key for the column is that of the first bin.
     centres: Vec<Vec<f32>>,
@@ -40,7 +40,11 @@ impl FeatureGroups {
     }
 
     /// The groups of a model that was saved with version 1 or 2 of the catalogue.
-    pub fn of_old_model(groups: Vec<Group>, centres: Vec<Vec<f32>>, typical_norm: f32) -> Self {
+    pub fn of_old_model(
+        groups: Vec<FeatureGroup>,
+        centres: Vec<Vec<f32>>,
+        typical_norm: f32,
+    ) -> Self {
         Self { groups, centres, scales: Vec::new(), damping: Vec::new(), typical_norm }
     }
 
@@ -181,7 +185,7 @@ impl FeatureGroups {
 
     /// A term's name for people: `red cup`, `title: [ re]` or `brand = Acme`.
     pub fn term_name(&self, group: u16, term: &str) -> String {
-        let Group { column, kind } = &self.groups[usize::from(group)];
+        let FeatureGroup { column, kind } = &self.groups[usize::from(group)];
         let colon = if column.is_empty() { "" } else { ": " };
         match kind {
             Kind::Words(_) => format!("{column}{colon}{term}"),
@@ -203,11 +207,12 @@ impl FeatureGroups {
         options: &ReadOptions,
         (parent, parent_options): (&Self, &ReadOptions),
     ) -> Vec<Option<u16>> {
-        let full_name = |group: &Group, options: &ReadOptions| match &options.text_columns[..] {
+        let full_name = |group: &FeatureGroup, options: &ReadOptions| match &options.text_columns[..]
+        {
             [only] if group.column.is_empty() => only.clone(),
             _ => group.column.clone(),
         };
-        let matching_group = |old: &Group| {
+        let matching_group = |old: &FeatureGroup| {
             let place = self.groups.iter().position(|new| {
                 let is_same_column = new.column == old.column
                     || full_name(new, options) == full_name(old, parent_options);

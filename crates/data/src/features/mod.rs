@@ -85,14 +85,14 @@ impl Kind {
 
 /// A group of features: those of one kind that come from one column.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Group {
+pub(crate) struct FeatureGroup {
     /// The column's name. It is left empty for the only text column, so that the same texts give
     /// the same features in a table and in a file of plain lines.
     column: String,
     kind: Kind,
 }
 
-impl Group {
+impl FeatureGroup {
     /// What the hashes of the group's terms are seeded with. A term is a run of words or of
     /// characters, a category, or the number of a bin.
     fn seed(&self) -> u64 {
@@ -147,8 +147,8 @@ impl Found {
 #[derive(Clone, Debug)]
 pub(crate) struct Featuriser {
     inputs: Vec<Input>,
-    groups: Vec<Group>,
-    /// Each group's [`Group::seed`].
+    groups: Vec<FeatureGroup>,
+    /// Each group's [`FeatureGroup::seed`].
     seeds: Vec<u64>,
     found: Found,
     sorter: KeySorter,
@@ -175,13 +175,15 @@ impl Featuriser {
                 let is_only_text = kind.is_none() && texts.len() == 1;
                 let column = if is_only_text { String::new() } else { name.clone() };
                 let first = groups.len();
-                groups.extend(kinds.into_iter().map(|kind| Group { column: column.clone(), kind }));
+                groups.extend(
+                    kinds.into_iter().map(|kind| FeatureGroup { column: column.clone(), kind }),
+                );
                 let kind = groups.get(first).map_or(Kind::Words(0), |group| group.kind);
                 inputs.push(Input { name, kind, groups: first..groups.len() });
             }
         }
         let untyped_cells = options.untyped_cells;
-        let seeds = groups.iter().map(Group::seed).collect();
+        let seeds = groups.iter().map(FeatureGroup::seed).collect();
         let (found, sorter, tokeniser) = Default::default();
         Self { inputs, groups, seeds, found, sorter, tokeniser, untyped_cells }
     }

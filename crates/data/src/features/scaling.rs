@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use rotamax_kernel::ln;
 
 use super::{
-    Group, Kind, bins,
+    FeatureGroup, Kind, bins,
     class_sample::{ClassSample, SampledRow},
 };
 
@@ -53,13 +53,13 @@ pub(super) struct Scaling {
 
 impl Scaling {
     /// `centres` has the centres of each number column's bins, by group.
-    pub fn new(sample: &ClassSample, groups: &[Group], centres: &[Vec<f32>]) -> Self {
+    pub fn new(sample: &ClassSample, groups: &[FeatureGroup], centres: &[Vec<f32>]) -> Self {
         if groups.len() == 1 {
             return Self { groups: Vec::new() };
         }
         let is_one_text =
             groups.iter().all(|group| group.kind.is_text() && group.column.is_empty());
-        let scaling_of = |(index, group): (usize, &Group)| {
+        let scaling_of = |(index, group): (usize, &FeatureGroup)| {
             let rows = GroupRows::new(sample, index, &centres[index]);
             let next_kind =
                 groups.get(index + 1).filter(|it| it.column == group.column).map(|it| it.kind);

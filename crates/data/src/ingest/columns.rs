@@ -169,30 +169,30 @@ impl Guesser {
 
 /// `sampled` has the features that are in the summary's sample, in order.
 fn choose(summary: &Summary, sampled: &[KeptIndex]) -> Option<Rescaling> {
-    let survey = Survey::new(summary, sampled);
-    let scale = Scale::of(&survey.profiles)?;
+    let scan = ColumnScan::new(summary, sampled);
+    let scale = Scale::of(&scan.profiles)?;
     let columns = |wanted: &dyn Fn(&Profile) -> bool| {
-        let all = survey.profiles.iter().filter(|p| wanted(p)).map(|p| scale.column(p));
+        let all = scan.profiles.iter().filter(|p| wanted(p)).map(|p| scale.column(p));
         Vec::from_iter(all.filter(|column| column.factor < 1.0 || column.centre != 0.0))
     };
-    let norms = survey.norms(&[]).zip(survey.norms(&columns(&|p| p.exceeds(scale.usual_size))));
+    let norms = scan.norms(&[]).zip(scan.norms(&columns(&|p| p.exceeds(scale.usual_size))));
     let halved = norms.filter(|(before, after)| *before > 2.0 * after).count();
-    if halved as f64 * survey.row_weight() < WORTHWHILE_SHARE * summary.rows() as f64 {
+    if halved as f64 * scan.row_weight() < WORTHWHILE_SHARE * summary.rows() as f64 {
         return None;
     }
     // Once any column is rescaled, it costs nothing to centre every one that can be.
     let columns = columns(&|p| p.exceeds(scale.usual_size) || p.centre != 0.0);
     let rescaler = Rescaler::new(&columns);
-    let missing = |column: &Column| summary.rows().saturating_sub(survey.rows_with(column.feature));
+    let missing = |column: &Column| summary.rows().saturating_sub(scan.rows_with(column.feature));
     Some(Rescaling {
-        typical_norm: survey.typical_norm(&columns),
+        typical_norm: scan.typical_norm(&columns),
         filled_nonzeros: rescaler.filled().iter().map(missing).fold(0, u64::saturating_add),
         columns,
     })
 }
 
 /// The sample, column by column.
-struct Survey<'a> {
+struct ColumnScan<'a> {
     summary: &'a Summary,
     /// By key, for the features that are kept.
     numbers: HashMap<u64, u32>,
@@ -200,7 +200,7 @@ struct Survey<'a> {
     profiles: Vec<Profile>,
 }
 
-impl<'a> Survey<'a> {
+impl<'a> ColumnScan<'a> {
     fn new(summary: &'a Summary, sampled: &[KeptIndex]) -> Self {
         let mut cells = Vec::from_iter(summary.sample.rows.iter().flat_map(SampledRow::nonzeros));
         cells.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
@@ -320,10 +320,13 @@ impl Scale {
         let (large, rest): (Vec<_>, Vec<_>) = profiles.iter().partition(|p| p.exceeds(usual_size));
         let large_in_a_row: f64 = large.iter().map(|profile| profile.density).sum();
         let share = SHARE_OF_EACH.min(SHARE_OF_ALL / large_in_a_row);
-        let allowance = share * rest.iter().map(|profile| profile.energy()).sum::<f64>();
+        let memory_limit = share * rest.iter().map(|profile| profile.energy()).sum::<f64>();
         // Where all columns are dense, the large ones need only be made like the small ones.
         let small = profiles.iter().filter(|profile| profile.spread <= usual_size);
-        Some(Self { usual_size, most_energy: small.map(Profile::energy).fold(allowance, f64::max) })
+        Some(Self {
+            usual_size,
+            most_energy: small.map(Profile::energy).fold(memory_limit, f64::max),
+        })
     }
 
     fn column(&self, profile: &Profile) -> Column {

@@ -1,7 +1,6 @@
 //! The steps of ingest on one machine, on the threads of the current rayon pool.
 
 pub(crate) mod bounds;
-mod census;
 pub(crate) mod chunk;
 mod columns;
 pub(crate) mod estimate;
@@ -12,9 +11,10 @@ mod rescaler;
 mod sample;
 pub mod sections;
 pub(crate) mod shard;
-pub(crate) mod shelf;
 pub(crate) mod shuffle;
+pub(crate) mod spill_store;
 pub(crate) mod summary;
+mod summary_builder;
 pub(crate) mod warnings;
 
 use std::{
@@ -31,7 +31,7 @@ use rayon::prelude::*;
 use rotamax_algorithm::{ClassOrder, DataStats, ExampleBlock, Sampler};
 use rotamax_base::{Buffer, ByteSize, Digest, Error, Result};
 
-use self::shelf::{Item, Shelf};
+use self::spill_store::{Item, SpillStore};
 use crate::{
     Bounds, Catalogue, CatalogueHeader, Counts, CsrRows, ExcessSearch, FeatureChoice, Format,
     Numbered, Numbering, Pages, Parser, Piece, ReadOptions, ReadReport, Run, Scatterer, Summary,
@@ -81,7 +81,7 @@ pub struct Dataset {
     class_order: ClassOrder,
     hash: Digest,
     blocks: Vec<Block>,
-    shelf: Shelf,
+    spill_store: SpillStore,
     report: ReadReport,
 }
 
@@ -96,7 +96,7 @@ struct Block {
 enum Place {
     Memory(Arc<ExampleBlock>),
     /// With its offset in the scratch file.
-    Shelf(u64),
+    SpillStore(u64),
 }
 
 impl std::fmt::Debug for Dataset {
@@ -129,9 +129,9 @@ impl Dataset {
         let Block { place, bytes, .. } = &self.blocks[example_block as usize];
         match place {
             Place::Memory(block) => Ok(block.clone()),
-            Place::Shelf(offset) => {
+            Place::SpillStore(offset) => {
                 let mut buffer = Buffer::zeroed(*bytes);
-                self.shelf.read_at(*offset, &mut buffer)?;
+                self.spill_store.read_at(*offset, &mut buffer)?;
                 ExampleBlock::from_buffer(buffer).map(Arc::new)
             }
         }
@@ -222,7 +222,7 @@ struct Ingest<'a> {
 
 /// What parsing makes of all the pieces.
 struct Parsed {
-    store: Shelf,
+    store: SpillStore,
     buckets: u32,
     pieces: Vec<ParsedPiece>,
 }
@@ -247,7 +247,7 @@ impl Parsed {
 
 /// The runs, and where they are kept.
 struct Runs {
-    store: Shelf,
+    store: SpillStore,
     runs: Vec<Item>,
 }
 
@@ -274,10 +274,10 @@ impl<'a> Ingest<'a> {
         }
     }
 
-    fn store(&self) -> Shelf {
+    fn store(&self) -> SpillStore {
         match &self.options.spill {
-            Some(spill) => Shelf::new(spill.memory_bytes / 4, &spill.folder),
-            None => Shelf::new(u64::MAX, Path::new("")),
+            Some(spill) => SpillStore::new(spill.memory_bytes / 4, &spill.folder),
+            None => SpillStore::new(u64::MAX, Path::new("")),
         }
     }
 
@@ -419,7 +419,7 @@ impl<'a> Ingest<'a> {
 
     /// Makes the example blocks, the catalogue and the order of the classes.
     fn assemble(&self, runs: Runs, header: CatalogueHeader) -> Result<Dataset> {
-        let (stats, shelf) = (header.stats().clone(), self.store());
+        let (stats, spill_store) = (header.stats().clone(), self.store());
         let (shape, sampler) = (stats.shape, Sampler::new(&stats));
         let profiles =
             self.each(None, sampler.profile_memory_bytes(), 0..sampler.ranges(), |range| {
@@ -438,7 +438,7 @@ impl<'a> Ingest<'a> {
             let catalogue = Catalogue::new(header, pages.concat())?;
             Ok((catalogue.digest(), catalogue))
         };
-        let make_blocks = || self.assemble_blocks(&runs, &stats, &shelf);
+        let make_blocks = || self.assemble_blocks(&runs, &stats, &spill_store);
         // The order and the catalogue have little to share out, so the other threads assemble.
         let (class_order, (catalogue, blocks)) = match is_roomy {
             true => rayon::join(make_order, || rayon::join(make_catalogue, make_blocks)),
@@ -456,10 +456,22 @@ impl<'a> Ingest<'a> {
         runs.runs.into_par_iter().for_each(drop);
         let digests: Vec<_> = blocks.iter().map(|block| block.digest).collect();
         let hash = data_hash(catalogue_digest, &digests);
-        Ok(Dataset { catalogue, class_order, hash, blocks, shelf, report: ReadReport::default() })
+        Ok(Dataset {
+            catalogue,
+            class_order,
+            hash,
+            blocks,
+            spill_store,
+            report: ReadReport::default(),
+        })
     }
 
-    fn assemble_blocks(&self, runs: &Runs, stats: &DataStats, shelf: &Shelf) -> Result<Vec<Block>> {
+    fn assemble_blocks(
+        &self,
+        runs: &Runs,
+        stats: &DataStats,
+        spill_store: &SpillStore,
+    ) -> Result<Vec<Block>> {
         let shape = stats.shape;
         let fits =
             |spill: &Spill| shape.data_bytes() <= spill.resident_bytes.min(spill.memory_bytes / 4);
@@ -471,7 +483,7 @@ impl<'a> Ingest<'a> {
             let digest = Digest::of(block.as_bytes());
             let place = match resident {
                 true => Place::Memory(Arc::new(block)),
-                false => Place::Shelf(shelf.put_on_disk(block.as_bytes())?),
+                false => Place::SpillStore(spill_store.put_on_disk(block.as_bytes())?),
             };
             Ok(Block { rows, nonzeros, bytes, digest, place })
         })
@@ -481,7 +493,7 @@ impl<'a> Ingest<'a> {
     fn has_room_to_order_in_parallel(&self, sampler: &Sampler, classes: u32) -> Result<bool> {
         let needed_bytes = sampler.order_memory_bytes();
         if needed_bytes > self.working_bytes.max(THREAD_BYTES) {
-            return Err(Error::no_room(format!(
+            return Err(Error::no_capacity(format!(
                 "grouping the {classes} classes needs {} of memory, and ingest has {} to work in; \
                  raise --memory",
                 ByteSize(needed_bytes),
@@ -529,7 +541,7 @@ impl<'a> Ingest<'a> {
         if needed_bytes <= self.working_bytes.max(THREAD_BYTES) {
             return Ok(());
         }
-        Err(Error::no_room(format!(
+        Err(Error::no_capacity(format!(
             "{what} would take {} of memory, and ingest has {} to work in; raise --memory, or keep \
              fewer features with --min-count or --max-features",
             ByteSize(needed_bytes),

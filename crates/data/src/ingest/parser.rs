@@ -5,11 +5,11 @@ use std::{io::Read, sync::Arc};
 use rotamax_base::{Error, Result};
 
 use crate::{
-    Allowance, Piece, RawRow, ReadOptions, StoredBytes, Summary,
+    MemoryLimit, Piece, RawRow, ReadOptions, StoredBytes, Summary,
     features::Featuriser,
     ingest::{
-        census::SummaryBuilder,
         chunk::{Chunk, ChunkBuilder},
+        summary_builder::SummaryBuilder,
     },
     read::{
         PieceReader, Purpose, RowSource,
@@ -56,17 +56,21 @@ impl<'a> Parser<'a> {
 
     /// Reads `upload`, or else the piece's path, and makes no temporary file.
     pub fn within(
-        allowance: Arc<dyn Allowance>,
+        memory_limit: Arc<dyn MemoryLimit>,
         piece: &Piece,
         upload: Option<Arc<dyn StoredBytes>>,
         options: &ReadOptions,
     ) -> Result<Self> {
         Ok(Self::new(
             match upload {
-                Some(upload) => {
-                    PieceReader::from_stored(piece, upload, options, Purpose::Training, allowance)?
-                }
-                None => PieceReader::open(piece, options, Purpose::Training, Some(allowance))?,
+                Some(upload) => PieceReader::from_stored(
+                    piece,
+                    upload,
+                    options,
+                    Purpose::Training,
+                    memory_limit,
+                )?,
+                None => PieceReader::open(piece, options, Purpose::Training, Some(memory_limit))?,
             },
             options,
         ))
@@ -86,7 +90,7 @@ impl<'a> Parser<'a> {
     }
 
     /// Refuses a line longer than this. Parsing one takes up to about eight times its length, besides
-    /// the memory for its terms, which is asked of the allowance.
+    /// the memory for its terms, which it reserves from the memory limit.
     #[must_use]
     pub fn with_longest_line(mut self, bytes: usize) -> Self {
         self.source.set_longest_line(bytes);

@@ -28,9 +28,9 @@ use self::{
     store::Stream,
 };
 use crate::{
-    Allowance, Format, Piece, RawRow, ReadOptions, StoredBytes,
+    Format, MemoryLimit, Piece, RawRow, ReadOptions, StoredBytes,
     features::Featuriser,
-    row::{allowance::InOrder, cell::Cell},
+    row::{cell::Cell, memory_limit::InOrder},
     support::{file_name, message::name_list, names::Names},
 };
 
@@ -105,7 +105,7 @@ pub(crate) struct PieceReader<'a> {
     /// Whether the piece's name may be opened to count lines.
     reachable: bool,
     longest_line: usize,
-    allowance: Option<Arc<dyn Allowance>>,
+    memory_limit: Option<Arc<dyn MemoryLimit>>,
     decoder: Box<dyn Decoder + 'a>,
 }
 
@@ -114,15 +114,15 @@ impl<'a> PieceReader<'a> {
         piece: &Piece,
         options: &ReadOptions,
         purpose: Purpose,
-        allowance: Option<Arc<dyn Allowance>>,
+        memory_limit: Option<Arc<dyn MemoryLimit>>,
     ) -> Result<Self> {
         let decoder = if piece.format == Format::Parquet {
-            let source = parquet::Source::open(&piece.name)?.within(allowance.clone());
+            let source = parquet::Source::open(&piece.name)?.within(memory_limit.clone());
             parquet::decoder(source, piece, options, purpose)
         } else {
-            decoder(piece, piece.open()?, options, purpose, allowance.clone())
+            decoder(piece, piece.open()?, options, purpose, memory_limit.clone())
         };
-        Ok(Self { reachable: true, ..Self::new(piece, options, decoder, allowance)? })
+        Ok(Self { reachable: true, ..Self::new(piece, options, decoder, memory_limit)? })
     }
 
     pub fn from_stream(
@@ -130,14 +130,14 @@ impl<'a> PieceReader<'a> {
         stream: Stream<'a>,
         options: &ReadOptions,
         purpose: Purpose,
-        allowance: Option<Arc<dyn Allowance>>,
+        memory_limit: Option<Arc<dyn MemoryLimit>>,
     ) -> Result<Self> {
         let stream = match piece.range.is_some() && piece.format != Format::Parquet {
             true => sniff::unwrap_lines(stream).map_err(|e| read_error(e).at(&piece.name))?,
             false => stream,
         };
-        let decoder = decoder(piece, stream, options, purpose, allowance.clone());
-        Self::new(piece, options, decoder, allowance)
+        let decoder = decoder(piece, stream, options, purpose, memory_limit.clone());
+        Self::new(piece, options, decoder, memory_limit)
     }
 
     /// Parquet is read where it lies, unless the whole file has been compressed.
@@ -146,10 +146,10 @@ impl<'a> PieceReader<'a> {
         stored: Arc<dyn StoredBytes>,
         options: &ReadOptions,
         purpose: Purpose,
-        allowance: Arc<dyn Allowance>,
+        memory_limit: Arc<dyn MemoryLimit>,
     ) -> Result<Self> {
         let stream = || -> Stream { Box::new(InOrder { stored: stored.clone(), position: 0 }) };
-        let allowance = Some(allowance);
+        let memory_limit = Some(memory_limit);
         let seen = match piece.range {
             Some(_) => Some(piece.format),
             None => sniff::plain_format(&piece.name, stream())?,
@@ -157,12 +157,12 @@ impl<'a> PieceReader<'a> {
         if seen != Some(Format::Parquet)
             || !matches!(options.format, Format::Auto | Format::Parquet)
         {
-            return Self::from_stream(piece, stream(), options, purpose, allowance);
+            return Self::from_stream(piece, stream(), options, purpose, memory_limit);
         }
         let decoder = parquet::Source::stored(stored, piece.range.is_some()).and_then(|source| {
-            parquet::decoder(source.within(allowance.clone()), piece, options, purpose)
+            parquet::decoder(source.within(memory_limit.clone()), piece, options, purpose)
         });
-        Self::new(piece, options, decoder, allowance)
+        Self::new(piece, options, decoder, memory_limit)
     }
 
     /// See [`Decoder::take_warning`].
@@ -174,7 +174,7 @@ impl<'a> PieceReader<'a> {
         piece: &Piece,
         options: &ReadOptions,
         decoder: Result<Box<dyn Decoder + 'a>>,
-        allowance: Option<Arc<dyn Allowance>>,
+        memory_limit: Option<Arc<dyn MemoryLimit>>,
     ) -> Result<Self> {
         options.validate()?;
         let decoder = decoder.map_err(|error| error.at(&piece.name))?;
@@ -182,7 +182,7 @@ impl<'a> PieceReader<'a> {
             piece: piece.clone(),
             reachable: false,
             longest_line: LONGEST_LINE_BYTES,
-            allowance,
+            memory_limit,
             decoder,
         })
     }
@@ -193,13 +193,13 @@ fn decoder<'a>(
     stream: Stream<'a>,
     options: &ReadOptions,
     purpose: Purpose,
-    allowance: Option<Arc<dyn Allowance>>,
+    memory_limit: Option<Arc<dyn MemoryLimit>>,
 ) -> Result<Box<dyn Decoder + 'a>> {
     let (stream, seen) = match piece.range {
         Some(_) => (stream, piece.format),
-        // Only nodes have an allowance, and a name that a client sent means nothing on their disks.
+        // Only nodes have a memory limit, and a name that a client sent means nothing on their disks.
         None if purpose != Purpose::Training
-            && allowance.is_none()
+            && memory_limit.is_none()
             && store::is_pipe(&piece.name) =>
         {
             sniff::unwrap_pipe(&piece.name, stream).map_err(read_error)?
@@ -260,7 +260,7 @@ fn decoder<'a>(
         Format::Rows => Box::new(rows_file::RowsFile::new(stream)?),
         Format::Parquet => {
             let excerpts = piece.range.is_some() && seen == format;
-            let source = parquet::Source::spool(stream, excerpts, allowance)?;
+            let source = parquet::Source::spool(stream, excerpts, memory_limit)?;
             parquet::decoder(source, piece, options, purpose)?
         }
     })
@@ -282,10 +282,10 @@ impl Decoder for NoRows {
 impl RowSource for PieceReader<'_> {
     fn next_row(&mut self, row: &mut RawRow) -> Result<bool, ReadError> {
         row.clear();
-        row.term_memory.begin(self.allowance.as_ref());
+        row.term_memory.begin(self.memory_limit.as_ref());
         let is_row = match self.decoder.next_row(row, self.longest_line) {
             // Which rows are skipped must not depend on a node's memory.
-            Err(ReadError::BadRow(error)) if error.kind == ErrorKind::NoRoom => Err(error)?,
+            Err(ReadError::BadRow(error)) if error.kind == ErrorKind::NoCapacity => Err(error)?,
             other => other?,
         };
         if is_row {

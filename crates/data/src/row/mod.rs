@@ -1,7 +1,7 @@
 //! One row, as a file has it and as a model sees it.
 
-pub(crate) mod allowance;
 pub(crate) mod cell;
+pub(crate) mod memory_limit;
 pub(crate) mod record;
 pub(crate) mod term_memory;
 pub(crate) mod value_counts;

@@ -4,31 +4,31 @@ use std::{fmt, sync::Arc};
 
 use rotamax_base::Result;
 
-use crate::Allowance;
+use crate::MemoryLimit;
 
 /// The memory that cutting a text takes for each occurrence of a term. It allows for vectors whose
 /// capacity is twice their length.
 pub(crate) const FOUND_TERM_BYTES: u64 = 96;
 /// Each distinct term then takes this much more, in the dictionary of its chunk.
 pub(crate) const DISTINCT_TERM_BYTES: u64 = 160;
-/// A row whose terms take no more than this does not ask the allowance. A reader's fixed share of
-/// memory covers it.
+/// A row whose terms take no more than this reserves nothing from the memory limit. A reader's
+/// fixed share of memory covers it.
 const SPARE_BYTES: u64 = 1 << 20;
 
-/// Counts the memory that the terms of one row take, and asks the allowance for it. It is ignored
-/// when two rows are compared.
+/// Counts the memory that the terms of one row take, and reserves it from the memory limit. It is
+/// ignored when two rows are compared.
 #[derive(Clone, Default)]
 pub(crate) struct TermMemory {
-    allowance: Option<Arc<dyn Allowance>>,
+    memory_limit: Option<Arc<dyn MemoryLimit>>,
     bytes: u64,
 }
 
 impl TermMemory {
-    /// Starts on a new row. Without an allowance, its memory has no limit.
+    /// Starts on a new row. Without a memory limit, it may take any amount.
     #[inline]
-    pub fn begin(&mut self, allowance: Option<&Arc<dyn Allowance>>) {
+    pub fn begin(&mut self, memory_limit: Option<&Arc<dyn MemoryLimit>>) {
         self.bytes = 0;
-        self.allowance = allowance.cloned();
+        self.memory_limit = memory_limit.cloned();
     }
 
     /// Call it before cutting a text in which terms may occur this many times.
@@ -46,8 +46,10 @@ impl TermMemory {
     #[inline]
     fn reserve(&mut self, bytes: u64) -> Result<()> {
         self.bytes += bytes;
-        match &self.allowance {
-            Some(allowance) if self.bytes > SPARE_BYTES => allowance.grow_terms_to(self.bytes),
+        match &self.memory_limit {
+            Some(memory_limit) if self.bytes > SPARE_BYTES => {
+                memory_limit.grow_terms_to(self.bytes)
+            }
             _ => Ok(()),
         }
     }

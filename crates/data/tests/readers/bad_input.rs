@@ -174,7 +174,7 @@ fn more_features_than_the_memory_can_count_are_refused() {
         let spill = Spill { folder: folder.path().into(), memory_bytes, resident_bytes: 0 };
         ingest(&paths, &IngestOptions { spill: Some(spill), ..IngestOptions::default() })
     };
-    assert_eq!(within(16 << 20).err().unwrap().kind, ErrorKind::NoRoom);
+    assert_eq!(within(16 << 20).err().unwrap().kind, ErrorKind::NoCapacity);
     assert_eq!(within(64 << 20).unwrap().hash(), load(&paths[0]).unwrap().hash());
 }
 

@@ -19,8 +19,8 @@ use super::{
 };
 use crate::{
     cluster::Cluster,
-    tickets::Claim,
-    upkeep::{Want, Wanted},
+    fencing::TaskHandle,
+    repair::{DesiredObjects, DesiredReplicas},
 };
 
 /// A shard is worth a task of its own if its sections of the term lists take this much.
@@ -100,7 +100,7 @@ impl Counting {
         &mut self,
         cx: &mut Context,
         parsing: &mut Parsing,
-        readers: impl IntoIterator<Item = &'a Claim>,
+        readers: impl IntoIterator<Item = &'a TaskHandle>,
     ) -> Result<Option<Sources>> {
         let made = (0..).zip(&self.shards).filter_map(|(i, (_, slot))| Some((i, slot.output()?)));
         self.ranks.follow(cx.cluster, made, readers);
@@ -164,18 +164,24 @@ impl Counting {
     }
 
     /// Says which objects are to be kept, of its own and of those that it is made from.
-    pub fn want(&self, cluster: &Cluster, wanted: &mut Wanted, parsing: &Parsing, replicas: u8) {
-        wanted.add(self.shards.iter().flat_map(|(_, slot)| slot.output()), Want::KEPT);
+    pub fn add_desired(
+        &self,
+        cluster: &Cluster,
+        desired: &mut DesiredObjects,
+        parsing: &Parsing,
+        replicas: u8,
+    ) {
+        desired.add(self.shards.iter().flat_map(|(_, slot)| slot.output()), DesiredReplicas::KEPT);
         let is_done = self.is_counted() && matches!(self.result(), Some(NumberingResult::Done(..)));
         if !is_done || cluster.has_disk_to_spare() {
-            wanted.add(parsing.chunks().map(|chunk| &chunk.term_list), Want::KEPT);
+            desired.add(parsing.chunks().map(|chunk| &chunk.term_list), DesiredReplicas::KEPT);
         }
         if let Some(NumberingResult::Done(data, _)) = self.result() {
             // The copies that were spread to other nodes are kept too.
-            wanted.add([&data.numbering, &data.stats], Want::KEPT);
-            wanted.add(data.objects(), Want::urgently(replicas));
+            desired.add([&data.numbering, &data.stats], DesiredReplicas::KEPT);
+            desired.add(data.objects(), DesiredReplicas::urgently(replicas));
         } else {
-            parsing.want_summaries(wanted);
+            parsing.add_desired_summaries(desired);
         }
     }
 }

@@ -6,7 +6,7 @@ use rotamax_wire::{FindExcess, Parsed};
 use super::{Context, parsing::Parsing, steps::Slot};
 use crate::{
     cluster::Cluster,
-    upkeep::{Want, Wanted},
+    repair::{DesiredObjects, DesiredReplicas},
 };
 
 /// Finds the piece in which the data passes a declared bound, and has it parsed again. That parse
@@ -53,7 +53,7 @@ impl ExcessFinder {
     }
 
     /// Asks for the search to be kept.
-    pub fn want(&self, wanted: &mut Wanted) {
-        wanted.add(self.0.output().map(|excess| &excess.search), Want::KEPT);
+    pub fn add_desired(&self, desired: &mut DesiredObjects) {
+        desired.add(self.0.output().map(|excess| &excess.search), DesiredReplicas::KEPT);
     }
 }

@@ -10,9 +10,9 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use rotamax_base::Digest;
-use rotamax_wire::{Durability, NodeName, Object, Order, Peer, Sources, SourcesAt};
+use rotamax_wire::{Command, Durability, NodeName, Object, Peer, Sources, SourcesAt};
 
-use crate::{Action, cluster::Cluster, members::Member, tickets::Claim};
+use crate::{Action, cluster::Cluster, fencing::TaskHandle, members::Member};
 
 /// A step that reads the term lists or the runs calls every node that parsed, so only this many
 /// nodes run such steps. That keeps the connections from growing with the square of the cluster.
@@ -20,7 +20,7 @@ pub(super) const MAX_READING_NODES: usize = 128;
 
 /// The nodes that may run steps which read from every node: those with sound links and the most memory.
 pub(super) fn reading_nodes(cluster: &Cluster) -> Vec<NodeName> {
-    let mut nodes = cluster.circle.clone();
+    let mut nodes = cluster.hash_ring.clone();
     nodes.retain(|node| !cluster.is_full_time_leader(node));
     let rank = |it: &Member| (is_hard_to_reach(cluster, it), Reverse(it.spec.memory_bytes));
     nodes.sort_by_cached_key(|node| rank(&cluster.members[node]));
@@ -38,21 +38,22 @@ pub(super) fn readers_wait(cluster: &Cluster) -> bool {
 /// Whether this node of a large cluster has a link that has failed, and the node at the link's other
 /// end does not have more of those.
 pub(super) fn is_hard_to_reach(cluster: &Cluster, member: &Member) -> bool {
-    let has_no_more = |peer| cluster.members[peer].quarrels.len() <= member.quarrels.len();
-    readers_wait(cluster) && member.quarrels.keys().any(has_no_more)
+    let has_no_more =
+        |peer| cluster.members[peer].link_failures.len() <= member.link_failures.len();
+    readers_wait(cluster) && member.link_failures.keys().any(has_no_more)
 }
 
 /// Starts to copy an object to any sound node, unless it has a second copy or is getting one.
 fn copy_elsewhere(cluster: &mut Cluster, object: Object) {
-    if cluster.holders(&object).count() > 1 || cluster.copying.contains_key(&object.digest) {
+    if cluster.storage_nodes(&object).count() > 1 || cluster.copying.contains_key(&object.digest) {
         return;
     }
-    let first = rotamax_kernel::mix(cluster.next_turn() as u64) as usize % cluster.circle.len();
+    let first = rotamax_kernel::mix(cluster.next_turn() as u64) as usize % cluster.hash_ring.len();
     let is_sound = |node: &&NodeName| {
         let member = &cluster.members[*node];
-        member.quarrels.is_empty() && !cluster.is_benched(member)
+        member.link_failures.is_empty() && !cluster.is_quarantined(member)
     };
-    let (before, after) = cluster.circle.split_at(first);
+    let (before, after) = cluster.hash_ring.split_at(first);
     if let Some(node) = after.iter().chain(before).find(is_sound).cloned() {
         cluster.start_copy(object, &node, Durability::Scratch);
     }
@@ -74,21 +75,21 @@ impl Exchange {
         &mut self,
         cluster: &mut Cluster,
         objects: impl IntoIterator<Item = (u32, &'a Object)>,
-        readers: impl IntoIterator<Item = &'b Claim>,
+        readers: impl IntoIterator<Item = &'b TaskHandle>,
     ) {
         let (mut moved, mut stranded) = (Vec::new(), Vec::new());
         for (position, object) in objects {
             // Jobs that read the same files make the same objects. Each keeps to the copy that was
             // newest when it first looked, which is usually its own, so that they use different links.
             let before = self.last_seen.get(&position);
-            let holders = cluster.holders(object).map(|node| &cluster.members[node]);
+            let storage_nodes = cluster.storage_nodes(object).map(|node| &cluster.members[node]);
             let rank = |it: &&Member| {
                 let is_in_use = before.is_some_and(|(_, at)| *at == it.spec.peer);
-                (!cluster.is_benched(it), !is_hard_to_reach(cluster, it), is_in_use)
+                (!cluster.is_quarantined(it), !is_hard_to_reach(cluster, it), is_in_use)
             };
-            let Some(holder) = holders.max_by_key(rank) else { continue };
-            stranded.extend(is_hard_to_reach(cluster, holder).then_some(*object));
-            let (digest, peer) = (object.digest, &holder.spec.peer);
+            let Some(storage_node) = storage_nodes.max_by_key(rank) else { continue };
+            stranded.extend(is_hard_to_reach(cluster, storage_node).then_some(*object));
+            let (digest, peer) = (object.digest, &storage_node.spec.peer);
             if before.is_some_and(|(seen, at)| *seen == digest && at == peer) {
                 continue;
             }
@@ -104,9 +105,9 @@ impl Exchange {
             return;
         }
         for reader in readers {
-            if let Some(session) = cluster.tickets.running_in(reader) {
-                let order = Order::SourcesMoved(reader.ticket, moved.clone());
-                cluster.actions.push(Action::Order(session, order));
+            if let Some(session) = cluster.tokens.running_in(reader) {
+                let command = Command::SourcesMoved(reader.token, moved.clone());
+                cluster.actions.push(Action::Command(session, command));
             }
         }
     }

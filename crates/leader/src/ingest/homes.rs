@@ -31,17 +31,17 @@ impl Homes {
         (share + self.nodes - 1) % self.nodes
     }
 
-    /// At most `most` consecutive sections that are all `wanted`, for the node at this place.
+    /// At most `most` consecutive sections that are all `desired`, for the node at this place.
     ///
     /// A node gets its own sections first. Then it helps the node that has the most left, so a slow
     /// node assembles fewer. With no `place`, it gets the first that are wanted, whoever they are for.
     pub fn next_sections(
         &self,
-        wanted: &[bool],
+        desired: &[bool],
         place: Option<usize>,
         most: usize,
     ) -> Range<usize> {
-        let left = || (0..wanted.len()).filter(|&section| wanted[section]);
+        let left = || (0..desired.len()).filter(|&section| desired[section]);
         let home = place.map(|place| {
             let mut counts = vec![0_usize; self.nodes];
             left().for_each(|section| counts[self.of(section)] += 1);
@@ -50,7 +50,7 @@ impl Homes {
         });
         let suits = |&section: &usize| home.is_none_or(|home| self.of(section) == home);
         let first = left().find(suits).expect("a section is wanted");
-        let run = (first..wanted.len()).take(most).take_while(|it| wanted[*it] && suits(it));
+        let run = (first..desired.len()).take(most).take_while(|it| desired[*it] && suits(it));
         first..first + run.count()
     }
 }
@@ -62,10 +62,10 @@ mod tests {
     #[test]
     fn a_node_assembles_its_own_sections_and_then_helps_the_slowest() {
         let homes = Homes { nodes: 3, example_blocks: 9, pages: 3 };
-        let mut wanted = vec![true; 12];
+        let mut desired = vec![true; 12];
         let mut take = |place| {
-            let sections = homes.next_sections(&wanted, place, 2);
-            wanted[sections.clone()].fill(false);
+            let sections = homes.next_sections(&desired, place, 2);
+            desired[sections.clone()].fill(false);
             sections
         };
         assert_eq!(take(Some(1)), 6..8);

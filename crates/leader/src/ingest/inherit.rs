@@ -15,7 +15,7 @@ use rotamax_wire::{
 use super::steps::{Slot, StepScheduler};
 use crate::{
     cluster::Cluster,
-    upkeep::{Want, Wanted},
+    repair::{DesiredObjects, DesiredReplicas},
 };
 
 pub(crate) struct Inheriting {
@@ -42,7 +42,7 @@ impl Inheriting {
         // Each step reads both catalogues, so it is given at least as many bytes of weights.
         let worthwhile =
             Object::total_bytes(&parent.blocks) / Object::total_bytes(&parent.catalogue).max(1);
-        let steps = worthwhile.min(cluster.circle.len() as u64).max(1);
+        let steps = worthwhile.min(cluster.hash_ring.len() as u64).max(1);
         let each = class_blocks.div_ceil(steps as u32);
         let share = |start: u32| Share {
             class_blocks: start..class_blocks.min(start + each),
@@ -67,7 +67,7 @@ impl Inheriting {
         parent: &ParentRecord,
     ) -> Result<Option<Vec<SavedBlock>>> {
         for Share { slot, made, .. } in &mut self.shares {
-            let writer = slot.task().map(|task| task.ticket);
+            let writer = slot.task().map(|task| task.token);
             self.steps.collect(cluster, slot)?;
             if let Some((objects, writer)) = slot.take_output().zip(writer) {
                 *made = objects.into_iter().map(|object| SavedBlock { object, writer }).collect();
@@ -119,8 +119,8 @@ impl Inheriting {
         self.shares.iter().flat_map(|share| &share.made)
     }
 
-    pub fn want(&self, wanted: &mut Wanted, replicas: u8) {
-        wanted.add(self.made().map(|block| &block.object), Want::saved(replicas));
+    pub fn add_desired(&self, desired: &mut DesiredObjects, replicas: u8) {
+        desired.add(self.made().map(|block| &block.object), DesiredReplicas::saved(replicas));
     }
 
     pub fn waiting_for(&self) -> String {

@@ -43,7 +43,7 @@ use rotamax_wire::{
     record::{DataRecord, Progress},
 };
 
-use super::{cluster::Cluster, upkeep::Wanted};
+use super::{cluster::Cluster, repair::DesiredObjects};
 
 /// What the parts of ingest work with during one call of [`Ingest::advance`].
 struct Context<'a> {
@@ -173,11 +173,11 @@ impl Ingest {
     }
 
     /// Says which objects are to be kept.
-    pub fn want(&self, cluster: &Cluster, wanted: &mut Wanted, replicas: u8) {
+    pub fn add_desired(&self, cluster: &Cluster, desired: &mut DesiredObjects, replicas: u8) {
         if let Some(Pipeline { parsing, counting, excess, shuffle, .. }) = self.pipeline() {
-            counting.want(cluster, wanted, parsing, replicas);
-            excess.want(wanted);
-            shuffle.want(wanted, parsing, self.steps.keeps_rows(), replicas);
+            counting.add_desired(cluster, desired, parsing, replicas);
+            excess.add_desired(desired);
+            shuffle.add_desired(desired, parsing, self.steps.keeps_rows(), replicas);
         }
     }
 }
@@ -243,7 +243,7 @@ impl Pipeline {
         if record.objects().all(|object| cx.cluster.is_saved(object, replicas)) {
             return Ok(Some(record));
         }
-        cx.waiting_for = Some(format!("room for its data on {replicas} machines"));
+        cx.waiting_for = Some(format!("capacity for its data on {replicas} machines"));
         Ok(None)
     }
 }

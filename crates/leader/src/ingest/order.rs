@@ -13,8 +13,8 @@ use rotamax_wire::{
 use super::{Context, shuffle::STATS_MEMORY_FACTOR, steps::Slot};
 use crate::{
     cluster::Cluster,
-    tickets::Claim,
-    upkeep::{Want, Wanted},
+    fencing::TaskHandle,
+    repair::{DesiredObjects, DesiredReplicas},
 };
 
 /// Each of these tasks calls every node that has runs, so there are no more than this.
@@ -105,7 +105,7 @@ impl ClassOrdering {
     }
 
     /// The running steps that read the runs.
-    pub fn readers(&self) -> impl Iterator<Item = &Claim> {
+    pub fn readers(&self) -> impl Iterator<Item = &TaskHandle> {
         self.profiles.iter().flat_map(|(_, slot)| slot.task())
     }
 
@@ -116,10 +116,11 @@ impl ClassOrdering {
     }
 
     /// Says which of its objects are to be kept.
-    pub fn want(&self, wanted: &mut Wanted, replicas: u8) {
+    pub fn add_desired(&self, desired: &mut DesiredObjects, replicas: u8) {
         match self.order.output() {
-            Some(order) => wanted.add([order], Want::urgently(replicas)),
-            None => wanted.add(self.profiles.iter().flat_map(|(_, it)| it.output()), Want::KEPT),
+            Some(order) => desired.add([order], DesiredReplicas::urgently(replicas)),
+            None => desired
+                .add(self.profiles.iter().flat_map(|(_, it)| it.output()), DesiredReplicas::KEPT),
         }
     }
 }

@@ -17,7 +17,7 @@ use super::{
 use crate::{
     cluster::Cluster,
     members::Member,
-    upkeep::{Want, Wanted},
+    repair::{DesiredObjects, DesiredReplicas},
 };
 
 /// Where a piece's bytes can be read.
@@ -264,10 +264,10 @@ impl Parsing {
     }
 
     /// Asks for every summary to be kept.
-    pub fn want_summaries(&self, wanted: &mut Wanted) {
+    pub fn add_desired_summaries(&self, desired: &mut DesiredObjects) {
         let merged = self.merges.iter().flatten().flat_map(Slot::output);
         let summaries = self.outputs().map(|parsed| &parsed.summary).chain(merged);
-        wanted.add(summaries.map(|summary| &summary.object), Want::KEPT);
+        desired.add(summaries.map(|summary| &summary.object), DesiredReplicas::KEPT);
     }
 }
 
@@ -287,7 +287,7 @@ impl PieceState {
                 return Ok(cx.steps.pick(cluster, up, memory_bytes));
             }
             Origin::Upload(object) if cluster.has(object) => {
-                return Ok(cx.steps.pick(cluster, cluster.holders(object), memory_bytes));
+                return Ok(cx.steps.pick(cluster, cluster.storage_nodes(object), memory_bytes));
             }
             Origin::Machine(nodes) if nodes.iter().any(|it| cluster.members.contains_key(it)) => {
                 format!("{}, which has {name} and is down", nodes[0])

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     cluster::Cluster,
-    upkeep::{Want, Wanted},
+    repair::{DesiredObjects, DesiredReplicas},
 };
 
 /// Decoded, a schedule takes up to about this many times its stored size.
@@ -120,8 +120,8 @@ impl Scheduling {
     }
 
     /// Asks for the schedule to be saved.
-    pub fn want(&self, wanted: &mut Wanted, replicas: u8) {
-        wanted.add(self.output().map(|it| &it.schedule), Want::urgently(replicas));
+    pub fn add_desired(&self, desired: &mut DesiredObjects, replicas: u8) {
+        desired.add(self.output().map(|it| &it.schedule), DesiredReplicas::urgently(replicas));
     }
 
     /// What the job is waiting for, if the step is not simply running.

@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     cluster::Cluster,
-    upkeep::{Want, Wanted},
+    repair::{DesiredObjects, DesiredReplicas},
 };
 
 /// Decoded, the statistics of the classes take up to this many times their stored size.
@@ -187,21 +187,21 @@ impl Shuffle {
         nodes: &[NodeName],
         runs: &Sources,
     ) {
-        let mut wanted = Vec::from_iter(self.assembled.iter().map(Option::is_none));
-        self.assembling.iter().for_each(|(sections, _)| wanted[sections.clone()].fill(false));
+        let mut desired = Vec::from_iter(self.assembled.iter().map(Option::is_none));
+        self.assembling.iter().for_each(|(sections, _)| desired[sections.clone()].fill(false));
         let section_bytes = self.section_bytes(data);
         let fixed_bytes = STATS_MEMORY_FACTOR * data.stats.bytes + 2 * section_bytes;
 
         // Every task calls every node. Several each let a slow node take fewer, but in a large
         // cluster the calls cost more than that saves.
-        let is_large = cx.cluster.circle.len() > MAX_READING_NODES;
+        let is_large = cx.cluster.hash_ring.len() > MAX_READING_NODES;
         let tasks_of =
             |node| if is_large { 1 } else { 2 * (cx.cluster.members[node].spec.threads + 1) };
         let tasks = (nodes.iter().map(tasks_of).sum::<u32>() as usize).max(1);
-        let homes = Homes::new(cx.cluster.circle.len(), data.shape, wanted.len());
+        let homes = Homes::new(cx.cluster.hash_ring.len(), data.shape, desired.len());
         let even_share = (data.shape.example_blocks as usize).div_ceil(tasks);
 
-        while wanted.contains(&true) {
+        while desired.contains(&true) {
             let Some(mut on) = cx.steps.pick(cx.cluster, nodes, fixed_bytes + section_bytes) else {
                 return;
             };
@@ -211,13 +211,14 @@ impl Shuffle {
             let most = ((spare_bytes / 2 / section_bytes.max(1)).saturating_sub(1) as usize)
                 .clamp(1, even_share);
             // In a large cluster only some nodes assemble, so they take the sections in order.
-            let place = cx.cluster.place_in_circle(&on.node).ok().filter(|_| !is_large);
-            let Range { start: first, end } = homes.next_sections(&wanted, place, most);
-            wanted[first..end].fill(false);
+            let place = cx.cluster.place_in_hash_ring(&on.node).ok().filter(|_| !is_large);
+            let Range { start: first, end } = homes.next_sections(&desired, place, most);
+            desired[first..end].fill(false);
             let count = (end - first) as u64;
             on.memory_bytes = fixed_bytes + section_bytes * if count == 1 { 1 } else { count + 2 };
             let destination = |section: usize| {
-                let near = if is_large { &cx.cluster.circle[homes.of(section)] } else { &on.node };
+                let near =
+                    if is_large { &cx.cluster.hash_ring[homes.of(section)] } else { &on.node };
                 cx.cluster.fixed_destination(near, section_bytes, cx.submission.replicas)
             };
             let step = Assemble {
@@ -244,18 +245,27 @@ impl Shuffle {
     }
 
     /// Says which objects are to be kept, of its own and of those that it is made from.
-    pub fn want(&self, wanted: &mut Wanted, parsing: &Parsing, keeps_rows: bool, replicas: u8) {
+    pub fn add_desired(
+        &self,
+        desired: &mut DesiredObjects,
+        parsing: &Parsing,
+        keeps_rows: bool,
+        replicas: u8,
+    ) {
         for (piece, parsed) in parsing.outputs().enumerate() {
             match self.scatters.get(piece).and_then(Slot::output) {
-                Some(runs) => wanted.add(runs, Want::KEPT),
+                Some(runs) => desired.add(runs, DesiredReplicas::KEPT),
                 None if keeps_rows => {
-                    wanted.add(parsed.chunks.iter().map(|it| &it.rows), Want::KEPT)
+                    desired.add(parsed.chunks.iter().map(|it| &it.rows), DesiredReplicas::KEPT)
                 }
                 None => {}
             }
         }
-        wanted.add(self.assembled.iter().flatten().map(|it| &it.object), Want::urgently(replicas));
-        self.ordering.want(wanted, replicas);
+        desired.add(
+            self.assembled.iter().flatten().map(|it| &it.object),
+            DesiredReplicas::urgently(replicas),
+        );
+        self.ordering.add_desired(desired, replicas);
     }
 }
 
@@ -279,18 +289,18 @@ fn start_scatter(
     let memory_bytes = Scatterer::memory_bytes(data.numbering.bytes, chunk_bytes);
     let suits = |node: &&NodeName| {
         let member = &cluster.members[*node];
-        !cluster.is_benched(member)
+        !cluster.is_quarantined(member)
             && !is_hard_to_reach(cluster, member)
             && !steps.outgrows(cluster, node, memory_bytes)
     };
     // Jobs that read the same files make the same chunks, so several nodes may have them.
-    let mut holders =
-        Vec::from_iter(cluster.holders(&parsed.chunks[0].rows).filter(suits).cloned());
-    let picked = if holders.is_empty() {
+    let mut storage_nodes =
+        Vec::from_iter(cluster.storage_nodes(&parsed.chunks[0].rows).filter(suits).cloned());
+    let picked = if storage_nodes.is_empty() {
         steps.pick_any(cluster, memory_bytes)
     } else {
-        holders.retain(|holder| cluster.spread(data.numbering, holder));
-        steps.pick(cluster, &holders, memory_bytes)
+        storage_nodes.retain(|storage_node| cluster.spread(data.numbering, storage_node));
+        steps.pick(cluster, &storage_nodes, memory_bytes)
     };
     let Some(on) = picked else { return };
     let step = Scatter {

@@ -9,9 +9,9 @@ use rotamax_wire::{Destination, NodeName, Object, Outcome, Step, Task};
 
 use crate::{
     cluster::Cluster,
+    fencing::{Fault, TaskHandle},
     members::Member,
     retries::RetryLimit,
-    tickets::{Claim, Fault},
 };
 
 /// A job that is not yet admitted fails after this many failures in a row with no peer to blame.
@@ -21,7 +21,7 @@ const REPAIR_DELAYS_FOR_A_DISK: u32 = 20;
 
 /// One step: the task that is running it, if any, and its output once it has run.
 pub(super) struct Slot<S: Step> {
-    task: Option<Claim>,
+    task: Option<TaskHandle>,
     output: Option<S::Output>,
 }
 
@@ -48,7 +48,7 @@ impl<S: Step> Slot<S> {
     }
 
     /// The task that is running the step.
-    pub fn task(&self) -> Option<&Claim> {
+    pub fn task(&self) -> Option<&TaskHandle> {
         self.task.as_ref()
     }
 
@@ -97,7 +97,7 @@ pub(super) struct StepScheduler {
 
 /// Whether this node gets a step only if no other node can run it.
 fn is_spared(cluster: &Cluster, member: &Member) -> bool {
-    cluster.is_benched(member) || cluster.is_full_time_leader(member.name())
+    cluster.is_quarantined(member) || cluster.is_full_time_leader(member.name())
 }
 
 impl StepScheduler {
@@ -171,12 +171,13 @@ impl StepScheduler {
 
     /// The same, among all the nodes that are up.
     pub fn pick_any(&self, cluster: &Cluster, memory_bytes: u64) -> Option<Picked> {
-        self.pick(cluster, &cluster.circle, memory_bytes)
+        self.pick(cluster, &cluster.hash_ring, memory_bytes)
     }
 
     /// The same, but it prefers a sound node that has this object.
     pub fn pick_near(&self, cluster: &Cluster, object: &Object, bytes: u64) -> Option<Picked> {
-        let near = cluster.holders(object).filter(|it| !is_spared(cluster, &cluster.members[*it]));
+        let near =
+            cluster.storage_nodes(object).filter(|it| !is_spared(cluster, &cluster.members[*it]));
         self.pick(cluster, near, bytes).or_else(|| self.pick_any(cluster, bytes))
     }
 
@@ -202,7 +203,7 @@ impl StepScheduler {
     /// slot. It returns whether there is a new output. An error means that no retry can help.
     pub fn collect<S: Step>(&mut self, cluster: &mut Cluster, slot: &mut Slot<S>) -> Result<bool> {
         let Some(task) = &slot.task else { return Ok(false) };
-        let Some(result) = cluster.tickets.poll(task).transpose() else { return Ok(false) };
+        let Some(result) = cluster.tokens.poll(task).transpose() else { return Ok(false) };
         let result = result.cloned();
         slot.task = None;
         cluster.release_retired();
@@ -237,7 +238,7 @@ impl StepScheduler {
                 self.first_own_fault_at = cluster.now;
             }
             self.own_faults += 1;
-            let is_full = error.kind == ErrorKind::NoRoom && self.scratch != Scratch::OwnDisk;
+            let is_full = error.kind == ErrorKind::NoCapacity && self.scratch != Scratch::OwnDisk;
             self.scratch = if is_full { Scratch::CountsOnly } else { Scratch::AnyDisk };
             if self.own_faults > MAX_OWN_FAULTS
                 && !self.is_admitted
@@ -248,14 +249,14 @@ impl StepScheduler {
         }
         self.last_fault = Some(format!("another try, after a fault on {}: {error}", fault.node));
         if cluster.is_up(&fault.node) {
-            self.backoff_until = cluster.now + cluster.timeouts.beat() / 2;
+            self.backoff_until = cluster.now + cluster.timeouts.heartbeat() / 2;
         }
         Ok(())
     }
 
     /// The disk may recover, or a node that is down may return with a sound one.
     fn may_pass(&self, cluster: &Cluster, error: &Error) -> bool {
-        let timeout = REPAIR_DELAYS_FOR_A_DISK * cluster.timeouts.grace();
+        let timeout = REPAIR_DELAYS_FOR_A_DISK * cluster.timeouts.repair_delay();
         error.kind == ErrorKind::Io
             && (cluster.now < self.first_own_fault_at + timeout
                 || cluster.members.values().any(|member| !member.up))

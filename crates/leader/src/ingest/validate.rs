@@ -8,7 +8,7 @@ use rotamax_wire::{
 };
 
 use super::steps::{Slot, StepScheduler};
-use crate::{cluster::Cluster, history::Committed};
+use crate::{cluster::Cluster, committed_epochs::Committed};
 
 pub(crate) struct Validating {
     steps: StepScheduler,

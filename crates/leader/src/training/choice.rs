@@ -3,18 +3,20 @@
 use std::collections::BTreeSet;
 
 use rotamax_base::Digest;
-use rotamax_planner::{Candidate, Footprint, Pace, Problem, seat_budget_bytes};
+use rotamax_planner::{Candidate, Footprint, Problem, Throughput, slice_budget_bytes};
 use rotamax_wire::{NodeName, Object};
 
 use super::{Contents, Training};
-use crate::{cluster::Cluster, history::History, members::Member, pace::paces};
+use crate::{
+    cluster::Cluster, committed_epochs::CommittedEpochs, members::Member, throughput::throughputs,
+};
 
 /// The nodes that a job may have, besides those that it holds.
 pub(crate) struct Offer {
     /// Nodes that hold no job's slice.
     pub free: Vec<NodeName>,
     /// More of them, to be used only if the job cannot run otherwise.
-    pub reluctant: Vec<NodeName>,
+    pub last_resort: Vec<NodeName>,
     /// The most nodes that the job should have in all.
     pub share: usize,
     /// Another job has less than its share, so this one must not keep more than its own.
@@ -25,7 +27,7 @@ impl Training {
     /// A job that was only just admitted may not fit once its example blocks' sizes are known.
     /// `memories` are those of all the nodes, smallest first.
     pub fn squeeze_into(&mut self, memories: &[u64]) {
-        let fits = |it: &Footprint| it.ring_length(memories.iter().rev().copied()).is_some();
+        let fits = |it: &Footprint| it.slice_count(memories.iter().rev().copied()).is_some();
         if !self.is_placed()
             && !fits(&self.footprint)
             && let Some(even) = self.footprint.evened().filter(fits)
@@ -49,11 +51,11 @@ impl Training {
     }
 
     /// How many of the nodes that are up would make the job faster.
-    pub fn useful_nodes(&mut self, cluster: &Cluster, history: &History) -> usize {
-        let up = cluster.circle.len();
+    pub fn useful_nodes(&mut self, cluster: &Cluster, committed_epochs: &CommittedEpochs) -> usize {
+        let up = cluster.hash_ring.len();
         if self.useful_nodes.is_none_or(|(_, then_up)| then_up != up) {
-            let candidates = self.candidates(cluster, &cluster.circle);
-            let placement = self.problem(history).place(&candidates);
+            let candidates = self.candidates(cluster, &cluster.hash_ring);
+            let placement = self.problem(committed_epochs).place(&candidates);
             self.useful_nodes = Some((placement.map_or(0, |placement| placement.nodes()), up));
         }
         self.useful_nodes.map_or(0, |(useful, _)| useful)
@@ -61,12 +63,13 @@ impl Training {
 
     /// The nodes that have held its slices and are much slower than the rest.
     pub fn stragglers(&self, cluster: &Cluster) -> Vec<NodeName> {
-        let holders = BTreeSet::from_iter(self.nodes());
+        let replicas = BTreeSet::from_iter(self.nodes());
         // A node that was left out while it was loading a new slice has none.
         let has_worked = |it: &&Member| {
-            holders.contains(it.name())
+            replicas.contains(it.name())
                 || it.slice_of(self.schedule).is_some()
-                || (it.slice.is_none() && it.meters.is_some_and(|it| it.0.arithmetic.seconds > 0.0))
+                || (it.slice.is_none()
+                    && it.metrics.is_some_and(|it| it.0.arithmetic.seconds > 0.0))
         };
         let worked = cluster.up().filter(has_worked);
         let nodes = Vec::from_iter(worked.map(Member::name).cloned());
@@ -83,16 +86,21 @@ impl Training {
             || (others_are_short && held > share)
     }
 
-    /// Within an epoch this only replaces lost holders, and cuts the data again as a last resort.
-    /// Between epochs it takes whatever placement is clearly better.
-    pub fn use_nodes(&mut self, cluster: &mut Cluster, history: &History, mut offer: Offer) {
+    /// Within an epoch this only replaces lost slice replicas, and cuts the data again as a last
+    /// resort. Between epochs it takes whatever placement is clearly better.
+    pub fn use_nodes(
+        &mut self,
+        cluster: &mut Cluster,
+        committed_epochs: &CommittedEpochs,
+        mut offer: Offer,
+    ) {
         let is_between_epochs = std::mem::take(&mut self.is_between_epochs);
         let is_over_share = offer.others_are_short && self.nodes().len() > offer.share;
-        let is_stuck = !self.is_placed() || self.waiting_for(cluster, history).is_some();
+        let is_stuck = !self.is_placed() || self.waiting_for(cluster, committed_epochs).is_some();
         if is_over_share && offer.share == 0 && (is_between_epochs || is_stuck) {
             return self.release_nodes(cluster, "its nodes are wanted elsewhere");
         }
-        if offer.share == 0 || (cluster.now < self.resting_until && !is_between_epochs) {
+        if offer.share == 0 || (cluster.now < self.backoff_until && !is_between_epochs) {
             return;
         }
         self.sort_best_first(cluster, &mut offer.free);
@@ -101,7 +109,7 @@ impl Training {
         if may_change || (is_over_share && is_stuck) {
             let most =
                 if is_over_share { offer.share } else { offer.share.max(self.nodes().len()) };
-            if self.plan(cluster, history, &offer.free, most) {
+            if self.plan(cluster, committed_epochs, &offer.free, most) {
                 return;
             }
         }
@@ -110,30 +118,31 @@ impl Training {
             schedule: self.schedule,
             example_blocks: &self.data.example_blocks,
         };
-        let room = offer.share.saturating_sub(self.placement.nodes().len());
-        self.placement.fill_vacancies(cluster, contents, &offer.free, room);
+        let capacity = offer.share.saturating_sub(self.placement.nodes().len());
+        self.placement.fill_vacancies(cluster, contents, &offer.free, capacity);
         if self.is_placed() {
             return;
         }
         let held = BTreeSet::from_iter(self.nodes().cloned());
         offer.free.retain(|node| !held.contains(node));
         let most = offer.share.max(held.len());
-        if !self.plan(cluster, history, &offer.free, most) && !offer.reluctant.is_empty() {
-            let mut all = [offer.free, offer.reluctant].concat();
+        if !self.plan(cluster, committed_epochs, &offer.free, most) && !offer.last_resort.is_empty()
+        {
+            let mut all = [offer.free, offer.last_resort].concat();
             self.sort_best_first(cluster, &mut all);
-            self.plan(cluster, history, &all, most);
+            self.plan(cluster, committed_epochs, &all, most);
         }
     }
 
     /// Nodes that are large enough come first, and among them those that have some of the data.
     fn sort_best_first(&self, cluster: &Cluster, nodes: &mut [NodeName]) {
-        let least_bytes = self.footprint.least_seat_bytes();
+        let least_bytes = self.footprint.least_slice_budget_bytes();
         nodes.sort_by_cached_key(|node| {
             let member = &cluster.members[node];
             let memory_bytes = member.spec.memory_bytes;
             let has_none = member.slice_of(self.schedule).is_none();
             (
-                seat_budget_bytes(memory_bytes) < least_bytes,
+                slice_budget_bytes(memory_bytes) < least_bytes,
                 has_none,
                 std::cmp::Reverse(memory_bytes),
             )
@@ -144,13 +153,13 @@ impl Training {
     fn plan(
         &mut self,
         cluster: &mut Cluster,
-        history: &History,
+        committed_epochs: &CommittedEpochs,
         free: &[NodeName],
         most: usize,
     ) -> bool {
         let mut nodes = Vec::from_iter(self.nodes().chain(free).take(most).cloned());
         // Neighbours share slices, so their order should have nothing to do with their names.
-        nodes.sort_by_cached_key(|node| cluster.place_in_circle(node));
+        nodes.sort_by_cached_key(|node| cluster.place_in_hash_ring(node));
         // A job that needs a suspect tries a new order each time, in the hope of avoiding the bad
         // link. If the others kept their slices, the ends of that link might always be neighbours.
         let must_shuffle = !self.is_placed()
@@ -161,16 +170,16 @@ impl Training {
         }
         let mut candidates = self.candidates(cluster, &nodes);
         for candidate in candidates.iter_mut().filter(|_| must_shuffle) {
-            let pace = Pace::assumed(candidate.threads);
-            *candidate = Candidate { pace, straggler: false, held: None, ..*candidate };
+            let throughput = Throughput::assumed(candidate.threads);
+            *candidate = Candidate { throughput, straggler: false, held: None, ..*candidate };
         }
         // A new cut could push out of memory the only copy of an example block that is in reach.
         let is_stored = self.data.example_blocks.iter().all(|block| cluster.has(block));
         // A fault is expected to last as long again as it has lasted already.
-        let absent = cluster.members.values().filter(|member| !member.up || member.is_late());
-        let latest = absent.map(|member| member.late_since.unwrap_or(member.down_since)).max();
+        let absent = cluster.members.values().filter(|member| !member.up || member.is_suspected());
+        let latest = absent.map(|member| member.suspected_since.unwrap_or(member.down_since)).max();
         let steady_seconds = latest.map_or(f64::INFINITY, |it| (cluster.now - it).as_secs_f64());
-        let problem = self.problem(history).steady_for(steady_seconds);
+        let problem = self.problem(committed_epochs).steady_for(steady_seconds);
         let as_held = if is_stored { None } else { problem.placement_as_held(&candidates, most) };
         let Some(placement) = as_held.or_else(|| problem.place(&candidates)) else { return false };
         let runs = placement.runs.into_iter().map(|(node, run)| (nodes[node].clone(), run));
@@ -178,12 +187,17 @@ impl Training {
         true
     }
 
-    fn problem(&self, history: &History) -> Problem<'_> {
-        let epochs_left = self.config.last_epoch().saturating_sub(history.last_epoch()).max(1);
-        let problem =
-            Problem::new(&self.footprint, history.replicas, epochs_left, self.holders_each);
+    fn problem(&self, committed_epochs: &CommittedEpochs) -> Problem<'_> {
+        let epochs_left =
+            self.config.last_epoch().saturating_sub(committed_epochs.last_epoch()).max(1);
+        let problem = Problem::new(
+            &self.footprint,
+            committed_epochs.disk_replicas,
+            epochs_left,
+            self.replicas_per_slice,
+        );
         let problem = problem.with_longest_lap(self.costs.longest_share(self.footprint.layout()));
-        match history.epochs.last() {
+        match committed_epochs.epochs.last() {
             Some(last) => problem.with_workload(last.view.work),
             None => problem,
         }
@@ -191,14 +205,15 @@ impl Training {
 
     fn candidates(&self, cluster: &Cluster, nodes: &[NodeName]) -> Vec<Candidate> {
         let members = Vec::from_iter(nodes.iter().map(|node| &cluster.members[node]));
-        let gauges = Vec::from_iter(members.iter().map(|it| (&it.gauge, it.spec.threads)));
-        let candidate = |(member, (pace, straggler)): (&&Member, _)| Candidate {
+        let moving_averages =
+            Vec::from_iter(members.iter().map(|it| (&it.moving_average, it.spec.threads)));
+        let candidate = |(member, (throughput, straggler)): (&&Member, _)| Candidate {
             memory_bytes: member.spec.memory_bytes,
             threads: member.spec.threads,
-            pace,
+            throughput,
             straggler,
             held: self.placement.run_of(member.name()).or(member.slice_of(self.schedule)),
         };
-        members.iter().zip(paces(&gauges)).map(candidate).collect()
+        members.iter().zip(throughputs(&moving_averages)).map(candidate).collect()
     }
 }

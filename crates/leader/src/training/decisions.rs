@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use rotamax_wire::{JobId, Object, Ticket};
+use rotamax_wire::{FencingToken, JobId, Object};
 
 /// What a result is of: a whole class block, or one part of a split lap.
 #[derive(Clone, Copy)]
@@ -26,9 +26,9 @@ impl fmt::Display for Piece {
 /// The task that saved a result.
 #[derive(Clone, Copy)]
 pub(super) struct Writer {
-    pub task: Ticket,
-    /// The ticket under which its node holds a slice.
-    pub hold: Ticket,
+    pub task: FencingToken,
+    /// The fencing token under which its node holds a slice.
+    pub hold: FencingToken,
 }
 
 /// The log of one run of one epoch.
@@ -48,7 +48,7 @@ impl Decisions {
 
     pub fn accepted(self, piece: Piece, object: &Object, Writer { task, hold }: Writer) {
         let digest = object.digest;
-        self.say(format_args!("accepted {piece} as {digest} from writer {task} of holder {hold}"));
+        self.say(format_args!("accepted {piece} as {digest} from writer {task} of replica {hold}"));
     }
 
     /// An accepted result has lost every copy, so it will be made again.

@@ -1,5 +1,5 @@
-//! Runs one epoch on a placement: opens it on each holder, starts stages, has their results saved,
-//! and has the mass merged.
+//! Runs one epoch on a placement: opens it on each slice replica, starts stages, has their results
+//! saved, and has the mass merged.
 //!
 //! Nothing here is written to etcd. If the leader changes, the epoch starts again.
 
@@ -11,46 +11,46 @@ use std::{
 };
 
 use rotamax_algorithm::{Layout, LossSum, Normalizer};
-use rotamax_base::{Result, Sabotage};
-use rotamax_planner::{Allowance, group_count, hop_seconds_workload};
+use rotamax_base::{Failpoint, Result};
+use rotamax_planner::{SliceBudget, batch_count, hop_seconds_workload};
 use rotamax_wire::{
-    BlockRun, Combine, Durability, JobId, Merge, NodeName, Object, Open, Outcome, Peer, SavedBlock,
-    Span, Stage, StageInput, Task, Ticket, Workload,
+    BlockRun, Combine, Durability, FencingToken, JobId, Merge, NodeName, NormalizerShard, Object,
+    Open, Outcome, Peer, SavedBlock, Stage, StageInput, Task, Workload,
 };
 
 use super::{
+    batches::{Lap, LapBatch, LapBatchLimits, laps_of},
     costs::{LapCosts, LapTimer},
     decisions::{Decisions, Writer},
-    groups::{Group, GroupLimits, Lap, laps_of},
     merges::Merges,
     placement::SlicePlacement,
     results::Results,
-    stages::{Assignment, Capacity, Health, HolderId, HopCost, SliceRun, StageQueue},
+    stages::{Assignment, Capacity, Health, HopCost, ReplicaId, SliceRun, StageQueue},
     stopwatch::Spent,
 };
 use crate::{
     cluster::Cluster,
-    history::{Goal, Inputs},
-    tickets::{Claim, Fault},
-    upkeep::{Want, Wanted},
+    committed_epochs::{Goal, Inputs},
+    fencing::{Fault, TaskHandle},
+    repair::{DesiredObjects, DesiredReplicas},
 };
 
-/// So many groups of the largest size fit in the smallest buffer, unless a single lap is larger.
-const GROUPS_PER_BUFFER: u64 = 4;
+/// So many batches of the largest size fit in the smallest buffer, unless a single lap is larger.
+const BATCHES_PER_BUFFER: u64 = 4;
 
-/// A holder with many rows merges them in several tasks, so that its threads, its link and its disk
-/// all work at once. Each task makes a span of at least this size.
+/// A replica with many rows merges them in several tasks, so that its threads, its link and its disk
+/// all work at once. Each task makes a shard of at least this size.
 const LEAST_MERGED_BYTES: u64 = 4 << 20;
-pub(crate) const MAX_MERGES_PER_HOLDER: u64 = 8;
+pub(crate) const MAX_MERGES_PER_REPLICA: u64 = 8;
 
-/// One holder's normalizers and mass for this epoch. Dropping `claim` frees them.
+/// One replica's normalizers and mass for this epoch. Dropping `handle` frees them.
 struct Accumulator {
     peer: Peer,
-    /// The ticket under which the node holds its slice.
-    hold: Ticket,
+    /// The fencing token under which the node holds its slice.
+    hold: FencingToken,
     run: BlockRun,
     capacity: Capacity,
-    claim: Claim,
+    handle: TaskHandle,
     is_open: bool,
     /// Of its threads, where a usual one has 1.
     speed: f64,
@@ -58,14 +58,14 @@ struct Accumulator {
 
 /// A split lap whose parts are being combined.
 struct Combining {
-    claim: Claim,
-    holder: HolderId,
+    handle: TaskHandle,
+    replica: ReplicaId,
 }
 
 /// All that an epoch has made.
 pub(super) struct EpochResult {
     pub blocks: Vec<SavedBlock>,
-    pub normalizers: Vec<Span>,
+    pub normalizers: Vec<NormalizerShard>,
     pub loss: LossSum,
 }
 
@@ -76,10 +76,10 @@ pub(super) struct EpochDriver {
     goal: Goal,
     layout: Arc<Layout>,
     cut: Vec<Range<u32>>,
-    accumulators: BTreeMap<HolderId, Accumulator>,
-    stages: StageQueue<Claim>,
-    /// By group, with the holder that is doing the saving.
-    saves: BTreeMap<usize, (HolderId, Claim)>,
+    accumulators: BTreeMap<ReplicaId, Accumulator>,
+    stages: StageQueue<TaskHandle>,
+    /// By batch, with the replica that is doing the saving.
+    saves: BTreeMap<usize, (ReplicaId, TaskHandle)>,
     /// By class block.
     combining: BTreeMap<u32, Combining>,
     results: Results,
@@ -106,16 +106,16 @@ impl EpochDriver {
     ) -> Self {
         let laps = laps_of(&goal.class_blocks, &layout, costs, by_bounds);
         let (cut, cost) = (placement.cut().to_vec(), laps.iter().map(|lap| lap.cost).sum());
-        let groups = group_count(
-            Group::seconds_of(cost),
+        let batches = batch_count(
+            LapBatch::seconds_of(cost),
             placement.threads().into(),
             placement.stages_in_a_lap(),
         );
-        let limits = GroupLimits {
-            cost: cost / groups,
-            usual_bytes: placement.least_buffer_bytes() / GROUPS_PER_BUFFER,
+        let limits = LapBatchLimits {
+            cost: cost / batches,
+            usual_bytes: placement.least_buffer_bytes() / BATCHES_PER_BUFFER,
         };
-        let groups = Group::form(laps, &cut, limits);
+        let batches = LapBatch::form(laps, &cut, limits);
         let log = Decisions::start(job, goal.epoch, goal.class_blocks.len(), cut.len());
         let blocks = f64::from(layout.class_blocks());
         let hop_cost = HopCost {
@@ -128,7 +128,7 @@ impl EpochDriver {
             layout,
             accumulators: BTreeMap::new(),
             stages: StageQueue::new(
-                groups,
+                batches,
                 cut.len(),
                 goal.merge,
                 placement.least_buffer_bytes(),
@@ -151,19 +151,20 @@ impl EpochDriver {
     pub fn suits(&self, placement: &SlicePlacement) -> bool {
         self.cut == placement.cut()
             && self.stages.least_buffer_bytes() <= placement.least_buffer_bytes()
-            || placement.is_whole_with(|run, allowance| self.slices_of(run, allowance).is_some())
+            || placement
+                .is_whole_with(|run, slice_budget| self.slices_of(run, slice_budget).is_some())
     }
 
-    /// Which of this epoch's slices a holder has. If `None`, it must wait for the next epoch.
-    fn slices_of(&self, run: BlockRun, allowance: Allowance) -> Option<SliceRun> {
+    /// Which of this epoch's slices a replica has. If `None`, it must wait for the next epoch.
+    fn slices_of(&self, run: BlockRun, slice_budget: SliceBudget) -> Option<SliceRun> {
         let mut slices = run.slices(&self.cut)?;
         let run = SliceRun { count: slices.len(), first: slices.next()? };
-        (allowance.buffer_bytes >= self.stages.least_buffer_bytes()).then_some(run)
+        (slice_budget.buffer_bytes >= self.stages.least_buffer_bytes()).then_some(run)
     }
 
     /// True if the epoch must start again, with its laps grouped by their bounds.
-    pub fn has_oversized_group(&self) -> bool {
-        self.stages.has_oversized_group()
+    pub fn has_oversized_batch(&self) -> bool {
+        self.stages.has_oversized_batch()
     }
 
     /// Whether it will make all that `goal` asks for.
@@ -213,7 +214,7 @@ impl EpochDriver {
     pub fn is_blocked(&self, cluster: &Cluster, inputs: Inputs) -> bool {
         let lacks = |object: &Object| !cluster.has(object);
         let objects = inputs.blocks.iter().map(|block| &block.object);
-        let mut objects = objects.chain(inputs.normalizers.iter().map(|span| &span.object));
+        let mut objects = objects.chain(inputs.normalizers.iter().map(|shard| &shard.object));
         let is_done =
             self.blocks().len() == self.goal.class_blocks.len() && self.merges.result().is_some();
         self.is_idle() && !is_done && objects.any(lacks)
@@ -224,7 +225,7 @@ impl EpochDriver {
         self.stages.drop_waiting();
     }
 
-    /// Present once every class block and every span of normalizers has at least one copy.
+    /// Present once every class block and every shard of normalizers has at least one copy.
     pub fn result(&self) -> Option<EpochResult> {
         if self.blocks().len() < self.layout.class_blocks() as usize {
             return None;
@@ -233,13 +234,16 @@ impl EpochDriver {
         Some(EpochResult { blocks: self.blocks().map(|(_, it)| *it).collect(), normalizers, loss })
     }
 
-    pub fn want(&self, wanted: &mut Wanted, block_copies: u8, replicas: u8) {
-        wanted.add(self.blocks().map(|(_, block)| &block.object), Want::urgently(block_copies));
-        wanted.add(self.merges.objects(), Want::urgently(replicas));
-        wanted.add(self.results.part_objects(), Want::KEPT);
+    pub fn add_desired(&self, desired: &mut DesiredObjects, block_copies: u8, disk_replicas: u8) {
+        desired.add(
+            self.blocks().map(|(_, block)| &block.object),
+            DesiredReplicas::urgently(block_copies),
+        );
+        desired.add(self.merges.objects(), DesiredReplicas::urgently(disk_replicas));
+        desired.add(self.results.part_objects(), DesiredReplicas::KEPT);
     }
 
-    /// Takes in what the holders have finished. Failures that a retry may get past are added to
+    /// Takes in what the replicas have finished. Failures that a retry may get past are added to
     /// `faults`. An error means that the job must fail.
     pub fn collect(
         &mut self,
@@ -255,7 +259,7 @@ impl EpochDriver {
         self.merges.poll(cluster, faults)?;
         if self.copies_lost != cluster.copies_lost || cluster.now >= self.next_check {
             self.copies_lost = cluster.copies_lost;
-            self.next_check = cluster.now + cluster.timeouts.grace();
+            self.next_check = cluster.now + cluster.timeouts.repair_delay();
             self.forget_lost_results(cluster);
         }
         for slice in 0..self.cut.len() {
@@ -264,11 +268,11 @@ impl EpochDriver {
         Ok(())
     }
 
-    /// Drops the accumulators of nodes that are holders no longer.
+    /// Drops the accumulators of nodes that are replicas no longer.
     fn follow(&mut self, placement: &SlicePlacement) {
         let gone = self.accumulators.iter().filter(|(_, it)| {
-            let is_kept = Sabotage::FencedHolderKept.is_on()
-                && self.saves.values().any(|save| save.0 == it.claim.ticket);
+            let is_kept = Failpoint::FencedReplicaKept.is_on()
+                && self.saves.values().any(|save| save.0 == it.handle.token);
             !placement.holds(&it.peer.name, it.hold) && !is_kept
         });
         for id in Vec::from_iter(gone.map(|(&id, _)| id)) {
@@ -276,12 +280,12 @@ impl EpochDriver {
         }
     }
 
-    fn drop_accumulator(&mut self, id: HolderId) {
+    fn drop_accumulator(&mut self, id: ReplicaId) {
         let Some(accumulator) = self.accumulators.remove(&id) else { return };
-        self.saves.retain(|_, (holder, _)| *holder != id);
-        self.combining.retain(|_, combining| combining.holder != id);
+        self.saves.retain(|_, (replica, _)| *replica != id);
+        self.combining.retain(|_, combining| combining.replica != id);
         accumulator.capacity.run.slices(self.cut.len()).for_each(|slice| self.merges.cancel(slice));
-        let (job, stages) = (self.job, self.stages.remove_holder(id));
+        let (job, stages) = (self.job, self.stages.remove_replica(id));
         if stages > 0 {
             let node = &accumulator.peer.name;
             tracing::warn!("job {job}: running {stages} stages again, whose mass {node} had");
@@ -293,11 +297,11 @@ impl EpochDriver {
             if accumulator.is_open {
                 return true;
             }
-            match cluster.tickets.poll(&accumulator.claim) {
+            match cluster.tokens.poll(&accumulator.handle) {
                 Ok(None) => {}
                 Ok(Some(_)) => {
                     accumulator.is_open = true;
-                    self.stages.add_holder(id, accumulator.capacity);
+                    self.stages.add_replica(id, accumulator.capacity);
                 }
                 Err(fault) => {
                     faults.push(fault);
@@ -312,62 +316,62 @@ impl EpochDriver {
         let polls = self
             .stages
             .running()
-            .map(|(group, holder, claim)| (group, holder, cluster.tickets.poll(claim)));
+            .map(|(batch, replica, handle)| (batch, replica, cluster.tokens.poll(handle)));
         let ended = Vec::from_iter(
-            polls.filter_map(|(group, holder, poll)| Some((group, holder, poll.transpose()?))),
+            polls.filter_map(|(batch, replica, poll)| Some((batch, replica, poll.transpose()?))),
         );
         let mut spoilt = BTreeSet::new();
-        for (group, holder, outcome) in ended {
+        for (batch, replica, outcome) in ended {
             let Accumulator { peer: Peer { name: node, .. }, speed, .. } =
-                &self.accumulators[&holder];
+                &self.accumulators[&replica];
             match outcome {
                 Ok(&Outcome::Ran { bytes, seconds }) => {
-                    let steps = self.stages.steps_of(group);
-                    let laps = self.stages.groups()[group].tiles_of(steps, &self.cut);
+                    let steps = self.stages.steps_of(batch);
+                    let laps = self.stages.batches()[batch].tiles_of(steps, &self.cut);
                     self.spent.add_stage(node, &laps, bytes, seconds);
                     self.timer.add_stage(&laps, f64::from(seconds) * speed);
-                    self.stages.finished(group, bytes);
+                    self.stages.finished(batch, bytes);
                 }
                 Ok(Outcome::NotStarted(failure)) => {
                     faults.push(Fault { node: node.clone(), failure: failure.clone() });
-                    self.stages.not_started(group);
+                    self.stages.not_started(batch);
                 }
                 Ok(other) => panic!("a stage cannot end with {other:?}"),
                 // Some of the stage's mass may be in the accumulator, so all of it must go.
                 Err(fault) => {
                     faults.push(fault);
-                    spoilt.insert(holder);
+                    spoilt.insert(replica);
                 }
             }
         }
-        spoilt.into_iter().for_each(|holder| self.drop_accumulator(holder));
+        spoilt.into_iter().for_each(|replica| self.drop_accumulator(replica));
     }
 
     fn poll_saves(&mut self, cluster: &Cluster, faults: &mut Vec<Fault>) {
-        self.saves.retain(|&group, (holder, claim)| {
-            match cluster.tickets.poll(claim) {
+        self.saves.retain(|&batch, (replica, handle)| {
+            match cluster.tokens.poll(handle) {
                 Ok(Some(Outcome::Saved(objects))) => {
                     let writer =
-                        Writer { task: claim.ticket, hold: self.accumulators[holder].hold };
-                    self.results.add_group(&self.stages.groups()[group], objects, writer);
-                    self.stages.saved(group);
+                        Writer { task: handle.token, hold: self.accumulators[replica].hold };
+                    self.results.add_batch(&self.stages.batches()[batch], objects, writer);
+                    self.stages.saved(batch);
                 }
                 Ok(_) => return true,
                 Err(fault) => faults.push(fault),
             }
             false
         });
-        self.combining.retain(|&class_block, Combining { claim, holder }| {
-            match cluster.tickets.poll(claim) {
+        self.combining.retain(|&class_block, Combining { handle, replica }| {
+            match cluster.tokens.poll(handle) {
                 Ok(Some(Outcome::Saved(objects))) => {
                     let writer =
-                        Writer { task: claim.ticket, hold: self.accumulators[holder].hold };
+                        Writer { task: handle.token, hold: self.accumulators[replica].hold };
                     self.results.add_block(class_block, objects[0], writer);
                 }
                 Ok(_) => return true,
                 Err(fault) => faults.push(fault),
             }
-            self.stages.release(*holder, self.layout.combine_bytes(class_block));
+            self.stages.release(*replica, self.layout.combine_bytes(class_block));
             false
         });
     }
@@ -376,13 +380,13 @@ impl EpochDriver {
     fn forget_lost_results(&mut self, cluster: &Cluster) {
         self.results.retain(|object| cluster.has(object));
         self.merges.forget_lost(cluster);
-        for group in 0..self.stages.groups().len() {
-            let lacks = self.results.lacks(&self.stages.groups()[group]);
-            self.stages.set_needs_result(group, lacks);
+        for batch in 0..self.stages.batches().len() {
+            let lacks = self.results.lacks(&self.stages.batches()[batch]);
+            self.stages.set_needs_result(batch, lacks);
         }
     }
 
-    /// Gives the holders all the work that they should have now.
+    /// Gives the replicas all the work that they should have now.
     pub fn dispatch(&mut self, cluster: &mut Cluster, placement: &SlicePlacement, inputs: Inputs) {
         self.follow(placement);
         self.open_accumulators(cluster, placement, inputs);
@@ -395,7 +399,7 @@ impl EpochDriver {
         }
     }
 
-    /// Tells the queue how fast each holder is now, and which are still to come.
+    /// Tells the queue how fast each replica is now, and which are still to come.
     fn follow_health(&mut self, cluster: &Cluster, placement: &SlicePlacement) {
         self.stages.set_time(cluster.now);
         let opening = self.accumulators.values().filter(|it| !it.is_open);
@@ -403,10 +407,10 @@ impl EpochDriver {
         self.stages.set_expected(opening, placement.threads());
         for (&id, accumulator) in &mut self.accumulators {
             let node = &accumulator.peer.name;
-            let pace = placement.pace_of(node);
-            accumulator.speed = pace.speed;
-            let is_late = cluster.members.get(node).is_none_or(|member| member.is_late());
-            let health = if is_late { Health::Suspected } else { Health::Working(pace) };
+            let throughput = placement.throughput_of(node);
+            accumulator.speed = throughput.speed;
+            let is_suspected = cluster.members.get(node).is_none_or(|member| member.is_suspected());
+            let health = if is_suspected { Health::Suspected } else { Health::Working(throughput) };
             self.stages.set_health(id, health);
         }
     }
@@ -427,26 +431,27 @@ impl EpochDriver {
             return;
         }
         let opened = BTreeSet::from_iter(self.accumulators.values().map(|it| it.hold));
-        for holder in placement.loaded().filter(|holder| !opened.contains(&holder.ticket)) {
-            let Some(run) = self.slices_of(holder.run, holder.allowance) else { continue };
-            let is_needed = |span: &&Span| holder.run.intersect(span.blocks.clone()).count() > 0;
-            let normalizers = cluster.locate_spans(inputs.normalizers.iter().filter(is_needed));
-            if normalizers.iter().any(|span| !cluster.can_read(&span.object.object)) {
+        for replica in placement.loaded().filter(|replica| !opened.contains(&replica.token)) {
+            let Some(run) = self.slices_of(replica.run, replica.slice_budget) else { continue };
+            let is_needed =
+                |shard: &&NormalizerShard| replica.run.intersect(shard.blocks.clone()).count() > 0;
+            let normalizers = cluster.locate_shards(inputs.normalizers.iter().filter(is_needed));
+            if normalizers.iter().any(|shard| !cluster.can_read(&shard.object.object)) {
                 continue;
             }
-            let open = Open { hold: holder.ticket, epoch: self.goal.epoch, normalizers };
-            let claim = cluster.start(&holder.peer.name, Task::Open(open), 0);
-            let Allowance { threads, window, buffer_bytes, .. } = holder.allowance;
+            let open = Open { hold: replica.token, epoch: self.goal.epoch, normalizers };
+            let handle = cluster.start(&replica.peer.name, Task::Open(open), 0);
+            let SliceBudget { threads, window, buffer_bytes, .. } = replica.slice_budget;
             let accumulator = Accumulator {
-                peer: holder.peer.clone(),
-                hold: holder.ticket,
-                run: holder.run,
+                peer: replica.peer.clone(),
+                hold: replica.token,
+                run: replica.run,
                 capacity: Capacity { run, threads, window, buffer_bytes },
-                claim,
+                handle,
                 is_open: false,
                 speed: 1.0,
             };
-            self.accumulators.insert(accumulator.claim.ticket, accumulator);
+            self.accumulators.insert(accumulator.handle.token, accumulator);
         }
     }
 
@@ -454,33 +459,33 @@ impl EpochDriver {
         let start_block =
             |lap: &Lap| Some(inputs.blocks.get(lap.tiles.class_block as usize)?.object);
         let (accumulators, cut) = (&self.accumulators, &self.cut);
-        let can_begin = |cluster: &Cluster, group: &Group| {
-            group.laps().iter().filter_map(start_block).all(|object| cluster.can_read(&object))
+        let can_begin = |cluster: &Cluster, batch: &LapBatch| {
+            batch.laps().iter().filter_map(start_block).all(|object| cluster.can_read(&object))
         };
-        let start = |cluster: &mut Cluster, assignment: Assignment<Claim>| {
-            let Assignment { group, steps, holder, counts, room_bytes, priority, input } =
+        let start = |cluster: &mut Cluster, assignment: Assignment<TaskHandle>| {
+            let Assignment { batch, steps, replica, counts, capacity_bytes, priority, input } =
                 assignment;
             let input = match input {
                 Some(output) => StageInput::Output {
-                    from: accumulators[&output.holder].peer.clone(),
-                    stage: output.task.ticket,
+                    from: accumulators[&output.replica].peer.clone(),
+                    stage: output.task.token,
                 },
                 None if inputs.blocks.is_empty() => StageInput::Initial,
                 None => {
-                    let objects = group.laps().iter().filter_map(start_block);
+                    let objects = batch.laps().iter().filter_map(start_block);
                     StageInput::Stored(cluster.locate_together(objects))
                 }
             };
-            let laps = group.tiles_of(steps, cut);
+            let laps = batch.tiles_of(steps, cut);
             let task = Task::Stage(Stage {
-                accumulator: holder,
+                accumulator: replica,
                 laps,
                 counts,
-                room_bytes,
+                capacity_bytes,
                 priority,
                 input,
             });
-            cluster.start(&accumulators[&holder].peer.name, task, 0)
+            cluster.start(&accumulators[&replica].peer.name, task, 0)
         };
         self.stages.dispatch(cluster, can_begin, start);
     }
@@ -490,14 +495,14 @@ impl EpochDriver {
             if self.saves.contains_key(&index) {
                 continue;
             }
-            let node = &self.accumulators[&output.holder].peer.name;
-            let (copies, durability) = match self.stages.groups()[index].is_part() {
+            let node = &self.accumulators[&output.replica].peer.name;
+            let (copies, durability) = match self.stages.batches()[index].is_part() {
                 true => (1, Durability::Scratch),
-                false => (inputs.replicas + inputs.spare_copies, Durability::Fsynced),
+                false => (inputs.disk_replicas + inputs.spare_copies, Durability::Fsynced),
             };
             let to = cluster.destination(node, output.bytes, copies, durability);
-            let claim = cluster.start(node, Task::Save { stage: output.task.ticket, to }, 0);
-            self.saves.insert(index, (output.holder, claim));
+            let handle = cluster.start(node, Task::Save { stage: output.task.token, to }, 0);
+            self.saves.insert(index, (output.replica, handle));
         }
     }
 
@@ -511,12 +516,12 @@ impl EpochDriver {
             {
                 continue;
             }
-            let Some(holder) = self.stages.reserve(self.layout.combine_bytes(class_block)) else {
+            let Some(replica) = self.stages.reserve(self.layout.combine_bytes(class_block)) else {
                 continue;
             };
-            let Accumulator { peer, hold, .. } = &self.accumulators[&holder];
+            let Accumulator { peer, hold, .. } = &self.accumulators[&replica];
             let bytes = parts.values().map(|part| part.bytes).max().unwrap_or(0);
-            let copies = inputs.replicas + inputs.spare_copies;
+            let copies = inputs.disk_replicas + inputs.spare_copies;
             let combine = Combine {
                 hold: *hold,
                 class_block,
@@ -524,8 +529,8 @@ impl EpochDriver {
                 parts: parts.values().map(|&part| cluster.locate(part)).collect(),
                 to: cluster.destination(&peer.name, bytes, copies, Durability::Fsynced),
             };
-            let claim = cluster.start(&peer.name, Task::Combine(Box::new(combine)), 0);
-            self.combining.insert(class_block, Combining { claim, holder });
+            let handle = cluster.start(&peer.name, Task::Combine(Box::new(combine)), 0);
+            self.combining.insert(class_block, Combining { handle, replica });
         }
     }
 
@@ -537,32 +542,33 @@ impl EpochDriver {
             if !self.stages.is_counted(slice) || !self.merges.has_gaps(slice) {
                 continue;
             }
-            let holders = self
+            let replicas = self
                 .accumulators
                 .values()
                 .filter(|it| it.is_open && it.run.contains(self.cut[slice].start));
-            if holders.clone().any(|it| cluster.members[&it.peer.name].is_late()) {
+            if replicas.clone().any(|it| cluster.members[&it.peer.name].is_suspected()) {
                 continue;
             }
-            let source = |it: &Accumulator| (it.peer.clone(), it.claim.ticket);
-            let sources = Vec::from_iter(holders.clone().map(source));
+            let source = |it: &Accumulator| (it.peer.clone(), it.handle.token);
+            let sources = Vec::from_iter(replicas.clone().map(source));
             // The commit waits for the slowest merge, so stragglers do none if others can. Each of
             // the others merges the first slice of its run.
             let rank = |it: &Accumulator| {
                 (placement.is_straggler(&it.peer.name), it.capacity.run.first != slice)
             };
-            let best = holders.clone().map(rank).min();
-            let mergers = Vec::from_iter(holders.filter(|it| Some(rank(it)) == best).map(source));
+            let best = replicas.clone().map(rank).min();
+            let mergers = Vec::from_iter(replicas.filter(|it| Some(rank(it)) == best).map(source));
             self.log.merging(slice);
             let mut turn = cluster.next_turn();
             let bytes = block_bytes * self.cut[slice].len() as u64 / mergers.len() as u64;
-            let merges_each = (bytes / LEAST_MERGED_BYTES).clamp(1, MAX_MERGES_PER_HOLDER) as usize;
+            let merges_each =
+                (bytes / LEAST_MERGED_BYTES).clamp(1, MAX_MERGES_PER_REPLICA) as usize;
             self.merges.start(slice, merges_each * mergers.len(), |blocks| {
                 turn += 1;
                 let (peer, accumulator) = &mergers[turn % mergers.len()];
                 let bytes = block_bytes * blocks.len() as u64;
-                // The node before it on the ring usually holds the slice too. If it has the second
-                // copy, it need not fetch the normalizers when the next epoch opens.
+                // The node before it on the hash ring usually holds the slice too. If it has the
+                // second copy, it need not fetch the normalizers when the next epoch opens.
                 let before = cluster.predecessor(&peer.name);
                 let near =
                     sources.iter().map(|(peer, _)| &peer.name).find(|&it| Some(it) == before);

@@ -1,29 +1,29 @@
 //! The end of an epoch: each slice's accumulators are added up to make the next normalizers.
 //!
-//! The holders of a slice share that work. Each takes a run of its example blocks, fetches the
-//! others' mass for them, and saves one span of normalizers.
+//! The replicas of a slice share that work. Each takes a run of its example blocks, fetches the
+//! others' mass for them, and saves one shard of normalizers.
 
 use std::ops::Range;
 
 use rotamax_algorithm::LossSum;
 use rotamax_base::{Error, Result};
-use rotamax_wire::{Object, Outcome, Span};
+use rotamax_wire::{NormalizerShard, Object, Outcome};
 
 use crate::{
     cluster::Cluster,
-    tickets::{Claim, Fault},
+    fencing::{Fault, TaskHandle},
 };
 
 #[derive(Default)]
 struct Slice {
     example_blocks: Range<u32>,
-    running: Vec<(Range<u32>, Claim)>,
-    merged: Vec<(Span, LossSum)>,
+    running: Vec<(Range<u32>, TaskHandle)>,
+    merged: Vec<(NormalizerShard, LossSum)>,
 }
 
 impl Slice {
     fn merged_blocks(&self) -> usize {
-        self.merged.iter().map(|(span, _)| span.blocks.len()).sum()
+        self.merged.iter().map(|(shard, _)| shard.blocks.len()).sum()
     }
 }
 
@@ -53,21 +53,21 @@ impl Merges {
     }
 
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
-        self.0.iter().flat_map(|slice| &slice.merged).map(|(span, _)| &span.object)
+        self.0.iter().flat_map(|slice| &slice.merged).map(|(shard, _)| &shard.object)
     }
 
-    /// The spans in order, and the epoch's loss, once every slice is merged.
-    pub fn result(&self) -> Option<(Vec<Span>, LossSum)> {
+    /// The shards in order, and the epoch's loss, once every slice is merged.
+    pub fn result(&self) -> Option<(Vec<NormalizerShard>, LossSum)> {
         if !(0..self.0.len()).all(|slice| self.is_merged(slice)) {
             return None;
         }
-        let (mut spans, mut loss) = (Vec::new(), LossSum::default());
-        for (span, part) in self.0.iter().flat_map(|slice| &slice.merged) {
-            spans.push(span.clone());
+        let (mut shards, mut loss) = (Vec::new(), LossSum::default());
+        for (shard, part) in self.0.iter().flat_map(|slice| &slice.merged) {
+            shards.push(shard.clone());
             loss.add(*part);
         }
-        spans.sort_by_key(|span| span.blocks.start);
-        Some((spans, loss))
+        shards.sort_by_key(|shard| shard.blocks.start);
+        Some((shards, loss))
     }
 
     /// Starts a merge for each of the slice's example blocks that has none, in about `shares` runs.
@@ -75,12 +75,12 @@ impl Merges {
         &mut self,
         slice: usize,
         shares: usize,
-        mut start: impl FnMut(Range<u32>) -> Claim,
+        mut start: impl FnMut(Range<u32>) -> TaskHandle,
     ) {
         let slice = &mut self.0[slice];
         let Range { start: mut next, end } = slice.example_blocks;
         let length = slice.example_blocks.len().div_ceil(shares) as u32;
-        let merged = slice.merged.iter().map(|(span, _)| span.blocks.clone());
+        let merged = slice.merged.iter().map(|(shard, _)| shard.blocks.clone());
         let mut covered = Vec::from_iter(merged.chain(slice.running.iter().map(|it| it.0.clone())));
         covered.push(end..end);
         covered.sort_by_key(|blocks| blocks.start);
@@ -102,13 +102,13 @@ impl Merges {
     /// only a bug can cause.
     pub fn poll(&mut self, cluster: &Cluster, faults: &mut Vec<Fault>) -> Result<()> {
         for slice in &mut self.0 {
-            for (blocks, claim) in std::mem::take(&mut slice.running) {
-                match cluster.tickets.poll(&claim) {
+            for (blocks, handle) in std::mem::take(&mut slice.running) {
+                match cluster.tokens.poll(&handle) {
                     Ok(Some(&Outcome::Merged { normalizers: object, loss })) => {
-                        slice.merged.push((Span { blocks, object }, loss));
+                        slice.merged.push((NormalizerShard { blocks, object }, loss));
                     }
                     Ok(Some(Outcome::Miscounted(how))) => return Err(Error::damaged(how)),
-                    Ok(_) => slice.running.push((blocks, claim)),
+                    Ok(_) => slice.running.push((blocks, handle)),
                     Err(fault) => faults.push(fault),
                 }
             }
@@ -116,8 +116,8 @@ impl Merges {
         Ok(())
     }
 
-    /// Forgets the spans of which no copy is left.
+    /// Forgets the shards of which no copy is left.
     pub fn forget_lost(&mut self, cluster: &Cluster) {
-        self.0.iter_mut().for_each(|it| it.merged.retain(|(span, _)| cluster.has(&span.object)));
+        self.0.iter_mut().for_each(|it| it.merged.retain(|(shard, _)| cluster.has(&shard.object)));
     }
 }

@@ -3,11 +3,11 @@
 //! `placement` says who holds each slice, `epoch` drives one epoch on them, and `stages` decides who
 //! runs what. `choice` asks the planner which nodes to use.
 
+mod batches;
 mod choice;
 mod costs;
 mod decisions;
 mod epoch;
-mod groups;
 mod merges;
 mod placement;
 mod results;
@@ -20,7 +20,7 @@ use rotamax_algorithm::{Config, fingerprint};
 use rotamax_base::{Error, Result};
 use rotamax_planner::estimated_workload;
 
-pub(super) use self::{choice::Offer, epoch::MAX_MERGES_PER_HOLDER};
+pub(super) use self::{choice::Offer, epoch::MAX_MERGES_PER_REPLICA};
 use rotamax_planner::Footprint;
 use rotamax_wire::{
     EpochView, JobId, NodeName, Object, SavedBlock, SliceView, Submission,
@@ -35,11 +35,11 @@ use self::{
 };
 use super::{
     cluster::Cluster,
-    history::{Committed, Goal, History, Inputs},
+    committed_epochs::{Committed, CommittedEpochs, Goal, Inputs},
+    fencing::Fault,
     log::put,
+    repair::{DesiredObjects, DesiredReplicas},
     retries::RetryLimit,
-    tickets::Fault,
-    upkeep::{Want, Wanted},
 };
 
 /// Laps that are to be run, and their driver once there are nodes to run them on.
@@ -55,8 +55,8 @@ pub(super) struct Training {
     data: DataRecord,
     schedule: Object,
     footprint: Footprint,
-    /// From `--rings`.
-    holders_each: Option<u32>,
+    /// From `--replicas-per-slice`.
+    replicas_per_slice: Option<u32>,
     placement: SlicePlacement,
     /// The next epoch.
     forward: Option<Pass>,
@@ -71,10 +71,10 @@ pub(super) struct Training {
     /// Class blocks are saved on one more machine than a commit needs. An epoch stops if every copy
     /// of one is cut off, and with two copies that is likely whenever a few nodes fail together.
     has_spare_copies: bool,
-    /// A group of laps has outgrown its buffer, so no more is assumed than the layout's bounds.
-    groups_by_bounds: bool,
+    /// A batch of laps has outgrown its buffer, so no more is assumed than the layout's bounds.
+    batches_by_bounds: bool,
     /// After a fault that a retry may meet again, nothing new starts until then.
-    resting_until: Duration,
+    backoff_until: Duration,
     last_fault: Option<String>,
     retries: RetryLimit,
 }
@@ -95,15 +95,15 @@ impl Training {
             costs: LapCosts::estimated(footprint.layout()),
             placement: SlicePlacement::new(job, footprint.example_blocks()),
             footprint,
-            holders_each: submission.rings,
+            replicas_per_slice: submission.replicas_per_slice,
             forward: None,
             replay: None,
             stopwatch: Stopwatch::default(),
             useful_nodes: None,
             is_between_epochs: false,
             has_spare_copies: false,
-            groups_by_bounds: false,
-            resting_until: Duration::ZERO,
+            batches_by_bounds: false,
+            backoff_until: Duration::ZERO,
             last_fault: None,
             retries: RetryLimit::default(),
         }
@@ -121,8 +121,8 @@ impl Training {
         &self.footprint
     }
 
-    pub fn resting_until(&self) -> Duration {
-        self.resting_until
+    pub fn backoff_until(&self) -> Duration {
+        self.backoff_until
     }
 
     /// When this leader saw its first lap start, or the present epoch.
@@ -144,7 +144,7 @@ impl Training {
         self.placement.view()
     }
 
-    /// True if every slice has a holder.
+    /// True if every slice has a replica.
     pub fn is_placed(&self) -> bool {
         self.placement.is_whole()
     }
@@ -185,9 +185,9 @@ impl Training {
     }
 
     /// True if the next epoch can go no further without objects of the last that are out of reach.
-    pub fn is_blocked(&self, cluster: &Cluster, history: &History) -> bool {
+    pub fn is_blocked(&self, cluster: &Cluster, committed_epochs: &CommittedEpochs) -> bool {
         self.forward_driver()
-            .is_some_and(|it| it.is_blocked(cluster, history.inputs_of(it.epoch())))
+            .is_some_and(|it| it.is_blocked(cluster, committed_epochs.inputs_of(it.epoch())))
     }
 
     /// Sets the next epoch to run, if there is one.
@@ -210,19 +210,31 @@ impl Training {
         self.replay = Some(Pass { goal, driver });
     }
 
-    /// Says which objects it wants, and has its holders sent the schedule.
-    pub fn review(&mut self, cluster: &mut Cluster, wanted: &mut Wanted, history: &History) {
+    /// Says which objects it wants, and has its replicas sent the schedule.
+    pub fn review(
+        &mut self,
+        cluster: &mut Cluster,
+        desired: &mut DesiredObjects,
+        committed_epochs: &CommittedEpochs,
+    ) {
         self.placement.measure_speeds(cluster);
         self.has_spare_copies =
-            self.forward.is_some() && cluster.can_spare_a_copy(history.replicas);
+            self.forward.is_some() && cluster.can_spare_a_copy(committed_epochs.disk_replicas);
         if self.has_spare_copies {
-            let last = history.epochs.last().into_iter().flat_map(|last| &last.blocks);
-            wanted.add(last.chain(self.next_blocks()).map(|block| &block.object), Want::SPARE);
+            let last = committed_epochs.epochs.last().into_iter().flat_map(|last| &last.blocks);
+            desired.add(
+                last.chain(self.next_blocks()).map(|block| &block.object),
+                DesiredReplicas::SPARE,
+            );
         }
         self.placement.spread_schedule(cluster, self.schedule);
-        wanted.add([&self.schedule], Want::KEPT);
+        desired.add([&self.schedule], DesiredReplicas::KEPT);
         for driver in self.drivers() {
-            driver.want(wanted, history.copies_for(driver.epoch()), history.replicas);
+            driver.add_desired(
+                desired,
+                committed_epochs.copies_for(driver.epoch()),
+                committed_epochs.disk_replicas,
+            );
         }
     }
 
@@ -233,10 +245,14 @@ impl Training {
         self.placement.record(cluster);
     }
 
-    /// Takes in what the holders have finished. An error means that the job must fail.
-    pub fn collect(&mut self, cluster: &mut Cluster, history: &mut History) -> Result<()> {
+    /// Takes in what the replicas have finished. An error means that the job must fail.
+    pub fn collect(
+        &mut self,
+        cluster: &mut Cluster,
+        committed_epochs: &mut CommittedEpochs,
+    ) -> Result<()> {
         let mut faults = self.placement.poll(cluster, self.schedule);
-        self.placement.remove_late_holders(cluster, |node, waited| {
+        self.placement.remove_suspected_replicas(cluster, |node, waited| {
             let mut drivers = self.forward.iter().chain(&self.replay).flat_map(|it| &it.driver);
             drivers.any(|driver| driver.is_worth_waiting_for(node, waited))
         });
@@ -253,7 +269,7 @@ impl Training {
             self.note_fault(cluster, fault);
             self.retries.record_failure(cluster, fault)?;
         }
-        self.check_replay(cluster, history)
+        self.check_replay(cluster, committed_epochs)
     }
 
     /// A node that is suspected of a bad link loses its slice, or the same transfer would fail again.
@@ -265,19 +281,23 @@ impl Training {
             self.placement.remove(&suspect, &why);
         }
         if cluster.is_up(node) {
-            self.resting_until = cluster.now + cluster.timeouts.beat() / 8;
+            self.backoff_until = cluster.now + cluster.timeouts.heartbeat() / 8;
         }
         self.last_fault = Some(why);
     }
 
     /// Rebuilt blocks must be the ones that were committed. Rebuilt normalizers are the same
     /// numbers, but may be cut into other objects, so their record is replaced.
-    fn check_replay(&self, cluster: &mut Cluster, history: &mut History) -> Result<()> {
+    fn check_replay(
+        &self,
+        cluster: &mut Cluster,
+        committed_epochs: &mut CommittedEpochs,
+    ) -> Result<()> {
         let Some(driver) = self.replay.as_ref().and_then(|pass| pass.driver.as_ref()) else {
             return Ok(());
         };
         let epoch = driver.epoch();
-        let committed = &mut history.epochs[epoch as usize - 1];
+        let committed = &mut committed_epochs.epochs[epoch as usize - 1];
         let differs =
             |(at, it): &(u32, &SavedBlock)| committed.blocks[*at as usize].object != it.object;
         if let Some((wrong, _)) = driver.blocks().find(differs) {
@@ -287,7 +307,9 @@ impl Training {
             )));
         }
         if let Some(EpochResult { normalizers, .. }) = driver.result()
-            && normalizers.iter().all(|span| cluster.is_saved(&span.object, history.replicas))
+            && normalizers
+                .iter()
+                .all(|shard| cluster.is_saved(&shard.object, committed_epochs.disk_replicas))
             && committed.normalizers != normalizers
         {
             cluster.log.put(Key::Job(self.job, JobKey::Normalizers(epoch)), &normalizers);
@@ -301,16 +323,18 @@ impl Training {
     pub fn commit(
         &mut self,
         cluster: &mut Cluster,
-        history: &mut History,
+        committed_epochs: &mut CommittedEpochs,
         progress: &mut Progress,
     ) -> bool {
         let Some(driver) = self.forward.as_ref().and_then(|pass| pass.driver.as_ref()) else {
             return false;
         };
         let Some(EpochResult { blocks, normalizers, loss }) = driver.result() else { return false };
-        let objects = normalizers.iter().map(|span| &span.object);
+        let objects = normalizers.iter().map(|shard| &shard.object);
         let mut objects = objects.chain(blocks.iter().map(|block| &block.object));
-        if !cluster.settled || !objects.all(|object| cluster.is_saved(object, history.replicas)) {
+        if !cluster.settled
+            || !objects.all(|object| cluster.is_saved(object, committed_epochs.disk_replicas))
+        {
             return false;
         }
         let epoch = driver.epoch();
@@ -333,7 +357,7 @@ impl Training {
 
         let committed = Committed { view, blocks, normalizers };
         self.record(cluster, &committed, progress);
-        history.epochs.push(committed);
+        committed_epochs.epochs.push(committed);
         self.retries.reset();
         (self.is_between_epochs, self.useful_nodes, self.last_fault) = (true, None, None);
         true
@@ -355,15 +379,17 @@ impl Training {
         cluster.log.announce(format!("job {job}: committed epoch {epoch}, {fingerprint}"));
     }
 
-    /// Gives the holders all the work that they should have now.
-    pub fn dispatch(&mut self, cluster: &mut Cluster, history: &History) {
+    /// Gives the replicas all the work that they should have now.
+    pub fn dispatch(&mut self, cluster: &mut Cluster, committed_epochs: &CommittedEpochs) {
         self.placement.record(cluster);
         for pass in self.forward.iter_mut().chain(&mut self.replay) {
-            let oversized = pass.driver.take_if(|driver| driver.has_oversized_group());
-            self.groups_by_bounds |= oversized.is_some();
+            let oversized = pass.driver.take_if(|driver| driver.has_oversized_batch());
+            self.batches_by_bounds |= oversized.is_some();
             pass.driver.take_if(|driver| !driver.suits(&self.placement));
         }
-        if cluster.now < self.resting_until || (self.inherits() && history.inherited.is_empty()) {
+        if cluster.now < self.backoff_until
+            || (self.inherits() && committed_epochs.inherited.is_empty())
+        {
             return;
         }
         let contents = Contents {
@@ -372,7 +398,7 @@ impl Training {
             example_blocks: &self.data.example_blocks,
         };
         self.placement.start_loads(cluster, contents);
-        // The two passes share the holders' buffers, so the next epoch first comes to a stop.
+        // The two passes share the replicas' buffers, so the next epoch first comes to a stop.
         if self.replay.is_some()
             && let Some(forward) = self.forward.as_mut().and_then(|pass| pass.driver.as_mut())
         {
@@ -380,7 +406,7 @@ impl Training {
                 return forward.wind_down(
                     cluster,
                     &self.placement,
-                    history.inputs_of(forward.epoch()),
+                    committed_epochs.inputs_of(forward.epoch()),
                 );
             }
             forward.free_buffers();
@@ -388,7 +414,7 @@ impl Training {
         let Some(pass) = self.replay.as_mut().or(self.forward.as_mut()) else { return };
         if pass.driver.is_none() && self.placement.is_whole() {
             let (goal, layout) = (pass.goal.clone(), self.footprint.layout().clone());
-            let work = history
+            let work = committed_epochs
                 .epochs
                 .last()
                 .map_or_else(|| estimated_workload(&layout), |it| it.view.work);
@@ -398,14 +424,14 @@ impl Training {
                 layout,
                 &self.costs,
                 work,
-                self.groups_by_bounds,
+                self.batches_by_bounds,
                 &self.placement,
             ));
         }
         if let Some(driver) = &mut pass.driver {
-            let is_new = driver.epoch() > history.last_epoch();
+            let is_new = driver.epoch() > committed_epochs.last_epoch();
             let spare_copies = u8::from(self.has_spare_copies && is_new);
-            let inputs = Inputs { spare_copies, ..history.inputs_of(driver.epoch()) };
+            let inputs = Inputs { spare_copies, ..committed_epochs.inputs_of(driver.epoch()) };
             driver.dispatch(cluster, &self.placement, inputs);
             self.stopwatch.observe(
                 cluster.now,
@@ -416,7 +442,11 @@ impl Training {
     }
 
     /// Why a job that has nodes is not getting on, if it is not.
-    pub fn waiting_for(&self, cluster: &Cluster, history: &History) -> Option<String> {
+    pub fn waiting_for(
+        &self,
+        cluster: &Cluster,
+        committed_epochs: &CommittedEpochs,
+    ) -> Option<String> {
         if let Some(Pass { goal, .. }) = &self.replay {
             let (count, epoch) = (goal.class_blocks.len(), goal.epoch);
             return Some(format!(
@@ -427,13 +457,13 @@ impl Training {
             return None;
         }
         let hosts: BTreeSet<&str> = cluster.up().map(|member| member.spec.host.as_str()).collect();
-        if hosts.len() < usize::from(history.replicas) {
+        if hosts.len() < usize::from(committed_epochs.disk_replicas) {
             return Some(format!(
                 "more nodes: a commit needs copies on {} machines",
-                history.replicas
+                committed_epochs.disk_replicas
             ));
         }
-        if self.is_blocked(cluster, history) {
+        if self.is_blocked(cluster, committed_epochs) {
             return Some(
                 "part of the last epoch, of which every copy is on a node that is down".into(),
             );
@@ -441,11 +471,11 @@ impl Training {
         let retry =
             self.last_fault.as_ref().map(|fault| format!("another try, after a fault on {fault}"));
         retry.or_else(|| {
-            // Copies are short for a while after any node's death, and that is no lack of room.
-            let is_overdue = |&since| cluster.now > since + 3 * cluster.timeouts.grace();
+            // Copies are short for a while after any node's death, and that is no lack of capacity.
+            let is_overdue = |&since| cluster.now > since + 3 * cluster.timeouts.repair_delay();
             let uncommitted = self.laps_done() == self.footprint.layout().class_blocks() as usize
                 && cluster.short_since.values().any(is_overdue);
-            uncommitted.then(|| "room for every copy of the epoch, to commit it".to_owned())
+            uncommitted.then(|| "capacity for every copy of the epoch, to commit it".to_owned())
         })
     }
 }

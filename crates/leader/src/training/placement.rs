@@ -1,38 +1,39 @@
 //! Which nodes hold each of a job's slices now.
 //!
-//! Each holder has a run of slices. When one is lost the others carry on, and its run is given to a
-//! free node or, if some slice has no other holder, to a holder that can be spared.
+//! Each replica has a run of slices. When one is lost the others carry on, and its run is given to a
+//! free node or, if some slice has no other replica, to a replica that can be spared.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use rotamax_planner::{Allowance, Footprint, Pace};
+use rotamax_planner::{Footprint, SliceBudget, Throughput};
 use rotamax_wire::{
-    BlockRun, Hold, JobId, NodeName, Object, Peer, SliceView, Task, Ticket,
+    BlockRun, FencingToken, Hold, JobId, NodeName, Object, Peer, SliceView, Task,
     record::{JobKey, Key, PlacementRecord},
 };
 
 use crate::{
     SessionId,
     cluster::Cluster,
+    fencing::{Fault, TaskHandle},
     members::Member,
-    pace::paces,
-    tickets::{Claim, Fault},
+    throughput::throughputs,
 };
 
-/// How many nodes a new holder is told of, from whose memory it may copy example blocks.
+/// How many nodes a new replica is told of, from whose memory it may copy example blocks.
 const MAX_MEMORY_SOURCES: usize = 8;
 
-/// More holders than this do not all read the schedule from its two copies, but wait for their own.
+/// More replicas than this do not all read the schedule from its two copies, but wait for their own.
 const MAX_READERS_OF_THE_SCHEDULE: usize = 64;
 
 /// A link is measured while it is shared, so that figure is used only for a straggler.
-const USUAL_PACE: Pace = Pace { speed: 1.0, link_bytes_per_second: f64::INFINITY };
+const USUAL_THROUGHPUT: Throughput =
+    Throughput { speed: 1.0, link_bytes_per_second: f64::INFINITY };
 
 /// While only some nodes have moved to a new cut, the data has the slices of both cuts. With more
 /// slices than this the leader would need much longer for such an epoch.
 const MAX_SLICES_MOVED_IN_TURNS: usize = 128;
 
-/// What a holder loads.
+/// What a replica loads.
 #[derive(Clone, Copy)]
 pub(super) struct Contents<'a> {
     pub footprint: &'a Footprint,
@@ -43,46 +44,46 @@ pub(super) struct Contents<'a> {
 enum Load {
     /// The node is being sent the schedule.
     NotBegun,
-    Loading(Claim),
-    /// Dropping the claim frees the slice.
-    Loaded(Claim),
+    Loading(TaskHandle),
+    /// Dropping the task handle frees the slice.
+    Loaded(TaskHandle),
 }
 
-struct Holder {
+struct SliceReplica {
     peer: Peer,
     session: SessionId,
     run: BlockRun,
-    allowance: Allowance,
+    slice_budget: SliceBudget,
     load: Load,
-    pace: Pace,
+    throughput: Throughput,
     is_straggler: bool,
 }
 
-impl Holder {
+impl SliceReplica {
     fn is_loaded(&self) -> bool {
         matches!(self.load, Load::Loaded(_))
     }
 }
 
-/// A holder that has loaded its slices.
+/// A replica that has loaded its slices.
 #[derive(Clone, Copy)]
-pub(super) struct LoadedHolder<'a> {
+pub(super) struct LoadedReplica<'a> {
     pub peer: &'a Peer,
     /// Of the task that holds the slice. A node that is fenced off and comes back has a new one.
-    pub ticket: Ticket,
+    pub token: FencingToken,
     pub run: BlockRun,
-    pub allowance: Allowance,
+    pub slice_budget: SliceBudget,
 }
 
-/// A job's slices and their holders.
+/// A job's slices and their replicas.
 pub(super) struct SlicePlacement {
     job: JobId,
     example_blocks: u32,
-    /// Every holder's run, and every vacant one, is made of these slices.
+    /// Every replica's run, and every vacant one, is made of these slices.
     cut: Vec<Range<u32>>,
-    /// The runs of the holders that have been lost.
+    /// The runs of the replicas that have been lost.
     vacancies: Vec<BlockRun>,
-    holders: BTreeMap<NodeName, Holder>,
+    replicas: BTreeMap<NodeName, SliceReplica>,
     /// Whether etcd has been told of the latest change.
     is_recorded: bool,
 }
@@ -94,7 +95,7 @@ impl SlicePlacement {
             cut: Vec::new(),
             example_blocks,
             vacancies: Vec::new(),
-            holders: BTreeMap::new(),
+            replicas: BTreeMap::new(),
             is_recorded: true,
         }
     }
@@ -104,94 +105,105 @@ impl SlicePlacement {
     }
 
     pub fn nodes(&self) -> impl ExactSizeIterator<Item = &NodeName> {
-        self.holders.keys()
+        self.replicas.keys()
     }
 
-    pub fn loaded(&self) -> impl Iterator<Item = LoadedHolder<'_>> {
-        self.holders.values().filter_map(|holder| {
-            let Holder { ref peer, run, allowance, load: Load::Loaded(ref claim), .. } = *holder
+    pub fn loaded(&self) -> impl Iterator<Item = LoadedReplica<'_>> {
+        self.replicas.values().filter_map(|replica| {
+            let SliceReplica {
+                ref peer, run, slice_budget, load: Load::Loaded(ref handle), ..
+            } = *replica
             else {
                 return None;
             };
-            Some(LoadedHolder { peer, ticket: claim.ticket, run, allowance })
+            Some(LoadedReplica { peer, token: handle.token, run, slice_budget })
         })
     }
 
-    /// Whether this node has stayed a holder since it loaded its slice under `ticket`.
-    pub fn holds(&self, node: &NodeName, ticket: Ticket) -> bool {
-        let load = self.holders.get(node).map(|holder| &holder.load);
-        matches!(load, Some(Load::Loaded(claim)) if claim.ticket == ticket)
+    /// Whether this node has stayed a replica since it loaded its slice under `token`.
+    pub fn holds(&self, node: &NodeName, token: FencingToken) -> bool {
+        let load = self.replicas.get(node).map(|replica| &replica.load);
+        matches!(load, Some(Load::Loaded(handle)) if handle.token == token)
     }
 
-    /// The smallest buffer of any holder, loaded or not.
+    /// The smallest buffer of any replica, loaded or not.
     pub fn least_buffer_bytes(&self) -> u64 {
-        self.holders.values().map(|holder| holder.allowance.buffer_bytes).min().unwrap_or(0)
+        self.replicas.values().map(|replica| replica.slice_budget.buffer_bytes).min().unwrap_or(0)
     }
 
     pub fn threads(&self) -> u32 {
-        self.holders.values().map(|holder| holder.allowance.threads).sum()
+        self.replicas.values().map(|replica| replica.slice_budget.threads).sum()
     }
 
-    /// How many holders of the mean size it takes to hold the data once.
+    /// How many replicas of the mean size it takes to hold the data once.
     pub fn stages_in_a_lap(&self) -> usize {
-        let held: usize = self.holders.values().map(|it| it.run.count() as usize).sum();
-        (self.example_blocks as usize * self.holders.len()).div_ceil(held.max(1))
+        let held: usize = self.replicas.values().map(|it| it.run.count() as usize).sum();
+        (self.example_blocks as usize * self.replicas.len()).div_ceil(held.max(1))
     }
 
-    /// How fast a holder has lately been.
-    pub fn pace_of(&self, node: &NodeName) -> Pace {
-        self.holders.get(node).map_or(USUAL_PACE, |holder| holder.pace)
+    /// How fast a replica has lately been.
+    pub fn throughput_of(&self, node: &NodeName) -> Throughput {
+        self.replicas.get(node).map_or(USUAL_THROUGHPUT, |replica| replica.throughput)
     }
 
-    /// Whether a holder's threads or its link are much slower than the others'.
+    /// Whether a replica's threads or its link are much slower than the others'.
     pub fn is_straggler(&self, node: &NodeName) -> bool {
-        self.holders.get(node).is_some_and(|holder| holder.is_straggler)
+        self.replicas.get(node).is_some_and(|replica| replica.is_straggler)
     }
 
-    /// Takes the holders' speeds from their latest heartbeats.
+    /// Takes the replicas' speeds from their latest heartbeats.
     pub fn measure_speeds(&mut self, cluster: &Cluster) {
-        let mut holders = Vec::from_iter(
-            self.holders.iter_mut().filter_map(|(node, it)| Some((cluster.members.get(node)?, it))),
+        let mut replicas = Vec::from_iter(
+            self.replicas
+                .iter_mut()
+                .filter_map(|(node, it)| Some((cluster.members.get(node)?, it))),
         );
-        let gauges = Vec::from_iter(holders.iter().map(|(it, _)| (&it.gauge, it.spec.threads)));
-        for ((_, holder), (pace, is_straggler)) in holders.iter_mut().zip(paces(&gauges)) {
-            holder.pace =
-                if is_straggler { pace } else { Pace { speed: pace.speed, ..USUAL_PACE } };
-            holder.is_straggler = is_straggler;
+        let moving_averages =
+            Vec::from_iter(replicas.iter().map(|(it, _)| (&it.moving_average, it.spec.threads)));
+        for ((_, replica), (throughput, is_straggler)) in
+            replicas.iter_mut().zip(throughputs(&moving_averages))
+        {
+            replica.throughput = if is_straggler {
+                throughput
+            } else {
+                Throughput { speed: throughput.speed, ..USUAL_THROUGHPUT }
+            };
+            replica.is_straggler = is_straggler;
         }
     }
 
-    /// True if every slice has a holder, though perhaps one that is still loading, and some holder
+    /// True if every slice has a replica, though perhaps one that is still loading, and some replica
     /// can combine split laps.
     pub fn is_whole(&self) -> bool {
         self.is_whole_with(|_, _| true)
     }
 
-    /// The same, counting only the holders whose runs and allowances are `usable`.
-    pub fn is_whole_with(&self, usable: impl Fn(BlockRun, Allowance) -> bool) -> bool {
-        let holders = || self.holders.values().filter(|it| usable(it.run, it.allowance));
-        holders().any(|holder| holder.allowance.can_combine) && !self.counts(holders()).contains(&0)
+    /// The same, counting only the replicas whose runs and slice budgets are `usable`.
+    pub fn is_whole_with(&self, usable: impl Fn(BlockRun, SliceBudget) -> bool) -> bool {
+        let replicas = || self.replicas.values().filter(|it| usable(it.run, it.slice_budget));
+        replicas().any(|replica| replica.slice_budget.can_combine)
+            && !self.counts(replicas()).contains(&0)
     }
 
-    /// True if some holder has not finished loading.
+    /// True if some replica has not finished loading.
     pub fn is_loading(&self) -> bool {
-        !self.holders.values().all(Holder::is_loaded)
+        !self.replicas.values().all(SliceReplica::is_loaded)
     }
 
-    /// The run of a node that is a holder.
+    /// The run of a node that is a replica.
     pub fn run_of(&self, node: &NodeName) -> Option<BlockRun> {
-        self.holders.get(node).map(|holder| holder.run)
+        self.replicas.get(node).map(|replica| replica.run)
     }
 
-    /// True if a holder has been lost and not replaced.
+    /// True if a replica has been lost and not replaced.
     pub fn has_vacancy(&self) -> bool {
         !self.vacancies.is_empty()
     }
 
-    /// For each slice, how many of `holders` have it.
-    fn counts<'a>(&self, holders: impl Iterator<Item = &'a Holder>) -> Vec<usize> {
+    /// For each slice, how many of `replicas` have it.
+    fn counts<'a>(&self, replicas: impl Iterator<Item = &'a SliceReplica>) -> Vec<usize> {
         let mut counts = vec![0; self.cut.len()];
-        holders.flat_map(|it| self.slices_of(it.run)).for_each(|slice| counts[slice] += 1);
+        replicas.flat_map(|it| self.slices_of(it.run)).for_each(|slice| counts[slice] += 1);
         counts
     }
 
@@ -200,11 +212,13 @@ impl SlicePlacement {
     }
 
     pub fn view(&self) -> Vec<SliceView> {
-        let slice =
-            |blocks: &Range<u32>| SliceView { example_blocks: blocks.clone(), holders: Vec::new() };
+        let slice = |blocks: &Range<u32>| SliceView {
+            example_blocks: blocks.clone(),
+            replicas: Vec::new(),
+        };
         let mut slices = Vec::from_iter(self.cut.iter().map(slice));
-        for (node, holder) in &self.holders {
-            self.slices_of(holder.run).for_each(|slice| slices[slice].holders.push(node.clone()));
+        for (node, replica) in &self.replicas {
+            self.slices_of(replica.run).for_each(|slice| slices[slice].replicas.push(node.clone()));
         }
         slices
     }
@@ -226,9 +240,9 @@ impl SlicePlacement {
         }
         let changes = plan
             .iter()
-            .filter(|&(node, run)| self.holders.get(node).is_none_or(|it| it.run != *run));
+            .filter(|&(node, run)| self.replicas.get(node).is_none_or(|it| it.run != *run));
         let changes = Vec::from_iter(changes);
-        let loaded = |node| self.holders.get(node).filter(|it| it.is_loaded()).map(|it| it.run);
+        let loaded = |node| self.replicas.get(node).filter(|it| it.is_loaded()).map(|it| it.run);
         let mut copies = vec![0; self.example_blocks as usize];
         self.nodes()
             .filter_map(loaded)
@@ -245,24 +259,24 @@ impl SlicePlacement {
         });
         let is_long = self.cut.len() > MAX_SLICES_MOVED_IN_TURNS;
         let moves = if safe.is_empty() || copies.contains(&0) || is_long { changes } else { safe };
-        let moves_any = moves.iter().any(|(node, _)| self.holders.contains_key(*node));
+        let moves_any = moves.iter().any(|(node, _)| self.replicas.contains_key(*node));
         for (node, &run) in moves {
             self.remove(node, "the data is being cut again");
             self.add(&cluster.members[node], footprint, run);
         }
         self.vacancies.retain(|_| !moves_any);
-        let runs = self.holders.values().map(|it| it.run).chain(self.vacancies.iter().copied());
+        let runs = self.replicas.values().map(|it| it.run).chain(self.vacancies.iter().copied());
         let cut = BlockRun::cut(runs, self.example_blocks);
         if cut != self.cut {
-            let (job, slices, nodes) = (self.job, cut.len(), self.holders.len());
+            let (job, slices, nodes) = (self.job, cut.len(), self.replicas.len());
             tracing::info!("job {job}: cut the data into {slices} slices on {nodes} nodes");
             self.cut = cut;
         }
     }
 
-    /// Gives up to `most` of the `free` nodes a vacant run: one that has a slice with no holder, or
+    /// Gives up to `most` of the `free` nodes a vacant run: one that has a slice with no replica, or
     /// else the one that the node has in memory, or has most of on its disk. A slice that still has
-    /// no holder then takes one that can be spared.
+    /// no replica then takes one that can be spared.
     pub fn fill_vacancies(
         &mut self,
         cluster: &Cluster,
@@ -272,14 +286,14 @@ impl SlicePlacement {
     ) {
         let footprint = contents.footprint;
         let fits = |member: &Member, run| {
-            footprint.allowance(run, member.spec.memory_bytes, member.spec.threads).is_some()
+            footprint.slice_budget(run, member.spec.memory_bytes, member.spec.threads).is_some()
         };
         for member in free.iter().take(most).map(|node| &cluster.members[node]) {
-            let counts = self.counts(self.holders.values());
+            let counts = self.counts(self.replicas.values());
             let rank = |&run: &BlockRun| {
                 let blocks = run.blocks().map(|block| &contents.example_blocks[block as usize]);
                 let to_fetch =
-                    blocks.filter(|it| !cluster.holders(it).any(|it| it == member.name()));
+                    blocks.filter(|it| !cluster.storage_nodes(it).any(|it| it == member.name()));
                 let must_load = member.slice_of(contents.schedule) != Some(run);
                 (
                     self.fewest(&counts, run) > 0,
@@ -293,16 +307,16 @@ impl SlicePlacement {
             best.into_iter().for_each(|run| self.add(member, footprint, run));
         }
         for run in self.vacancies.clone() {
-            let counts = self.counts(self.holders.values());
+            let counts = self.counts(self.replicas.values());
             let donors = self
-                .holders
+                .replicas
                 .iter()
                 .map(|(node, it)| (&cluster.members[node], self.fewest(&counts, it.run)));
             let donor = donors
                 .filter(|&(member, fewest)| fewest > 1 && fits(member, run))
                 .max_by_key(|&(_, fewest)| fewest);
             if let Some((member, _)) = donor.filter(|_| self.fewest(&counts, run) == 0) {
-                self.remove(member.name(), "another slice has no holder");
+                self.remove(member.name(), "another slice has no replica");
                 self.add(member, footprint, run);
             }
         }
@@ -315,28 +329,28 @@ impl SlicePlacement {
 
     fn add(&mut self, member: &Member, footprint: &Footprint, run: BlockRun) {
         let spec = &member.spec;
-        let allowance = footprint.allowance(run, spec.memory_bytes, spec.threads);
-        let holder = Holder {
+        let slice_budget = footprint.slice_budget(run, spec.memory_bytes, spec.threads);
+        let replica = SliceReplica {
             peer: spec.peer.clone(),
             session: member.session.expect("only nodes that are up are given slices"),
             run,
-            allowance: allowance.expect("only nodes that have room are given slices"),
+            slice_budget: slice_budget.expect("only nodes that have room are given slices"),
             load: Load::NotBegun,
-            pace: USUAL_PACE,
+            throughput: USUAL_THROUGHPUT,
             is_straggler: false,
         };
-        self.holders.insert(spec.peer.name.clone(), holder);
+        self.replicas.insert(spec.peer.name.clone(), replica);
         self.vacancies.iter().position(|&it| it == run).map(|place| self.vacancies.remove(place));
         self.is_recorded = false;
     }
 
-    /// Fences a holder off, and leaves its run vacant. It does nothing if the node is not one.
+    /// Fences a replica off, and leaves its run vacant. It does nothing if the node is not one.
     pub fn remove(&mut self, node: &NodeName, why: &str) {
-        let Some(Holder { run, load, .. }) = self.holders.remove(node) else { return };
-        if let Load::Loading(claim) | Load::Loaded(claim) = load {
-            let (job, ticket, slice) = (self.job, claim.ticket, self.first_slice(run));
+        let Some(SliceReplica { run, load, .. }) = self.replicas.remove(node) else { return };
+        if let Load::Loading(handle) | Load::Loaded(handle) = load {
+            let (job, token, slice) = (self.job, handle.token, self.first_slice(run));
             tracing::info!(
-                "job {job}: fenced {node}, the holder of slice {slice} under ticket {ticket}: {why}"
+                "job {job}: fenced {node}, the replica of slice {slice} under token {token}: {why}"
             );
         }
         self.vacancies.push(run);
@@ -355,27 +369,27 @@ impl SlicePlacement {
         self.vacancies.clear();
     }
 
-    /// Notes which holders have finished loading, and removes those that have failed.
+    /// Notes which replicas have finished loading, and removes those that have failed.
     pub fn poll(&mut self, cluster: &mut Cluster, schedule: Object) -> Vec<Fault> {
         let mut faults = Vec::new();
-        for (node, holder) in &mut self.holders {
-            if cluster.members.get(node).is_none_or(|it| it.session != Some(holder.session)) {
+        for (node, replica) in &mut self.replicas {
+            if cluster.members.get(node).is_none_or(|it| it.session != Some(replica.session)) {
                 faults.push(Fault::down(node));
                 continue;
             }
-            let Load::Loading(claim) = &holder.load else { continue };
-            match cluster.tickets.poll(claim) {
+            let Load::Loading(handle) = &replica.load else { continue };
+            match cluster.tokens.poll(handle) {
                 Ok(None) => {}
                 Ok(Some(_)) => {
-                    let (job, blocks, ticket) = (self.job, holder.run, claim.ticket);
+                    let (job, blocks, token) = (self.job, replica.run, handle.token);
                     let slice = self.cut.partition_point(|slice| slice.end <= blocks.first());
                     tracing::info!(
                         "job {job}: {node} holds slice {slice} (example blocks {blocks}) under \
-                         ticket {ticket}"
+                         token {token}"
                     );
                     cluster.member_mut(node).slice = Some((schedule.digest, blocks));
-                    holder.load = match std::mem::replace(&mut holder.load, Load::NotBegun) {
-                        Load::Loading(claim) => Load::Loaded(claim),
+                    replica.load = match std::mem::replace(&mut replica.load, Load::NotBegun) {
+                        Load::Loading(handle) => Load::Loaded(handle),
                         other => other,
                     };
                 }
@@ -386,54 +400,55 @@ impl SlicePlacement {
         faults
     }
 
-    /// Removes the holders that have missed their heartbeats, but for those that are worth waiting
-    /// for after so long. A slice's last holder is always waited for, until it is down.
-    pub fn remove_late_holders(
+    /// Removes the replicas that have missed their heartbeats, but for those that are worth waiting
+    /// for after so long. A slice's last replica is always waited for, until it is down.
+    pub fn remove_suspected_replicas(
         &mut self,
         cluster: &Cluster,
         is_worth_waiting_for: impl Fn(&NodeName, Duration) -> bool,
     ) {
-        let late_since = |node: &NodeName| cluster.members[node].late_since;
+        let suspected_since = |node: &NodeName| cluster.members[node].suspected_since;
         let has_stand_in = |run| {
             let working = self
-                .holders
+                .replicas
                 .values()
-                .filter(|it| it.is_loaded() && late_since(&it.peer.name).is_none());
+                .filter(|it| it.is_loaded() && suspected_since(&it.peer.name).is_none());
             self.fewest(&self.counts(working), run) > 0
         };
-        let late = self.holders.iter().filter(|(node, it)| {
-            late_since(node).is_some_and(|since| {
+        let suspected = self.replicas.iter().filter(|(node, it)| {
+            suspected_since(node).is_some_and(|since| {
                 has_stand_in(it.run) && !is_worth_waiting_for(node, cluster.now - since)
             })
         });
-        for node in Vec::from_iter(late.map(|(node, _)| node.clone())) {
+        for node in Vec::from_iter(suspected.map(|(node, _)| node.clone())) {
             self.remove(&node, "it has missed its heartbeats");
         }
     }
 
-    /// Tells each new holder to load its slice.
+    /// Tells each new replica to load its slice.
     pub fn start_loads(&mut self, cluster: &mut Cluster, contents: Contents) {
-        let are_many = self.holders.len() > MAX_READERS_OF_THE_SCHEDULE;
+        let are_many = self.replicas.len() > MAX_READERS_OF_THE_SCHEDULE;
         let mut changing = Vec::new();
-        for (node, holder) in &mut self.holders {
-            if !matches!(holder.load, Load::NotBegun)
+        for (node, replica) in &mut self.replicas {
+            if !matches!(replica.load, Load::NotBegun)
                 || (are_many && !cluster.spread(contents.schedule, node))
             {
                 continue;
             }
-            let slice = holder.run;
+            let slice = replica.run;
             let blocks = slice.blocks().map(|block| contents.example_blocks[block as usize]);
             let hold = Hold {
                 job: self.job,
                 schedule: cluster.locate(contents.schedule),
                 example_blocks: blocks.map(|block| cluster.locate(block)).collect(),
                 in_memory_of: memory_sources(cluster, contents.schedule, slice, node),
-                working_bytes: holder.allowance.working_bytes,
+                working_bytes: replica.slice_budget.working_bytes,
                 slice,
             };
             changing.push((node, slice));
             let task = Task::Hold(Box::new(hold));
-            holder.load = Load::Loading(cluster.start(node, task, holder.allowance.memory_bytes));
+            replica.load =
+                Load::Loading(cluster.start(node, task, replica.slice_budget.memory_bytes));
         }
         // This comes last, because the nodes may copy their new slices from each other's old ones.
         for (node, next) in changing {
@@ -443,11 +458,11 @@ impl SlicePlacement {
         }
     }
 
-    /// Has each holder sent a copy of the schedule, so that under a new leader the job can start
+    /// Has each replica sent a copy of the schedule, so that under a new leader the job can start
     /// again on any side of a partition.
     pub fn spread_schedule(&self, cluster: &mut Cluster, schedule: Object) {
-        for holder in self.loaded() {
-            cluster.spread(schedule, &holder.peer.name);
+        for replica in self.loaded() {
+            cluster.spread(schedule, &replica.peer.name);
         }
     }
 

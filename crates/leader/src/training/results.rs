@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, btree_map::Entry};
 use rotamax_wire::{LapTiles, Object, SavedBlock};
 
 use super::{
+    batches::LapBatch,
     decisions::{Decisions, Piece, Writer},
-    groups::Group,
 };
 
 /// Promise 3: a class block has one entry here, from the one task whose result was accepted.
@@ -35,10 +35,10 @@ impl Results {
         self.parts.iter().map(|(&class_block, parts)| (class_block, parts))
     }
 
-    /// Takes in a group's objects, one for each of its laps, which the task `writer` has saved.
-    pub fn add_group(&mut self, group: &Group, objects: &[Object], writer: Writer) {
-        assert_eq!(objects.len(), group.laps().len(), "each lap has one result");
-        for (lap, &object) in group.laps().iter().zip(objects) {
+    /// Takes in a batch's objects, one for each of its laps, which the task `writer` has saved.
+    pub fn add_batch(&mut self, batch: &LapBatch, objects: &[Object], writer: Writer) {
+        assert_eq!(objects.len(), batch.laps().len(), "each lap has one result");
+        for (lap, &object) in batch.laps().iter().zip(objects) {
             let LapTiles { class_block, part, .. } = lap.tiles;
             if !lap.is_part {
                 self.add_block(class_block, object, writer);
@@ -51,7 +51,7 @@ impl Results {
         }
     }
 
-    /// A block that has a result already keeps it. Its group was run again for another's sake.
+    /// A block that has a result already keeps it. Its batch was run again for another's sake.
     pub fn add_block(&mut self, class_block: u32, object: Object, writer: Writer) {
         if let Entry::Vacant(place) = self.blocks.entry(class_block) {
             place.insert(SavedBlock { object, writer: writer.task });
@@ -60,9 +60,9 @@ impl Results {
         self.parts.remove(&class_block);
     }
 
-    /// Whether any of the group's laps has yet to give its result.
-    pub fn lacks(&self, group: &Group) -> bool {
-        group.laps().iter().any(|lap| {
+    /// Whether any of the batch's laps has yet to give its result.
+    pub fn lacks(&self, batch: &LapBatch) -> bool {
+        batch.laps().iter().any(|lap| {
             let LapTiles { class_block, part, .. } = lap.tiles;
             !self.blocks.contains_key(&class_block)
                 && !self.parts.get(&class_block).is_some_and(|parts| parts.contains_key(&part))

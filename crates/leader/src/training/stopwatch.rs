@@ -74,7 +74,8 @@ impl Stopwatch {
         let arithmetic_seconds =
             (spent.arithmetic_seconds / f64::from(threads.max(1))).min(laps_seconds);
         let idle_seconds = laps_seconds - arithmetic_seconds;
-        // Holders go from busy to idle once the queue has run out, so about half of that is idle.
+        // Slice replicas go from busy to idle once the queue has run out, so about half of that is
+        // idle.
         let tail_seconds = ((since(self.queue_emptied) - commit_seconds) / 2.0).min(idle_seconds);
         let time = EpochTime {
             arithmetic_seconds,

@@ -9,8 +9,8 @@ use std::{
 use rotamax_base::Error;
 use rotamax_leader::{Action, Event, Leader};
 use rotamax_wire::{
-    BlockRun, Durability, EpochView, Failure, Order, Outcome, Pin, Report, SliceView, Ticket,
-    Timeouts,
+    BlockRun, Command, Durability, EpochView, Failure, FencingToken, Outcome, Pin, Report,
+    SliceView, Timeouts,
     record::{JobKey, Key, PlacementRecord, Progress},
 };
 
@@ -36,7 +36,7 @@ pub enum Fault {
 
 /// A fault, which strikes a node once this many epochs' laps are done.
 #[derive(Clone, Copy)]
-pub struct Strike {
+pub struct TimedFault {
     pub epochs: f64,
     pub node: usize,
     pub fault: Fault,
@@ -58,7 +58,7 @@ pub struct Timing {
     pub has_dropped_data: bool,
     /// A line for each fault, placement and commit.
     pub trace: String,
-    /// How many reports the leader read and orders it gave.
+    /// How many reports the leader read and commands it sent.
     pub messages: u64,
     /// The real time that the leader took in all, and for its slowest decision.
     pub leader_time: Duration,
@@ -89,7 +89,7 @@ struct Cluster<'a> {
 }
 
 /// Runs `job` to its end. The leader itself never fails.
-pub fn time(job: &Job, machines: &[Machine], strikes: &[Strike]) -> Timing {
+pub fn time(job: &Job, machines: &[Machine], timed_faults: &[TimedFault]) -> Timing {
     let (name, timeouts) = ("node-0".into(), Timeouts::default());
     let mut cluster = Cluster {
         job,
@@ -103,36 +103,41 @@ pub fn time(job: &Job, machines: &[Machine], strikes: &[Strike]) -> Timing {
         timing: Timing::default(),
     };
     // As on a real cluster, a copy's neighbours have nothing to do with the nodes' numbers.
-    let mut ring = Vec::from_iter(0..machines.len());
-    ring.sort_by_key(|&node| rotamax_kernel::mix(node as u64));
+    let mut hash_ring = Vec::from_iter(0..machines.len());
+    hash_ring.sort_by_key(|&node| rotamax_kernel::mix(node as u64));
     for (index, object) in job.example_blocks().into_iter().chain([object()]).enumerate() {
         for node in [index, index + 1 + index / machines.len() % 2] {
-            cluster.nodes[ring[node % ring.len()]].store(object, Durability::Fsynced, Pin::None);
+            cluster.nodes[hash_ring[node % hash_ring.len()]].store(
+                object,
+                Durability::Fsynced,
+                Pin::None,
+            );
         }
     }
-    let (mut strikes, epoch_seconds) = (strikes.to_vec(), job.epoch_seconds());
-    let (mut leader_is_free_at, mut is_beat) = (0.0, false);
+    let (mut timed_faults, epoch_seconds) = (timed_faults.to_vec(), job.epoch_seconds());
+    let (mut leader_is_free_at, mut is_heartbeat) = (0.0, false);
     let threads: u32 = machines.iter().map(|machine| machine.threads).sum();
-    let patience = 40.0 + 5.0 * epoch_seconds / f64::from(threads);
+    let timeout = 40.0 + 5.0 * epoch_seconds / f64::from(threads);
     for tick in 0.. {
         cluster.now = tick as f64 * TICK_SECONDS;
         let Timing { trace, last_commit_seconds, .. } = &cluster.timing;
-        assert!(cluster.now < last_commit_seconds + patience, "the job is stuck:\n{trace}");
+        assert!(cluster.now < last_commit_seconds + timeout, "the job is stuck:\n{trace}");
         let share = (cluster.given_seconds / epoch_seconds).min(0.99);
         let epochs = cluster.timing.epochs.len() as f64 + share;
-        for strike in strikes.extract_if(.., |strike| strike.epochs <= epochs) {
-            cluster.links[strike.node].fault = Some((strike.fault, cluster.now));
-            cluster.trace(format!("node {} is {:?}", strike.node, strike.fault));
+        for timed_fault in timed_faults.extract_if(.., |timed_fault| timed_fault.epochs <= epochs) {
+            cluster.links[timed_fault.node].fault = Some((timed_fault.fault, cluster.now));
+            cluster.trace(format!("node {} is {:?}", timed_fault.node, timed_fault.fault));
         }
-        is_beat |= tick % timeouts.beat().as_millis() == 0;
+        is_heartbeat |= tick % timeouts.heartbeat().as_millis() == 0;
         if cluster.now >= leader_is_free_at {
             let before = cluster.timing.messages;
-            (0..machines.len()).for_each(|node| cluster.talk(node, is_beat));
+            (0..machines.len()).for_each(|node| cluster.talk(node, is_heartbeat));
             cluster.lead();
             let busy_seconds = (cluster.timing.messages - before) as f64
                 * LEADER_SECONDS_PER_MESSAGE
                 + machines.len() as f64 * LEADER_SECONDS_PER_NODE;
-            (leader_is_free_at, is_beat) = (cluster.now + busy_seconds - TICK_SECONDS / 2.0, false);
+            (leader_is_free_at, is_heartbeat) =
+                (cluster.now + busy_seconds - TICK_SECONDS / 2.0, false);
         }
         cluster.work();
         if tick % 50 == 0 && !cluster.timing.epochs.is_empty() {
@@ -160,11 +165,11 @@ impl Cluster<'_> {
     }
 
     /// Passes one node's messages both ways, as far as its fault allows.
-    fn talk(&mut self, me: usize, is_beat: bool) {
+    fn talk(&mut self, me: usize, is_heartbeat: bool) {
         if let Some((fault, since)) = self.links[me].fault {
             let (Fault::Silent(seconds) | Fault::Killed(seconds)) = fault;
             let is_dead = matches!(fault, Fault::Killed(_));
-            if (is_dead || self.now > since + Timeouts::default().silence.as_secs_f64())
+            if (is_dead || self.now > since + Timeouts::default().failure_timeout.as_secs_f64())
                 && let Some(session) = self.links[me].session.take()
             {
                 self.tell(Event::Left(session));
@@ -177,17 +182,19 @@ impl Cluster<'_> {
         }
         let session = self.links[me].session.unwrap_or_else(|| self.join(me));
         let node = &mut self.nodes[me];
-        for order in std::mem::take(&mut node.orders) {
-            match order {
-                Order::Start(ticket, _, task) => node.start(me, self.job, ticket, *task),
-                Order::Release(ticket) => node.release(ticket),
-                Order::Remove(numbers) => numbers.iter().for_each(|it| _ = node.copies.remove(it)),
-                Order::PeerIsLate(peer) => self.links[number_of(&peer)].is_warned_of = true,
-                Order::PeerIsBack(peer) => self.links[number_of(&peer)].is_warned_of = false,
+        for command in std::mem::take(&mut node.commands) {
+            match command {
+                Command::Start(token, _, task) => node.start(me, self.job, token, *task),
+                Command::Release(token) => node.release(token),
+                Command::Remove(numbers) => {
+                    numbers.iter().for_each(|it| _ = node.copies.remove(it))
+                }
+                Command::PeerIsSuspected(peer) => self.links[number_of(&peer)].is_warned_of = true,
+                Command::PeerIsBack(peer) => self.links[number_of(&peer)].is_warned_of = false,
                 _ => {}
             }
         }
-        node.reports.extend(is_beat.then_some(Report::Beat(node.meters)));
+        node.reports.extend(is_heartbeat.then_some(Report::Heartbeat(node.metrics)));
         for report in std::mem::take(&mut node.reports) {
             self.tell(Event::Reported(session, report));
         }
@@ -201,7 +208,7 @@ impl Cluster<'_> {
             (node.machine.threads, node.machine.memory_bytes);
         hello.slice = node.held();
         node.running.clear();
-        node.orders.clear();
+        node.commands.clear();
         node.reports =
             vec![Report::Stored(node.copies.values().copied().collect()), Report::InventoryDone];
         self.links[me].session = Some(session);
@@ -216,13 +223,13 @@ impl Cluster<'_> {
         self.timing.longest_decision = self.timing.longest_decision.max(began.elapsed());
         for action in actions {
             match action {
-                Action::Order(session, order) => {
-                    self.note_order(&order);
+                Action::Command(session, command) => {
+                    self.note_command(&command);
                     // A release nearly always shares a write with another order.
-                    self.timing.messages += u64::from(!matches!(order, Order::Release(_)));
+                    self.timing.messages += u64::from(!matches!(command, Command::Release(_)));
                     let to = self.sessions[session as usize];
                     if self.links[to].session == Some(session) {
-                        self.nodes[to].orders.push(order);
+                        self.nodes[to].commands.push(command);
                     }
                 }
                 Action::Transact { writes, .. } => {
@@ -236,8 +243,8 @@ impl Cluster<'_> {
         }
     }
 
-    fn note_order(&mut self, order: &Order) {
-        let Order::Start(_, _, task) = order else { return };
+    fn note_command(&mut self, command: &Command) {
+        let Command::Start(_, _, task) = command else { return };
         match &**task {
             rotamax_wire::Task::Stage(stage) => {
                 let seconds = stage.laps.iter().map(|&lap| self.job.seconds(lap));
@@ -264,11 +271,11 @@ impl Cluster<'_> {
             Key::Job(_, JobKey::Placement) => {
                 let PlacementRecord { slices } = serde_json::from_slice(value).unwrap();
                 let describe = |it: &SliceView| {
-                    let holders = Vec::from_iter(it.holders.iter().map(|name| number_of(name)));
-                    format!("{}{holders:?} ", it.example_blocks.len())
+                    let replicas = Vec::from_iter(it.replicas.iter().map(|name| number_of(name)));
+                    format!("{}{replicas:?} ", it.example_blocks.len())
                 };
                 self.trace(slices.iter().map(describe).collect());
-                let nodes = BTreeSet::from_iter(slices.iter().flat_map(|it| &it.holders));
+                let nodes = BTreeSet::from_iter(slices.iter().flat_map(|it| &it.replicas));
                 self.timing.placements.push((slices.len(), nodes.len()));
                 let cut = Vec::from_iter(slices.into_iter().map(|it| it.example_blocks));
                 self.timing.cuts += usize::from(cut != self.cut);
@@ -288,13 +295,13 @@ impl Cluster<'_> {
                 continue;
             }
             let mut queue = BTreeSet::new();
-            for (&ticket, task) in &mut node.running {
+            for (&token, task) in &mut node.running {
                 let ends = match task.steps.front().map(|step| &step.kind) {
                     Some(Kind::Tiles) => {
                         let since = *task.waiting_since.get_or_insert(self.now);
                         let rank =
                             (task.tile_seconds == 0.0, Reverse(task.priority), since.to_bits());
-                        queue.insert((rank, ticket));
+                        queue.insert((rank, token));
                         None
                     }
                     Some(Kind::Receive(from)) => from.first().map(|&from| (from, me)),
@@ -305,20 +312,20 @@ impl Cluster<'_> {
                     users[from][0] += 1.0;
                     users[to][1] += 1.0;
                 }
-                tasks.push((me, ticket, false));
+                tasks.push((me, token, false));
             }
             let first = tasks.len() - node.running.len();
-            for (_, ticket) in queue.into_iter().take(node.machine.threads as usize) {
-                tasks[first..].iter_mut().for_each(|task| task.2 |= task.1 == ticket);
+            for (_, token) in queue.into_iter().take(node.machine.threads as usize) {
+                tasks[first..].iter_mut().for_each(|task| task.2 |= task.1 == token);
             }
         }
-        for (me, ticket, has_thread) in tasks {
-            self.advance(me, ticket, has_thread, &users);
+        for (me, token, has_thread) in tasks {
+            self.advance(me, token, has_thread, &users);
         }
     }
 
-    fn advance(&mut self, me: usize, ticket: Ticket, has_thread: bool, users: &[[f64; 2]]) {
-        let mut task = self.nodes[me].running.remove(&ticket).unwrap();
+    fn advance(&mut self, me: usize, token: FencingToken, has_thread: bool, users: &[[f64; 2]]) {
+        let mut task = self.nodes[me].running.remove(&token).unwrap();
         let mut seconds = TICK_SECONDS;
         while let Some(step) = task.steps.front_mut() {
             let is_send = matches!(step.kind, Kind::Send(..));
@@ -326,7 +333,7 @@ impl Cluster<'_> {
                 Kind::Tiles if !has_thread => break,
                 Kind::Tiles | Kind::Other => (self.nodes[me].machine.speed, None),
                 Kind::Receive(peers) | Kind::Send(peers, ..) => match peers.first() {
-                    None => return self.fail(me, ticket, &task.outcome, None),
+                    None => return self.fail(me, token, &task.outcome, None),
                     Some(&peer) if peer == me => (f64::INFINITY, None),
                     Some(&peer) if self.links[peer].fault.is_some() => {
                         if !self.gives_up_on(peer, *task.waiting_since.get_or_insert(self.now)) {
@@ -334,7 +341,7 @@ impl Cluster<'_> {
                         }
                         (_, task.waiting_since) = (peers.remove(0), None);
                         if peers.is_empty() && !is_send {
-                            return self.fail(me, ticket, &task.outcome, Some(peer));
+                            return self.fail(me, token, &task.outcome, Some(peer));
                         } else if peers.is_empty() {
                             task.steps.pop_front();
                         }
@@ -352,10 +359,10 @@ impl Cluster<'_> {
             };
             let used = seconds.min(step.amount / rate);
             if let Some((from, to)) = ends {
-                let sending = &mut self.nodes[from].meters.sending;
+                let sending = &mut self.nodes[from].metrics.sending;
                 sending.amount += used * rate;
                 sending.seconds += used / users[from][0].max(1.0);
-                let receiving = &mut self.nodes[to].meters.receiving;
+                let receiving = &mut self.nodes[to].metrics.receiving;
                 receiving.amount += used * rate;
                 receiving.seconds += used / users[to][1].max(1.0);
             }
@@ -366,30 +373,30 @@ impl Cluster<'_> {
             }
             (seconds, task.waiting_since) = (seconds - used, None);
             if let Kind::Send(to, object, durability) = &step.kind {
-                self.nodes[to[0]].store(*object, *durability, Pin::Ticket(ticket));
+                self.nodes[to[0]].store(*object, *durability, Pin::FencingToken(token));
             }
             task.steps.pop_front();
         }
         let is_done = task.steps.is_empty();
-        self.nodes[me].running.insert(ticket, task);
+        self.nodes[me].running.insert(token, task);
         if is_done {
-            self.nodes[me].finish(ticket);
+            self.nodes[me].finish(token);
         }
     }
 
     fn gives_up_on(&self, peer: usize, waiting_since: f64) -> bool {
         matches!(self.links[peer].fault, Some((Fault::Killed(_), _)))
             || self.links[peer].is_warned_of
-            || self.now > waiting_since + Timeouts::default().silence.as_secs_f64()
+            || self.now > waiting_since + Timeouts::default().failure_timeout.as_secs_f64()
     }
 
-    fn fail(&mut self, me: usize, ticket: Ticket, outcome: &Outcome, peer: Option<usize>) {
+    fn fail(&mut self, me: usize, token: FencingToken, outcome: &Outcome, peer: Option<usize>) {
         let peer = peer.map(|peer| format!("node-{peer}").into());
         let failure = Failure { peer, ..Error::unavailable("no answer").into() };
         let result = match outcome {
             Outcome::Ran { .. } => Ok(Outcome::NotStarted(failure)),
             _ => Err(failure),
         };
-        self.nodes[me].reports.push(Report::Finished(ticket, result));
+        self.nodes[me].reports.push(Report::Finished(token, result));
     }
 }

@@ -116,8 +116,12 @@ impl Job {
             serde_json::from_slice(&records[&Key::Job(1, JobKey::Data)]).unwrap();
         // The nodes are not modelled reading files, so the data is said to have come from none.
         let source = Source::Uploaded(Vec::new());
-        let submission =
-            Submission { config: self.config.clone(), source, rings: None, ..submission(1) };
+        let submission = Submission {
+            config: self.config.clone(),
+            source,
+            replicas_per_slice: None,
+            ..submission(1)
+        };
         let progress = Progress { shape: Some(shape), started: true, ..Progress::default() };
         let data = DataRecord { shape, example_blocks: self.example_blocks(), ..data };
         records.extend([

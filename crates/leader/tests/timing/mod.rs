@@ -9,10 +9,10 @@ mod cluster;
 mod job;
 mod node;
 
-use rotamax_planner::{Candidate, Footprint, Pace, Problem};
+use rotamax_planner::{Candidate, Footprint, Problem, Throughput};
 
 use self::{
-    cluster::{Fault, Strike, Timing, time},
+    cluster::{Fault, TimedFault, Timing, time},
     job::{Job, fraction},
     node::Machine,
 };
@@ -32,7 +32,7 @@ fn machines(count: usize, threads: u32, mebibytes: u64) -> Vec<Machine> {
 struct Trial {
     job: Job,
     machines: Vec<Machine>,
-    strikes: Vec<Strike>,
+    timed_faults: Vec<TimedFault>,
     /// The nodes that no fault has been aimed at, in a random order. The leader is not among them.
     victims: Vec<usize>,
 }
@@ -41,7 +41,7 @@ impl Trial {
     fn new(job: Job, machines: Vec<Machine>, seed: u64) -> Self {
         let mut victims = Vec::from_iter(1..machines.len());
         victims.sort_by_key(|&node| (1e3 * fraction(seed << 16 | node as u64)) as u64);
-        Self { job, machines, strikes: Vec::new(), victims }
+        Self { job, machines, timed_faults: Vec::new(), victims }
     }
 
     fn victim(&mut self) -> usize {
@@ -61,17 +61,17 @@ impl Trial {
         self
     }
 
-    fn strike(mut self, epochs: f64, nodes: usize, fault: Fault) -> Self {
+    fn timed_fault(mut self, epochs: f64, nodes: usize, fault: Fault) -> Self {
         for _ in 0..nodes {
             let node = self.victim();
-            self.strikes.push(Strike { epochs, node, fault });
+            self.timed_faults.push(TimedFault { epochs, node, fault });
         }
         self
     }
 
     fn every(self, epochs: f64, fault: Fault) -> Self {
         let count = (f64::from(self.job.config.epochs) / epochs) as u32;
-        (0..count).fold(self, |it, turn| it.strike((f64::from(turn) + 0.5) * epochs, 1, fault))
+        (0..count).fold(self, |it, turn| it.timed_fault((f64::from(turn) + 0.5) * epochs, 1, fault))
     }
 
     /// The bad day of `benches/cluster`. A small cluster gets a third of it.
@@ -79,13 +79,13 @@ impl Trial {
         let (epochs, is_small) = (f64::from(self.job.config.epochs), self.machines.len() < 16);
         let (day, several) = if is_small { (self, 1) } else { (self.slow_node(), 3) };
         (day.slow_node().slow_link())
-            .strike(0.15 * epochs, 1, Fault::Killed(FOR_EVER))
-            .strike(0.33 * epochs, several, Fault::Silent(5.0))
-            .strike(0.64 * epochs, several, Fault::Silent(8.0))
+            .timed_fault(0.15 * epochs, 1, Fault::Killed(FOR_EVER))
+            .timed_fault(0.33 * epochs, several, Fault::Silent(5.0))
+            .timed_fault(0.64 * epochs, several, Fault::Silent(8.0))
     }
 
     fn run(&self) -> Timing {
-        time(&self.job, &self.machines, &self.strikes)
+        time(&self.job, &self.machines, &self.timed_faults)
     }
 }
 
@@ -101,7 +101,7 @@ fn eight_machines_train_over_six_times_as_fast_as_one_and_a_fault_costs_its_own_
     assert!(calm.seconds < alone_seconds / 6.0, "{} s", calm.seconds);
     let slowed = trial.clone().slow_node().run().seconds;
     assert!(slowed < 1.15 * calm.seconds, "{slowed} s against {}", calm.seconds);
-    let killed = trial.strike(2.5, 1, Fault::Killed(FOR_EVER)).run().seconds;
+    let killed = trial.timed_fault(2.5, 1, Fault::Killed(FOR_EVER)).run().seconds;
     assert!(killed < calm.seconds + calm.epochs[5].seconds + 3.0, "{killed} s");
 }
 
@@ -109,7 +109,7 @@ fn eight_machines_train_over_six_times_as_fast_as_one_and_a_fault_costs_its_own_
 fn nodes_that_were_cut_off_are_used_again_and_nothing_is_rebuilt() {
     for seed in 0..3 {
         let trial = Trial::new(Job::small(20), machines(24, 1, 256), seed);
-        let timing = trial.strike(3.2, 3, Fault::Silent(8.0)).run();
+        let timing = trial.timed_fault(3.2, 3, Fault::Silent(8.0)).run();
         assert_eq!(timing.placements.last().unwrap().1, 24, "seed {seed}");
         assert!(!timing.has_rebuilt, "seed {seed}");
     }
@@ -119,7 +119,7 @@ fn nodes_that_were_cut_off_are_used_again_and_nothing_is_rebuilt() {
 #[test]
 fn a_new_cut_leaves_every_example_block_in_some_node_s_memory() {
     let trial = Trial::new(Job::small(40), machines(24, 1, 256), 0);
-    let timing = trial.strike(1.5, 1, Fault::Killed(FOR_EVER)).run();
+    let timing = trial.timed_fault(1.5, 1, Fault::Killed(FOR_EVER)).run();
     assert!(timing.cuts > 1 && !timing.has_dropped_data, "{}", timing.trace);
 }
 
@@ -127,8 +127,8 @@ fn a_new_cut_leaves_every_example_block_in_some_node_s_memory() {
 fn nodes_that_restart_get_their_places_back() {
     let trial = Trial::new(Job::small(16), machines(24, 1, 1024), 0);
     let calm: usize = trial.run().placements.last().unwrap().1;
-    let trial =
-        (1..8).fold(trial, |it, epoch| it.strike(f64::from(epoch) + 0.7, 1, Fault::Killed(1.0)));
+    let trial = (1..8)
+        .fold(trial, |it, epoch| it.timed_fault(f64::from(epoch) + 0.7, 1, Fault::Killed(1.0)));
     let at_last: usize = trial.run().placements.last().unwrap().1;
     assert!(at_last >= calm, "{at_last} nodes, against {calm}");
 }
@@ -165,9 +165,9 @@ fn against_one_machine_and_the_plan(job: &Job, count: usize, threads: u32) -> (f
     let timing = time(job, &machines, &[]);
     let (footprint, last) =
         (Footprint::estimated(job.layout.clone()), timing.epochs.last().unwrap());
-    let (memory_bytes, pace) = (machines[0].memory_bytes, Pace::assumed(threads));
+    let (memory_bytes, throughput) = (machines[0].memory_bytes, Throughput::assumed(threads));
     let nodes =
-        vec![Candidate { memory_bytes, threads, pace, straggler: false, held: None }; count];
+        vec![Candidate { memory_bytes, threads, throughput, straggler: false, held: None }; count];
     let problem = Problem::new(&footprint, 2, job.config.epochs, None).with_workload(last.work);
     let planned = problem.place(&nodes).unwrap().epoch_seconds;
     let alone = f64::from(job.config.epochs) * job.epoch_seconds() / f64::from(threads);
@@ -207,8 +207,8 @@ const TROUBLES: [(&str, Trouble); 8] = [
     ("calm", |it| it),
     ("slow node", Trial::slow_node),
     ("slow link", Trial::slow_link),
-    ("one killed", |it| it.strike(2.5, 1, Fault::Killed(FOR_EVER))),
-    ("slow and destroyed", |it| it.slow_node().strike(0.5, 1, Fault::Killed(FOR_EVER))),
+    ("one killed", |it| it.timed_fault(2.5, 1, Fault::Killed(FOR_EVER))),
+    ("slow and destroyed", |it| it.slow_node().timed_fault(0.5, 1, Fault::Killed(FOR_EVER))),
     ("pauses", |it| it.every(1.3, Fault::Silent(2.0))),
     ("two kills an epoch", |it| it.every(0.5, Fault::Killed(0.3))),
     ("bad day", Trial::bad_day),
@@ -230,7 +230,7 @@ fn report() {
     let only = std::env::var("ONLY").unwrap_or_default();
     let describe = |(name, job, machines): &(&str, Job, Vec<Machine>)| {
         let (mut text, mut calm_seconds) = (String::new(), 0.0);
-        for (trouble, strike) in TROUBLES {
+        for (trouble, timed_fault) in TROUBLES {
             if !only.split('|').any(|it| format!("{name} {trouble}").contains(it)) {
                 continue;
             }
@@ -239,7 +239,7 @@ fn report() {
             } else {
                 0..std::env::var("SEEDS").map_or(3, |it| it.parse().unwrap())
             };
-            let run = |seed| strike(Trial::new(job.clone(), machines.clone(), seed)).run();
+            let run = |seed| timed_fault(Trial::new(job.clone(), machines.clone(), seed)).run();
             let runs = Vec::from_iter(seeds.map(run));
             let seconds = runs.iter().map(|it| it.seconds).sum::<f64>() / runs.len() as f64;
             calm_seconds = if trouble == "calm" { seconds } else { calm_seconds };

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rotamax_base::Digest;
 use rotamax_wire::{
-    BlockRun, Destination, Durability, LapTiles, Located, Meters, Object, Order, Outcome, Peer,
-    Pin, ReadSchedule, Report, Scheduled, StageInput, Step as _, StoredCopy, Task, Ticket,
+    BlockRun, Command, Destination, Durability, FencingToken, LapTiles, Located, NodeMetrics,
+    Object, Outcome, Peer, Pin, ReadSchedule, Report, Scheduled, StageInput, Step as _, StoredCopy,
+    Task,
 };
 
 use super::job::{Job, fraction, named};
@@ -59,16 +60,16 @@ pub struct Running {
 
 pub struct Node {
     pub machine: Machine,
-    pub meters: Meters,
+    pub metrics: NodeMetrics,
     pub copies: BTreeMap<u64, StoredCopy>,
-    pub running: BTreeMap<Ticket, Box<Running>>,
-    pub orders: Vec<Order>,
+    pub running: BTreeMap<FencingToken, Box<Running>>,
+    pub commands: Vec<Command>,
     pub reports: Vec<Report>,
     /// The example blocks in its memory.
     pub slice: Option<BlockRun>,
     /// The epoch of each accumulator, and the epoch and laps of each stage.
-    contents: BTreeMap<Ticket, (u32, Vec<LapTiles>)>,
-    holds: BTreeMap<Ticket, BlockRun>,
+    contents: BTreeMap<FencingToken, (u32, Vec<LapTiles>)>,
+    holds: BTreeMap<FencingToken, BlockRun>,
     copies_made: u64,
 }
 
@@ -80,10 +81,10 @@ impl Node {
     pub fn new(machine: Machine) -> Self {
         Self {
             machine,
-            meters: Meters::default(),
+            metrics: NodeMetrics::default(),
             copies: BTreeMap::new(),
             running: BTreeMap::new(),
-            orders: Vec::new(),
+            commands: Vec::new(),
             reports: Vec::new(),
             slice: None,
             contents: BTreeMap::new(),
@@ -104,29 +105,29 @@ impl Node {
         Some((object().digest, self.slice?))
     }
 
-    pub fn release(&mut self, ticket: Ticket) {
-        self.running.remove(&ticket);
-        self.contents.remove(&ticket);
-        self.holds.remove(&ticket);
+    pub fn release(&mut self, token: FencingToken) {
+        self.running.remove(&token);
+        self.contents.remove(&token);
+        self.holds.remove(&token);
     }
 
     /// Removes a task that has no step left, and reports it.
-    pub fn finish(&mut self, ticket: Ticket) {
+    pub fn finish(&mut self, token: FencingToken) {
         let Running { mut outcome, tile_seconds, work_seconds, .. } =
-            *self.running.remove(&ticket).unwrap();
+            *self.running.remove(&token).unwrap();
         if let Outcome::Ran { seconds, .. } = &mut outcome {
             *seconds = tile_seconds as f32;
-            self.meters.arithmetic.amount += work_seconds * 1e6;
-            self.meters.arithmetic.seconds += tile_seconds;
+            self.metrics.arithmetic.amount += work_seconds * 1e6;
+            self.metrics.arithmetic.seconds += tile_seconds;
         }
-        if let Some(slice) = self.holds.get(&ticket) {
+        if let Some(slice) = self.holds.get(&token) {
             self.slice = Some(*slice);
         }
-        self.reports.push(Report::Finished(ticket, Ok(outcome)));
+        self.reports.push(Report::Finished(token, Ok(outcome)));
     }
 
     /// Turns a task into its steps. `me` is this node's number.
-    pub fn start(&mut self, me: usize, job: &Job, ticket: Ticket, task: Task) {
+    pub fn start(&mut self, me: usize, job: &Job, token: FencingToken, task: Task) {
         let shape = job.layout.shape;
         let block_rows = shape.rows / u64::from(shape.example_blocks);
         let threads = f64::from(self.machine.threads);
@@ -141,11 +142,11 @@ impl Node {
                 let has = |block: &u32| self.slice.as_ref().is_some_and(|it| it.contains(*block));
                 let blocks = hold.slice.blocks().zip(&hold.example_blocks);
                 let mut missing = Vec::from_iter(blocks.filter(|(block, _)| !has(block)));
-                let turn = (fraction(ticket.serial) * missing.len() as f64) as usize;
+                let turn = (fraction(token.serial) * missing.len() as f64) as usize;
                 missing.rotate_left(turn);
                 for (number, block) in missing {
                     let in_memory = hold.in_memory_of.iter().filter(|it| it.1.contains(number));
-                    let peers = block.holders.iter().chain(in_memory.map(|it| &it.0));
+                    let peers = block.storage_nodes.iter().chain(in_memory.map(|it| &it.0));
                     steps.receive(peers, block.object.bytes);
                     // Half of the indexing is hidden behind the next block's transfer.
                     let seconds = block.object.bytes as f64 * SECONDS_PER_LOADED_BYTE / 2.0;
@@ -153,19 +154,19 @@ impl Node {
                 }
                 // It makes room for them by dropping the example blocks that it no longer needs.
                 self.slice = self.slice.and_then(|held| hold.slice.shared_with(held));
-                self.holds.insert(ticket, hold.slice);
+                self.holds.insert(token, hold.slice);
                 Outcome::Done
             }
             Task::Open(open) => {
                 let slice = &self.holds[&open.hold];
-                for span in staggered(&open.normalizers, ticket.serial as usize) {
+                for shard in staggered(&open.normalizers, token.serial as usize) {
                     let blocks =
-                        span.blocks.clone().filter(|it| slice.contains(*it)).count() as u64;
-                    steps.receive(&span.object.holders, blocks * block_rows * ROW_BYTES);
+                        shard.blocks.clone().filter(|it| slice.contains(*it)).count() as u64;
+                    steps.receive(&shard.object.storage_nodes, blocks * block_rows * ROW_BYTES);
                 }
                 let rows = (u64::from(slice.count()) * block_rows) as f64;
                 steps.push(Kind::Other, rows * SECONDS_PER_OPENED_ROW / threads);
-                self.contents.insert(ticket, (open.epoch, Vec::new()));
+                self.contents.insert(token, (open.epoch, Vec::new()));
                 Outcome::Done
             }
             Task::Stage(stage) => {
@@ -177,8 +178,8 @@ impl Node {
                 }
                 let tiles: f64 = stage.laps.iter().map(|&lap| job.seconds(lap)).sum();
                 work_seconds = tiles + bytes as f64 * SECONDS_PER_STAGED_BYTE + SECONDS_PER_STAGE;
-                steps.push(Kind::Tiles, work_seconds * (0.9 + 0.2 * fraction(ticket.serial)));
-                self.contents.insert(ticket, (self.contents[&stage.accumulator].0, stage.laps));
+                steps.push(Kind::Tiles, work_seconds * (0.9 + 0.2 * fraction(token.serial)));
+                self.contents.insert(token, (self.contents[&stage.accumulator].0, stage.laps));
                 Outcome::Ran { bytes, seconds: 0.0 }
             }
             Task::Save { stage, to } => {
@@ -231,7 +232,7 @@ impl Node {
             tile_seconds: 0.0,
             work_seconds,
         };
-        self.running.insert(ticket, Box::new(task));
+        self.running.insert(token, Box::new(task));
     }
 }
 
@@ -258,7 +259,7 @@ impl Steps {
     }
 
     fn read(&mut self, from: &Located) {
-        self.receive(&from.holders, from.object.bytes);
+        self.receive(&from.storage_nodes, from.object.bytes);
     }
 
     /// Each copy has a spare candidate of its own, while there are any.

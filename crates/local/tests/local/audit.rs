@@ -7,10 +7,10 @@ use rotamax_base::{ErrorKind, Result};
 use rotamax_local::{AuditOptions, AuditReport, Machine, Options, Sample, Source, audit};
 use rotamax_model::{Folder, ModelWriter};
 
-use crate::rows::{Bench, class_block, epochs};
+use crate::rows::{Fixture, class_block, epochs};
 
 pub fn run(
-    bench: &Bench,
+    fixture: &Fixture,
     model: &str,
     sample: Sample,
     parent: Option<&Path>,
@@ -18,18 +18,18 @@ pub fn run(
     let (format, machine, warm_start) =
         (Default::default(), Machine::default(), parent.map(Into::into));
     let options = AuditOptions { sample, format, machine, warm_start };
-    audit(&bench.path(model), Source::Files(&bench.data), &options, &|_| Ok(()))
+    audit(&fixture.path(model), Source::Files(&fixture.data), &options, &|_| Ok(()))
 }
 
-fn trained() -> Bench {
-    let bench = Bench::small();
-    bench.train(&epochs(3), &bench.saving("model")).unwrap();
-    bench
+fn trained() -> Fixture {
+    let fixture = Fixture::small();
+    fixture.train(&epochs(3), &fixture.saving("model")).unwrap();
+    fixture
 }
 
 #[track_caller]
-fn assert_fails(bench: &Bench, model: &str, sample: Sample, because: &str) {
-    let error = run(bench, model, sample, None).unwrap_err();
+fn assert_fails(fixture: &Fixture, model: &str, sample: Sample, because: &str) {
+    let error = run(fixture, model, sample, None).unwrap_err();
     assert_eq!(error.kind, ErrorKind::AuditFailed, "{error}");
     assert!(error.message.contains(because), "{error}");
 }
@@ -41,17 +41,17 @@ enum Part<'a> {
 }
 
 /// Writes a well-formed copy of the model as `forged`, with whatever `change` does to its parts.
-fn forge(bench: &Bench, change: impl Fn(Part)) {
-    let folder = Folder::open(&bench.path("model")).unwrap();
+fn forge(fixture: &Fixture, change: impl Fn(Part)) {
+    let folder = Folder::open(&fixture.path("model")).unwrap();
     let manifest = folder.manifest();
     let (mut config, data_hash) =
         (manifest.provenance.config.clone(), manifest.provenance.data_hash);
     change(Part::Config(&mut config));
-    let data = rotamax_data::ingest(&bench.data, &Default::default()).unwrap();
+    let data = rotamax_data::ingest(&fixture.data, &Default::default()).unwrap();
     let schedule =
         Schedule::new(&config, data.catalogue().stats(), data.class_order(), &[]).unwrap();
     let writer = ModelWriter::create(
-        &bench.path("forged"),
+        &fixture.path("forged"),
         &config,
         &schedule,
         folder.catalogue(),
@@ -79,51 +79,52 @@ fn forge(bench: &Bench, change: impl Fn(Part)) {
 
 #[test]
 fn an_honest_model_passes_at_any_epoch() {
-    let bench = Bench::small();
-    let options = Options { keep_epochs: Some(bench.path("kept")), ..bench.saving("model") };
-    bench.train(&epochs(3), &options).unwrap();
+    let fixture = Fixture::small();
+    let options = Options { keep_epochs: Some(fixture.path("kept")), ..fixture.saving("model") };
+    fixture.train(&epochs(3), &options).unwrap();
     for model in ["model", "kept/epoch-1", "kept/epoch-2"] {
-        let some = run(&bench, model, Sample::Random { blocks: 2, seed: 5 }, None).unwrap();
+        let some = run(&fixture, model, Sample::Random { blocks: 2, seed: 5 }, None).unwrap();
         assert_eq!((some.checked_blocks.len(), some.normalizers_checked), (2, false));
-        let all = run(&bench, model, Sample::All, None).unwrap();
+        let all = run(&fixture, model, Sample::All, None).unwrap();
         assert_eq!((all.checked_blocks.len(), all.normalizers_checked), (7, true));
     }
 }
 
 #[test]
 fn kept_epochs_share_their_normalizers_on_disk() {
-    let bench = Bench::small();
-    let options = Options { keep_epochs: Some(bench.path("kept")), ..bench.saving("model") };
-    bench.train(&epochs(3), &options).unwrap();
-    let first = fs::metadata(bench.path("kept/epoch-1/normalizers/epoch-0001.bin")).unwrap();
+    let fixture = Fixture::small();
+    let options = Options { keep_epochs: Some(fixture.path("kept")), ..fixture.saving("model") };
+    fixture.train(&epochs(3), &options).unwrap();
+    let first = fs::metadata(fixture.path("kept/epoch-1/normalizers/epoch-0001.bin")).unwrap();
     assert_eq!(first.nlink(), 4, "three kept epochs and the model");
     assert!(first.len() < 2000 * 5 / 2, "{} bytes for 2,000 rows", first.len());
 }
 
 #[test]
 fn one_changed_bit_fails_if_its_block_is_checked() {
-    let bench = trained();
-    forge(&bench, |part| {
+    let fixture = trained();
+    forge(&fixture, |part| {
         // The last byte is part of a weight.
         if let Part::Block(4, [.., last]) = part {
             *last ^= 1;
         }
     });
-    assert_fails(&bench, "forged", Sample::These(vec![1, 4]), "class block 4");
-    assert_fails(&bench, "forged", Sample::All, "class block 4");
-    run(&bench, "forged", Sample::These(vec![1, 5]), None).unwrap();
+    assert_fails(&fixture, "forged", Sample::These(vec![1, 4]), "class block 4");
+    assert_fails(&fixture, "forged", Sample::All, "class block 4");
+    run(&fixture, "forged", Sample::These(vec![1, 5]), None).unwrap();
 }
 
 #[test]
 fn a_bit_flipped_on_disk_fails_whichever_blocks_are_checked() {
-    let bench = trained();
-    let files = fs::read_dir(bench.path("model/weights")).unwrap().map(|file| file.unwrap().path());
+    let fixture = trained();
+    let files =
+        fs::read_dir(fixture.path("model/weights")).unwrap().map(|file| file.unwrap().path());
     let path = files.max().unwrap();
     let mut bytes = fs::read(&path).unwrap();
     *bytes.last_mut().unwrap() ^= 1;
     fs::write(&path, bytes).unwrap();
     assert_fails(
-        &bench,
+        &fixture,
         "model",
         Sample::These(vec![0]),
         path.file_name().unwrap().to_str().unwrap(),
@@ -132,33 +133,33 @@ fn a_bit_flipped_on_disk_fails_whichever_blocks_are_checked() {
 
 #[test]
 fn one_changed_row_fails() {
-    let bench = trained();
-    let text = fs::read_to_string(&bench.data[0]).unwrap();
-    fs::write(&bench.data[0], text.replacen(":0.", ":1.", 1)).unwrap();
-    assert_fails(&bench, "model", Sample::These(vec![0]), "trained on data");
+    let fixture = trained();
+    let text = fs::read_to_string(&fixture.data[0]).unwrap();
+    fs::write(&fixture.data[0], text.replacen(":0.", ":1.", 1)).unwrap();
+    assert_fails(&fixture, "model", Sample::These(vec![0]), "trained on data");
 }
 
 #[test]
 fn a_wrong_seed_fails_in_any_block() {
-    let bench = trained();
-    forge(&bench, |part| {
+    let fixture = trained();
+    forge(&fixture, |part| {
         if let Part::Config(config) = part {
             config.seed += 1;
         }
     });
     (0..7).for_each(|block| {
-        assert_fails(&bench, "forged", Sample::These(vec![block]), "class block")
+        assert_fails(&fixture, "forged", Sample::These(vec![block]), "class block")
     });
 }
 
 #[test]
 fn only_a_whole_audit_checks_the_last_normalizers() {
-    let bench = trained();
-    forge(&bench, |part| {
+    let fixture = trained();
+    forge(&fixture, |part| {
         if let Part::Normalizers(3, [first, ..]) = part {
             bytemuck::bytes_of_mut(first)[4] ^= 1;
         }
     });
-    run(&bench, "forged", Sample::These(vec![0]), None).unwrap();
-    assert_fails(&bench, "forged", Sample::All, "epoch 3's normalizers");
+    run(&fixture, "forged", Sample::These(vec![0]), None).unwrap();
+    assert_fails(&fixture, "forged", Sample::All, "epoch 3's normalizers");
 }

@@ -12,7 +12,7 @@ use rotamax_model::{Folder, LocalModel, evaluate};
 use crate::{
     audit,
     laps::assert_interruptions_change_nothing,
-    rows::{Bench, epochs, exact, synth_text, weights},
+    rows::{Fixture, epochs, exact, synth_text, weights},
     same_bits::train_every_way,
 };
 
@@ -34,8 +34,8 @@ const MIXED: Extra = |class, draw| {
 };
 
 /// Unit-length words, and more columns beside them.
-fn beside_words(extra: Extra, features: u32) -> Bench {
-    Bench::of(&widened(&synth_text(3000, features, 40), extra))
+fn beside_words(extra: Extra, features: u32) -> Fixture {
+    Fixture::of(&widened(&synth_text(3000, features, 40), extra))
 }
 
 fn widened(words: &str, extra: Extra) -> String {
@@ -52,10 +52,10 @@ fn widened(words: &str, extra: Extra) -> String {
 }
 
 /// Of the saved model, on the rows as they are in the file.
-fn objective(bench: &Bench, config: &Config, options: &Options) -> f64 {
-    bench.train(config, options).unwrap();
+fn objective(fixture: &Fixture, config: &Config, options: &Options) -> f64 {
+    fixture.train(config, options).unwrap();
     let model = LocalModel::open(options.out.as_ref().unwrap(), None).unwrap();
-    evaluate(&model, &bench.data, Default::default()).unwrap().objective
+    evaluate(&model, &fixture.data, Default::default()).unwrap().objective
 }
 
 /// Its weights could all be zero, so a further column can only lower the optimum.
@@ -63,8 +63,8 @@ fn objective(bench: &Bench, config: &Config, options: &Options) -> f64 {
 fn a_large_column_does_no_harm() {
     for c in [None, Some(1.0)] {
         let reached = |extra| {
-            let bench = beside_words(extra, 700);
-            objective(&bench, &Config { c, ..exact(10) }, &bench.saving("model"))
+            let fixture = beside_words(extra, 700);
+            objective(&fixture, &Config { c, ..exact(10) }, &fixture.saving("model"))
         };
         let without = reached(NONE);
         for (kind, extra) in [PRICE, HEAVY_TAIL, YEAR, SPARSE, MANY, MIXED].into_iter().enumerate()
@@ -78,32 +78,32 @@ fn a_large_column_does_no_harm() {
 #[test]
 fn a_column_far_from_zero_is_learnt_from() {
     let [without, with] = [NONE, YEAR].map(|extra| {
-        let bench = beside_words(extra, 700);
-        objective(&bench, &Config { c: Some(1.0), ..exact(30) }, &bench.saving("model"))
+        let fixture = beside_words(extra, 700);
+        objective(&fixture, &Config { c: Some(1.0), ..exact(30) }, &fixture.saving("model"))
     });
     assert!(with < 0.85 * without, "{with} against {without}");
 }
 
 #[test]
 fn the_bits_are_the_references_and_pinned() {
-    let bench = beside_words(MIXED, 100);
+    let fixture = beside_words(MIXED, 100);
     let found = [None, Some(0.1)]
-        .map(|c| train_every_way(&bench, &Config { c, part_rows: Some(500), ..epochs(10) }));
+        .map(|c| train_every_way(&fixture, &Config { c, part_rows: Some(500), ..epochs(10) }));
     assert_eq!(found, ["3645e059b9dd", "73437794bd1d"]);
-    assert_interruptions_change_nothing(&bench, &epochs(3));
+    assert_interruptions_change_nothing(&fixture, &epochs(3));
 }
 
 #[test]
 fn a_warm_start_keeps_the_parents_units_and_passes_its_audit() {
     // This week's column is wider and elsewhere, so it gets another centre and another factor.
-    let (last_week, bench) = (beside_words(YEAR, 700), beside_words(PRICE, 700));
+    let (last_week, fixture) = (beside_words(YEAR, 700), beside_words(PRICE, 700));
     last_week.train(&exact(5), &last_week.saving("model")).unwrap();
     let parent = last_week.path("model");
-    let keep_epochs = Some(bench.path("kept"));
-    let warm = Options { warm_start: Some(parent.clone()), keep_epochs, ..bench.saving("model") };
-    bench.train(&exact(1), &warm).unwrap();
+    let keep_epochs = Some(fixture.path("kept"));
+    let warm = Options { warm_start: Some(parent.clone()), keep_epochs, ..fixture.saving("model") };
+    fixture.train(&exact(1), &warm).unwrap();
 
-    let [old, new] = [parent.clone(), bench.path("kept/epoch-1")].map(|path| {
+    let [old, new] = [parent.clone(), fixture.path("kept/epoch-1")].map(|path| {
         let folder = Folder::open(&path).unwrap();
         let (all, labels) = (weights(&path), folder.catalogue().labels());
         let of_column = |label: &String| all.get(&(label.clone(), 1001)).copied().unwrap_or(0.0);
@@ -112,7 +112,7 @@ fn a_warm_start_keeps_the_parents_units_and_passes_its_audit() {
     });
     assert!(old.0 > 4.0 * new.0 && old.1.iter().any(|weight| weight.abs() > 0.1));
     assert!(old.1.iter().zip(&new.1).all(|(a, b)| (a - b).abs() < 0.01), "{old:?} {new:?}");
-    audit::run(&bench, "model", Sample::All, Some(&parent)).unwrap();
+    audit::run(&fixture, "model", Sample::All, Some(&parent)).unwrap();
 }
 
 #[test]
@@ -126,11 +126,11 @@ fn an_older_recipe_is_refused_with_the_version_that_has_it() {
 #[test]
 fn the_default_recipe_learns_from_large_columns_and_is_not_harmed_by_them() {
     let loss = |extra| {
-        let bench = Bench::of(&widened(&synth_text(6000, 700, 40), extra));
-        let text = std::fs::read_to_string(&bench.data[0]).unwrap();
+        let fixture = Fixture::of(&widened(&synth_text(6000, 700, 40), extra));
+        let text = std::fs::read_to_string(&fixture.data[0]).unwrap();
         let lines = Vec::from_iter(text.lines());
         let (train, test) =
-            (Bench::of(&lines[..3000].join("\n")), Bench::of(&lines[3000..].join("\n")));
+            (Fixture::of(&lines[..3000].join("\n")), Fixture::of(&lines[3000..].join("\n")));
         let options = Options { validation: test.data.to_vec(), ..Options::default() };
         train.train(&epochs(10), &options).unwrap().epochs[9].validation.unwrap().log_loss
     };
@@ -146,8 +146,8 @@ fn the_default_recipe_learns_from_large_columns_and_is_not_harmed_by_them() {
 
 #[test]
 fn rare_columns_that_the_sample_misses_are_found_by_their_neighbours() {
-    let bench = Bench::of(&widened(&synth_text(30_000, 700, 40), RARE));
-    let data = ingest(&bench.data, &Default::default()).unwrap();
+    let fixture = Fixture::of(&widened(&synth_text(30_000, 700, 40), RARE));
+    let data = ingest(&fixture.data, &Default::default()).unwrap();
     let (keys, columns) = (data.catalogue().feature_keys(), &data.catalogue().stats().columns);
     assert!(columns.iter().all(|column| keys[column.feature as usize] > 1000));
     assert!(columns.len() + 5 >= keys.iter().filter(|&&key| key > 1000).count());
@@ -158,10 +158,10 @@ fn even_data_is_left_alone() {
     let flag: Extra = |_, draw| Vec::from_iter((draw < 0.01).then_some((1001, 1.0)));
     let one_typo: Extra = |_, draw| Vec::from_iter((draw < 0.001).then_some((1001, 1e6)));
     // Every row of this has every column, and none is centred on zero.
-    let dense = Bench::of(&synth_text(500, 11, 5));
-    for bench in [beside_words(flag, 700), beside_words(one_typo, 700), dense] {
+    let dense = Fixture::of(&synth_text(500, 11, 5));
+    for fixture in [beside_words(flag, 700), beside_words(one_typo, 700), dense] {
         assert_eq!(
-            ingest(&bench.data, &Default::default()).unwrap().catalogue().stats().columns,
+            ingest(&fixture.data, &Default::default()).unwrap().catalogue().stats().columns,
             []
         );
     }

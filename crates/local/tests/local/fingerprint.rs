@@ -5,13 +5,13 @@ use rotamax_data::{Format, ReadOptions};
 use rotamax_local::Options;
 use rotamax_model::Folder;
 
-use crate::rows::{Bench, exact};
+use crate::rows::{Fixture, exact};
 
 /// Trains on 40 copies of `rows`. Returns the fingerprint and the digest of the only class block.
 fn trained(header: &str, rows: &str, read: ReadOptions) -> (Digest, Digest) {
-    let bench = Bench::of(&format!("{header}{}", rows.repeat(40)));
-    let report = bench.train(&exact(2), &Options { read, ..bench.saving("model") }).unwrap();
-    let folder = Folder::open(&bench.path("model")).unwrap();
+    let fixture = Fixture::of(&format!("{header}{}", rows.repeat(40)));
+    let report = fixture.train(&exact(2), &Options { read, ..fixture.saving("model") }).unwrap();
+    let folder = Folder::open(&fixture.path("model")).unwrap();
     (report.fingerprint, folder.manifest().class_blocks[0].digest)
 }
 

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use rotamax_algorithm::{
-    ClassBlock, Combiner, Config, Examples, LapPart, LapRunner, MassList, Normalizers, Schedule,
-    Tally, reference,
+    ClassBlock, Combiner, Config, Examples, LapPart, LapRunner, MassList, Normalizers, PartialSum,
+    Schedule, reference,
 };
 use rotamax_base::{Arena, Buffer, ErrorKind};
 use rotamax_kernel::mix;
 
-use crate::rows::{Bench, epochs, exact, synth_text};
+use crate::rows::{Fixture, epochs, exact, synth_text};
 
 /// A job at the end of its second epoch, so that its blocks have weights and its rows have hints.
 struct Job {
@@ -20,8 +20,8 @@ struct Job {
 }
 
 impl Job {
-    fn new(bench: &Bench, config: &Config) -> Self {
-        let data = rotamax_data::ingest(&bench.data, &Default::default()).unwrap();
+    fn new(fixture: &Fixture, config: &Config) -> Self {
+        let data = rotamax_data::ingest(&fixture.data, &Default::default()).unwrap();
         let stats = data.catalogue().stats();
         let schedule = Arc::new(Schedule::new(config, stats, data.class_order(), &[]).unwrap());
         let index = |index| schedule.index(index, &data.block(index).unwrap()).unwrap();
@@ -45,7 +45,12 @@ impl Job {
 
     /// Runs one part of a lap of epoch 3, and returns its result and its mass. If `interrupted`,
     /// the block goes to a new runner as bytes after every tile.
-    fn run(&self, class_block: u32, part: u32, interrupted: bool) -> (ClassBlock, Vec<Vec<Tally>>) {
+    fn run(
+        &self,
+        class_block: u32,
+        part: u32,
+        interrupted: bool,
+    ) -> (ClassBlock, Vec<Vec<PartialSum>>) {
         let (lap, layout) = (LapPart { epoch: 3, class_block, part }, self.schedule.layout());
         let (mut runner, mut mass) = (LapRunner::new(self.schedule.clone()), MassList::default());
         runner.open(lap, &self.blocks[class_block as usize]).unwrap();
@@ -63,14 +68,15 @@ impl Job {
             }
         }
         let mut totals =
-            Vec::from_iter(self.examples.iter().map(|e| vec![Tally::default(); e.rows()]));
-        mass.tiles().for_each(|(index, found)| Tally::add_mass(&mut totals[index as usize], found));
+            Vec::from_iter(self.examples.iter().map(|e| vec![PartialSum::default(); e.rows()]));
+        mass.tiles()
+            .for_each(|(index, found)| PartialSum::add_mass(&mut totals[index as usize], found));
         (runner.close(), totals)
     }
 }
 
-pub fn assert_interruptions_change_nothing(bench: &Bench, config: &Config) -> Vec<ClassBlock> {
-    let job = Job::new(bench, config);
+pub fn assert_interruptions_change_nothing(fixture: &Fixture, config: &Config) -> Vec<ClassBlock> {
+    let job = Job::new(fixture, config);
     let (layout, mut results) = (job.schedule.layout(), Vec::new());
     for class_block in 0..layout.class_blocks() {
         let [whole, pieced] = [false, true].map(|interrupted| job.run(class_block, 0, interrupted));
@@ -88,10 +94,10 @@ pub fn assert_interruptions_change_nothing(bench: &Bench, config: &Config) -> Ve
 
 #[test]
 fn interrupting_a_lap_after_every_tile_changes_nothing() {
-    let bench = Bench::of(&synth_text(5000, 3000, 70));
+    let fixture = Fixture::of(&synth_text(5000, 3000, 70));
     for c in [None, Some(0.1)] {
         for config in [epochs(3), exact(3), Config { part_rows: Some(1000), ..epochs(3) }] {
-            assert_interruptions_change_nothing(&bench, &Config { c, ..config });
+            assert_interruptions_change_nothing(&fixture, &Config { c, ..config });
         }
     }
 }
@@ -104,9 +110,9 @@ fn a_block_that_reaches_its_bounds_keeps_to_them_and_to_its_bits() {
         let pairs = (1..=100).map(|i| format!(" {}:0.{}", row * 100 + i, 1 + mix(row + i) % 9));
         format!("{class}{}\n", String::from_iter(pairs))
     };
-    let bench = Bench::of(&String::from_iter((0..6000).map(row)));
+    let fixture = Fixture::of(&String::from_iter((0..6000).map(row)));
     let config = Config { block_width: Some(1), step: Some(50.0), ..epochs(3) };
-    let blocks = assert_interruptions_change_nothing(&bench, &config);
+    let blocks = assert_interruptions_change_nothing(&fixture, &config);
     let most = blocks.iter().map(ClassBlock::features_used).max().unwrap();
     assert!((50_000..=1 << 17).contains(&most), "{most}");
 }
@@ -114,7 +120,7 @@ fn a_block_that_reaches_its_bounds_keeps_to_them_and_to_its_bits() {
 #[test]
 fn a_split_lap_takes_each_part_exactly_once_and_in_order() {
     let job = Job::new(
-        &Bench::of(&synth_text(3000, 900, 30)),
+        &Fixture::of(&synth_text(3000, 900, 30)),
         &Config { part_rows: Some(1000), ..epochs(3) },
     );
     let parts = [0, 1, 2].map(|part| job.run(0, part, false).0);
@@ -131,7 +137,7 @@ fn a_split_lap_takes_each_part_exactly_once_and_in_order() {
 
 #[test]
 fn a_runner_refuses_a_block_of_another_epoch_part_or_number() {
-    let job = Job::new(&Bench::small(), &epochs(4));
+    let job = Job::new(&Fixture::small(), &epochs(4));
     let mut runner = LapRunner::new(job.schedule.clone());
     for (epoch, class_block, part) in [(2, 1, 0), (4, 1, 0), (3, 2, 0), (3, 1, 1)] {
         let refusal = runner.open(LapPart { epoch, class_block, part }, &job.blocks[1]);

@@ -6,14 +6,14 @@ use rotamax_kernel::mix;
 use rotamax_local::Options;
 use rotamax_model::{Answers, Batches, Folder, LocalModel, Metrics, Scorer};
 
-use crate::rows::{Bench, class_block, epochs, exact, synth_text};
+use crate::rows::{Fixture, class_block, epochs, exact, synth_text};
 
 /// Trains on the first two thirds of the lines. Returns the figures on the rest, and the size of
 /// the weights in bytes.
 fn run(text: &str, config: &Config) -> (Metrics, u64) {
     let lines = Vec::from_iter(text.lines());
     let (train, test) = lines.split_at(lines.len() * 2 / 3);
-    let (train, test) = (Bench::of(&train.join("\n")), Bench::of(&test.join("\n")));
+    let (train, test) = (Fixture::of(&train.join("\n")), Fixture::of(&test.join("\n")));
     let options = Options { validation: test.data.to_vec(), ..train.saving("model") };
     let metrics = train.train(config, &options).unwrap().epochs.pop().unwrap().validation.unwrap();
     let folder = Folder::open(&train.path("model")).unwrap();
@@ -58,7 +58,7 @@ fn answers_given_over_nine_tenths_are_right_as_often_as_they_say() {
     };
     let lines = Vec::from_iter(text.lines().enumerate().map(relabel));
     let (train, test) = lines.split_at(260_000);
-    let (train, test) = (Bench::of(&train.join("\n")), Bench::of(&test.join("\n")));
+    let (train, test) = (Fixture::of(&train.join("\n")), Fixture::of(&test.join("\n")));
     train.train(&Config::default(), &train.saving("model")).unwrap();
 
     let model = LocalModel::open(&train.path("model"), None).unwrap();
@@ -156,7 +156,7 @@ fn two_rare_classes_with_balanced_weights_are_learnt_as_well_as_the_others() {
     };
     let best = test.iter().map(best_loss).sum::<f64>() / test.len() as f64;
 
-    let (train, test) = (Bench::of(&text(&train)), Bench::of(&text(&test)));
+    let (train, test) = (Fixture::of(&text(&train)), Fixture::of(&text(&test)));
     let config = Config { c: Some(1.0), class_weight: ClassWeight::Balanced, ..exact(10) };
     let options = Options { validation: test.data.to_vec(), ..Options::default() };
     let found = train.train(&config, &options).unwrap().epochs.pop().unwrap().validation.unwrap();

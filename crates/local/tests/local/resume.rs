@@ -6,77 +6,77 @@ use rotamax_algorithm::Config;
 use rotamax_base::{Error, ErrorKind};
 use rotamax_local::{Event, Source, train};
 
-use crate::rows::{Bench, contents, epochs};
+use crate::rows::{Fixture, contents, epochs};
 
 /// Stops a job half way through an epoch.
-fn interrupt(bench: &Bench, config: &Config, during: u32) {
+fn interrupt(fixture: &Fixture, config: &Config, during: u32) {
     let stop = |event: Event| match event {
         Event::Tiles { epoch, share } if epoch == during && share > 0.5 => {
             Err(Error::cancelled(""))
         }
         _ => Ok(()),
     };
-    let stopped = train(Source::Files(&bench.data), config, &bench.saving("model"), &stop);
+    let stopped = train(Source::Files(&fixture.data), config, &fixture.saving("model"), &stop);
     assert_eq!(stopped.unwrap_err().kind, ErrorKind::Cancelled);
 }
 
 /// Finishes the job, checks it against one that was never stopped, and says where it resumed.
-fn finish(bench: &Bench, config: &Config) -> u32 {
-    let report = bench.train(config, &bench.saving("model")).unwrap();
-    bench.train(config, &bench.saving("unbroken")).unwrap();
-    assert_eq!(contents(&bench.path("model")), contents(&bench.path("unbroken")));
-    assert_eq!(bench.entries(), ["model", "rows.svm", "unbroken"]);
+fn finish(fixture: &Fixture, config: &Config) -> u32 {
+    let report = fixture.train(config, &fixture.saving("model")).unwrap();
+    fixture.train(config, &fixture.saving("unbroken")).unwrap();
+    assert_eq!(contents(&fixture.path("model")), contents(&fixture.path("unbroken")));
+    assert_eq!(fixture.entries(), ["model", "rows.svm", "unbroken"]);
     assert_eq!(report.epochs.len(), config.epochs as usize);
     report.resumed_epoch
 }
 
 #[test]
 fn it_resumes_from_the_last_epoch_however_often_it_is_stopped() {
-    let (bench, config) = (Bench::small(), epochs(5));
-    interrupt(&bench, &config, 1);
-    assert_eq!(bench.entries(), ["rows.svm"]);
+    let (fixture, config) = (Fixture::small(), epochs(5));
+    interrupt(&fixture, &config, 1);
+    assert_eq!(fixture.entries(), ["rows.svm"]);
     for epoch in [2, 2, 4, 5] {
-        interrupt(&bench, &config, epoch);
+        interrupt(&fixture, &config, epoch);
     }
-    assert_eq!(finish(&bench, &config), 4);
+    assert_eq!(finish(&fixture, &config), 4);
 }
 
 #[test]
 fn the_old_model_stays_until_the_new_one_is_whole() {
-    let bench = Bench::small();
-    bench.train(&epochs(1), &bench.saving("model")).unwrap();
-    let before = contents(&bench.path("model"));
-    interrupt(&bench, &epochs(3), 3);
-    assert_eq!(contents(&bench.path("model")), before);
-    assert_eq!(finish(&bench, &epochs(3)), 2);
+    let fixture = Fixture::small();
+    fixture.train(&epochs(1), &fixture.saving("model")).unwrap();
+    let before = contents(&fixture.path("model"));
+    interrupt(&fixture, &epochs(3), 3);
+    assert_eq!(contents(&fixture.path("model")), before);
+    assert_eq!(finish(&fixture, &epochs(3)), 2);
 }
 
 #[test]
 fn another_jobs_checkpoint_is_not_used() {
-    let bench = Bench::small();
-    interrupt(&bench, &epochs(4), 3);
-    assert_eq!(finish(&bench, &Config { seed: 1, ..epochs(4) }), 0);
+    let fixture = Fixture::small();
+    interrupt(&fixture, &epochs(4), 3);
+    assert_eq!(finish(&fixture, &Config { seed: 1, ..epochs(4) }), 0);
 
-    interrupt(&bench, &epochs(4), 3);
-    let text = fs::read_to_string(&bench.data[0]).unwrap();
-    fs::write(&bench.data[0], text.replacen(":0.", ":1.", 1)).unwrap();
-    assert_eq!(finish(&bench, &epochs(4)), 0);
+    interrupt(&fixture, &epochs(4), 3);
+    let text = fs::read_to_string(&fixture.data[0]).unwrap();
+    fs::write(&fixture.data[0], text.replacen(":0.", ":1.", 1)).unwrap();
+    assert_eq!(finish(&fixture, &epochs(4)), 0);
 }
 
 #[test]
 fn a_damaged_checkpoint_is_not_used() {
-    let bench = Bench::small();
+    let fixture = Fixture::small();
     for file in [
         "checkpoint/weights/blocks-1.bin",
         "checkpoint/progress.json",
         "normalizers-1",
         "normalizers-2",
     ] {
-        interrupt(&bench, &epochs(4), 3);
-        let path = bench.path(".model.resume").join(file);
+        interrupt(&fixture, &epochs(4), 3);
+        let path = fixture.path(".model.resume").join(file);
         let mut bytes = fs::read(&path).unwrap();
         *bytes.last_mut().unwrap() ^= 1;
         fs::write(path, bytes).unwrap();
-        assert_eq!(finish(&bench, &epochs(4)), 0, "{file}");
+        assert_eq!(finish(&fixture, &epochs(4)), 0, "{file}");
     }
 }

@@ -14,7 +14,7 @@ use rotamax_model::{Folder, StoredBlock};
 use tempfile::TempDir;
 
 /// A folder that holds one file of training rows, and has room for models.
-pub struct Bench {
+pub struct Fixture {
     folder: TempDir,
     pub data: [PathBuf; 1],
 }
@@ -34,7 +34,7 @@ pub fn exact(epochs: u32) -> Config {
     Config { epochs, exact: true, ..Config::default() }
 }
 
-impl Bench {
+impl Fixture {
     pub fn of(text: &str) -> Self {
         let folder = TempDir::new().unwrap();
         let data = [folder.path().join("rows.svm")];

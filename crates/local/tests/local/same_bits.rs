@@ -9,7 +9,7 @@ use rotamax_local::{Machine, Options};
 
 use crate::{
     laps::assert_interruptions_change_nothing,
-    rows::{Bench, contents, epochs, exact, synth_text},
+    rows::{Fixture, contents, epochs, exact, synth_text},
 };
 
 const LEAST_MEMORY_BYTES: u64 = 32 << 20;
@@ -23,22 +23,30 @@ fn machines() -> Vec<Machine> {
 }
 
 /// Returns the fingerprint, which every machine must share with the reference, as it must the losses.
-pub fn train_every_way(bench: &Bench, config: &Config) -> String {
-    train_on(machines(), bench, config)
+pub fn train_every_way(fixture: &Fixture, config: &Config) -> String {
+    train_on(machines(), fixture, config)
 }
 
 /// As [`train_every_way`], for a job too large for the least memory.
-fn train_every_way_with_room(bench: &Bench, config: &Config) -> String {
-    train_on(machines().into_iter().filter(|machine| machine.memory_bytes.is_none()), bench, config)
+fn train_every_way_with_room(fixture: &Fixture, config: &Config) -> String {
+    train_on(
+        machines().into_iter().filter(|machine| machine.memory_bytes.is_none()),
+        fixture,
+        config,
+    )
 }
 
-fn train_on(machines: impl IntoIterator<Item = Machine>, bench: &Bench, config: &Config) -> String {
+fn train_on(
+    machines: impl IntoIterator<Item = Machine>,
+    fixture: &Fixture,
+    config: &Config,
+) -> String {
     // A model with a NaN or an infinity in it cannot be saved.
     let reference =
-        bench.train(config, &Options { reference: true, ..bench.saving("model") }).unwrap();
+        fixture.train(config, &Options { reference: true, ..fixture.saving("model") }).unwrap();
     assert!(reference.epochs.iter().all(|epoch| epoch.loss.is_finite()));
     for machine in machines {
-        let report = bench.train(config, &Options { machine, ..Options::default() }).unwrap();
+        let report = fixture.train(config, &Options { machine, ..Options::default() }).unwrap();
         assert_eq!(report.fingerprint, reference.fingerprint, "{machine:?}");
         let same_loss = report.epochs.iter().zip(&reference.epochs).all(|(a, b)| a.loss == b.loss);
         assert!(same_loss, "{machine:?}");
@@ -108,12 +116,12 @@ proptest! {
 
     #[test]
     fn awkward_jobs_give_the_same_finite_bits(text in awkward_text(), config in awkward_config()) {
-        train_every_way(&Bench::of(&text), &config);
+        train_every_way(&Fixture::of(&text), &config);
     }
 
     #[test]
     fn awkward_laps_can_be_interrupted(text in awkward_text(), config in awkward_config()) {
-        assert_interruptions_change_nothing(&Bench::of(&text), &Config { epochs: 3, ..config });
+        assert_interruptions_change_nothing(&Fixture::of(&text), &Config { epochs: 3, ..config });
     }
 }
 
@@ -121,10 +129,10 @@ proptest! {
 #[test]
 fn fingerprints_are_pinned() {
     // Enough rows for some to be held out.
-    let narrow = Bench::of(&synth_text(5001, 900, 101));
+    let narrow = Fixture::of(&synth_text(5001, 900, 101));
     let tuned = Config { seed: 7, c: Some(0.5), class_weight: ClassWeight::Balanced, ..epochs(2) };
     // Over 65,536 features, so stored feature numbers take four bytes.
-    let wide = Bench::of(&synth_text(30_000, 3_000_000, 200));
+    let wide = Fixture::of(&synth_text(30_000, 3_000_000, 200));
     let found = [
         train_every_way(&narrow, &epochs(3)),
         train_every_way(&narrow, &Config { block_width: Some(16), part_rows: Some(400), ..tuned }),
@@ -150,11 +158,11 @@ fn kernels_agree_on_very_many_features() {
             (0..700).for_each(|i| write!(text, " {}:0.05", 1000 + row * 700 + i).unwrap());
             text.push('\n');
         }
-        let bench = Bench::of(&text);
+        let fixture = Fixture::of(&text);
         for config in [epochs(2), Config { block_width: Some(32), ..exact(1) }] {
             let reports = Vec::from_iter(Kernel::available().map(|kernel| {
                 let machine = Machine { kernel: Some(kernel), ..Machine::default() };
-                bench.train(&config, &Options { machine, ..Options::default() }).unwrap()
+                fixture.train(&config, &Options { machine, ..Options::default() }).unwrap()
             }));
             for report in &reports {
                 assert!(u64::from(report.features) >= features);
@@ -167,52 +175,53 @@ fn kernels_agree_on_very_many_features() {
 /// Weights are 16-bit integers, so their unit must be doubled before they overflow.
 #[test]
 fn weights_that_outgrow_their_unit_keep_their_bits() {
-    let bench = Bench::of(&synth_text(3000, 100, 70));
+    let fixture = Fixture::of(&synth_text(3000, 100, 70));
     // The first job has a fine unit. In the others the penalty shrinks the unit a long way in a lap.
     for config in [
         Config { c: Some(1e4), ..exact(80) },
         Config { c: Some(0.1), ..exact(10) },
         Config { c: Some(0.1), part_rows: Some(300), ..epochs(10) },
     ] {
-        train_every_way(&bench, &config);
+        train_every_way(&fixture, &config);
     }
 }
 
 #[test]
 fn a_job_that_streams_everything_writes_the_references_files() {
     // 19 MB of example blocks, 5 MB of normalizers and sums of mass, and split laps.
-    let bench = Bench::of(&synth_text(320_000, 20_000, 300));
+    let fixture = Fixture::of(&synth_text(320_000, 20_000, 300));
     let machine = Machine { memory_bytes: Some(48 << 20), ..Machine::default() };
-    bench.train(&epochs(2), &Options { machine, ..bench.saving("capped") }).unwrap();
-    bench.train(&epochs(2), &Options { reference: true, ..bench.saving("reference") }).unwrap();
-    assert_eq!(contents(&bench.path("capped")), contents(&bench.path("reference")));
+    fixture.train(&epochs(2), &Options { machine, ..fixture.saving("capped") }).unwrap();
+    fixture.train(&epochs(2), &Options { reference: true, ..fixture.saving("reference") }).unwrap();
+    assert_eq!(contents(&fixture.path("capped")), contents(&fixture.path("reference")));
 
     let machine = Machine { memory_bytes: Some(LEAST_MEMORY_BYTES), ..machine };
     let refusal =
-        bench.train(&epochs(2), &Options { machine, ..bench.saving("small") }).unwrap_err();
-    assert_eq!(refusal.kind, ErrorKind::NoRoom);
-    assert_eq!(bench.entries(), ["capped", "reference", "rows.svm"]);
+        fixture.train(&epochs(2), &Options { machine, ..fixture.saving("small") }).unwrap_err();
+    assert_eq!(refusal.kind, ErrorKind::NoCapacity);
+    assert_eq!(fixture.entries(), ["capped", "reference", "rows.svm"]);
 }
 
 #[test]
 fn every_kept_epoch_is_the_references() {
-    let bench = Bench::small();
-    let keeping = |name| Options { keep_epochs: Some(bench.path(name)), ..Options::default() };
-    let report = bench.train(&epochs(3), &keeping("fast")).unwrap();
-    bench.train(&epochs(3), &Options { reference: true, ..keeping("plain") }).unwrap();
-    assert_eq!(contents(&bench.path("fast")), contents(&bench.path("plain")));
+    let fixture = Fixture::small();
+    let keeping = |name| Options { keep_epochs: Some(fixture.path(name)), ..Options::default() };
+    let report = fixture.train(&epochs(3), &keeping("fast")).unwrap();
+    fixture.train(&epochs(3), &Options { reference: true, ..keeping("plain") }).unwrap();
+    assert_eq!(contents(&fixture.path("fast")), contents(&fixture.path("plain")));
     for epoch in report.epochs {
-        let kept = rotamax_model::Folder::open(&bench.path(&format!("fast/epoch-{}", epoch.epoch)));
+        let kept =
+            rotamax_model::Folder::open(&fixture.path(&format!("fast/epoch-{}", epoch.epoch)));
         assert_eq!(Some(kept.unwrap().manifest().provenance.fingerprint), epoch.fingerprint);
     }
 }
 
 #[test]
 fn validation_says_what_evaluate_says() {
-    let bench = Bench::small();
-    let options = Options { validation: bench.data.to_vec(), ..bench.saving("model") };
-    let report = bench.train(&epochs(2), &options).unwrap();
-    let model = rotamax_model::LocalModel::open(&bench.path("model"), None).unwrap();
-    let metrics = rotamax_model::evaluate(&model, &bench.data, Default::default()).unwrap();
+    let fixture = Fixture::small();
+    let options = Options { validation: fixture.data.to_vec(), ..fixture.saving("model") };
+    let report = fixture.train(&epochs(2), &options).unwrap();
+    let model = rotamax_model::LocalModel::open(&fixture.path("model"), None).unwrap();
+    let metrics = rotamax_model::evaluate(&model, &fixture.data, Default::default()).unwrap();
     assert_eq!(report.epochs[1].validation, Some(metrics));
 }

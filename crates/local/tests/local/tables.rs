@@ -7,13 +7,13 @@ use rotamax_data::{Format, ReadOptions};
 use rotamax_kernel::mix;
 use rotamax_local::Options;
 
-use crate::rows::Bench;
+use crate::rows::Fixture;
 
 const CLASSES: u64 = 300;
 
 /// A title has two of its class's twelve words, which other classes share, and four common words.
 /// `family` is right for nine rows in ten. The other columns say nothing about the label.
-fn table(rows: std::ops::Range<u64>) -> Bench {
+fn table(rows: std::ops::Range<u64>) -> Fixture {
     let mut text = "label,title,family,constant,same,coin,toss,die,code,price\n".to_owned();
     for row in rows {
         let draw = |which: u64, values: u64| mix(mix(row) + which) % values;
@@ -25,7 +25,7 @@ fn table(rows: std::ops::Range<u64>) -> Bench {
         let (title, noise) = ([&own[..], &common].concat().join(" "), Vec::from_iter(noise));
         writeln!(text, "{class},{title},{family},a,b,{}", noise.join(",")).unwrap();
     }
-    Bench::of(&text)
+    Fixture::of(&text)
 }
 
 fn top1(categories: &str, numbers: &str) -> f64 {

@@ -198,7 +198,7 @@ fn lock(workshop: &Path) -> Result<File> {
     if let Err(TryLockError::WouldBlock) = folder.try_lock() {
         return Err(busy());
     }
-    // The last holder may have removed the folder between our opening it and locking it.
+    // The last owner may have removed the folder between our opening it and locking it.
     let is_current = fs::metadata(workshop)?.ino() == folder.metadata()?.ino();
     is_current.then_some(folder).ok_or_else(busy)
 }

@@ -249,7 +249,7 @@ fn lay_out(features: &FeatureSet, counts: Vec<(u32, u32)>, classes: usize) -> Re
         let count = std::mem::replace(start, end) as usize;
         let words = if count * DENSE_FROM >= classes { classes } else { 2 * count };
         end = (end.checked_add(words as u32))
-            .ok_or_else(|| Error::no_room("a class block has too many weights to score"))?;
+            .ok_or_else(|| Error::no_capacity("a class block has too many weights to score"))?;
     }
     Ok(starts)
 }

@@ -120,7 +120,7 @@ fn a_full_disk_leaves_the_old_model_and_nothing_else() {
         let writer = new.writer(&model).unwrap();
         symlink("/dev/full", old.path(".model.partial/new").join(name)).unwrap();
         let error = new.fill(writer).unwrap_err();
-        assert_eq!(error.kind, ErrorKind::NoRoom);
+        assert_eq!(error.kind, ErrorKind::NoCapacity);
         assert!(error.message.contains(name), "{error}");
         assert!(!old.path(".model.partial").exists());
         assert_eq!(files(old.scratch.path()), before);

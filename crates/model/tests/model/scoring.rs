@@ -156,7 +156,7 @@ fn weights_that_do_not_fit_give_the_same_answers() {
     let fixture = Fixture::random(1024, 6000, 32, 0);
     let resident = fixture.model();
     let open = |mib: u64| LocalModel::open(&fixture.path("model"), Some(ByteSize(mib << 20)));
-    assert_eq!(open(30).err().unwrap().kind, ErrorKind::NoRoom);
+    assert_eq!(open(30).err().unwrap().kind, ErrorKind::NoCapacity);
 
     let streamed = open(38).unwrap();
     assert!(streamed.streamed_bytes().is_some() && resident.streamed_bytes().is_none());

@@ -9,10 +9,10 @@
 //!   learner, and promoted once it has caught up. That leaves two voters for a while, neither of
 //!   which may lose its disk. So a member never gives up its vote while its own disk is good.
 //!
-//! If they have none, `roll_call` decides who starts first, and the rest then find a quorum.
+//! If they have none, `bootstrap_probe` decides who starts first, and the rest then find a quorum.
 
+mod bootstrap_probe;
 mod exit;
-mod roll_call;
 mod server;
 mod store;
 mod wal;
@@ -32,33 +32,33 @@ use etcd_client::{Client, Member, MemberAddOptions};
 use futures::future::{join_all, select_ok};
 use rotamax_base::{Error, FormatVersion, Result};
 use rotamax_runtime::{Connection, Dialer};
-use rotamax_transport::{Credentials, Holder, Link, Listener, ServerTls, TcpNetwork, TokioRuntime};
+use rotamax_transport::{Credentials, Link, Listener, Role, ServerTls, TcpNetwork, TokioRuntime};
 use tokio::{
     process::Child,
     time::{Instant, sleep, timeout},
 };
 
 use self::{
-    roll_call::{Decision, Standing},
+    bootstrap_probe::{Decision, MemberStatus},
     store::Store,
 };
 use crate::{Address, EtcdTls, FolderLock, connect_to_member};
 pub(crate) use server::check_version;
 
-/// A member uses three ports in a row: for nodes, for its peers, and for the roll call.
+/// A member uses three ports in a row: for nodes, for its peers, and for the bootstrap probe.
 pub const PORTS: u16 = 3;
 const PEER_PORT_OFFSET: u16 = 1;
-const ROLL_CALL_PORT_OFFSET: u16 = 2;
+const BOOTSTRAP_PROBE_PORT_OFFSET: u16 = 2;
 
-/// The launchers' own protocol: a caller sends `()`, and the reply is a [`Standing`].
-const ROLL_CALL: FormatVersion = FormatVersion::new("the etcd launchers' protocol", 2);
+/// The launchers' own protocol: a caller sends `()`, and the reply is a [`MemberStatus`].
+const BOOTSTRAP_PROBE: FormatVersion = FormatVersion::new("the etcd launchers' protocol", 2);
 
 const BARRIER_KEY: &str = "rotamax/restarted";
 
 const CALL_TIME: Duration = Duration::from_secs(1);
 const CHANGE_TIME: Duration = Duration::from_secs(5);
 /// How long a member with a sealed disk waits for one that is missing.
-const ROLL_CALL_TIME: Duration = Duration::from_secs(5);
+const BOOTSTRAP_PROBE_TIME: Duration = Duration::from_secs(5);
 /// Starts in a row that may end at once, before the launcher gives up.
 const MAX_FALSE_STARTS: u32 = 5;
 
@@ -80,7 +80,7 @@ pub async fn run(mut settings: Settings) -> Result<()> {
     settings.members.dedup();
     let _lock = FolderLock::acquire(&settings.folder)?;
     let launcher = Launcher::new(settings)?;
-    launcher.answer_roll_calls()?;
+    launcher.answer_bootstrap_probes()?;
     let mut false_starts = 0;
     let mut has_given_up = false;
     loop {
@@ -141,7 +141,7 @@ impl Launcher {
         if members.iter().any(|member| member.port.checked_add(PORTS - 1).is_none()) {
             return Err(Error::bad_input("a member also uses the two ports after its own"));
         }
-        let etcd_tls = credentials.as_ref().map(|c| EtcdTls::of(c, Holder::Etcd)).transpose()?;
+        let etcd_tls = credentials.as_ref().map(|c| EtcdTls::of(c, Role::Etcd)).transpose()?;
         let network = TcpNetwork::new(etcd_tls.as_ref().map(|tls| &tls.identity), Link::new(None))?;
         Ok(Self {
             me,
@@ -149,24 +149,29 @@ impl Launcher {
             store: Store(settings.folder.clone()),
             running: Arc::default(),
             etcd_tls,
-            dialer: Dialer::new(Arc::new(network), TokioRuntime::current(), ROLL_CALL, CALL_TIME),
+            dialer: Dialer::new(
+                Arc::new(network),
+                TokioRuntime::current(),
+                BOOTSTRAP_PROBE,
+                CALL_TIME,
+            ),
             settings,
         })
     }
 
-    fn answer_roll_calls(&self) -> Result<()> {
+    fn answer_bootstrap_probes(&self) -> Result<()> {
         let Settings { listen, advertise, credentials, .. } = &self.settings;
-        let address = SocketAddr::new(*listen, advertise.port + ROLL_CALL_PORT_OFFSET);
+        let address = SocketAddr::new(*listen, advertise.port + BOOTSTRAP_PROBE_PORT_OFFSET);
         let tls = credentials.as_ref().map(ServerTls::new).transpose()?;
         let (store, running) = (self.store.clone(), self.running.clone());
         let answer = move |stream, _| {
-            let standing = Standing { running: running.load(Relaxed), disk: store.inspect() };
+            let status = MemberStatus { running: running.load(Relaxed), disk: store.inspect() };
             let mut connection = Connection::new(stream, TokioRuntime::current(), CALL_TIME);
             async move {
-                if connection.accept_version(ROLL_CALL, CALL_TIME).await.is_ok()
+                if connection.accept_version(BOOTSTRAP_PROBE, CALL_TIME).await.is_ok()
                     && connection.receiver.receive::<()>().await.is_ok()
                 {
-                    let _ = connection.reply(Ok(standing)).await;
+                    let _ = connection.reply(Ok(status)).await;
                 }
             }
         };
@@ -174,17 +179,18 @@ impl Launcher {
         Ok(())
     }
 
-    async fn call_roll(&self) -> Vec<Option<Standing>> {
+    async fn probe_members(&self) -> Vec<Option<MemberStatus>> {
         let ask = async |member: &Address| {
-            let address = Address { port: member.port + ROLL_CALL_PORT_OFFSET, ..member.clone() };
+            let address =
+                Address { port: member.port + BOOTSTRAP_PROBE_PORT_OFFSET, ..member.clone() };
             let mut connection = self.dialer.connect(&address.to_string()).await.ok()?;
             connection.sender.send(&()).await.ok()?;
-            let standing = connection.await_reply().await.ok()?;
-            standing.inspect_err(|refusal| tracing::error!("{member}: {refusal}")).ok()
+            let status = connection.await_reply().await.ok()?;
+            status.inspect_err(|refusal| tracing::error!("{member}: {refusal}")).ok()
         };
-        let mut roll = join_all(self.others.iter().map(ask)).await;
-        roll.insert(self.me, Some(Standing { running: false, disk: self.store.inspect() }));
-        roll
+        let mut statuses = join_all(self.others.iter().map(ask)).await;
+        statuses.insert(self.me, Some(MemberStatus { running: false, disk: self.store.inspect() }));
+        statuses
     }
 
     /// Waits until it is safe to start etcd, and starts it.
@@ -192,15 +198,19 @@ impl Launcher {
         let began = Instant::now();
         let mut last_reason = "";
         loop {
-            let roll = self.call_roll().await;
-            if let Some(client) = self.quorum_of_others(&roll).await {
+            let statuses = self.probe_members().await;
+            if let Some(client) = self.quorum_of_others(&statuses).await {
                 match timeout(CHANGE_TIME, self.rejoin(client, has_given_up)).await {
                     Ok(Ok(cluster)) => return self.settings.spawn("existing", &cluster),
                     Ok(Err(error)) => tracing::warn!("cannot rejoin yet: {error}"),
                     Err(_) => tracing::warn!("cannot rejoin yet: the others do not answer"),
                 }
             } else {
-                match roll_call::decide(self.me, &roll, began.elapsed() > ROLL_CALL_TIME) {
+                match bootstrap_probe::decide(
+                    self.me,
+                    &statuses,
+                    began.elapsed() > BOOTSTRAP_PROBE_TIME,
+                ) {
                     Decision::Found => {
                         tracing::info!("no member has any history: founding the cluster");
                         return self.settings.spawn("new", &self.founders());
@@ -225,9 +235,9 @@ impl Launcher {
     }
 
     /// Looking for a quorum can take a second, so this looks only where there may be one.
-    async fn quorum_of_others(&self, roll: &[Option<Standing>]) -> Option<Client> {
-        let stopped = roll.iter().flatten().filter(|member| !member.running).count();
-        if 2 * stopped > roll.len() {
+    async fn quorum_of_others(&self, statuses: &[Option<MemberStatus>]) -> Option<Client> {
+        let stopped = statuses.iter().flatten().filter(|member| !member.running).count();
+        if 2 * stopped > statuses.len() {
             return None;
         }
         find_quorum(&self.others, self.etcd_tls.as_ref()).await

@@ -7,7 +7,7 @@ use std::{
 };
 
 use rotamax_base::{Error, Result};
-use rotamax_transport::Holder;
+use rotamax_transport::Role;
 use tokio::process::{Child, Command};
 
 use super::{PEER_PORT_OFFSET, Settings, store::Store};
@@ -123,11 +123,8 @@ impl Settings {
             flags.extend([
                 format!("--{side}client-cert-auth=true"),
                 format!("--{side}trusted-ca-file={}", credentials.authority_path().display()),
-                format!(
-                    "--{side}cert-file={}",
-                    credentials.certificate_path(Holder::Etcd).display()
-                ),
-                format!("--{side}key-file={}", credentials.key_path(Holder::Etcd).display()),
+                format!("--{side}cert-file={}", credentials.certificate_path(Role::Etcd).display()),
+                format!("--{side}key-file={}", credentials.key_path(Role::Etcd).display()),
             ]);
         }
         flags

@@ -9,7 +9,7 @@ use std::{
 use rotamax_base::{Error, Result};
 use rotamax_transport::write_private;
 
-use super::{roll_call::Disk, wal};
+use super::{bootstrap_probe::Disk, wal};
 
 #[derive(Clone)]
 pub struct Store(pub PathBuf);
@@ -27,7 +27,7 @@ impl Store {
     pub fn inspect(&self) -> Option<Disk> {
         let position = wal::last_position(&self.data().join("member/wal"))?;
         let recorded = fs::read_to_string(self.0.join("seal")).ok();
-        Some(Disk { sealed: recorded.is_some() && recorded == self.birthmark(), position })
+        Some(Disk { sealed: recorded.is_some() && recorded == self.file_identity(), position })
     }
 
     /// Records that this very folder is the one in use. A copy put back in its place, however
@@ -36,10 +36,10 @@ impl Store {
         let member = self.data().join("member");
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&member);
         made.map_err(|error| Error::from(error).at(member.display()))?;
-        write_private(&self.0.join("seal"), &self.birthmark().unwrap_or_default())
+        write_private(&self.0.join("seal"), &self.file_identity().unwrap_or_default())
     }
 
-    fn birthmark(&self) -> Option<String> {
+    fn file_identity(&self) -> Option<String> {
         let folder = fs::metadata(self.data().join("member")).ok()?;
         let born =
             folder.created().ok().and_then(|at| at.duration_since(std::time::UNIX_EPOCH).ok());

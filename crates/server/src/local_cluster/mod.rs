@@ -16,7 +16,7 @@ use std::{
 
 pub use daemon::Daemon;
 use rotamax_base::{ByteSize, Error, FormatVersion, Result};
-use rotamax_transport::{ConnectionFile, Credentials, Holder, write_private};
+use rotamax_transport::{ConnectionFile, Credentials, Role, write_private};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -31,7 +31,7 @@ const WEB_NODES: usize = 3;
 /// A client needs only one that is up.
 const NODES_IN_CONNECTION_FILE: usize = 64;
 /// How long `up` waits while nothing gets any readier.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(50);
 
 /// Options of `rotamax node`, by their long names.
@@ -89,7 +89,7 @@ impl LocalCluster {
 
     /// The lock keeps two commands from starting the same process.
     pub fn open_to_change(folder: &Path) -> Result<(Self, FolderLock)> {
-        let lock = FolderLock::acquire_within(folder, 2 * PATIENCE)?;
+        let lock = FolderLock::acquire_within(folder, 2 * TIMEOUT)?;
         let new = Self { folder: folder.canonicalize()?, settings: Settings::default() };
         Ok((Self::open(folder)?.unwrap_or(new), lock))
     }
@@ -186,7 +186,7 @@ impl LocalCluster {
         let nodes = self.settings.nodes.iter().take(NODES_IN_CONNECTION_FILE);
         let file = ConnectionFile {
             nodes: nodes.map(|node| Address::loopback(node.port).to_string()).collect(),
-            tls: Some(credentials.identity(Holder::Client)?),
+            tls: Some(credentials.identity(Role::Client)?),
         };
         file.save(&self.folder.join(ConnectionFile::NAME))?;
         Ok(file)
@@ -196,10 +196,10 @@ impl LocalCluster {
     /// node. `joined` asks the leader for the pids of the nodes that it counts as up.
     pub async fn up(&self, joined: impl AsyncFn() -> Result<Vec<u32>>) -> Result<()> {
         etcd_member::check_version()?;
-        let tls = EtcdTls::of(&self.credentials(), Holder::Etcd)?;
+        let tls = EtcdTls::of(&self.credentials(), Role::Etcd)?;
         let (mut members, mut nodes) =
             (Starting::new(self.etcd_members()), Starting::new(self.nodes()));
-        let (mut best, mut deadline) = (0, Instant::now() + PATIENCE);
+        let (mut best, mut deadline) = (0, Instant::now() + TIMEOUT);
         loop {
             members.tend()?;
             let voters = self.voters(&tls).await;
@@ -213,7 +213,7 @@ impl LocalCluster {
             let Some(late) = ready.iter().position(|ready| !ready) else { return Ok(()) };
             let count = ready.iter().filter(|ready| **ready).count();
             if count > best {
-                (best, deadline) = (count, Instant::now() + PATIENCE);
+                (best, deadline) = (count, Instant::now() + TIMEOUT);
             } else if Instant::now() > deadline {
                 let (late, _) = members.0.iter().chain(&nodes.0).nth(late).expect("it is listed");
                 let message = format!("{} is not ready; {}", late.name, late.last_words());
@@ -242,7 +242,7 @@ impl LocalCluster {
                 left.retain(is_running);
             }
         };
-        match timeout(PATIENCE, end).await {
+        match timeout(TIMEOUT, end).await {
             Ok(()) => Ok(running),
             Err(_) => Err(Error::unavailable(format!("{} will not end", left[0].name))),
         }

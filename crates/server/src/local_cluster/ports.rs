@@ -51,7 +51,7 @@ impl Ports {
                 return Ok(first);
             }
         }
-        Err(Error::no_room("there are no free ports left; remove the folders of old clusters"))
+        Err(Error::no_capacity("there are no free ports left; remove the folders of old clusters"))
     }
 
     fn entry(&self, port: u16) -> PathBuf {

@@ -25,15 +25,15 @@ const CLUSTER: [Metric<ClusterView>; 7] = [
 const NODE: [Metric<NodeView>; 11] = [
     ("node_up", "1 while the leader hears the node.", |n| Some(n.up.into())),
     ("node_straggler", "1 while it is much slower than the rest.", |n| Some(n.straggler.into())),
-    ("node_memory_bytes", "Resident memory.", |n| Some(n.meters.memory_bytes as f64)),
-    ("node_peak_memory_bytes", "Its peak.", |n| Some(n.meters.peak_memory_bytes as f64)),
+    ("node_memory_bytes", "Resident memory.", |n| Some(n.metrics.memory_bytes as f64)),
+    ("node_peak_memory_bytes", "Its peak.", |n| Some(n.metrics.peak_memory_bytes as f64)),
     ("node_memory_budget_bytes", "The node's --memory.", |n| Some(n.spec.memory_bytes as f64)),
     ("node_stored_bytes", "Copies on the node's disk.", |n| Some(n.stored_bytes as f64)),
     ("node_disk_budget_bytes", "The node's --disk.", |n| Some(n.spec.disk_bytes as f64)),
-    ("node_sent_bytes_total", "Sent to nodes and clients.", |n| Some(n.meters.sent_bytes as f64)),
-    ("node_arithmetic_seconds_total", "Thread time in tiles.", |n| Some(n.meters.arithmetic.seconds)),
-    ("node_rejections_total", "Fenced-off messages refused.", |n| Some(n.meters.rejections as f64)),
-    ("node_damaged_copies_total", "Bad checksums found.", |n| Some(n.meters.damaged_copies as f64)),
+    ("node_sent_bytes_total", "Sent to nodes and clients.", |n| Some(n.metrics.sent_bytes as f64)),
+    ("node_arithmetic_seconds_total", "Thread time in tiles.", |n| Some(n.metrics.arithmetic.seconds)),
+    ("node_rejections_total", "Fenced-off messages refused.", |n| Some(n.metrics.rejections as f64)),
+    ("node_damaged_copies_total", "Bad checksums found.", |n| Some(n.metrics.damaged_copies as f64)),
 ];
 
 #[rustfmt::skip]
@@ -43,7 +43,7 @@ const JOB: [Metric<JobView>; 12] = [
     ("job_waiting", "1 while it cannot go on.", |j| Some(j.waiting_for.is_some().into())),
     ("job_stalled", "1 while its state is stalled.", |j| Some((j.state == JobState::Stalled).into())),
     ("job_slices", "The slices that its data is cut into.", |j| Some(j.slices.len() as f64)),
-    ("job_holders", "The nodes that hold its slices.", |j| Some(BTreeSet::from_iter(j.slices.iter().flat_map(|it| &it.holders)).len() as f64)),
+    ("job_slice_replicas", "The nodes that hold its slices.", |j| Some(BTreeSet::from_iter(j.slices.iter().flat_map(|it| &it.replicas)).len() as f64)),
     ("job_running_loss", "The mean loss during the last epoch, while its weights changed.", |j| Some(j.epochs.last()?.loss)),
     ("job_epoch_seconds", "The last epoch's wall time.", |j| Some(j.epochs.last()?.seconds)),
     ("job_epoch_arithmetic_seconds", "Of that, in tiles.", |j| Some(time(j)?.arithmetic_seconds)),

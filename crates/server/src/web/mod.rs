@@ -16,7 +16,7 @@ use hyper_util::rt::TokioIo;
 use rotamax_base::{Caller, Error, Result};
 use rotamax_runtime::Stream;
 use rotamax_transport::{Link, Listener, ServerTls};
-use rotamax_wire::{Answer, ClusterView, JobView, Question};
+use rotamax_wire::{ClientRequest, ClientResponse, ClusterView, JobView};
 use rotamax_worker::Node;
 use serde::Serialize;
 use tokio::{
@@ -54,7 +54,7 @@ pub fn bind(address: SocketAddr, tls: Option<ServerTls>, link: Arc<Link>) -> Res
 pub async fn serve(Port { listener, is_loopback }: Port, node: Arc<Node>) -> Infallible {
     let places = Semaphore::new(MAX_CONNECTIONS);
     let site = Arc::new(Site { node, is_loopback, places, latest: Mutex::new(None) });
-    listener.run(move |stream, caller| site.clone().converse(stream, caller)).await
+    listener.run(move |stream, caller| site.clone().serve_connection(stream, caller)).await
 }
 
 struct Site {
@@ -67,10 +67,10 @@ struct Site {
 type Page = Response<Full<Bytes>>;
 
 impl Site {
-    async fn converse(self: Arc<Self>, stream: Stream, caller: Caller) {
+    async fn serve_connection(self: Arc<Self>, stream: Stream, caller: Caller) {
         let Ok(_place) = self.places.try_acquire() else { return };
         let service = service_fn(|request| async {
-            Ok::<_, Infallible>(self.answer(request, &caller).await)
+            Ok::<_, Infallible>(self.response(request, &caller).await)
         });
         let connection = http1::Builder::new()
             .keep_alive(false)
@@ -79,7 +79,7 @@ impl Site {
         let _ = timeout(CONNECTION_TIME, connection).await;
     }
 
-    async fn answer(&self, request: Request<Incoming>, caller: &Caller) -> Page {
+    async fn response(&self, request: Request<Incoming>, caller: &Caller) -> Page {
         // A node that has never met a leader has nothing to show but that it cannot reach one.
         if let Err(error) = self.node.admit(caller)
             && self.node.knows_users()
@@ -113,17 +113,21 @@ impl Site {
         if let Some((_, overview)) = latest.as_ref().filter(|(at, _)| at.elapsed() < FRESH_FOR) {
             return overview.clone();
         }
-        let silence = || Err(Error::unavailable("no leader answers"));
-        let overview = timeout(ASK_TIME, self.ask_leader()).await.unwrap_or_else(|_| silence());
+        let failure_timeout = || Err(Error::unavailable("no leader answers"));
+        let overview =
+            timeout(ASK_TIME, self.ask_leader()).await.unwrap_or_else(|_| failure_timeout());
         latest.insert((Instant::now(), overview)).1.clone()
     }
 
     async fn ask_leader(&self) -> Result<Arc<Overview>> {
-        match tokio::try_join!(self.node.ask(Question::Cluster), self.node.ask(Question::Jobs))? {
-            (Answer::Cluster(cluster), Answer::Jobs(jobs)) => {
+        match tokio::try_join!(
+            self.node.ask(ClientRequest::Cluster),
+            self.node.ask(ClientRequest::Jobs)
+        )? {
+            (ClientResponse::Cluster(cluster), ClientResponse::Jobs(jobs)) => {
                 Ok(Arc::new(Overview { cluster: *cluster, jobs }))
             }
-            _ => Err(Error::damaged("the leader answered some other question")),
+            _ => Err(Error::damaged("the leader answered some other request")),
         }
     }
 }

@@ -191,14 +191,14 @@ const condition = (node) => (!node?.up ? "down" : node.straggler ? "straggler" :
 function slices(job, nodes) {
   if (!job.slices.length) return [span("quiet", "No node holds its data now.")];
   const named = new Map(nodes.map((node) => [node.spec.peer.name, node]));
-  const holder = (name) => {
+  const replica = (name) => {
     const kind = condition(named.get(name));
     return html("span", { class: `member ${kind}` }, kind ? `${name} · ${kind}` : name);
   };
   return [
     span("quiet", `${job.laps_in_flight} laps in flight`),
-    ...job.slices.map(({ example_blocks: { start, end }, holders }) =>
-      html("div", { class: "ring" }, row(span("quiet", `Example blocks ${start} to ${end - 1}`)), holders.map(holder)),
+    ...job.slices.map(({ example_blocks: { start, end }, replicas }) =>
+      html("div", { class: "slice" }, row(span("quiet", `Example blocks ${start} to ${end - 1}`)), replicas.map(replica)),
     ),
   ];
 }
@@ -239,9 +239,9 @@ function detail(job, nodes) {
 }
 
 function nodeCard(node, leader) {
-  const { spec, meters, job } = node;
+  const { spec, metrics, job } = node;
   const kind = condition(node);
-  const [now, peak] = [meters.memory_bytes, meters.peak_memory_bytes];
+  const [now, peak] = [metrics.memory_bytes, metrics.peak_memory_bytes];
   const title = `${spec.peer.address} on ${spec.host}; peak memory ${size(peak)}`;
   const role = spec.peer.name === leader ? span("quiet", " leader") : null;
   return html(

@@ -5,9 +5,9 @@ use rotamax_model::Partial;
 use rotamax_wire::{JobId, JobView};
 
 use super::{JobRecords, LEDGER, Ledger};
-use crate::diary::{self, require};
+use crate::trace::{self, require};
 
-/// Taken before a question is sent. Its answer may show no less.
+/// Taken before a request is sent. Its answer may show no less.
 pub(crate) fn highest_epoch_shown(job: JobId) -> u32 {
     LEDGER.with_borrow(|ledger| ledger.shown.get(&job).copied().unwrap_or(0))
 }
@@ -33,14 +33,14 @@ impl Ledger {
 
 pub(crate) fn check_view(view: &JobView, floor: u32) {
     let (job, epoch) = (view.job, view.committed_epoch);
-    diary::count("answers: views checked");
+    trace::count("answers: views checked");
     LEDGER.with_borrow_mut(|ledger| {
         let Some(records) = ledger.show(job, epoch, floor) else { return };
-        let truths = records.job.truths.iter().take(epoch as usize);
+        let oracles = records.job.oracles.iter().take(epoch as usize);
         let epochs = view.epochs.iter().map(|epoch| (epoch.fingerprint, epoch.loss));
         require!(
-            epochs.eq(truths.map(|truth| (truth.fingerprint, truth.loss)))
-                && view.fingerprint == records.job.truth(epoch).map(|truth| truth.fingerprint),
+            epochs.eq(oracles.map(|oracle| (oracle.fingerprint, oracle.loss)))
+                && view.fingerprint == records.job.oracle(epoch).map(|oracle| oracle.fingerprint),
             "promise 2: job {job} at epoch {epoch} was not shown as the reference has it"
         );
     });
@@ -52,11 +52,13 @@ pub(crate) fn check_answers(
     floor: u32,
     answers: &[Partial],
 ) {
-    diary::count("answers: queries checked");
+    trace::count("answers: queries checked");
     LEDGER.with_borrow_mut(|ledger| {
-        let truth = ledger.show(job, epoch, floor).and_then(|records| records.job.truth(epoch));
+        let oracle = ledger.show(job, epoch, floor).and_then(|records| records.job.oracle(epoch));
         require!(
-            truth.is_some_and(|truth| truth.fingerprint == fingerprint && truth.answers == answers),
+            oracle.is_some_and(
+                |oracle| oracle.fingerprint == fingerprint && oracle.answers == answers
+            ),
             "promise 4: job {job} at epoch {epoch} did not answer as the reference does"
         );
     });

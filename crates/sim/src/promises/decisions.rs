@@ -1,23 +1,24 @@
 //! Promise 3, as it can be seen in the leader's log of its decisions (see `docs/records.md`).
 //!
-//! Nothing is written to etcd within an epoch, and a node that has been fenced off may not have been
-//! told yet. So only this log shows whether a result was accepted before or after its holder's fence.
+//! Nothing is written to etcd within an epoch, and a node that has been fenced off may not have
+//! been told yet. So only this log shows whether a result was accepted before or after its slice
+//! replica's fence.
 
 use std::collections::BTreeMap;
 
 use rotamax_wire::{JobId, SavedBlock};
 
 use super::LEDGER;
-use crate::diary::require;
+use crate::trace::require;
 
-/// By what a result is of, such as "class block 3 part 1": its digest and its writer's ticket.
+/// By what a result is of, such as "class block 3 part 1": its digest and its writer's fencing token.
 type Accepted = BTreeMap<String, (String, String)>;
 
 /// What the leaders have logged.
 #[derive(Default)]
 pub(super) struct Decisions {
-    /// The node of each holder that has not been fenced off, by leader, job and ticket.
-    holders: BTreeMap<(String, JobId, String), String>,
+    /// The node of each replica that has not been fenced off, by leader, job and token.
+    replicas: BTreeMap<(String, JobId, String), String>,
     /// What was accepted in each run of an epoch, by leader, job and epoch.
     runs: BTreeMap<(String, JobId, u32), Vec<Accepted>>,
 }
@@ -52,18 +53,18 @@ pub(crate) fn see_log_line(leader: &str, line: &str) -> Option<()> {
     LEDGER.with_borrow_mut(|ledger| {
         let decisions = &mut ledger.decisions;
         if let [node, "is", "down"] = words[..] {
-            decisions.holders.retain(|key, holder| key.0 != leader || holder != node);
+            decisions.replicas.retain(|key, replica| key.0 != leader || replica != node);
         }
         let ["job", job, rest @ ..] = &words[..] else { return None };
         let job: JobId = job.parse().ok()?;
-        let holder = |ticket: &str| (leader.to_owned(), job, ticket.to_owned());
+        let replica = |token: &str| (leader.to_owned(), job, token.to_owned());
         let (epoch, step) = match rest {
-            [node, "holds", "slice", .., "ticket", ticket] => {
-                decisions.holders.insert(holder(ticket), node.to_string());
+            [node, "holds", "slice", .., "token", token] => {
+                decisions.replicas.insert(replica(token), node.to_string());
                 return Some(());
             }
-            ["fenced", _, "the", "holder", "of", "slice", _, "under", "ticket", ticket, ..] => {
-                decisions.holders.remove(&holder(ticket));
+            ["fenced", _, "the", "replica", "of", "slice", _, "under", "token", token, ..] => {
+                decisions.replicas.remove(&replica(token));
                 return Some(());
             }
             ["epoch", epoch, step @ ..] => (epoch.parse().ok()?, step),
@@ -86,13 +87,13 @@ pub(crate) fn see_log_line(leader: &str, line: &str) -> Option<()> {
                 "writer",
                 writer,
                 "of",
-                "holder",
+                "replica",
                 hold,
             ] => {
                 let what = format!("job {job}'s {} of epoch {epoch}", piece.join(" "));
                 require!(
-                    decisions.holders.contains_key(&holder(hold)),
-                    "promise 3: {what} was accepted after holder {hold} was fenced off"
+                    decisions.replicas.contains_key(&replica(hold)),
+                    "promise 3: {what} was accepted after replica {hold} was fenced off"
                 );
                 let result = (digest.to_string(), writer.to_string());
                 let (run, name) = (decisions.present_run(leader, job, epoch), piece.join(" "));
@@ -106,9 +107,9 @@ pub(crate) fn see_log_line(leader: &str, line: &str) -> Option<()> {
                 run.retain(|other, _| !other.starts_with(&parts));
                 run.insert(name, result);
                 if let (["class", "block", index], Some(records)) = (piece, ledger.jobs.get(&job)) {
-                    let truth = records.job.truth(epoch).zip(index.parse::<usize>().ok());
-                    let truth = truth.map(|(truth, index)| truth.blocks[index].to_string());
-                    require!(truth.as_deref() == Some(*digest), "promise 2: {what} is wrong");
+                    let oracle = records.job.oracle(epoch).zip(index.parse::<usize>().ok());
+                    let oracle = oracle.map(|(oracle, index)| oracle.blocks[index].to_string());
+                    require!(oracle.as_deref() == Some(*digest), "promise 2: {what} is wrong");
                 }
             }
             _ => return None,

@@ -21,13 +21,13 @@ pub(crate) use decisions::see_log_line;
 pub(crate) use recovery::{check_recovery, checkpoint, keeps_checkpoints};
 use rotamax_base::Digest;
 use rotamax_wire::{
-    JobId, Object, SavedBlock, Span,
+    JobId, NormalizerShard, Object, SavedBlock,
     record::{DataRecord, Progress},
 };
-pub(crate) use sessions::{see_order, see_report};
+pub(crate) use sessions::{see_command, see_report};
 pub(crate) use transactions::check_transaction;
 
-use crate::{TinyJob, diary::require, world::disk};
+use crate::{TinyJob, trace::require, world::disk};
 
 /// What etcd holds about one job.
 #[derive(Clone)]
@@ -39,9 +39,9 @@ pub struct JobRecords {
     pub data: Option<DataRecord>,
     /// By epoch and page.
     pages: BTreeMap<(u32, u32), Vec<SavedBlock>>,
-    pub normalizers: BTreeMap<u32, Vec<Span>>,
+    pub normalizers: BTreeMap<u32, Vec<NormalizerShard>>,
     pub schedule: Option<Object>,
-    /// The holders of each slice, in the order in which class blocks visit them.
+    /// The replicas of each slice, in the order in which class blocks visit them.
     pub slices: Vec<Vec<usize>>,
     /// The digests of `kept`, as of the last transaction.
     needed: BTreeSet<Digest>,
@@ -75,7 +75,7 @@ impl JobRecords {
         let mut kept = self.inputs();
         kept.extend(self.schedule);
         kept.extend(epochs.flat_map(|epoch| self.blocks(epoch)).map(|block| block.object));
-        kept.extend(self.normalizers.values().flatten().map(|span| span.object));
+        kept.extend(self.normalizers.values().flatten().map(|shard| shard.object));
         kept
     }
 

@@ -9,7 +9,7 @@ use std::{cell::RefCell, collections::BTreeMap};
 use rotamax_wire::JobId;
 
 use super::{JobRecords, LEDGER};
-use crate::diary::{self, require};
+use crate::trace::{self, require};
 
 /// etcd's records, by key.
 pub(crate) type State = BTreeMap<String, Vec<u8>>;
@@ -21,7 +21,7 @@ struct Checkpoint {
 }
 
 thread_local! {
-    /// By the number of changes. Empty unless the story has said that etcd may be lost.
+    /// By the number of changes. Empty unless the test has said that etcd may be lost.
     static CHECKPOINTS: RefCell<BTreeMap<u64, Checkpoint>> = RefCell::default();
 }
 
@@ -41,13 +41,13 @@ pub(crate) fn checkpoint(changes: u64, state: State) {
 
 /// A recovery has ended, and says that these are the records after this many changes.
 pub(crate) fn check_recovery(changes: u64, state: State) {
-    diary::count("recoveries of etcd");
+    trace::count("recoveries of etcd");
     let mut later = CHECKPOINTS.with_borrow_mut(|all| all.split_off(&changes));
     let Some(then) = later.remove(&changes) else {
-        return diary::violate(format_args!("etcd was recovered to change {changes}, long past"));
+        return trace::violate(format_args!("etcd was recovered to change {changes}, long past"));
     };
     if !later.is_empty() {
-        diary::count("recoveries of etcd that left out unseen changes");
+        trace::count("recoveries of etcd that left out unseen changes");
     }
     require!(then.state == state, "the recovered records are not those of change {changes}");
     LEDGER.with_borrow_mut(|ledger| {

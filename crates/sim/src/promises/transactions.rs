@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use super::{JobRecords, LEDGER, Ledger, decisions::Decisions, sessions::Writers};
 use crate::{
     Moment,
-    diary::{self, require},
+    trace::{self, require},
     world::disk,
 };
 
@@ -29,7 +29,7 @@ pub(crate) fn check_transaction(
 ) {
     let mut by_job: BTreeMap<JobId, Changes> = BTreeMap::new();
     for (key, value) in changes {
-        diary::note(format_args!("etcd: {} {key}", if value.is_some() { "put" } else { "delete" }));
+        trace::note(format_args!("etcd: {} {key}", if value.is_some() { "put" } else { "delete" }));
         require!(term.is_some(), "promise 3: node{node} does not lead, and has changed {key}");
         if let Key::Job(job, key) = key {
             by_job.entry(job).or_default().push((key, value));
@@ -51,15 +51,15 @@ fn written<T: DeserializeOwned>(changes: &Changes, key: JobKey) -> Option<T> {
 
 fn take_placement(records: &mut JobRecords, placement: PlacementRecord) {
     let number = |name: &NodeName| name["node".len()..].parse().expect("the simulator named it");
-    let holders = placement.slices.iter().map(|slice| slice.holders.iter().map(number).collect());
-    records.slices = holders.collect();
-    diary::count(match records.slices.len() {
+    let replicas = placement.slices.iter().map(|slice| slice.replicas.iter().map(number).collect());
+    records.slices = replicas.collect();
+    trace::count(match records.slices.len() {
         1 => "placements: of 1 slice",
         2..=3 => "placements: of 2 or 3 slices",
         _ => "placements: of 4 or more slices",
     });
-    if records.slices.len() > 1 && records.slices.iter().any(|holders| holders.len() > 1) {
-        diary::count("placements: of several slices with several holders");
+    if records.slices.len() > 1 && records.slices.iter().any(|replicas| replicas.len() > 1) {
+        trace::count("placements: of several slices with several replicas");
     }
 }
 
@@ -94,7 +94,7 @@ impl Step {
         }
         records.needed = records.kept().iter().map(|object| object.digest).collect();
         if changes.contains(&(JobKey::Submission, None)) {
-            diary::count("jobs: deleted");
+            trace::count("jobs: deleted");
             ledger.deleted.extend(ledger.jobs.remove_entry(&id));
         }
     }
@@ -108,7 +108,7 @@ impl Step {
         if let Some((other, _)) =
             earlier.find(|(_, it)| Rc::ptr_eq(&it.job, &ledger.expected[index]))
         {
-            diary::violate(format_args!("one submission made job {other}, and then job {id}"));
+            trace::violate(format_args!("one submission made job {other}, and then job {id}"));
         }
         let uploads = match submission.source {
             Source::Uploaded(pieces) => pieces.into_iter().map(|(_, object)| object).collect(),
@@ -128,7 +128,7 @@ impl Step {
         };
         self.check_saved(&records, "its submission", records.uploads.iter().copied());
         ledger.jobs.insert(id, records);
-        diary::count("jobs: submitted");
+        trace::count("jobs: submitted");
         Moment::Submitted.announce(self.node);
     }
 
@@ -147,7 +147,7 @@ impl Step {
                 }
                 JobKey::Normalizers(epoch) => {
                     records.normalizers.insert(epoch, parse(value));
-                    let objects = records.normalizers[&epoch].iter().map(|span| span.object);
+                    let objects = records.normalizers[&epoch].iter().map(|shard| shard.object);
                     self.check_saved(
                         records,
                         &format!("the normalizers of epoch {epoch}"),
@@ -196,7 +196,7 @@ impl Step {
             for (index, block) in records.blocks(epoch).enumerate() {
                 require!(
                     block.writer.term == self.term && writers.has_written(block),
-                    "promise 3: job {id} committed class block {index} of epoch {epoch} from ticket \
+                    "promise 3: job {id} committed class block {index} of epoch {epoch} from token \
                      {}, which had been fenced off",
                     block.writer
                 );
@@ -213,44 +213,44 @@ impl Step {
             self.check_commit(records, epoch, written(changes, JobKey::Epoch(epoch)));
         }
         if new.shape.is_some() && old.shape.is_none() {
-            diary::count("jobs: admitted");
+            trace::count("jobs: admitted");
         }
         if new.cancelled && !old.cancelled {
-            diary::count("jobs: cancelled");
+            trace::count("jobs: cancelled");
         }
         if let (None, Some(error)) = (&old.failure, &new.failure) {
-            let refused = error.kind == ErrorKind::NoRoom && old.shape.is_none();
-            let bereft = error.kind == ErrorKind::NotFound && records.has_lost_input();
-            require!(refused || bereft, "job {id} failed for no good reason: {error}");
-            diary::count(if refused { "jobs: refused" } else { "jobs: failed, data destroyed" });
+            let refused = error.kind == ErrorKind::NoCapacity && old.shape.is_none();
+            let has_lost_input = error.kind == ErrorKind::NotFound && records.has_lost_input();
+            require!(refused || has_lost_input, "job {id} failed for no good reason: {error}");
+            trace::count(if refused { "jobs: refused" } else { "jobs: failed, data destroyed" });
         }
     }
 
     fn check_commit(&self, records: &JobRecords, epoch: u32, view: Option<EpochView>) {
         let id = self.id;
-        let Some((view, truth)) = view.zip(records.job.truth(epoch)) else {
-            return diary::violate(format_args!("job {id} has no record of its epoch {epoch}"));
+        let Some((view, oracle)) = view.zip(records.job.oracle(epoch)) else {
+            return trace::violate(format_args!("job {id} has no record of its epoch {epoch}"));
         };
         require!(
-            records.blocks(epoch).map(|block| &block.object.digest).eq(&truth.blocks)
-                && (view.fingerprint, view.loss) == (truth.fingerprint, truth.loss),
+            records.blocks(epoch).map(|block| &block.object.digest).eq(&oracle.blocks)
+                && (view.fingerprint, view.loss) == (oracle.fingerprint, oracle.loss),
             "promise 2: epoch {epoch} of job {id} is not the reference's"
         );
-        let spans = records.normalizers.get(&epoch).into_iter().flatten();
+        let shards = records.normalizers.get(&epoch).into_iter().flatten();
         require!(
-            spans
-                .flat_map(|span| span.blocks.clone())
+            shards
+                .flat_map(|shard| shard.blocks.clone())
                 .eq(0..records.job.example_blocks.len() as u32),
             "promise 1: epoch {epoch} of job {id} lacks normalizers"
         );
         let blocks = records.blocks(epoch).map(|block| block.object);
         self.check_saved(records, &format!("the blocks of epoch {epoch}"), blocks);
-        diary::count("epochs committed");
+        trace::count("epochs committed");
         if records.job.has_split_laps {
-            diary::count("epochs committed with split laps");
+            trace::count("epochs committed with split laps");
         }
         if epoch == records.job.epochs() {
-            diary::count("jobs: done");
+            trace::count("jobs: done");
         }
         Moment::AfterCommit.announce(self.node);
     }

@@ -13,13 +13,14 @@ use std::time::Duration;
 use self::workload::Workload;
 use crate::{
     Cluster, Run,
-    diary::{self, count_of, require},
     random::{below, chance, pick, within},
-    simulate, world,
+    simulate,
+    trace::{self, count_of, require},
+    world,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Plot {
+enum ScenarioKind {
     /// Nothing goes wrong, so nothing may be refused or go unanswered.
     Calm,
     /// The cluster is too small for the job, which it must refuse.
@@ -67,26 +68,30 @@ enum Jobs {
 async fn play(nodes: usize, kind: Jobs) {
     let always_tight = kind == Jobs::Bulky;
     let hosts = if chance(0.25) { within(2..=nodes as u32) as usize } else { nodes };
-    let plot = match below(100) {
-        0..=2 => Plot::Calm,
-        3..=13 if always_tight => Plot::Calm,
-        3 => Plot::TooSmall,
-        4..=13 if hosts > 3 => Plot::Lasting,
-        _ => Plot::Storm,
+    let scenario_kind = match below(100) {
+        0..=2 => ScenarioKind::Calm,
+        3..=13 if always_tight => ScenarioKind::Calm,
+        3 => ScenarioKind::TooSmall,
+        4..=13 if hosts > 3 => ScenarioKind::Lasting,
+        _ => ScenarioKind::Storm,
     };
-    let has_tight_disks =
-        always_tight || (matches!(plot, Plot::Calm | Plot::Storm) && chance(0.05));
+    let has_tight_disks = always_tight
+        || (matches!(scenario_kind, ScenarioKind::Calm | ScenarioKind::Storm) && chance(0.05));
     let mut jobs = match kind {
         Jobs::Usual => shapes::draw_jobs(nodes, hosts, has_tight_disks),
         Jobs::Bulky => shapes::draw_bulky_jobs(nodes, hosts),
         Jobs::Text => shapes::draw_text_jobs(nodes, hosts),
     };
     let mut plans = shapes::draw_nodes(nodes, hosts);
-    if plot == Plot::TooSmall {
+    if scenario_kind == ScenarioKind::TooSmall {
         jobs.truncate(1);
         shapes::starve(&mut plans, &jobs[0]);
     } else if chance(0.7) {
-        shapes::squeeze_memory(&mut plans, &jobs, if plot == Plot::Lasting { 2 } else { 0 });
+        shapes::squeeze_memory(
+            &mut plans,
+            &jobs,
+            if scenario_kind == ScenarioKind::Lasting { 2 } else { 0 },
+        );
     }
     let has_shared_folder = !has_tight_disks || chance(0.5);
     if has_tight_disks {
@@ -94,23 +99,26 @@ async fn play(nodes: usize, kind: Jobs) {
         shapes::squeeze_disks(&mut plans, &jobs, sizes, has_shared_folder);
     }
     world::set_latency(Duration::from_millis(pick(&[1, 5, 40])));
-    jobs.iter().for_each(|job| diary::note(format_args!("{:?}", job.plan)));
-    plans.iter().for_each(|plan| diary::note(format_args!("{plot:?}: {plan:?}")));
+    jobs.iter().for_each(|job| trace::note(format_args!("{:?}", job.plan)));
+    plans.iter().for_each(|plan| trace::note(format_args!("{scenario_kind:?}: {plan:?}")));
     let cluster = Cluster::start(plans).await;
-    let workload = Workload::new(&cluster, jobs, plot == Plot::Calm, has_shared_folder);
-    match plot {
-        Plot::Calm | Plot::TooSmall => workload.run().await,
-        Plot::Lasting => trouble::outlast(&cluster, workload.run()).await,
-        Plot::Storm => futures::join!(workload.run(), trouble::storm(&cluster)).0,
+    let workload =
+        Workload::new(&cluster, jobs, scenario_kind == ScenarioKind::Calm, has_shared_folder);
+    match scenario_kind {
+        ScenarioKind::Calm | ScenarioKind::TooSmall => workload.run().await,
+        ScenarioKind::Lasting => trouble::outlast(&cluster, workload.run()).await,
+        ScenarioKind::Storm => futures::join!(workload.run(), trouble::storm(&cluster)).0,
     }
     if chance(0.005) {
         cluster.come_to_a_long_rest().await
     } else {
         cluster.come_to_rest().await
     }
-    match plot {
-        Plot::Calm => require!(count_of("jobs: refused") == 0, "a job that fits was refused"),
-        Plot::TooSmall => {
+    match scenario_kind {
+        ScenarioKind::Calm => {
+            require!(count_of("jobs: refused") == 0, "a job that fits was refused")
+        }
+        ScenarioKind::TooSmall => {
             require!(count_of("jobs: admitted") == 0, "promise 5: the job cannot fit")
         }
         _ => {}

@@ -2,7 +2,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use rotamax_planner::{Booking, Needs, Taken, Verdict, admit};
+use rotamax_planner::{Needs, Reservation, Taken, Verdict, admit};
 use rotamax_wire::NodeSpec;
 
 use crate::{
@@ -50,7 +50,7 @@ fn draw_and_adjust(
         block_width: pick(&[1, 2, 4]),
         exact: false,
         part_rows: chance(0.3).then(|| within(1..=8).into()),
-        rings: chance(0.5).then(|| within(1..=nodes.min(3))),
+        replicas_per_slice: chance(0.5).then(|| within(1..=nodes.min(3))),
         replicas: if hosts > 2 && chance(0.15) { 3 } else { 2 },
         keep_epochs: chance(0.25),
         user: pick(&["ada", "bo"]),
@@ -84,7 +84,7 @@ pub fn draw_nodes(count: usize, hosts: usize) -> Vec<NodePlan> {
     let (zones, threads) = (pick(&[0, 0, 2, 3]), pick(&[1, 1, 2, 4]));
     let (is_uneven, skew) = (chance(0.3), pick(&[0.0, 0.01, 0.3]));
     let longest_work = Duration::from_millis(pick(&[2, 30, 30, 150]));
-    let mut plans = NodePlan::roomy(count);
+    let mut plans = NodePlan::large(count);
     for (index, plan) in plans.iter_mut().enumerate() {
         plan.host = index % hosts;
         plan.zone = plan.host.checked_rem(zones);
@@ -99,14 +99,15 @@ pub fn draw_nodes(count: usize, hosts: usize) -> Vec<NodePlan> {
 /// admitted for any of the jobs.
 pub fn squeeze_memory(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], spare: usize) {
     let usable = plans.len() - spare;
-    let ring_length = 1 + below(usable).max(below(usable));
-    let mut least = NodePlan { seat_bytes: 0, ..plans[0].clone() };
+    let slice_count = 1 + below(usable).max(below(usable));
+    let mut least = NodePlan { slice_budget: 0, ..plans[0].clone() };
     for job in jobs {
-        let members = ring_length.min(plans.len() / job.plan.rings.unwrap_or(1) as usize);
-        least.seat_bytes = least.seat_bytes.max(job.needs.footprint.least_seat_bytes());
-        let ring = |plan: &NodePlan| std::iter::repeat_n(plan.memory_bytes(), members);
-        while job.needs.footprint.ring_length(ring(&least)).is_none() {
-            least.seat_bytes += 16;
+        let members =
+            slice_count.min(plans.len() / job.plan.replicas_per_slice.unwrap_or(1) as usize);
+        least.slice_budget = least.slice_budget.max(job.needs.footprint.least_slice_budget_bytes());
+        let memories = |plan: &NodePlan| std::iter::repeat_n(plan.memory_bytes(), members);
+        while job.needs.footprint.slice_count(memories(&least)).is_none() {
+            least.slice_budget += 16;
         }
     }
     let halves: &[u64] = if chance(0.3) { &[2, 2, 3, 6] } else { &[2] };
@@ -114,7 +115,7 @@ pub fn squeeze_memory(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], spare: usize
     let overhead =
         jobs.iter().map(|job| job.needs.footprint.least_overhead_bytes()).max().unwrap_or(0);
     for plan in plans {
-        plan.seat_bytes = overhead + (least.seat_bytes - overhead) * pick(halves) / 2;
+        plan.slice_budget = overhead + (least.slice_budget - overhead) * pick(halves) / 2;
     }
 }
 
@@ -130,14 +131,18 @@ pub fn squeeze_disks(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], sizes: &[u64]
     let mut all_fit = |disk_bytes| {
         specs.iter_mut().zip(&sizes).for_each(|(spec, size)| spec.disk_bytes = size * disk_bytes);
         let nodes = Vec::from_iter(&specs);
-        let most = |job: &Rc<TinyJob>| Booking {
-            working_bytes: ways(job).map(|it| it.booking(&nodes).working_bytes).max().unwrap_or(0),
-            ..job.needs.booking(&nodes)
+        let most = |job: &Rc<TinyJob>| Reservation {
+            working_bytes: ways(job)
+                .map(|it| it.reservation(&nodes).working_bytes)
+                .max()
+                .unwrap_or(0),
+            ..job.needs.reservation(&nodes)
         };
         jobs.iter().all(|job| {
             let others = jobs.iter().filter(|other| !Rc::ptr_eq(other, job));
-            let booked = others.map(most).fold(Booking::default(), Booking::and);
-            ways(job).all(|it| admit(&it, &nodes, Taken { booked, now_bytes: 0 }) == Verdict::Fits)
+            let reserved = others.map(most).fold(Reservation::default(), Reservation::and);
+            ways(job)
+                .all(|it| admit(&it, &nodes, Taken { reserved, now_bytes: 0 }) == Verdict::Fits)
         })
     };
     let mut disk_bytes = 256;
@@ -155,7 +160,7 @@ pub fn starve(plans: &mut [NodePlan], job: &TinyJob) {
     let of_memory = chance(0.5);
     for plan in plans {
         if of_memory {
-            plan.seat_bytes = layout.runner_bytes() + shape.data_bytes() / count;
+            plan.slice_budget = layout.runner_bytes() + shape.data_bytes() / count;
         } else {
             plan.disk_bytes = 2 * (shape.data_bytes() + weights_bytes - 1) / count;
         }

@@ -5,18 +5,18 @@ use std::time::Duration;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 
 use crate::{
-    Cluster, Weather, diary,
+    Cluster, FaultRates,
     faults::{FAULTS, Fault, LASTING, any_duration, take_aim},
     promises,
     random::{self, chance, pick, within},
-    sleep,
+    sleep, trace,
 };
 
 pub async fn outlast(cluster: &Cluster, users: impl Future<Output = ()>) {
     let users = users.shared();
     let fault = async {
         let node = take_aim(cluster).await;
-        diary::count("faults that lasted until the jobs were done");
+        trace::count("faults that lasted until the jobs were done");
         let fault = pick(&LASTING);
         let finish = async {
             users.clone().await;
@@ -36,7 +36,7 @@ pub async fn storm(cluster: &Cluster) {
     let sometimes = |most: f64| if chance(0.25) { most * random::fraction() } else { 0.0 };
     // A large cluster sends many more messages in an epoch, so it can bear fewer faults in each.
     let per_message = 0.02 / cluster.nodes().len() as f64;
-    let weather = Weather {
+    let fault_rates = FaultRates {
         stall: sometimes(per_message),
         reset: sometimes(per_message),
         flipped_bit: sometimes(per_message),
@@ -45,16 +45,16 @@ pub async fn storm(cluster: &Cluster) {
         unknown_outcome: sometimes(0.2),
         stale_peek: sometimes(0.5),
     };
-    diary::note(format_args!("{weather:?}"));
-    weather.begin();
+    trace::note(format_args!("{fault_rates:?}"));
+    fault_rates.begin();
     let kinds: Vec<_> = (0..pick(&[1, 2, 3, 8])).map(|_| pick(&FAULTS)).collect();
     let mut striking = FuturesUnordered::new();
     for _ in 0..within(1..=8) {
         let node = while_driving(&mut striking, take_aim(cluster)).await;
         let (fault, name) = pick(&kinds);
-        diary::count(name);
+        trace::count(name);
         if promises::unfinished_job().is_some() {
-            diary::count("faults while a job was running");
+            trace::count("faults while a job was running");
         }
         let duration = any_duration();
         striking.push(fault.strike(cluster, node, duration, sleep(duration)));
@@ -63,8 +63,8 @@ pub async fn storm(cluster: &Cluster) {
         }
     }
     while striking.next().await.is_some() {}
-    Weather::default().begin();
-    diary::note(format_args!("everything is healed"));
+    FaultRates::default().begin();
+    trace::note(format_args!("everything is healed"));
 }
 
 /// Runs `work`, and meanwhile the faults that are under way.

@@ -10,10 +10,10 @@ use tempfile::TempDir;
 
 use crate::{
     Cluster, JobRecords, TinyJob,
-    diary::{self, require},
     promises::{job_ids, records},
     random::{self, below, chance, pick, within},
     sleep,
+    trace::{self, require},
 };
 
 pub struct Workload {
@@ -63,7 +63,7 @@ impl Workload {
         for _ in 0..40 {
             let is_done = |it: &JobRecords| it.progress.committed_epoch == first.epochs();
             if let Some(parent) = find_job(|it| Rc::ptr_eq(&it.job, first) && is_done(it)) {
-                diary::count("jobs: warm starts");
+                trace::count("jobs: warm starts");
                 return Some(parent);
             }
             sleep(Duration::from_millis(500)).await;
@@ -83,9 +83,9 @@ impl Workload {
 
     /// Under faults any request may fail. It is the answers that are checked.
     fn decline(&self, what: &'static str, error: &Error) {
-        diary::note(format_args!("{what}: {error}"));
-        diary::count(what);
-        require!(!self.is_calm || error.kind == ErrorKind::NotFound, "in calm weather: {error}");
+        trace::note(format_args!("{what}: {error}"));
+        trace::count(what);
+        require!(!self.is_calm || error.kind == ErrorKind::NotFound, "without faults: {error}");
     }
 
     async fn follow(&self, job: JobId, epochs: u32) {

@@ -12,8 +12,8 @@ use rotamax_runtime::{Disk, NewFile, OpenFile};
 use rotamax_wire::{Durability, StoredCopy, Term};
 use rotamax_worker::CopyFile;
 
-use super::{Weather, etcd};
-use crate::{Moment, diary, promises, random};
+use super::{FaultRates, etcd};
+use crate::{Moment, promises, random, trace};
 
 /// One name of a file.
 #[derive(Clone)]
@@ -224,7 +224,7 @@ pub fn flip_bit_in(node: usize, name: &str) {
     });
 }
 
-/// `NoRoom` is a disk that something other than the node has filled. `None` mends it.
+/// `NoCapacity` is a disk that something other than the node has filled. `None` mends it.
 pub fn fail_writes(node: usize, kind: Option<ErrorKind>) {
     with(node, |drive| drive.write_error = kind);
 }
@@ -281,7 +281,7 @@ impl Disk for Folder {
 
     fn punch_holes(&self, name: &str, ranges: &[Range<u64>]) -> Result<()> {
         check_writable(self.0)?;
-        diary::count("packs trimmed");
+        trace::count("packs trimmed");
         let harmed = with(self.0, |drive| {
             let inode = drive.files.0.get(name).ok_or_else(|| not_found(name))?.inode;
             drive.files.1.entry(inode).or_default().extend_from_slice(ranges);
@@ -293,7 +293,7 @@ impl Disk for Folder {
             Ok::<_, Error>(harmed.map(|(name, _)| name.clone()))
         })?;
         if let Some(name) = harmed {
-            diary::violate(format_args!("promise 1: node{} punched a hole in {name}", self.0));
+            trace::violate(format_args!("promise 1: node{} punched a hole in {name}", self.0));
         }
         Ok(())
     }
@@ -332,7 +332,7 @@ impl NewFile for Unnamed {
             return Err(error);
         }
         if names.len() > 1 {
-            diary::count("packs written");
+            trace::count("packs written");
         }
         named.for_each(|(name, file)| add_name(self.node, name, file));
         Ok(())
@@ -347,8 +347,8 @@ fn check_writable(node: usize) -> Result<()> {
 }
 
 fn check_fsync(durable: bool) -> Result<()> {
-    if durable && random::chance(Weather::now().failed_fsync) {
-        diary::count("weather: failed fsyncs");
+    if durable && random::chance(FaultRates::now().failed_fsync) {
+        trace::count("small fault: failed fsyncs");
         return Err(Error::new(ErrorKind::Io, "fsync failed"));
     }
     Ok(())

@@ -10,21 +10,21 @@ use rotamax_runtime::{
     Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict, async_trait,
 };
 use rotamax_wire::{
-    History, Position, Term,
+    LogPosition, RecordLineage, Term,
     pages::Pages,
     record::{JobKey, Key},
 };
-use rotamax_worker::{ALARM_KEY, HISTORY_KEY, LEADER_KEY, STATE_PREFIX};
+use rotamax_worker::{ALARM_KEY, LEADER_KEY, LINEAGE_KEY, STATE_PREFIX};
 
 use super::{
-    Weather,
+    FaultRates,
     executor::{Process, now, sleep, within},
     latency,
     network::{ETCD, carries},
 };
-use crate::{Moment, diary, promises, random};
+use crate::{Moment, promises, random, trace};
 
-const PATIENCE: Duration = Duration::from_millis(2500);
+const TIMEOUT: Duration = Duration::from_millis(2500);
 /// The defaults of etcd's `--max-request-bytes` and `--max-txn-ops`.
 const MAX_REQUEST_BYTES: usize = 1536 << 10;
 const MAX_OPERATIONS: usize = 128;
@@ -58,7 +58,7 @@ struct Store {
     /// This node's transactions fail, though its other calls work.
     refused: Option<usize>,
     /// The records' position after their last change, even if etcd has lost it since.
-    position: Option<Position>,
+    position: Option<LogPosition>,
 }
 
 thread_local! {
@@ -97,7 +97,7 @@ pub struct Snapshot {
 /// Call it before etcd is restored or erased: the checker then starts to keep what it will need.
 pub fn snapshot() -> Snapshot {
     STORE.with_borrow(|store| {
-        promises::checkpoint(store.position.map_or(0, Position::changes), store.state());
+        promises::checkpoint(store.position.map_or(0, LogPosition::changes), store.state());
         let leases = store.leases.iter().map(|(&id, lease)| (id, lease.ttl)).collect();
         Snapshot { revision: store.revision, keys: store.keys.clone(), leases }
     })
@@ -105,7 +105,7 @@ pub fn snapshot() -> Snapshot {
 
 /// Every member is restored from the snapshot. Requests on their way reach the restored etcd.
 pub fn restore(Snapshot { revision, keys, leases }: Snapshot) {
-    diary::note(format_args!("FAULT etcd goes back to revision {revision}"));
+    trace::note(format_args!("FAULT etcd goes back to revision {revision}"));
     STORE.with_borrow_mut(|store| {
         (store.revision, store.keys) = (revision, keys);
         store.past.clear();
@@ -122,9 +122,9 @@ pub fn erase() {
     restore(Snapshot { revision: 1, keys: BTreeMap::new(), leases: Vec::new() });
 }
 
-/// Overwrites the records' history, as another version of the program might have.
-pub fn forge_history(json: &[u8]) {
-    STORE.with_borrow_mut(|store| store.keys.get_mut(HISTORY_KEY).unwrap().value = json.to_vec());
+/// Overwrites the records' lineage, as another version of the program might have.
+pub fn forge_lineage(json: &[u8]) {
+    STORE.with_borrow_mut(|store| store.keys.get_mut(LINEAGE_KEY).unwrap().value = json.to_vec());
 }
 
 /// From now on, every transaction of this node gets an error.
@@ -181,18 +181,19 @@ impl Store {
 
     /// Gives the checker a transaction. A recovery is checked as a whole, when it removes the alarm.
     fn check(&mut self, node: usize, term: Option<Term>, changes: Vec<Write>, had_alarm: bool) {
-        let history = self.keys.get(HISTORY_KEY).and_then(|it| History::from_json(&it.value).ok());
-        let position = history.map(|history| history.position());
+        let lineage =
+            self.keys.get(LINEAGE_KEY).and_then(|it| RecordLineage::from_json(&it.value).ok());
+        let position = lineage.map(|lineage| lineage.position());
         if had_alarm {
             if !self.keys.contains_key(ALARM_KEY) {
                 self.position = position;
-                promises::check_recovery(position.map_or(0, Position::changes), self.state());
+                promises::check_recovery(position.map_or(0, LogPosition::changes), self.state());
             }
             return;
         }
         promises::check_transaction(node, term.map(|term| self.term_at(term)), changes);
         // After a loss, a leader may write a little before it meets a node that knows more.
-        let follows = |new: &Position| {
+        let follows = |new: &LogPosition| {
             self.position.is_none_or(|old| old.cluster() == new.cluster() && old < *new)
         };
         if let Some(position) = position.filter(follows) {
@@ -271,7 +272,7 @@ impl Store {
             };
             let value = entry.as_ref().map(|entry| &entry.value);
             if key == LEADER_KEY && value.is_some() {
-                diary::count("elections");
+                trace::count("elections");
                 Moment::Elected.announce(from.node);
             }
             if self.keys.get(&key).map(|old| &old.value) != value {
@@ -287,14 +288,14 @@ impl Store {
     /// Replaces a reference to pages by the record that they hold.
     fn join_pages(&self, (key, value): &mut Write) {
         let Some(pages) = value.as_deref().and_then(Pages::referred_to_by) else { return };
-        diary::count("records written in pages");
+        trace::count("records written in pages");
         let read =
             |page: &Key| Some(self.keys.get(&format!("{STATE_PREFIX}{page}"))?.value.clone());
         match pages.join(read) {
             Ok(record) => *value = Some(record),
             // A recovery writes the keys in any order, and is checked as a whole.
             Err(_) if self.keys.contains_key(ALARM_KEY) => {}
-            Err(error) => diary::violate(format_args!("{key} was written before {error}")),
+            Err(error) => trace::violate(format_args!("{key} was written before {error}")),
         }
     }
 
@@ -302,7 +303,7 @@ impl Store {
         self.leases.remove(&lease);
         let held = self.keys.iter().filter(|(_, entry)| entry.lease == Some(lease));
         for key in held.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
-            diary::note(format_args!("{key} has expired"));
+            trace::note(format_args!("{key} has expired"));
             self.revision += 1;
             self.set(key, None);
         }
@@ -320,7 +321,7 @@ fn check_limits(transaction: &Transaction) -> Result<()> {
     if bytes <= MAX_REQUEST_BYTES && operations <= MAX_OPERATIONS {
         return Ok(());
     }
-    diary::violate(format_args!("etcd was sent {operations} operations of {bytes} bytes"));
+    trace::violate(format_args!("etcd was sent {operations} operations of {bytes} bytes"));
     Err(Error::unavailable("request is too large"))
 }
 
@@ -358,14 +359,14 @@ impl Session {
             sleep(latency()).await;
             let mut hold = STORE.with_borrow_mut(|store| store.hold.take_if(|_| is_transaction));
             let mut reply = Some(reply);
-            if random::chance(Weather::now().unknown_outcome) {
-                diary::count("weather: etcd requests with an unknown outcome");
+            if random::chance(FaultRates::now().unknown_outcome) {
+                trace::count("small fault: etcd requests with an unknown outcome");
                 (reply, hold) = (None, Some(random::up_to_seconds(random::pick(&[0, 1, 10]))));
             }
             sleep(hold.unwrap_or_default()).await;
             while !carries(self.node, ETCD) || STORE.with_borrow(|store| store.outages > 0) {
                 if random::chance(0.5) {
-                    return sleep(random::up_to(PATIENCE)).await;
+                    return sleep(random::up_to(TIMEOUT)).await;
                 }
                 sleep(random::up_to_seconds(6)).await;
             }
@@ -373,10 +374,10 @@ impl Session {
             sleep(latency()).await;
             match reply {
                 Some(reply) if carries(ETCD, self.node) => drop(reply.send(result)),
-                _ => sleep(random::up_to(PATIENCE)).await,
+                _ => sleep(random::up_to(TIMEOUT)).await,
             }
         });
-        let answer = within(PATIENCE, answer).await.and_then(|answer| answer.ok());
+        let answer = within(TIMEOUT, answer).await.and_then(|answer| answer.ok());
         answer.unwrap_or_else(|| Err(Error::unavailable("etcd did not answer")))
     }
 }
@@ -395,9 +396,9 @@ impl Etcd for Session {
     }
 
     async fn peek(&self, prefix: &str) -> Result<Vec<KeyValue>> {
-        let (prefix, stale) = (prefix.to_owned(), random::chance(Weather::now().stale_peek));
+        let (prefix, stale) = (prefix.to_owned(), random::chance(FaultRates::now().stale_peek));
         if stale {
-            diary::count("weather: stale reads of etcd");
+            trace::count("small fault: stale reads of etcd");
         }
         let changes = if stale { 1 + random::below(4) } else { 0 };
         self.call(false, move |store| Ok(store.read(&prefix, changes))).await

@@ -20,7 +20,7 @@ use futures::future::{BoxFuture, Either, LocalBoxFuture, select};
 use rotamax_runtime::Runtime;
 use slab::Slab;
 
-use crate::{diary, random};
+use crate::{random, trace};
 
 /// This many steps at one instant are a loop that never waits.
 const MOST_STEPS_AT_ONCE: u32 = 5_000_000;
@@ -80,7 +80,7 @@ struct Executor {
     running: usize,
     /// When the blocking work that is now running is taken to have begun.
     work_began: Option<Duration>,
-    story_is_over: bool,
+    test_is_over: bool,
 }
 
 thread_local! {
@@ -114,18 +114,18 @@ impl Executor {
     }
 }
 
-/// Runs until `story` ends or a promise is broken. Returns the simulated time that took.
-pub fn run(story: impl Future<Output = ()> + 'static) -> Duration {
+/// Runs until `test` ends or a promise is broken. Returns the simulated time that took.
+pub fn run(test: impl Future<Output = ()> + 'static) -> Duration {
     EXECUTOR.take();
     Process::new("world".to_owned(), 1.0, Duration::from_millis(1));
     Process::WORLD.spawn(async {
-        story.await;
-        with(|executor| executor.story_is_over = true);
+        test.await;
+        with(|executor| executor.test_is_over = true);
     });
     if let Err(panic) = catch_unwind(AssertUnwindSafe(step_to_the_end)) {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied());
-        diary::violate(format_args!("panic: {}", text.unwrap_or("with no message")));
+        trace::violate(format_args!("panic: {}", text.unwrap_or("with no message")));
         // Their destructors might meet a poisoned lock.
         std::mem::forget(with(|executor| std::mem::take(&mut executor.tasks)));
     }
@@ -137,9 +137,9 @@ pub fn run(story: impl Future<Output = ()> + 'static) -> Duration {
 
 fn step_to_the_end() {
     let mut steps_at_once = 0;
-    while !with(|executor| executor.story_is_over) && !diary::is_violated() {
+    while !with(|executor| executor.test_is_over) && !trace::is_violated() {
         steps_at_once += 1;
-        diary::require!(steps_at_once < MOST_STEPS_AT_ONCE, "{} is spinning", running_name());
+        trace::require!(steps_at_once < MOST_STEPS_AT_ONCE, "{} is spinning", running_name());
         if let Some((signal, future)) = with(Executor::next_ready) {
             poll(signal, future);
         } else if let Some(((at, _), waker)) = with(|executor| executor.timers.pop_first()) {
@@ -148,7 +148,7 @@ fn step_to_the_end() {
             }
             waker.wake();
         } else {
-            diary::violate("nothing is left to run");
+            trace::violate("nothing is left to run");
         }
     }
 }
@@ -302,7 +302,7 @@ impl Runtime for Process {
     }
 
     /// The work runs in an instant, at the end of the time that it is taken to need. Its first
-    /// look at the clock shows the start of that time, so that it can measure a node's pace.
+    /// look at the clock shows the start of that time, so that it can measure a node's throughput.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         let mut work = Some(work);
         self.spawn_steps(Box::new(move || {
@@ -330,6 +330,6 @@ impl Runtime for Process {
     }
 
     fn note_panic(&self, panic: &rotamax_base::Panic) {
-        diary::violate(format_args!("panic: {}", panic.message()));
+        trace::violate(format_args!("panic: {}", panic.message()));
     }
 }

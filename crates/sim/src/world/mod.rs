@@ -9,7 +9,7 @@ use std::{cell::Cell, time::Duration};
 
 /// Small faults that can strike any message or file. Each `f64` is a probability.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Weather {
+pub struct FaultRates {
     /// A message is held up for seconds, and other connections overtake it.
     pub stall: f64,
     pub reset: f64,
@@ -23,36 +23,36 @@ pub struct Weather {
 }
 
 thread_local! {
-    static WEATHER: Cell<Weather> = Cell::default();
+    static FAULT_RATES: Cell<FaultRates> = Cell::default();
     static LATENCY: Cell<Duration> = Cell::default();
 }
 
-impl Weather {
+impl FaultRates {
     pub fn begin(self) {
-        WEATHER.set(self);
+        FAULT_RATES.set(self);
     }
 
     fn now() -> Self {
-        WEATHER.get()
+        FAULT_RATES.get()
     }
 }
 
-/// The longest that a message takes in fair weather.
+/// The longest that a message takes when there are no faults.
 pub fn set_latency(longest: Duration) {
     LATENCY.set(longest);
 }
 
 fn latency() -> Duration {
-    let stall = crate::random::chance(Weather::now().stall);
+    let stall = crate::random::chance(FaultRates::now().stall);
     if stall {
-        crate::diary::count("weather: stalled messages");
+        crate::trace::count("small fault: stalled messages");
     }
     let longest = if stall { Duration::from_secs(6) } else { LATENCY.get() };
     Duration::from_micros(20) + crate::random::up_to(longest)
 }
 
 pub fn reset() {
-    Weather::default().begin();
+    FaultRates::default().begin();
     set_latency(Duration::from_millis(2));
     disk::reset();
     etcd::reset();

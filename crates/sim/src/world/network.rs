@@ -21,14 +21,14 @@ use slab::Slab;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::{
-    Weather,
+    FaultRates,
     executor::{Process, Sleep, now, sleep},
     latency,
 };
 use crate::{
-    Moment, diary,
-    promises::{see_order, see_report},
-    random,
+    Moment,
+    promises::{see_command, see_report},
+    random, trace,
 };
 
 pub const CLIENTS: usize = usize::MAX;
@@ -125,7 +125,7 @@ impl Connection {
                 0 => postcard::from_bytes(body)
                     .into_iter()
                     .for_each(|it| see_report(self.ends[1], it)),
-                _ => postcard::from_bytes(body).into_iter().for_each(see_order),
+                _ => postcard::from_bytes(body).into_iter().for_each(see_command),
             }
         }
         unread.drain(..start);
@@ -229,7 +229,7 @@ impl Network for Interface {
         while !NET.with_borrow(answers) {
             sleep(Duration::from_secs(1)).await;
         }
-        let recording = random::chance(Weather::now().replay).then(Vec::new);
+        let recording = random::chance(FaultRates::now().replay).then(Vec::new);
         let socket = open(self.0, server, recording);
         Ok(Box::new(socket.ok_or_else(|| Error::unavailable("connection refused"))?))
     }
@@ -280,7 +280,7 @@ async fn replay([caller, server]: [usize; 2], mut sent: Vec<u8>) {
     }
     sleep(random::up_to_seconds(4)).await;
     if let Some(socket) = open(caller, server, None) {
-        diary::count("weather: replayed connections");
+        trace::count("small fault: replayed connections");
         socket.send(sent);
         sleep(random::up_to_seconds(2)).await;
     }
@@ -298,14 +298,14 @@ impl Socket {
     }
 
     fn send(&self, mut bytes: Vec<u8>) {
-        let (weather, arrival) = (Weather::now(), now() + latency());
-        diary::trace(arrival.as_nanos() as u64 ^ (bytes.len() as u64) << 44);
+        let (fault_rates, arrival) = (FaultRates::now(), now() + latency());
+        trace::trace(arrival.as_nanos() as u64 ^ (bytes.len() as u64) << 44);
         self.with(|connection| {
             if let (Some(recording), 0) = (&mut connection.recording, self.side) {
                 recording.extend(&bytes);
             }
-            if random::chance(weather.flipped_bit) {
-                diary::count("weather: bits flipped on the wire");
+            if random::chance(fault_rates.flipped_bit) {
+                trace::count("small fault: bits flipped on the wire");
                 let at = random::below(bytes.len());
                 bytes[at] ^= 1 << random::below(8);
             }
@@ -314,8 +314,8 @@ impl Socket {
                 pipe.queue.push_back((arrival, bytes));
                 pipe.reader.take().into_iter().for_each(Waker::wake);
             }
-            if random::chance(weather.reset) {
-                diary::count("weather: connections reset");
+            if random::chance(fault_rates.reset) {
+                trace::count("small fault: connections reset");
                 connection.pipes.iter_mut().for_each(|pipe| pipe.reset(now() + latency()));
             }
         });

@@ -6,7 +6,7 @@
 
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_runtime::{Compare, Operation, Transaction};
-use rotamax_wire::{History, NodeName, Position, Term};
+use rotamax_wire::{LogPosition, NodeName, RecordLineage, Term};
 use serde::{Deserialize, Serialize};
 
 use super::Records;
@@ -24,8 +24,8 @@ pub(super) const WAITING_PREFIX: &str = "rotamax/recovery/nodes/";
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Alarm {
     /// The node that knows more than etcd, and its position.
-    pub(super) witness: NodeName,
-    pub(super) position: Position,
+    pub(super) reporting_node: NodeName,
+    pub(super) position: LogPosition,
     reason: String,
 }
 
@@ -34,16 +34,17 @@ impl Alarm {
     /// unless these records have never had a job: then they were most likely begun in an emptied etcd.
     pub fn check(
         node: &NodeName,
-        position: Option<Position>,
+        position: Option<LogPosition>,
         records: &Records,
-        history: &History,
+        lineage: &RecordLineage,
     ) -> Result<(), Self> {
-        let is_known = |it: &Position| history.contains(*it) || history.has_replaced(it.cluster());
+        let is_known =
+            |it: &LogPosition| lineage.contains(*it) || lineage.has_replaced(it.cluster());
         let Some(position) = position.filter(|it| !is_known(it)) else { return Ok(()) };
-        let reason = if position.cluster() == history.position().cluster() {
+        let reason = if position.cluster() == lineage.position().cluster() {
             format!(
                 "etcd has gone back: its records are at change {}, and lack change {} that {node} has seen",
-                history.position().changes(),
+                lineage.position().changes(),
                 position.changes()
             )
         } else if records.have_had_jobs() {
@@ -53,13 +54,13 @@ impl Alarm {
                 "etcd is empty: it has no records of the cluster that the disk of {node} belongs to"
             )
         };
-        Err(Self { witness: node.clone(), position, reason })
+        Err(Self { reporting_node: node.clone(), position, reason })
     }
 
     /// For a node that has served a later term than the one that etcd says is the present one.
-    pub(super) fn for_later_term(node: &NodeName, term: Term, position: Position) -> Self {
+    pub(super) fn for_later_term(node: &NodeName, term: Term, position: LogPosition) -> Self {
         let reason = format!("etcd has gone back: it lacks term {term}, which {node} has served");
-        Self { witness: node.clone(), position, reason }
+        Self { reporting_node: node.clone(), position, reason }
     }
 
     /// What operators and clients are told.

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 
 use rotamax_base::{Error, Result};
 use rotamax_runtime::{Disk, NewFile, OpenFile};
-use rotamax_wire::{DiskPositions, Position};
+use rotamax_wire::{DiskPositions, LogPosition};
 
 use super::Change;
 
@@ -37,7 +37,7 @@ pub(crate) struct RecordFiles {
 struct Positions {
     known: DiskPositions,
     /// The position that the disk has, which may lag behind `known.latest`.
-    saved: Option<Position>,
+    saved: Option<LogPosition>,
     is_saving: bool,
 }
 
@@ -52,9 +52,9 @@ struct Files {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct RecordFile {
-    position: Position,
+    position: LogPosition,
     /// `None` if it has every record.
-    after: Option<Position>,
+    after: Option<LogPosition>,
     bytes: u64,
 }
 
@@ -74,7 +74,7 @@ impl RecordFile {
 }
 
 /// The later of two positions. One of another cluster wins, since the node has changed clusters.
-fn later(old: Option<Position>, new: Position) -> Position {
+fn later(old: Option<LogPosition>, new: LogPosition) -> LogPosition {
     old.filter(|old| old.cluster() == new.cluster()).map_or(new, |old| old.max(new))
 }
 
@@ -125,7 +125,7 @@ impl RecordFiles {
         for (name, bytes) in self.disk.list()? {
             let told = name.strip_prefix(POSITION_PREFIX).and_then(|text| text.parse().ok());
             let position = told.or(RecordFile::parse(&name, bytes).map(|file| file.position));
-            if position.is_some_and(|position: Position| position.cluster() != cluster) {
+            if position.is_some_and(|position: LogPosition| position.cluster() != cluster) {
                 self.disk.remove(&name)?;
             }
         }
@@ -139,7 +139,7 @@ impl RecordFiles {
     }
 
     /// Remembers a position, in memory only. It does not block.
-    pub fn note(&self, position: Position) {
+    pub fn note(&self, position: LogPosition) {
         let latest = &mut self.positions.lock().unwrap().known.latest;
         *latest = Some(later(*latest, position));
     }
@@ -162,7 +162,7 @@ impl RecordFiles {
         }))
     }
 
-    fn save_position(&self, position: Position) -> Result<()> {
+    fn save_position(&self, position: LogPosition) -> Result<()> {
         let name = format!("{POSITION_PREFIX}{position}");
         self.disk.create()?.finish(&name, true)?;
         let mut files = self.files.lock().unwrap();
@@ -187,8 +187,8 @@ impl RecordFiles {
     pub fn add(
         &self,
         mut writer: PageWriter,
-        after: Option<Position>,
-        position: Position,
+        after: Option<LogPosition>,
+        position: LogPosition,
     ) -> Result<bool> {
         writer.append(&[])?;
         let file = RecordFile { position, after, bytes: writer.bytes };

@@ -21,12 +21,12 @@ pub(crate) use replicator::Replicator;
 use rotamax_base::{Error, Result};
 use rotamax_runtime::KeyValue;
 use rotamax_wire::{
-    History,
+    RecordLineage,
     record::{ClusterRecord, Key},
     versions::RECORDS,
 };
 
-use crate::election::{HISTORY_KEY, STATE_PREFIX};
+use crate::election::{LINEAGE_KEY, STATE_PREFIX};
 
 /// Below etcd's default limits of 128 operations and 1.5 MiB in one request.
 const PAGE_CHANGES: usize = 100;
@@ -40,8 +40,8 @@ fn into_pages(changes: impl IntoIterator<Item = Change>) -> Vec<Vec<Change>> {
     let (mut pages, mut page_bytes) = (Vec::<Vec<Change>>::new(), 0);
     for change in changes {
         let bytes = change.1.as_ref().map_or(0, |value| value.len());
-        let has_room = page_bytes + bytes <= PAGE_BYTES;
-        match pages.last_mut().filter(|page| has_room && page.len() < PAGE_CHANGES) {
+        let has_capacity = page_bytes + bytes <= PAGE_BYTES;
+        match pages.last_mut().filter(|page| has_capacity && page.len() < PAGE_CHANGES) {
             Some(page) => {
                 page.push(change);
                 page_bytes += bytes;
@@ -55,23 +55,23 @@ fn into_pages(changes: impl IntoIterator<Item = Change>) -> Vec<Vec<Change>> {
     pages
 }
 
-/// The leader's state and its history, by their etcd keys.
+/// The leader's state and its lineage, by their etcd keys.
 #[derive(Default)]
 pub(crate) struct Records(BTreeMap<String, Arc<[u8]>>);
 
 impl Records {
     /// Keeps those of `found` that are records.
     pub fn from_etcd(found: Vec<KeyValue>) -> Self {
-        let is_record = |it: &KeyValue| it.key.starts_with(STATE_PREFIX) || it.key == HISTORY_KEY;
+        let is_record = |it: &KeyValue| it.key.starts_with(STATE_PREFIX) || it.key == LINEAGE_KEY;
         Self(found.into_iter().filter(is_record).map(|it| (it.key, it.value.into())).collect())
     }
 
     /// `None` if there are no records. Records of another version are an error.
-    pub fn history(&self) -> Result<Option<History>> {
-        match self.0.get(HISTORY_KEY) {
-            Some(json) => History::from_json(json).map(Some),
+    pub fn lineage(&self) -> Result<Option<RecordLineage>> {
+        match self.0.get(LINEAGE_KEY) {
+            Some(json) => RecordLineage::from_json(json).map(Some),
             None if self.0.is_empty() => Ok(None),
-            // Version 1 had no history.
+            // Version 1 had no lineage.
             None => RECORDS.check(1).map(|()| None),
         }
     }

@@ -9,7 +9,8 @@ use futures::{StreamExt, stream};
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_runtime::{Operation, Transaction};
 use rotamax_wire::{
-    DiskPositions, History, NodeName, NodeSpec, Position, Question, RecoverOptions, Recovery,
+    ClientRequest, DiskPositions, LogPosition, NodeName, NodeSpec, RecordLineage, RecoverOptions,
+    Recovery,
 };
 
 use super::{
@@ -19,7 +20,7 @@ use super::{
 };
 use crate::{
     Node,
-    election::{Fence, HISTORY_KEY, KEY_PREFIX},
+    election::{Fence, KEY_PREFIX, LINEAGE_KEY},
 };
 
 /// How many nodes a message names.
@@ -27,15 +28,19 @@ const NAMES_SHOWN: usize = 8;
 
 /// What the nodes have said about their disks.
 #[derive(Default)]
-struct Survey {
+struct ReplicaScan {
     asked: BTreeSet<String>,
     /// Each node's address and answer.
     answers: BTreeMap<NodeName, (String, DiskPositions)>,
 }
 
-impl Survey {
+impl ReplicaScan {
     /// The replica to recover from: the latest one of this cluster, or that of the node `from`.
-    fn best(&self, cluster: u64, from: Option<&NodeName>) -> Option<(Position, &NodeName, &str)> {
+    fn best(
+        &self,
+        cluster: u64,
+        from: Option<&NodeName>,
+    ) -> Option<(LogPosition, &NodeName, &str)> {
         let answers = self.answers.iter().filter(|(name, _)| from.is_none_or(|from| from == *name));
         let replicas =
             answers.filter_map(|(name, (address, it))| Some((it.replica?, name, &**address)));
@@ -43,9 +48,9 @@ impl Survey {
     }
 
     /// Every position of this cluster that some node knows of.
-    fn known<'a>(&'a self, alarm: &'a Alarm) -> impl Iterator<Item = (&'a NodeName, Position)> {
+    fn known<'a>(&'a self, alarm: &'a Alarm) -> impl Iterator<Item = (&'a NodeName, LogPosition)> {
         let known = self.answers.iter().filter_map(|(name, (_, it))| Some((name, it.latest?)));
-        let known = known.chain([(&alarm.witness, alarm.position)]);
+        let known = known.chain([(&alarm.reporting_node, alarm.position)]);
         known.filter(|(_, position)| position.cluster() == alarm.position.cluster())
     }
 }
@@ -55,7 +60,7 @@ struct Source {
     /// `None` for etcd's own.
     node: Option<NodeName>,
     records: Records,
-    history: History,
+    lineage: RecordLineage,
 }
 
 fn nodes_in(records: &Records) -> Result<Vec<NodeSpec>> {
@@ -73,17 +78,17 @@ fn list<'a>(names: impl IntoIterator<Item = &'a NodeName>) -> String {
 }
 
 /// Why recovering from `source` might lose something. Only `--force` goes on in spite of these.
-fn objections(source: &Source, survey: &Survey, alarm: &Alarm) -> Result<Vec<Error>> {
+fn objections(source: &Source, scan: &ReplicaScan, alarm: &Alarm) -> Result<Vec<Error>> {
     let mut objections = Vec::new();
     let nodes = nodes_in(&source.records)?;
     let names = nodes.iter().map(|node| &node.peer.name);
-    let silent = list(names.filter(|name| !survey.answers.contains_key(*name)));
+    let silent = list(names.filter(|name| !scan.answers.contains_key(*name)));
     if !silent.is_empty() {
         objections.push(Error::unavailable(format!(
             "no answer from {silent}, which may have later records"
         )));
     }
-    let ahead = survey.known(alarm).filter(|&(_, position)| !source.history.contains(position));
+    let ahead = scan.known(alarm).filter(|&(_, position)| !source.lineage.contains(position));
     let ahead = list(ahead.map(|(name, _)| name));
     if !ahead.is_empty() {
         let source = source.node.as_deref().unwrap_or("etcd");
@@ -98,8 +103,8 @@ impl Node {
     /// An `Unavailable` error may pass by itself, as nodes start or notice that etcd has changed.
     pub(crate) async fn recover(&self, options: RecoverOptions) -> Result<Recovery> {
         let Some((alarm, revision)) = self.find_alarm().await? else {
-            // An answer needs a transaction, which fails if etcd has gone back under the leader.
-            return match self.ask(Question::Jobs).await {
+            // A response needs a transaction, which fails if etcd has gone back under the leader.
+            return match self.ask(ClientRequest::Jobs).await {
                 Ok(_) => Ok(Recovery::default()),
                 Err(error) if error.kind == ErrorKind::BadInput => Err(error),
                 Err(error) => Err(Error::unavailable(error)),
@@ -126,18 +131,18 @@ impl Node {
         let in_etcd = Records::from_etcd(verdict.read);
         let etcd_keys: Vec<String> = in_etcd.0.keys().cloned().collect();
 
-        // An interrupted recovery leaves records without a history, which are of no use.
+        // An interrupted recovery leaves records without a lineage, which are of no use.
         let cluster = alarm.position.cluster();
-        let history =
-            in_etcd.0.get(HISTORY_KEY).map(|json| History::from_json(json)).transpose()?;
+        let lineage =
+            in_etcd.0.get(LINEAGE_KEY).map(|json| RecordLineage::from_json(json)).transpose()?;
         let replaced =
-            history.as_ref().map(|it| it.position().cluster()).filter(|&id| id != cluster);
-        let own = history.filter(|_| replaced.is_none());
-        let own = own.map(|history| Source { node: None, records: in_etcd, history });
-        let (source, survey) = self.find_source(own, addresses, cluster, options.from).await?;
+            lineage.as_ref().map(|it| it.position().cluster()).filter(|&id| id != cluster);
+        let own = lineage.filter(|_| replaced.is_none());
+        let own = own.map(|lineage| Source { node: None, records: in_etcd, lineage });
+        let (source, scan) = self.find_source(own, addresses, cluster, options.from).await?;
 
         let objections = match &source {
-            Some(source) => objections(source, &survey, &alarm)?,
+            Some(source) => objections(source, &scan, &alarm)?,
             None => vec![Error::unavailable("no node that answers has a replica of the records")],
         };
         if let Some(objection) = objections.first().filter(|_| !options.force) {
@@ -148,18 +153,19 @@ impl Node {
         let warnings = objections.into_iter().map(|objection| objection.message).collect();
         let mut recovery = Recovery { recovered: true, warnings, ..Recovery::default() };
         let (mut pages, mut last) = (Vec::new(), vec![(ALARM_KEY.to_owned(), None)]);
-        if let Some(Source { node, mut records, history }) = source {
+        if let Some(Source { node, mut records, lineage }) = source {
             // Each lost change may have given out one job number.
-            let known = || survey.known(&alarm).map(|(_, position)| position);
-            let lost = known().filter(|&it| !history.contains(it)).map(Position::changes).max();
+            let known = || scan.known(&alarm).map(|(_, position)| position);
+            let lost = known().filter(|&it| !lineage.contains(it)).map(LogPosition::changes).max();
             records
-                .skip_job_numbers(lost.unwrap_or(0).saturating_sub(history.position().changes()))?;
-            let history = history.recovered(known(), self.runtime.random(), replaced);
-            last.push((HISTORY_KEY.to_owned(), Some(history.to_json().into())));
-            records.0.remove(HISTORY_KEY);
+                .skip_job_numbers(lost.unwrap_or(0).saturating_sub(lineage.position().changes()))?;
+            let lineage = lineage.recovered(known(), self.runtime.random(), replaced);
+            last.push((LINEAGE_KEY.to_owned(), Some(lineage.to_json().into())));
+            records.0.remove(LINEAGE_KEY);
             (recovery.records, recovery.source) = (records.0.len() as u64, node);
             if recovery.source.is_some() {
-                // The old history goes in the first page, so nobody takes a mixture for the old records.
+                // The old lineage goes in the first page, so nobody takes a mixture for the old
+                // records.
                 let stale = etcd_keys.into_iter().filter(|key| !records.0.contains_key(key));
                 pages = into_pages(stale.map(|key| (key, None)).chain(records.all()));
             } else {
@@ -174,55 +180,53 @@ impl Node {
         Ok(recovery)
     }
 
-    /// Surveys the nodes at `addresses`, and those that the best records found so far name, until
-    /// there are no better records.
+    /// Scans the replicas of the nodes at `addresses`, and those that the best records found so far
+    /// name, until there are no better records.
     async fn find_source(
         &self,
         mut source: Option<Source>,
         mut addresses: Vec<String>,
         cluster: u64,
         from: Option<NodeName>,
-    ) -> Result<(Option<Source>, Survey)> {
-        let mut survey = Survey::default();
+    ) -> Result<(Option<Source>, ReplicaScan)> {
+        let mut scan = ReplicaScan::default();
         loop {
             if let Some(source) = &source {
                 addresses.extend(
                     nodes_in(&source.records)?.iter().map(|it| it.peer.address.to_string()),
                 );
             }
-            addresses.retain(|address| survey.asked.insert(address.clone()));
-            let ask = async |address: String| (self.survey(&address).await, address);
+            addresses.retain(|address| scan.asked.insert(address.clone()));
+            let ask = async |address: String| (self.scan(&address).await, address);
             let asking = stream::iter(std::mem::take(&mut addresses)).map(ask);
             for (answer, address) in asking.buffered(self.calls_at_once()).collect::<Vec<_>>().await
             {
                 match answer {
-                    Ok((name, positions)) => {
-                        drop(survey.answers.insert(name, (address, positions)))
-                    }
-                    Err(error) => tracing::warn!("cannot survey a node: {error}"),
+                    Ok((name, positions)) => drop(scan.answers.insert(name, (address, positions))),
+                    Err(error) => tracing::warn!("cannot scan a node's replica: {error}"),
                 }
             }
-            let is_better = |position: Position| match &source {
+            let is_better = |position: LogPosition| match &source {
                 Some(source) if from.is_some() => source.node != from,
                 // etcd may have more changes and still lack some: a leader can write a few, unseen
                 // by anyone, before it meets a node that knows more.
-                Some(Source { node: None, history, .. }) => !history.contains(position),
-                Some(source) => position > source.history.position(),
+                Some(Source { node: None, lineage, .. }) => !lineage.contains(position),
+                Some(source) => position > source.lineage.position(),
                 None => true,
             };
-            let best = survey.best(cluster, from.as_ref());
+            let best = scan.best(cluster, from.as_ref());
             let Some((position, node, address)) = best.filter(|best| is_better(best.0)) else {
                 return match from.filter(|_| best.is_none()) {
                     Some(from) => Err(Error::unavailable(format!("{from} offers no replica"))),
-                    None => Ok((source, survey)),
+                    None => Ok((source, scan)),
                 };
             };
             drop(source);
             let records = self.read_replica(address).await.map_err(|error| error.at(node))?;
-            let history = records.history()?.filter(|history| history.position() == position);
-            let history =
-                history.ok_or_else(|| Error::unavailable("its replica has changed").at(node))?;
-            source = Some(Source { node: Some(node.clone()), records, history });
+            let lineage = records.lineage()?.filter(|lineage| lineage.position() == position);
+            let lineage =
+                lineage.ok_or_else(|| Error::unavailable("its replica has changed").at(node))?;
+            source = Some(Source { node: Some(node.clone()), records, lineage });
         }
     }
 

@@ -14,10 +14,10 @@ use std::{
 
 use rotamax_base::Result;
 use rotamax_leader::{SessionId, Write};
-use rotamax_wire::{Hello, History, NodeSpec, Position, Term, Timeouts};
+use rotamax_wire::{Hello, LogPosition, NodeSpec, RecordLineage, Term, Timeouts};
 
 use super::{Change, Records, alarm::Alarm, into_pages};
-use crate::election::{HISTORY_KEY, STATE_PREFIX};
+use crate::election::{LINEAGE_KEY, STATE_PREFIX};
 
 /// One more than is waited for, so that a slow replica delays nothing.
 const REPLICAS: usize = 3;
@@ -33,15 +33,15 @@ pub(crate) struct Update {
     pub(super) address: Arc<str>,
     pub(super) incarnation: u64,
     /// `None` if the pages have every record.
-    pub(super) after: Option<Position>,
-    pub(super) position: Position,
+    pub(super) after: Option<LogPosition>,
+    pub(super) position: LogPosition,
     pub(super) pages: Vec<Vec<Change>>,
 }
 
 /// A node in session, which may be chosen to hold a replica.
 struct Candidate {
     spec: NodeSpec,
-    replica: Option<Position>,
+    replica: Option<LogPosition>,
     needs_all: bool,
     is_sending: bool,
     /// Set by an update, and cleared when one succeeds. After this time the node is not waited for.
@@ -61,11 +61,11 @@ pub(crate) struct Replicator {
     term: Term,
     writer: u64,
     records: Records,
-    history: History,
-    /// The transaction in flight, and the history that it stores.
-    unconfirmed: Option<(Vec<Change>, History)>,
+    lineage: RecordLineage,
+    /// The transaction in flight, and the lineage that it stores.
+    unconfirmed: Option<(Vec<Change>, RecordLineage)>,
     /// For the latest transactions, the position before each and the keys that it changed.
-    recent: VecDeque<(Position, Vec<String>)>,
+    recent: VecDeque<(LogPosition, Vec<String>)>,
     candidates: BTreeMap<SessionId, Candidate>,
     chosen: Vec<SessionId>,
 }
@@ -74,7 +74,7 @@ impl Replicator {
     /// `writer` is random, and names this term's changes.
     pub fn new(
         records: Records,
-        history: History,
+        lineage: RecordLineage,
         term: Term,
         writer: u64,
         timeouts: Timeouts,
@@ -84,7 +84,7 @@ impl Replicator {
             term,
             writer,
             records,
-            history,
+            lineage,
             unconfirmed: None,
             recent: VecDeque::new(),
             candidates: BTreeMap::new(),
@@ -93,8 +93,8 @@ impl Replicator {
     }
 
     /// The position that etcd has confirmed.
-    pub fn position(&self) -> Position {
-        self.history.position()
+    pub fn position(&self) -> LogPosition {
+        self.lineage.position()
     }
 
     /// Returns the changes to make in etcd for the leader's next transaction.
@@ -102,40 +102,40 @@ impl Replicator {
         let change = |(key, value): Write| (format!("{STATE_PREFIX}{key}"), value.map(Arc::from));
         let mut changes: Vec<Change> = writes.into_iter().map(change).collect();
         if !changes.is_empty() {
-            let mut history = self.history.clone();
-            history.advance(self.writer);
-            changes.push((HISTORY_KEY.to_owned(), Some(history.to_json().into())));
-            self.unconfirmed = Some((changes.clone(), history));
+            let mut lineage = self.lineage.clone();
+            lineage.advance(self.writer);
+            changes.push((LINEAGE_KEY.to_owned(), Some(lineage.to_json().into())));
+            self.unconfirmed = Some((changes.clone(), lineage));
         }
         changes
     }
 
     /// etcd has applied the transaction that was last begun.
     pub fn confirm(&mut self) {
-        let Some((changes, history)) = self.unconfirmed.take() else { return };
+        let Some((changes, lineage)) = self.unconfirmed.take() else { return };
         if self.recent.len() == RECENT_TRANSACTIONS {
             self.recent.pop_front();
         }
         let keys = changes.iter().map(|(key, _)| key.clone()).collect();
         self.recent.push_back((self.position(), keys));
         changes.into_iter().for_each(|change| self.records.apply(change));
-        self.history = history;
+        self.lineage = lineage;
     }
 
     /// Checks a joining node against the records, and makes it a candidate. An alarm means that the
     /// node knows more than this leader does: either etcd has gone back, or this term is over.
     pub fn admit(&mut self, session: SessionId, hello: &mut Hello) -> Result<(), Alarm> {
-        let is_replaced = |cluster| self.history.has_replaced(cluster);
+        let is_replaced = |cluster| self.lineage.has_replaced(cluster);
         hello.cluster.take_if(|cluster| is_replaced(*cluster));
         hello.records.latest.take_if(|position| is_replaced(position.cluster()));
         hello.records.replica.take_if(|position| is_replaced(position.cluster()));
         let name = &hello.spec.peer.name;
-        Alarm::check(name, hello.records.latest, &self.records, &self.history)?;
+        Alarm::check(name, hello.records.latest, &self.records, &self.lineage)?;
         let cluster = self.position().cluster();
         let is_foreign = hello.records.latest.is_some_and(|it| it.cluster() != cluster);
         if is_foreign {
             // The leader's state machine refuses it.
-            hello.cluster = hello.records.latest.map(Position::cluster);
+            hello.cluster = hello.records.latest.map(LogPosition::cluster);
             return Ok(());
         }
         if hello.term > self.term {
@@ -176,7 +176,7 @@ impl Replicator {
             let moving = Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
             let candidate = self.candidates.get_mut(&session).expect("it was chosen");
             candidate.is_sending = true;
-            candidate.due_at.get_or_insert(now + self.timeouts.silence + moving);
+            candidate.due_at.get_or_insert(now + self.timeouts.failure_timeout + moving);
             updates.push(update);
         }
         updates
@@ -238,16 +238,16 @@ impl Replicator {
                 "{} cannot keep a replica of the records: {error}",
                 candidate.spec.peer.name
             );
-            candidate.retry_at = now + 4 * self.timeouts.silence;
+            candidate.retry_at = now + 4 * self.timeouts.failure_timeout;
         } else {
-            candidate.retry_at = now + self.timeouts.beat() / 2;
+            candidate.retry_at = now + self.timeouts.heartbeat() / 2;
         }
         self.chosen.retain(|&chosen| chosen != update.session);
     }
 
     /// The latest position that two machines have saved. Where fewer than two are able to, it is
     /// what those have: otherwise nobody could delete a job to make room on full disks.
-    pub fn safe_position(&self, now: Duration) -> Option<Position> {
+    pub fn safe_position(&self, now: Duration) -> Option<LogPosition> {
         let mut able = BTreeSet::new();
         for candidate in self.candidates.values().filter(|it| !it.is_overdue(now)) {
             if able.insert(&candidate.spec.host) && able.len() == REPLICAS_WAITED_FOR {
@@ -261,12 +261,12 @@ impl Replicator {
     }
 
     /// How many machines that are up have the records as they were at `position`, or later.
-    pub fn replicas_at(&self, position: Position) -> usize {
+    pub fn replicas_at(&self, position: LogPosition) -> usize {
         self.saved_by_machine().iter().filter(|&&saved| saved >= position).count()
     }
 
     /// Each chosen machine's position, latest first.
-    fn saved_by_machine(&self) -> Vec<Position> {
+    fn saved_by_machine(&self) -> Vec<LogPosition> {
         let chosen = self.chosen.iter().map(|session| &self.candidates[session]);
         let mut saved: Vec<_> =
             chosen.filter_map(|it| Some((it.replica?, &it.spec.host))).collect();

@@ -3,7 +3,7 @@
 
 use rotamax_base::{Error, Result};
 use rotamax_runtime::Connection;
-use rotamax_wire::{DiskPositions, NodeName, Position, Request};
+use rotamax_wire::{DiskPositions, LogPosition, NodeName, Request};
 
 use super::{Change, Records, replicator::Update};
 use crate::Node;
@@ -12,7 +12,7 @@ impl Node {
     /// What this node's disk says about the records.
     pub(crate) fn disk_positions(&self) -> DiskPositions {
         let mut positions = self.record_files.positions();
-        positions.latest = positions.latest.or(self.store.cluster().map(Position::start));
+        positions.latest = positions.latest.or(self.store.cluster().map(LogPosition::start));
         positions
     }
 
@@ -27,11 +27,11 @@ impl Node {
     pub(crate) async fn send_update(&self, update: &Update) -> Result<bool> {
         let &Update { incarnation, after, position, .. } = update;
         let request = Request::SaveRecords { incarnation, after, position };
-        let (mut conversation, ()) = self.dialer.open(&update.address, &request).await?;
-        conversation.sender.send_all(&update.pages).await?;
-        conversation.sender.send(&Vec::<Change>::new()).await?;
-        let wants_all = conversation.await_reply().await??;
-        conversation.end();
+        let (mut call, ()) = self.dialer.open(&update.address, &request).await?;
+        call.sender.send_all(&update.pages).await?;
+        call.sender.send(&Vec::<Change>::new()).await?;
+        let wants_all = call.await_reply().await??;
+        call.end();
         Ok(wants_all)
     }
 
@@ -39,8 +39,8 @@ impl Node {
         &self,
         connection: &mut Connection,
         incarnation: u64,
-        after: Option<Position>,
-        position: Position,
+        after: Option<LogPosition>,
+        position: LogPosition,
     ) -> Result<()> {
         // After a restart the disk may be another one, which the leader has not checked.
         if incarnation != self.spec.incarnation {
@@ -64,25 +64,25 @@ impl Node {
     }
 
     /// Asks a node for its name, and to check what its disk holds.
-    pub(super) async fn survey(&self, address: &str) -> Result<(NodeName, DiskPositions)> {
-        self.dialer.call(address, &Request::SurveyRecords).await
+    pub(super) async fn scan(&self, address: &str) -> Result<(NodeName, DiskPositions)> {
+        self.dialer.call(address, &Request::ScanRecords).await
     }
 
-    pub(crate) async fn serve_survey(&self, connection: &mut Connection) -> Result<()> {
+    pub(crate) async fn serve_scan(&self, connection: &mut Connection) -> Result<()> {
         let files = self.record_files.clone();
         let scan = connection.keep_waiting(self.runtime.blocking(move || files.scan())).await?;
         connection.reply(scan.map(|()| (&self.spec.peer.name, self.disk_positions()))).await
     }
 
     pub(super) async fn read_replica(&self, address: &str) -> Result<Records> {
-        let (mut conversation, mut page): (_, Vec<Change>) =
+        let (mut call, mut page): (_, Vec<Change>) =
             self.dialer.open(address, &Request::ReadRecords).await?;
         let mut records = Records::default();
         while !page.is_empty() {
             page.into_iter().for_each(|change| records.apply(change));
-            page = conversation.await_reply().await??;
+            page = call.await_reply().await??;
         }
-        conversation.end();
+        call.end();
         Ok(records)
     }
 

@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use rotamax_base::{Digest, Error, Hasher, Result, Sabotage};
+use rotamax_base::{Digest, Error, Failpoint, Hasher, Result};
 use rotamax_runtime::{NewFile, OpenFile, PIECE_BYTES};
 use rotamax_wire::{Durability, Object, Pin, StoredCopy};
 
@@ -114,7 +114,7 @@ impl Reservation {
         let pack = (self.files.len() > 1).then(|| self.files[0].copy.number);
         self.files.iter_mut().for_each(|file| file.pack = pack);
         let names = Vec::from_iter(self.files.iter().map(CopyFile::name));
-        let is_durable = self.durability == Durability::Fsynced && !Sabotage::FsyncOff.is_on();
+        let is_durable = self.durability == Durability::Fsynced && !Failpoint::FsyncOff.is_on();
         written.finish_linked(&names, is_durable)?;
         self.store.inventory().add(&std::mem::take(&mut self.files));
         Ok(())

@@ -104,7 +104,7 @@ impl Inventory {
     pub fn reserve(&mut self, bytes: u64, count: usize) -> Result<u64> {
         if self.used_bytes.saturating_add(bytes) > self.capacity_bytes {
             let (bytes, capacity) = (ByteSize(bytes), ByteSize(self.capacity_bytes));
-            return Err(Error::no_room(format!(
+            return Err(Error::no_capacity(format!(
                 "{bytes} more would pass the node's --disk of {capacity}"
             )));
         }

@@ -36,9 +36,9 @@ use crate::{follow::Reports, watchdog::Watchdog};
 
 const CLUSTER_FILE_PREFIX: &str = "cluster.";
 const FORMAT_FILE_PREFIX: &str = "format.";
-/// The scrubber reads no faster than this, and rests between its rounds.
+/// The scrubber reads no faster than this, and pauses between its rounds.
 const SCRUB_BYTES_PER_SECOND: f64 = 4e6;
-const SCRUB_REST_IN_SILENCES: u32 = 10;
+const SCRUB_PAUSE_IN_FAILURE_TIMEOUTS: u32 = 10;
 
 /// The kinds of transfer to and from the disk. Each has its own permits, so that clients on slow
 /// links cannot hold up training, and two nodes that write to each other cannot deadlock on reads.
@@ -252,7 +252,9 @@ impl ObjectStore {
     /// Reads every copy now and then, so that damage is found while the other copy is still good.
     pub async fn scrub(self: Arc<Self>) {
         loop {
-            self.runtime.sleep(self.timeouts.silence * SCRUB_REST_IN_SILENCES).await;
+            self.runtime
+                .sleep(self.timeouts.failure_timeout * SCRUB_PAUSE_IN_FAILURE_TIMEOUTS)
+                .await;
             let store = self.clone();
             self.runtime.blocking(move || store.trim_packs()).await;
             let copies = Vec::from_iter(self.inventory().files().map(|file| file.copy));

@@ -225,7 +225,7 @@ fn waiting_batches_share_a_pack_and_a_bad_one_fails_alone() {
     let batches = vec![batch(&[1, 2]), garbled, scratch, batch(&[4, 5, 6]), batch(&[7])];
     let results = bench.write_together(batches).into_iter();
     let errors = Vec::from_iter(results.map(|result| result.err().map(|error| error.kind)));
-    assert_eq!(errors, [None, Some(ErrorKind::Damaged), None, Some(ErrorKind::NoRoom), None]);
+    assert_eq!(errors, [None, Some(ErrorKind::Damaged), None, Some(ErrorKind::NoCapacity), None]);
     assert!(bench.pack_holds(1, 7) && !bench.pack_holds(1, 8));
     assert_eq!(bench.ids(), [1, 2, 7, 8]);
     assert_eq!(bench.lose_power().ids(), [1, 2, 7]);
@@ -244,7 +244,7 @@ fn removing_part_of_a_pack_frees_its_disk_for_good() {
     let bench = bench.lose_power();
     assert_eq!(bench.ids(), [2]);
     bench.write(&[5, 6, 7]).unwrap();
-    assert_eq!(bench.write(&[8]), Err(ErrorKind::NoRoom));
+    assert_eq!(bench.write(&[8]), Err(ErrorKind::NoCapacity));
     bench.remove(&[2, 5, 6, 7]);
     bench.write(&[1, 2, 3, 4]).unwrap();
 }
@@ -257,7 +257,7 @@ fn garbage_keeps_its_bytes_and_counts_until_its_removal_is_durable() {
         bench.disk.names().sync_fails = true;
         bench.remove(&[2]);
         bench.disk.names().sync_fails = false;
-        assert_eq!(bench.write(&[5]), Err(ErrorKind::NoRoom));
+        assert_eq!(bench.write(&[5]), Err(ErrorKind::NoCapacity));
         bench
     };
     assert_eq!(begin().lose_power().ids(), [1, 2, 3, 4]);

@@ -8,7 +8,7 @@ use std::{
 use rotamax_base::{Error, Result};
 use rotamax_client::Client;
 use rotamax_server::local_cluster::LocalCluster;
-use rotamax_transport::{ConnectionFile, Credentials, Holder, Link, TcpNetwork, TokioRuntime};
+use rotamax_transport::{ConnectionFile, Credentials, Link, Role, TcpNetwork, TokioRuntime};
 use rotamax_wire::{RecoverOptions, Recovery};
 
 use super::block_on;
@@ -38,7 +38,7 @@ pub fn run(args: Args, path: &Path, global: &Global) -> Result<()> {
     if credentials.is_none() && file.tls.is_some() {
         return Err(Error::bad_input("a recovery needs the nodes' keys; give --credentials DIR"));
     }
-    let identity = credentials.map(|it| it.identity(Holder::Node)).transpose()?;
+    let identity = credentials.map(|it| it.identity(Role::Node)).transpose()?;
     let options = RecoverOptions { force: args.force, from: args.from.map(Into::into) };
     let recovery = block_on(async {
         let network = TcpNetwork::new(identity.as_ref(), Link::new(None))?;

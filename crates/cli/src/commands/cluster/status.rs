@@ -7,7 +7,7 @@ use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::Client;
 use rotamax_data::compare_names;
 use rotamax_server::{Address, EtcdTls, local_cluster::LocalCluster, process};
-use rotamax_transport::{ConnectionFile, Holder, TokioRuntime};
+use rotamax_transport::{ConnectionFile, Role, TokioRuntime};
 use rotamax_wire::{ClusterView, JobId, NodeView};
 use serde::Serialize;
 use tokio::time::timeout;
@@ -56,7 +56,7 @@ struct Node {
     stored_bytes: u64,
     disk_budget_bytes: u64,
     sent_bytes: u64,
-    /// The weights that its tiles have read, and the thread-seconds that took: its pace.
+    /// The weights that its tiles have read, and the thread-seconds that took: its throughput.
     rows_scored: f64,
     arithmetic_seconds: f64,
     rejections: u64,
@@ -83,8 +83,8 @@ pub fn run(path: &Path, global: &Global) -> Result<()> {
 
 async fn ask(file: &ConnectionFile) -> Result<ClusterView> {
     let client = Client::new(&file.nodes, file.network()?, TokioRuntime::current());
-    let silence = |_| Error::unavailable(format!("no leader answered within {ASK_TIME:?}"));
-    timeout(ASK_TIME, client.cluster()).await.map_err(silence)?
+    let failure_timeout = |_| Error::unavailable(format!("no leader answered within {ASK_TIME:?}"));
+    timeout(ASK_TIME, client.cluster()).await.map_err(failure_timeout)?
 }
 
 async fn of_local(cluster: &LocalCluster, file: &ConnectionFile) -> Result<Status> {
@@ -111,7 +111,7 @@ async fn of_local(cluster: &LocalCluster, file: &ConnectionFile) -> Result<Statu
 }
 
 async fn members(cluster: &LocalCluster) -> Result<Vec<Member>> {
-    let voters = cluster.voters(&EtcdTls::of(&cluster.credentials(), Holder::Etcd)?).await;
+    let voters = cluster.voters(&EtcdTls::of(&cluster.credentials(), Role::Etcd)?).await;
     let members = cluster.etcd_members().into_iter().zip(cluster.etcd_addresses()).zip(voters);
     let members = members.map(|((daemon, address), votes)| Member {
         state: if votes { "up" } else { daemon.pid().map_or("down", |_| "waiting") },
@@ -158,7 +158,7 @@ impl From<ClusterView> for Status {
 }
 
 impl From<NodeView> for Node {
-    fn from(NodeView { spec, up, job, straggler, stored_bytes, meters, .. }: NodeView) -> Self {
+    fn from(NodeView { spec, up, job, straggler, stored_bytes, metrics, .. }: NodeView) -> Self {
         Self {
             name: spec.peer.name.to_string(),
             state: if up { "up" } else { "down" },
@@ -170,16 +170,16 @@ impl From<NodeView> for Node {
             web: None,
             job,
             straggler,
-            memory_bytes: meters.memory_bytes,
-            peak_memory_bytes: meters.peak_memory_bytes,
+            memory_bytes: metrics.memory_bytes,
+            peak_memory_bytes: metrics.peak_memory_bytes,
             memory_budget_bytes: spec.memory_bytes,
             stored_bytes,
             disk_budget_bytes: spec.disk_bytes,
-            sent_bytes: meters.sent_bytes,
-            rows_scored: meters.arithmetic.amount,
-            arithmetic_seconds: meters.arithmetic.seconds,
-            rejections: meters.rejections,
-            damaged_copies: meters.damaged_copies,
+            sent_bytes: metrics.sent_bytes,
+            rows_scored: metrics.arithmetic.amount,
+            arithmetic_seconds: metrics.arithmetic.seconds,
+            rejections: metrics.rejections,
+            damaged_copies: metrics.damaged_copies,
         }
     }
 }

@@ -4,14 +4,14 @@ use clap::Parser;
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_client::Client;
 use rotamax_server::local_cluster::{LocalCluster, Settings};
-use rotamax_transport::{BitRate, ConnectionFile, Holder, TokioRuntime};
+use rotamax_transport::{BitRate, ConnectionFile, Role, TokioRuntime};
 use serde_json::json;
 use tokio::time::timeout;
 
 use super::block_on;
 use crate::{Cli, Global, commands::Command};
 
-/// Short, because `up` looks after the processes only between questions.
+/// Short, because `up` looks after the processes only between requests.
 const ASK_TIME: Duration = Duration::from_secs(3);
 
 /// Start three etcd members and some nodes on this machine, or restart those that are down
@@ -39,8 +39,8 @@ pub struct Args {
     /// but admins may have them read all that you can]
     #[arg(long, value_name = "PATH")]
     data_root: Vec<String>,
-    /// Any option of `rotamax node`, for all nodes or one: silence=5s, node-3:link-rate=200Mbit.
-    /// An empty value takes it back. May be repeated
+    /// Any option of `rotamax node`, for all nodes or one: failure-timeout=5s,
+    /// node-3:link-rate=200Mbit. An empty value takes it back. May be repeated
     #[arg(long, value_name = "[NODE:]OPTION=VALUE")]
     set: Vec<String>,
 }
@@ -56,7 +56,7 @@ pub fn run(args: Args, folder: &Path, global: &Global) -> Result<()> {
     check_nodes(&cluster)?;
     // With the nodes' key, so that it works even if the first admin has been revoked.
     let nodes = cluster.save()?.nodes;
-    let file = ConnectionFile { nodes, tls: Some(cluster.credentials().identity(Holder::Node)?) };
+    let file = ConnectionFile { nodes, tls: Some(cluster.credentials().identity(Role::Node)?) };
     block_on(async {
         let client = Client::new(&file.nodes, file.network()?, TokioRuntime::current());
         let joined = async || match timeout(ASK_TIME, client.cluster()).await {
@@ -113,6 +113,12 @@ fn set(settings: &mut Settings, setting: &str) -> Result<()> {
             let node = settings.nodes.iter_mut().find(|node| node.name == name);
             (&mut node.ok_or_else(|| bad("there is no such node"))?.options, option)
         }
+    };
+    // An option must not be remembered under both its former name and its present one.
+    let option = match option {
+        "silence" => "failure-timeout",
+        "lease" => "etcd-lease",
+        present => present,
     };
     match value {
         "" => options.remove(option),

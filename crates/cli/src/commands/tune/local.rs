@@ -132,7 +132,7 @@ impl Runner<'_> {
 
         let Machine { threads, memory_bytes, .. } = options.machine;
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.map_or(0, NonZero::get));
-        let metrics = pool.build().map_err(Error::no_room)?.install(|| {
+        let metrics = pool.build().map_err(Error::no_capacity)?.install(|| {
             // The training rows are still in memory, and may take a quarter of it or more.
             let memory = memory_bytes.map(|bytes| ByteSize(bytes / 2));
             self.held_out.evaluate(&LocalModel::open(&folder(index), memory)?)

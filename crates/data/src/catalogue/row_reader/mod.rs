@@ -7,8 +7,8 @@ use std::{ops::Deref, path::Path, sync::Arc};
 use rotamax_base::{Error, Result};
 
 use crate::{
-    Allowance, Catalogue, EncodedRow, Format, Piece, RawRow, ReadOptions, Renumbering, StoredBytes,
-    cut_pieces, list_parts,
+    Catalogue, EncodedRow, Format, MemoryLimit, Piece, RawRow, ReadOptions, Renumbering,
+    StoredBytes, cut_pieces, list_parts,
     read::{
         PieceReader, Purpose, RowSource,
         bad_rows::{BadRowLog, MOST_LISTED, ReadError},
@@ -80,12 +80,12 @@ impl<'a> RowReader<'a> {
         upload: Arc<dyn StoredBytes>,
         format: Format,
         catalogue: Arc<Catalogue>,
-        allowance: Arc<dyn Allowance>,
+        memory_limit: Arc<dyn MemoryLimit>,
         longest_line: usize,
     ) -> Result<Self> {
         let options = ReadOptions { format, ..catalogue.options().clone() };
         let purpose = Purpose::Query { text: catalogue.is_text() };
-        let mut reader = PieceReader::from_stored(piece, upload, &options, purpose, allowance)?;
+        let mut reader = PieceReader::from_stored(piece, upload, &options, purpose, memory_limit)?;
         reader.set_longest_line(longest_line);
         Ok(Self { options, current: Some(reader), ..Self::without_rows(Arc::new(catalogue)) })
     }

@@ -18,7 +18,7 @@ use rotamax_base::{Error, Result};
 
 use super::{
     failure,
-    pages::{CheckedPages, Meter},
+    pages::{CheckedPages, MemoryTracker},
 };
 use crate::{
     read::bad_rows::ReadError,
@@ -174,7 +174,7 @@ impl Column {
     pub fn open(
         group: &dyn RowGroupReader,
         index: usize,
-        meter: Arc<Meter>,
+        tracker: Arc<MemoryTracker>,
         duration_units: &BTreeMap<String, i64>,
         untyped_cells: bool,
     ) -> Result<Self> {
@@ -185,7 +185,7 @@ impl Column {
             .min(rows_in(BATCH_STORED_BYTES, chunk.uncompressed_size()))
             .clamp(1, BATCH_ROWS) as usize;
         let pages = group.get_column_page_reader(index).map_err(failure)?;
-        let pages = CheckedPages::new(pages, meter, Kind::of(&about) == Some(Kind::Text));
+        let pages = CheckedPages::new(pages, tracker, Kind::of(&about) == Some(Kind::Text));
         let batch = match get_column_reader(about.clone(), Box::new(pages)) {
             ColumnReader::BoolColumnReader(reader) => AnyBatch::Boolean(Batch::new(reader)),
             ColumnReader::Int32ColumnReader(reader) => AnyBatch::Int32(Batch::new(reader)),

@@ -61,7 +61,7 @@ pub(super) fn decoder(
         options.check_applies_to(Format::Parquet)?;
     }
     guarded(|| {
-        source.meter.hold(0, FOOTER_GROWTH * footer_bytes(&source).unwrap_or(0))?;
+        source.tracker.hold(0, FOOTER_GROWTH * footer_bytes(&source).unwrap_or(0))?;
         let file = SerializedFileReader::new(source.clone()).map_err(failure)?;
         let metadata = file.metadata();
         let (schema, featuriser) =
@@ -132,8 +132,8 @@ impl Decoder for Parquet {
         guarded(|| {
             while self.row == self.group_end {
                 let Some(index) = self.groups.next() else { return Ok(false) };
-                let meter = &self.source.meter;
-                meter.set_longest_line(longest_line);
+                let tracker = &self.source.tracker;
+                tracker.set_longest_line(longest_line);
                 let group = self.file.get_row_group(index).map_err(failure)?;
                 self.group_start = self.row;
                 self.group_end += rows(group.metadata());
@@ -141,7 +141,7 @@ impl Decoder for Parquet {
                     Column::open(
                         &*group,
                         index,
-                        meter.clone(),
+                        tracker.clone(),
                         &self.duration_units,
                         self.untyped_cells,
                     )

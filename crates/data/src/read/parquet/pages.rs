@@ -10,7 +10,7 @@ use parquet::{
 
 use rotamax_base::{ByteSize, Error};
 
-use crate::Allowance;
+use crate::MemoryLimit;
 
 const LARGEST_PAGE_BYTES: u64 = 256 << 20;
 /// A decoded dictionary has a handle for each string.
@@ -21,8 +21,8 @@ pub fn external(error: Error) -> ParquetError {
 }
 
 /// Keeps count of a reader's memory, and asks for more before it is allocated.
-pub struct Meter {
-    allowance: Option<Arc<dyn Allowance>>,
+pub struct MemoryTracker {
+    memory_limit: Option<Arc<dyn MemoryLimit>>,
     counts: Mutex<Counts>,
 }
 
@@ -31,14 +31,14 @@ struct Counts {
     held_bytes: u64,
     /// The unpacked size of the page that is about to be read.
     coming_bytes: u64,
-    /// With no allowance to ask, a page may take what parsing the longest line would.
+    /// Without a memory limit, a page may take what parsing the longest line would.
     longest_line: u64,
 }
 
-impl Meter {
-    pub fn new(allowance: Option<Arc<dyn Allowance>>) -> Self {
+impl MemoryTracker {
+    pub fn new(memory_limit: Option<Arc<dyn MemoryLimit>>) -> Self {
         Self {
-            allowance,
+            memory_limit,
             counts: Mutex::new(Counts { longest_line: u64::MAX, ..Counts::default() }),
         }
     }
@@ -48,11 +48,11 @@ impl Meter {
     }
 
     fn ask(&self, bytes: u64) -> Result<(), Error> {
-        self.allowance.as_ref().map_or(Ok(()), |allowance| allowance.grow_to(bytes))
+        self.memory_limit.as_ref().map_or(Ok(()), |memory_limit| memory_limit.grow_to(bytes))
     }
 
     pub fn set_longest_line(&self, bytes: usize) {
-        if self.allowance.is_none() {
+        if self.memory_limit.is_none() {
             self.counts().longest_line = bytes as u64;
         }
     }
@@ -93,7 +93,7 @@ pub fn claimed_bytes(header: &[u8]) -> Option<u64> {
 /// Counts a column's pages while it holds them, and refuses a dictionary with more entries than bytes.
 pub struct CheckedPages {
     pages: Box<dyn PageReader>,
-    meter: Arc<Meter>,
+    tracker: Arc<MemoryTracker>,
     is_text: bool,
     dictionary_bytes: u64,
     page_bytes: u64,
@@ -101,14 +101,14 @@ pub struct CheckedPages {
 }
 
 impl CheckedPages {
-    pub fn new(pages: Box<dyn PageReader>, meter: Arc<Meter>, is_text: bool) -> Self {
-        Self { pages, meter, is_text, dictionary_bytes: 0, page_bytes: 0, held_bytes: 0 }
+    pub fn new(pages: Box<dyn PageReader>, tracker: Arc<MemoryTracker>, is_text: bool) -> Self {
+        Self { pages, tracker, is_text, dictionary_bytes: 0, page_bytes: 0, held_bytes: 0 }
     }
 }
 
 impl Drop for CheckedPages {
     fn drop(&mut self) {
-        self.meter.hold(self.held_bytes, 0).expect("only growth can fail");
+        self.tracker.hold(self.held_bytes, 0).expect("only growth can fail");
     }
 }
 
@@ -132,7 +132,7 @@ impl PageReader for CheckedPages {
         }
         let held_bytes = self.dictionary_bytes + self.page_bytes + kept_bytes;
         let before = std::mem::replace(&mut self.held_bytes, held_bytes);
-        self.meter.hold(before, held_bytes).map_err(external)?;
+        self.tracker.hold(before, held_bytes).map_err(external)?;
         Ok(Some(page))
     }
 

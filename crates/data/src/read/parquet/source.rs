@@ -16,9 +16,9 @@ use parquet::{
 };
 use rotamax_base::{Error, Result};
 
-use super::pages::{self, Meter};
+use super::pages::{self, MemoryTracker};
 use crate::{
-    Allowance, StoredBytes,
+    MemoryLimit, StoredBytes,
     read::{
         read_error, s3,
         store::{self, Stream},
@@ -34,7 +34,7 @@ const AHEAD_BYTES: u64 = 256 << 10;
 pub struct Source {
     len: u64,
     place: Arc<Place>,
-    pub(super) meter: Arc<Meter>,
+    pub(super) tracker: Arc<MemoryTracker>,
 }
 
 /// A range of the part, and where it starts among the stored bytes.
@@ -63,13 +63,13 @@ impl Source {
         Ok(Self::new(len, Place::Stored(stored, excerpts)))
     }
 
-    /// Copies a stream into memory if there is an allowance of it, or else to a nameless file.
+    /// Copies a stream into memory if a memory limit accounts for it, or else to a nameless file.
     pub fn spool(
         mut stream: Stream,
         excerpts: bool,
-        allowance: Option<Arc<dyn Allowance>>,
+        memory_limit: Option<Arc<dyn MemoryLimit>>,
     ) -> Result<Self> {
-        let Some(allowance) = allowance else {
+        let Some(memory_limit) = memory_limit else {
             let mut file = tempfile::tempfile()?;
             io::copy(&mut stream, &mut file).map_err(read_error)?;
             return Self::stored(Arc::new(Opened::new(file)?), excerpts);
@@ -77,22 +77,22 @@ impl Source {
         let mut bytes = Vec::new();
         while bytes.len() == bytes.capacity() {
             let more = AHEAD_BYTES.max(bytes.len() as u64 / 4);
-            allowance.grow_to(bytes.len() as u64 + more)?;
+            memory_limit.grow_to(bytes.len() as u64 + more)?;
             bytes.reserve_exact(more as usize);
             (&mut stream).take(more).read_to_end(&mut bytes).map_err(read_error)?;
         }
         let held_bytes = bytes.capacity() as u64;
-        let source = Self::stored(Arc::new(bytes), excerpts)?.within(Some(allowance));
-        source.meter.hold(0, held_bytes)?;
+        let source = Self::stored(Arc::new(bytes), excerpts)?.within(Some(memory_limit));
+        source.tracker.hold(0, held_bytes)?;
         Ok(source)
     }
 
     fn new(len: u64, place: Place) -> Self {
-        Self { len, place: Arc::new(place), meter: Arc::new(Meter::new(None)) }
+        Self { len, place: Arc::new(place), tracker: Arc::new(MemoryTracker::new(None)) }
     }
 
-    pub fn within(self, allowance: Option<Arc<dyn Allowance>>) -> Self {
-        Self { meter: Arc::new(Meter::new(allowance)), ..self }
+    pub fn within(self, memory_limit: Option<Arc<dyn MemoryLimit>>) -> Self {
+        Self { tracker: Arc::new(MemoryTracker::new(memory_limit)), ..self }
     }
 
     /// Each range as its start, its length and its bytes.
@@ -132,7 +132,7 @@ impl Source {
                 let (start, bytes) = match hit {
                     Some(window) => window,
                     None => {
-                        self.meter.hold(0, wanted.end - wanted.start)?;
+                        self.tracker.hold(0, wanted.end - wanted.start)?;
                         (range.start, object.read(wanted)?)
                     }
                 };
@@ -141,7 +141,7 @@ impl Source {
                 windows.push_front((start, bytes));
                 if windows.len() > WINDOWS {
                     let (_, oldest) = windows.pop_back().expect("there are several");
-                    self.meter.hold(oldest.len() as u64, 0)?;
+                    self.tracker.hold(oldest.len() as u64, 0)?;
                 }
                 Ok(part)
             }
@@ -215,7 +215,7 @@ impl ChunkReader for Source {
     fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
         let mut reader = BufReader::new(Reader { source: self.clone(), range: start..self.len });
         if let Some(bytes) = pages::claimed_bytes(reader.fill_buf()?) {
-            self.meter.expect_page(bytes)?;
+            self.tracker.expect_page(bytes)?;
         }
         Ok(reader)
     }
@@ -223,7 +223,7 @@ impl ChunkReader for Source {
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
         let range = start..start.saturating_add(length as u64);
         if range.end <= self.len {
-            self.meter.expect_read(length as u64)?;
+            self.tracker.expect_read(length as u64)?;
         }
         self.read(range).map_err(pages::external)
     }

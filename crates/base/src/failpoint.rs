@@ -1,0 +1,77 @@
+//! Deliberate bugs, there to show that the checks of the promises can fail.
+//!
+//! They exist only in builds with debug assertions. That is a property of the profile, so unlike a
+//! cargo feature it cannot leak into a release build from some other crate in the workspace.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failpoint {
+    /// A deposed leader's transactions are applied.
+    FencingOff,
+    /// The leader still takes the results that a slice replica was saving when it was fenced off.
+    FencedReplicaKept,
+    /// One copy of each object is made, and is taken to be enough.
+    OneCopy,
+    /// Copies are reported as saved without an fsync.
+    FsyncOff,
+    /// The first class block's mass is added twice.
+    MassTwice,
+    /// The leader has the first stage of each epoch counted twice.
+    PartTwice,
+    /// Admission takes the weights to pack into a tenth of what it should.
+    Underbooked,
+    /// On a node's threads for arithmetic, job 1's work panics and job 2's asks for more memory than
+    /// there is. In the leader, job 3's steps panic.
+    FaultyJobs,
+    /// Every query panics.
+    FaultyQueries,
+    /// Job 1's tasks, and the results of job 2's tasks, are too long for a message.
+    OversizedMessages,
+}
+
+#[cfg(not(debug_assertions))]
+impl Failpoint {
+    pub const fn is_on(self) -> bool {
+        false
+    }
+}
+
+#[cfg(debug_assertions)]
+mod switch {
+    use std::cell::Cell;
+
+    use super::Failpoint;
+
+    thread_local! {
+        static ON: Cell<Option<Failpoint>> = Cell::new(from_environment());
+    }
+
+    fn from_environment() -> Option<Failpoint> {
+        Some(match std::env::var("ROTAMAX_FAILPOINT").ok()?.as_str() {
+            "fencing-off" => Failpoint::FencingOff,
+            "fenced-replica-kept" => Failpoint::FencedReplicaKept,
+            "one-copy" => Failpoint::OneCopy,
+            "fsync-off" => Failpoint::FsyncOff,
+            "mass-twice" => Failpoint::MassTwice,
+            "part-twice" => Failpoint::PartTwice,
+            "underbooked" => Failpoint::Underbooked,
+            "faulty-jobs" => Failpoint::FaultyJobs,
+            "faulty-queries" => Failpoint::FaultyQueries,
+            "oversized-messages" => Failpoint::OversizedMessages,
+            other => panic!("ROTAMAX_FAILPOINT has no switch named `{other}`"),
+        })
+    }
+
+    impl Failpoint {
+        pub fn is_on(self) -> bool {
+            ON.get() == Some(self)
+        }
+
+        /// Switches it on for this thread while `work` runs.
+        pub fn during<T>(self, work: impl FnOnce() -> T) -> T {
+            let before = ON.replace(Some(self));
+            let result = work();
+            ON.set(before);
+            result
+        }
+    }
+}

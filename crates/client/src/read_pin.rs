@@ -1,0 +1,163 @@
+//! Holding on to one committed epoch, and reading its objects from whichever nodes have them now.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use rotamax_base::{Buffer, Digest, Error, Result};
+use rotamax_runtime::{PIECE_BYTES, Spawned};
+use rotamax_wire::{
+    ClientRequest, ClientResponse, Located, ModelView, Object, Peer, READ_PIN_TIME, Request,
+};
+
+use crate::{
+    Client, ModelName,
+    client::unexpected,
+    hedge::{Backoff, first_response, is_passing},
+};
+
+/// An object with no reachable copy is waited for this long: a node may be restarting.
+pub const FETCH_LIMIT: Duration = Duration::from_secs(3);
+pub const REFRESH_LIMIT: Duration = Duration::from_millis(500);
+/// A second storage node is asked after this long, and the time that a slow link would need.
+const FETCH_HEDGE: Duration = Duration::from_millis(300);
+const SLOW_BYTES_PER_MS: u64 = 2_000;
+
+/// The leader keeps the epoch's weights for as long as this lives.
+pub struct ReadPin {
+    held: Arc<Held>,
+    _renewal: Spawned,
+}
+
+struct Held {
+    client: Client,
+    view: Mutex<Arc<ModelView>>,
+}
+
+impl Held {
+    /// Renews the read pin, and learns where the copies are now.
+    async fn refresh(&self, limit: Duration) -> Result<()> {
+        let old = self.view.lock().unwrap().clone();
+        let request = ClientRequest::Model { job: old.job, epoch: Some(old.epoch) };
+        match self.client.ask_within(limit, request).await? {
+            ClientResponse::Model(mut new) if new.fingerprint == old.fingerprint => {
+                // A new leader may not have heard from the storage nodes yet, though they still
+                // serve.
+                for (new, old) in new.blocks.iter_mut().zip(&old.blocks) {
+                    if new.storage_nodes.is_empty() {
+                        new.storage_nodes.clone_from(&old.storage_nodes);
+                    }
+                }
+                *self.view.lock().unwrap() = new.into();
+                Ok(())
+            }
+            _ => unexpected(),
+        }
+    }
+}
+
+impl ReadPin {
+    pub async fn take(client: &Client, name: ModelName) -> Result<Self> {
+        let request = ClientRequest::Model { job: name.job, epoch: name.epoch };
+        let ClientResponse::Model(view) = client.ask(request).await? else { return unexpected() };
+        let held = Arc::new(Held { client: client.clone(), view: Mutex::new(view.into()) });
+        let renewed = held.clone();
+        let renewal = client.runtime.spawn(async move {
+            loop {
+                renewed.client.runtime.sleep(READ_PIN_TIME / 5).await;
+                // A read pin that is lost matters only to the next read, which will say so.
+                let _ = renewed.refresh(READ_PIN_TIME).await;
+            }
+        });
+        Ok(Self { held, _renewal: renewal })
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.held.client
+    }
+
+    pub fn view(&self) -> Arc<ModelView> {
+        self.held.view.lock().unwrap().clone()
+    }
+
+    /// Tries `attempt` on fresh views until it succeeds, or has been failing for `limit`.
+    pub async fn persist<T, F: Future<Output = Result<T>>>(
+        &self,
+        limit: Duration,
+        attempt: impl Fn(Arc<ModelView>) -> F,
+    ) -> Result<T> {
+        let runtime = &*self.client().runtime;
+        let (mut backoff, started, mut has_stalled) = (Backoff::new(), runtime.now(), false);
+        loop {
+            let began = runtime.now();
+            let error = match attempt(self.view()).await {
+                Err(error) if is_passing(&error) => error,
+                result => return result,
+            };
+            tracing::debug!("a read failed: {error}");
+            // A pause of this process times every storage node out at once, and so do idle
+            // connections to machines that have restarted. So the first slow try is followed by one
+            // on new connections.
+            if !has_stalled && runtime.now() > began + limit {
+                has_stalled = true;
+                self.client().dialer.close_idle();
+            } else if runtime.now() > started + limit {
+                let view = self.view();
+                return Err(error.at(ModelName { job: view.job, epoch: Some(view.epoch) }));
+            }
+            backoff.pause(runtime).await;
+            match self.held.refresh(REFRESH_LIMIT).await {
+                // The job was deleted, or the epoch collected: that is the better explanation.
+                Err(gone) if !is_passing(&gone) => return Err(gone),
+                _ => {}
+            }
+        }
+    }
+
+    /// The verified bytes of the object that `find` picks.
+    pub async fn fetch(&self, what: &str, find: impl Fn(&ModelView) -> &Located) -> Result<Buffer> {
+        let attempt = |view: Arc<ModelView>| {
+            let located = find(&view).clone();
+            async move { self.client().fetch(what, &located).await }
+        };
+        self.persist(FETCH_LIMIT, attempt).await
+    }
+}
+
+/// Whatever went wrong on one storage node, another may do better.
+pub fn blame(peer: &Peer, error: &Error) -> Error {
+    Error::unavailable(error).at(&peer.name)
+}
+
+impl Client {
+    /// One try of each storage node: in the leader's order, but those that have just failed last.
+    pub(crate) async fn fetch(&self, what: &str, from: &Located) -> Result<Buffer> {
+        let mut storage_nodes: Vec<&Peer> = from.storage_nodes.iter().collect();
+        storage_nodes.sort_by_cached_key(|peer| self.is_suspect(&peer.address));
+        let reads = storage_nodes.into_iter().map(|peer| self.read(peer, from.object));
+        let hedge = FETCH_HEDGE + Duration::from_millis(from.object.bytes / SLOW_BYTES_PER_MS);
+        let read = first_response(&*self.runtime, hedge, reads.collect()).await;
+        read.map_err(|why| Error::unavailable(format!("no copy of {what} can be reached; {why}")))
+    }
+
+    async fn read(&self, peer: &Peer, object: Object) -> Result<Buffer> {
+        let read = async {
+            let request = Request::Read(vec![(object.digest, 0..object.bytes)]);
+            let (mut call, ()) = self.dialer.open(&peer.address, &request).await?;
+            let mut buffer = Buffer::zeroed(object.bytes as usize);
+            for piece in buffer.chunks_mut(PIECE_BYTES) {
+                call.await_reply::<()>().await??;
+                call.receiver.receive_bytes(piece).await?;
+            }
+            call.end();
+            let verify = move || (Digest::of(&buffer) == object.digest).then_some(buffer);
+            let verified = self.runtime.blocking(verify).await;
+            verified.ok_or_else(|| Error::damaged("its copy does not match its hash"))
+        };
+        read.await.map_err(|error| {
+            self.suspect(&peer.address);
+            blame(peer, &error)
+        })
+    }
+}

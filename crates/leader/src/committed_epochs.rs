@@ -1,0 +1,162 @@
+//! A job's committed epochs, and how to get back what has been lost of them.
+//!
+//! A lap is a pure function of the block before it and the normalizers before it. So a lost class
+//! block is rebuilt by running its laps again from the last epoch of which it has a copy, and lost
+//! normalizers by running their whole epoch again.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use rotamax_wire::{EpochView, NormalizerShard, Object, SavedBlock};
+
+use crate::{
+    cluster::Cluster,
+    repair::{DesiredObjects, DesiredReplicas},
+};
+
+/// While nodes are down, whole epochs are run again only after this many repair delays, and only
+/// if the next epoch cannot go on without them.
+const DELAYS_BEFORE_A_WHOLE_EPOCH: u32 = 3;
+/// What no epoch is waiting for is rebuilt only after this many, since its nodes may well return.
+pub(crate) const DELAYS_BEFORE_AN_UNHURRIED_REBUILD: u32 = 20;
+
+/// Laps to run, and whether their mass is to be merged, which takes all of an epoch's laps.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Goal {
+    pub epoch: u32,
+    pub class_blocks: BTreeSet<u32>,
+    pub merge: bool,
+}
+
+/// What an epoch starts from. Both lists are empty before the first epoch of a cold start.
+#[derive(Clone, Copy)]
+pub(crate) struct Inputs<'a> {
+    pub blocks: &'a [SavedBlock],
+    pub normalizers: &'a [NormalizerShard],
+    /// How many copies to make of the epoch's class blocks, and of its normalizers.
+    pub disk_replicas: u8,
+    pub normalizer_replicas: u8,
+    /// Further copies of each class block, which a commit can do without and nothing repairs.
+    pub spare_copies: u8,
+}
+
+/// How soon lost objects are to be rebuilt.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Rebuild {
+    Never,
+    /// Nothing is waiting for them.
+    Unhurried,
+    /// The next epoch cannot go on without some of the last one's objects.
+    Urgent,
+}
+
+pub(crate) struct Committed {
+    pub view: EpochView,
+    pub blocks: Vec<SavedBlock>,
+    pub normalizers: Vec<NormalizerShard>,
+}
+
+pub(crate) struct CommittedEpochs {
+    /// A warm start's epoch 0, while epoch 1 is being run and every block of it is there.
+    pub inherited: Vec<SavedBlock>,
+    /// From epoch 1.
+    pub epochs: Vec<Committed>,
+    /// Until when each old epoch is being read.
+    pub read_pins: BTreeMap<u32, Duration>,
+    pub disk_replicas: u8,
+    pub keep_epochs: bool,
+}
+
+impl CommittedEpochs {
+    pub fn last_epoch(&self) -> u32 {
+        self.epochs.len() as u32
+    }
+
+    pub fn epoch(&self, epoch: u32) -> Option<&Committed> {
+        self.epochs.get(epoch.checked_sub(1)? as usize)
+    }
+
+    /// Whether its weights are maintained, rather than collected.
+    pub fn keeps(&self, epoch: u32) -> bool {
+        self.keep_epochs || epoch == self.last_epoch()
+    }
+
+    /// How many copies to make of the class blocks that this epoch's laps give. A rebuild makes one,
+    /// which is all that it has reserved disk for. Repair adds the others if the epoch is kept.
+    pub fn copies_for(&self, epoch: u32) -> u8 {
+        if epoch <= self.last_epoch() { 1 } else { self.disk_replicas }
+    }
+
+    pub fn largest_epoch_bytes(&self) -> u64 {
+        let bytes = |it: &Committed| it.blocks.iter().map(|block| block.object.bytes).sum();
+        self.epochs.iter().map(bytes).max().unwrap_or(0)
+    }
+
+    pub fn inputs_of(&self, epoch: u32) -> Inputs<'_> {
+        let before = self.epoch(epoch - 1);
+        Inputs {
+            blocks: before.map_or(&self.inherited, |before| &before.blocks),
+            normalizers: before.map_or(&[], |before| &before.normalizers),
+            disk_replicas: self.copies_for(epoch),
+            normalizer_replicas: self.disk_replicas,
+            spare_copies: 0,
+        }
+    }
+
+    /// Says what to keep, and returns the earliest laps to run again, if anything is lost.
+    pub fn review(
+        &mut self,
+        cluster: &Cluster,
+        desired: &mut DesiredObjects,
+        rebuild: Rebuild,
+    ) -> Option<Goal> {
+        self.read_pins.retain(|_, &mut until| cluster.now < until);
+        let (mut goal, mut needed, mut old_blocks) = (None, BTreeSet::new(), Vec::new());
+        let are_all_up = cluster.members.values().all(|member| member.up);
+        let is_lost = |object: &Object, delays: u32| {
+            cluster.is_lost_for(object, if are_all_up { 1 } else { delays })
+        };
+        for committed in self.epochs.iter().rev() {
+            let epoch = committed.view.epoch;
+            let block = |class_block: &u32| &committed.blocks[*class_block as usize].object;
+            let all = 0..committed.blocks.len() as u32;
+            let blocks = committed.blocks.iter().map(|block| &block.object);
+            let normalizers = committed.normalizers.iter().map(|shard| &shard.object);
+            desired.add(normalizers.clone(), DesiredReplicas::saved(self.disk_replicas));
+            old_blocks.extend(needed.iter().map(|class_block| (epoch, block(class_block))));
+            if self.keeps(epoch) {
+                desired.add(blocks, DesiredReplicas::saved(self.disk_replicas));
+            } else if self.read_pins.contains_key(&epoch) {
+                desired.add(blocks, DesiredReplicas::KEPT);
+            }
+
+            if rebuild == Rebuild::Never {
+                continue;
+            }
+            let blocks_next_epoch = rebuild == Rebuild::Urgent && epoch == self.last_epoch();
+            let delays = match blocks_next_epoch || !needed.is_empty() {
+                true => DELAYS_BEFORE_A_WHOLE_EPOCH,
+                false => DELAYS_BEFORE_AN_UNHURRIED_REBUILD,
+            };
+            let merge = normalizers.clone().any(|object| is_lost(object, delays));
+            needed.retain(|class_block| !cluster.has(block(class_block)));
+            if merge {
+                needed.extend(all);
+            } else if self.keeps(epoch) {
+                let delays = if blocks_next_epoch { 1 } else { DELAYS_BEFORE_AN_UNHURRIED_REBUILD };
+                needed.extend(all.filter(|class_block| is_lost(block(class_block), delays)));
+            }
+            if !needed.is_empty() {
+                goal = Some(Goal { epoch, class_blocks: needed.clone(), merge });
+            }
+        }
+        for (epoch, block) in old_blocks {
+            if cluster.has(block) && goal.as_ref().is_some_and(|goal| epoch <= goal.epoch) {
+                desired.add([block], DesiredReplicas::saved(1));
+            }
+        }
+        goal
+    }
+}

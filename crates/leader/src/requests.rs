@@ -1,0 +1,344 @@
+//! Responds to clients' requests.
+
+use std::time::Duration;
+
+use rotamax_base::{Caller, Digest, Error, Result};
+use rotamax_wire::{
+    AuditAction, ClientRequest, ClientResponse, Durability, JobId, LONGEST_WAIT, NodeName, Object,
+    Source, Submission, Until,
+    record::{DataRecord, JobKey, Key, ParentRecord, Progress},
+};
+
+use crate::{Action, Leader, RequestId, committed_epochs::Committed, job::Job, log::put};
+
+/// A copy of a submission may lie in a paused node for as long as it is paused.
+const DELETIONS_REMEMBERED: usize = 256;
+const MAX_PLACES: u32 = 4096;
+
+fn no_such_job(id: JobId) -> Error {
+    Error::not_found(format!("there is no job {id}; `rotamax jobs` lists them"))
+}
+
+/// A [`ClientRequest::Wait`] that has not been answered yet.
+pub(crate) struct Waiter {
+    request: RequestId,
+    job: JobId,
+    until: Until,
+    deadline: Duration,
+}
+
+impl Leader {
+    /// Answers a request now, or keeps it for [`answer_waiters`](Self::answer_waiters).
+    pub(crate) fn take_request(&mut self, id: RequestId, caller: &Caller, request: ClientRequest) {
+        let response = match (self.authorize(caller, &request), request) {
+            (Ok(()), ClientRequest::Wait { job, until, within }) => {
+                let deadline = self.cluster.now + within.min(LONGEST_WAIT);
+                return self.waiters.push(Waiter { request: id, job, until, deadline });
+            }
+            (allowed, request) => allowed.and_then(|()| self.response(caller, request)),
+        };
+        self.cluster.log.once_confirmed(Action::ClientResponse(id, response));
+    }
+
+    /// Answers those whose job has got far enough or is gone, and those whose time is up.
+    pub(crate) fn answer_waiters(&mut self) {
+        let (jobs, now) = (&self.jobs, self.cluster.now);
+        let is_due = |waiter: &mut Waiter| {
+            let has_got_there = |job: &Job| {
+                let Progress { shape, committed_epoch, .. } = job.progress;
+                waiter.until.holds(
+                    job.state(),
+                    job.awaits_validation(),
+                    shape.is_some(),
+                    committed_epoch,
+                )
+            };
+            now >= waiter.deadline || jobs.get(&waiter.job).is_none_or(has_got_there)
+        };
+        for Waiter { request, job, .. } in Vec::from_iter(self.waiters.extract_if(.., is_due)) {
+            let response = self.response(&Caller::Node, ClientRequest::Job(job));
+            self.cluster.log.once_confirmed(Action::ClientResponse(request, response));
+        }
+    }
+
+    fn response(&mut self, caller: &Caller, request: ClientRequest) -> Result<ClientResponse> {
+        let cluster = &mut self.cluster;
+        let depends_on_copies = matches!(
+            request,
+            ClientRequest::Place { .. }
+                | ClientRequest::CheckSize { .. }
+                | ClientRequest::Submit(_)
+                | ClientRequest::Model { .. }
+                | ClientRequest::Normalizers { .. }
+        );
+        if depends_on_copies && !cluster.settled {
+            return Err(Error::unavailable("a new leader is still hearing from the nodes"));
+        }
+        let user = Some(caller.name());
+        let view = |job: &Job| ClientResponse::Job(Box::new(job.view()));
+        match request {
+            ClientRequest::Place { upload, count, bytes, replicas } => {
+                cluster.uploads.renew(upload, caller.name(), 0, cluster.now)?;
+                self.place(count, bytes, replicas)
+            }
+            ClientRequest::ChargeUpload { upload, bytes } => {
+                self.charge_upload(caller.name(), upload, bytes).map(|()| ClientResponse::Done)
+            }
+            ClientRequest::Abandon(upload) => {
+                // It is recorded before the response, or a leader that stopped next would forget it.
+                if cluster.uploads.abandon(upload, caller.name(), cluster.now) {
+                    self.end_unfinished_uploads();
+                }
+                Ok(ClientResponse::Done)
+            }
+            ClientRequest::CheckSize { submission, sampled, upload_bytes } => {
+                self.check_size(&submission, sampled, upload_bytes).map(|()| ClientResponse::Done)
+            }
+            ClientRequest::Submit(submission) => self.submit(caller, *submission),
+            ClientRequest::Job(id) | ClientRequest::Wait { job: id, .. } => {
+                self.jobs.get(&id).map(view).ok_or_else(|| no_such_job(id))
+            }
+            ClientRequest::Jobs => Ok(ClientResponse::Jobs(self.job_list())),
+            ClientRequest::Cancel(id) => {
+                let job = self.jobs.get_mut(&id).ok_or_else(|| no_such_job(id))?;
+                if job.is_active() {
+                    job.progress.cancelled = true;
+                    job.save_progress(cluster);
+                    job.stop(cluster);
+                    let (key, detail) = (job.key(JobKey::Progress), job.description());
+                    self.audit.record(cluster, key, user, AuditAction::Cancel, detail);
+                }
+                Ok(view(job))
+            }
+            ClientRequest::Keep(id, kept) => {
+                let job = self.jobs.get_mut(&id).ok_or_else(|| no_such_job(id))?;
+                if std::mem::replace(&mut job.progress.kept, kept) != kept {
+                    job.save_progress(cluster);
+                    let (key, detail) = (job.key(JobKey::Progress), job.description());
+                    let action = if kept { AuditAction::Keep } else { AuditAction::Release };
+                    self.audit.record(cluster, key, user, action, detail);
+                }
+                Ok(view(job))
+            }
+            ClientRequest::Delete(id) => {
+                // A job that has gone already is no error: an earlier response may have been lost.
+                if !(1..self.record.next_job).contains(&id) && !self.jobs.contains_key(&id) {
+                    return Err(no_such_job(id));
+                }
+                self.delete(id, user, AuditAction::Delete);
+                Ok(ClientResponse::Done)
+            }
+            ClientRequest::Model { job: id, epoch } => {
+                let job = self.jobs.get_mut(&id).ok_or_else(|| no_such_job(id))?;
+                Ok(ClientResponse::Model(Box::new(job.read_model(cluster, epoch)?)))
+            }
+            ClientRequest::Normalizers { job: id, epoch } => {
+                let job = self.jobs.get(&id).ok_or_else(|| no_such_job(id))?;
+                job.locate_normalizers(cluster, epoch).map(ClientResponse::Normalizers)
+            }
+            ClientRequest::Cluster => Ok(ClientResponse::Cluster(Box::new(self.cluster_view()))),
+            ClientRequest::Forget(node) => {
+                let was_known = cluster.members.contains_key(&node);
+                self.forget(&node)?;
+                if was_known {
+                    let (key, detail) = (Key::Node(node.clone()), node.to_string());
+                    self.audit.record(
+                        &mut self.cluster,
+                        key,
+                        user,
+                        AuditAction::ForgetNode,
+                        detail,
+                    );
+                }
+                Ok(ClientResponse::Done)
+            }
+            ClientRequest::Change(change) => {
+                self.change(caller, change).map(|()| self.list_users())
+            }
+            ClientRequest::Users => Ok(self.list_users()),
+            ClientRequest::Events => Ok(ClientResponse::Events(self.audit.events())),
+        }
+    }
+
+    /// Deletes a job if it exists, and records who did that and why.
+    pub(crate) fn delete(&mut self, id: JobId, user: Option<&str>, action: AuditAction) {
+        let Some(job) = self.jobs.remove(&id) else { return };
+        let (key, detail) = (job.key(JobKey::Submission), job.description());
+        if self.record.deleted.len() == DELETIONS_REMEMBERED {
+            self.record.deleted.pop_front();
+        }
+        self.record.deleted.push_back(job.submission.nonce);
+        self.cluster.log.put(Key::Cluster, &self.record);
+        job.delete(&mut self.cluster);
+        self.audit.record(&mut self.cluster, key, user, action, detail);
+    }
+
+    pub(crate) fn forget(&mut self, node: &NodeName) -> Result<()> {
+        if self.cluster.members.get(node).is_some_and(|member| member.session.is_some()) {
+            return Err(Error::bad_input(format!("{node} is up; stop it first")));
+        }
+        if self.cluster.members.remove(node).is_some() {
+            self.cluster.log.delete(Key::Node(node.clone()));
+            self.cluster.log.announce(format!("{node} is taken to be gone for good"));
+        }
+        Ok(())
+    }
+
+    fn place(&mut self, count: u32, bytes: u64, replicas: u8) -> Result<ClientResponse> {
+        let cluster = &mut self.cluster;
+        let mut places = Vec::new();
+        let first = rotamax_kernel::mix(cluster.next_turn() as u64) as u32 as usize;
+        for index in 0..count.min(MAX_PLACES) as usize {
+            let near =
+                cluster.hash_ring.get((first + index) % cluster.hash_ring.len().max(1)).cloned();
+            let to =
+                near.map(|near| cluster.destination(&near, bytes, replicas, Durability::Fsynced));
+            match to.filter(|to| to.candidates.len() >= usize::from(replicas)) {
+                Some(to) => places.push(to),
+                None if cluster.members.values().any(|member| !member.up) => {
+                    return Err(Error::unavailable("too few nodes are up to store the data"));
+                }
+                None => return Err(self.lack_of_capacity_for_upload(bytes, replicas)),
+            }
+        }
+        Ok(ClientResponse::Places(places))
+    }
+
+    fn submit(&mut self, caller: &Caller, mut submission: Submission) -> Result<ClientResponse> {
+        let is_same = |it: &Submission| it.key == submission.key && it.user == submission.user;
+        if let Some(job) = self.jobs.values().find(|job| is_same(&job.submission)) {
+            return Ok(ClientResponse::Job(Box::new(job.view())));
+        }
+        if self.record.deleted.contains(&submission.nonce) {
+            return Err(Error::not_found("the job was submitted, and has been deleted since"));
+        }
+        let data = self.check(&submission)?;
+        if let Source::SameAs(id) = submission.source {
+            // The record then says how its data was read, even after that job is deleted.
+            submission.options = self.jobs[&id].submission.options.clone();
+        }
+        if !submission.bounds.is_empty() {
+            self.check_size(&submission, Default::default(), 0)?;
+        }
+        self.check_number_of_jobs(&submission)?;
+        let unsaved =
+            submission.uploads().filter(|it| !self.cluster.is_saved(it, submission.replicas));
+        let missing: Vec<_> = unsaved.map(|object| object.digest).collect();
+        if !missing.is_empty() {
+            return Ok(ClientResponse::UploadsMissing(missing));
+        }
+        let is_misstated = |object: &Object| {
+            self.cluster.replicas.of(&object.digest).iter().any(|it| it.copy.object != *object)
+        };
+        if let Some((piece, _)) = submission.pieces().find(|(_, object)| is_misstated(object)) {
+            return Err(Error::bad_input("its size is not that of the upload").at(&piece.name));
+        }
+        if submission.uploads().any(is_misstated) {
+            return Err(Error::bad_input("the parent's sizes are not those of its uploads"));
+        }
+        let parent = self.take_parent(&mut submission)?;
+        // A job on stored data reports what was found when that data was read.
+        let Progress { bad_rows, warnings, chosen_features, .. } = match submission.source {
+            Source::SameAs(id) => self.jobs[&id].progress.clone(),
+            _ => Progress::default(),
+        };
+        let progress = Progress {
+            bad_rows,
+            warnings,
+            chosen_features,
+            turn: self.next_turn(&submission.user),
+            submitted_at: Some(self.cluster.unix_seconds()),
+            ..Progress::default()
+        };
+        let mut job = Job::new(self.record.next_job, submission, progress);
+        (job.data, job.parent, job.submitted_at) = (data, parent, Some(self.cluster.now));
+        self.record.next_job += 1;
+        let mut writes = vec![
+            put(Key::Cluster, &self.record),
+            put(job.key(JobKey::Submission), &job.submission),
+            put(job.key(JobKey::Progress), &job.progress),
+        ];
+        writes.extend(job.data.as_ref().map(|data| put(job.key(JobKey::Data), data)));
+        writes.extend(job.parent.as_ref().map(|parent| put(job.key(JobKey::Parent), parent)));
+        self.cluster.log.atomically(writes);
+        self.cluster.log.note_submitted(job.id);
+        self.cluster.uploads.hand_over(job.submission.key);
+        let (key, user) = (job.key(JobKey::Submission), Some(caller.name()));
+        self.audit.record(&mut self.cluster, key, user, AuditAction::Submit, job.description());
+        let view = job.view();
+        self.jobs.insert(job.id, job);
+        Ok(ClientResponse::Job(Box::new(view)))
+    }
+
+    /// The model that a warm start begins from: another job's, or one that the client has uploaded.
+    fn take_parent(&self, submission: &mut Submission) -> Result<Option<ParentRecord>> {
+        let Some(fingerprint) = submission.config.parent else { return Ok(None) };
+        let parent = match (submission.parent, submission.uploaded_parent.take()) {
+            (Some(job), None) => self.parent_model(job, fingerprint)?,
+            (None, Some(uploaded)) => uploaded,
+            _ => return Err(Error::bad_input("a warm start needs exactly one parent model")),
+        };
+        let digests = Vec::from_iter(parent.blocks.iter().map(|block| block.digest));
+        if rotamax_algorithm::fingerprint(parent.catalogue_digest, &digests) != fingerprint {
+            return Err(Error::bad_input("the parent's class blocks do not give its fingerprint"));
+        }
+        Ok(Some(parent))
+    }
+
+    fn parent_model(&self, id: JobId, fingerprint: Digest) -> Result<ParentRecord> {
+        let job = self.jobs.get(&id).ok_or_else(|| no_such_job(id))?;
+        let is_there = |model: &&Committed| {
+            job.committed_epochs.keeps(model.view.epoch)
+                || model.blocks.iter().all(|block| self.cluster.has(&block.object))
+        };
+        let named =
+            job.committed_epochs.epochs.iter().filter(|it| it.view.fingerprint == fingerprint);
+        let found = named.rev().find(is_there).zip(job.data.as_ref()).zip(job.schedule);
+        let Some(((model, data), schedule)) = found else {
+            return Err(Error::not_found(format!("job {id} has no model {}", fingerprint.short())));
+        };
+        let footprint = job.needs(data.shape).footprint;
+        let most_rows = footprint.layout().blocks().iter().map(|block| block.max_features).max();
+        // A row of weights takes at least three bytes.
+        let stored_rows = model.blocks.iter().map(|block| block.object.bytes / 3).max();
+        Ok(ParentRecord {
+            shape: data.shape,
+            most_block_rows: u64::from(most_rows.unwrap_or(0)).min(stored_rows.unwrap_or(0)) as u32,
+            schedule,
+            catalogue: data.catalogue.clone(),
+            catalogue_digest: Some(data.catalogue_digest),
+            blocks: model.blocks.iter().map(|block| block.object).collect(),
+        })
+    }
+
+    /// Returns the stored data set, if the submission names one.
+    fn check(&self, submission: &Submission) -> Result<Option<DataRecord>> {
+        let has_parent = submission.parent.is_some() || submission.uploaded_parent.is_some();
+        submission.options.check_warm_start(has_parent)?;
+        let problem = match submission {
+            _ if has_parent != submission.config.parent.is_some() => {
+                "a warm start needs the parent model; give --warm-start with its job or folder"
+            }
+            Submission { source: Source::SameAs(_), bounds, .. } if !bounds.is_empty() => {
+                "--rows, --features and --classes cannot apply to data that is stored already"
+            }
+            Submission { source: Source::SameAs(id), .. } => {
+                let job = self.jobs.get(id).ok_or_else(|| no_such_job(*id))?;
+                if let Some(key) = submission.options.contradiction_of(&job.submission.options) {
+                    return Err(Error::bad_input(format!(
+                        "--{} cannot apply with --data-of: job {id} has read its data already, \
+                         with other options. Submit the files again",
+                        key.replace('_', "-")
+                    )));
+                }
+                return job
+                    .data
+                    .clone()
+                    .map(Some)
+                    .ok_or_else(|| Error::bad_input(format!("job {id} has not stored its data")));
+            }
+            _ => return Ok(None),
+        };
+        Err(Error::bad_input(problem))
+    }
+}

@@ -1,0 +1,64 @@
+//! The checks can fail: each deliberate bug is caught, as a breach of the promise that it breaks.
+
+#![cfg(debug_assertions)]
+
+use rotamax_base::Failpoint;
+use rotamax_sim::{Run, run_seed};
+
+fn assert_caught(failpoint: Failpoint, promise: &str) {
+    assert_caught_within(200, failpoint, promise);
+}
+
+fn assert_caught_within(seeds: u64, failpoint: Failpoint, promise: &str) {
+    let run = |seed| failpoint.during(|| run_seed(seed));
+    let breaks_it = |run: &Run| {
+        let Some(violation) = &run.violation else { return false };
+        // Only this one breaks others too: a late transaction can turn the counter back.
+        let is_it = violation.starts_with(promise);
+        assert!(is_it || failpoint == Failpoint::FencingOff, "{violation}");
+        is_it
+    };
+    let caught = (0..seeds).map(|seed| (seed, run(seed))).find(|(_, run)| breaks_it(run));
+    let (seed, caught) = caught.expect("no seed noticed");
+
+    assert_eq!(run(seed), caught, "a failing seed replays exactly");
+    run_seed(seed).assert_clean();
+}
+
+#[test]
+fn fencing_off_is_caught() {
+    assert_caught(Failpoint::FencingOff, "promise 3");
+}
+
+/// Few seeds fence a slice replica at the moment when it is saving.
+#[test]
+fn a_result_from_a_fenced_replica_is_caught() {
+    assert_caught_within(3000, Failpoint::FencedReplicaKept, "promise 3");
+}
+
+#[test]
+fn a_commit_after_one_copy_is_caught() {
+    assert_caught(Failpoint::OneCopy, "promise 1");
+}
+
+#[test]
+fn fsync_off_is_caught() {
+    assert_caught(Failpoint::FsyncOff, "promise 1");
+}
+
+#[test]
+fn mass_added_twice_is_caught() {
+    assert_caught(Failpoint::MassTwice, "promise 2");
+}
+
+/// The merge itself refuses such mass, so the job fails before it can commit a wrong epoch.
+#[test]
+fn a_stage_counted_twice_is_caught_by_the_merge() {
+    let violations =
+        (0..20).filter_map(|seed| Failpoint::PartTwice.during(|| run_seed(seed)).violation);
+    let violations = Vec::from_iter(violations);
+    assert!(violations.len() >= 10, "only {} seeds noticed", violations.len());
+    for violation in violations {
+        assert!(violation.contains("failed") && violation.contains("counted twice"), "{violation}");
+    }
+}

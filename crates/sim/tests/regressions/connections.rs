@@ -1,0 +1,74 @@
+//! Callers that are slow, or that run another version.
+
+use futures::future::join_all;
+use rotamax_base::FormatVersion;
+use rotamax_runtime::{LONGEST_WAIT, PIECE_BYTES};
+use rotamax_sim::{now, sleep};
+use rotamax_wire::{ClientRequest, Durability, Object, Pin, Request, versions::PROTOCOL};
+
+use crate::*;
+
+#[test]
+fn a_caller_with_another_version_is_told_both() {
+    tell(|| async {
+        let cluster = Cluster::start(NodePlan::large(2)).await;
+        let mut connection = cluster.dial(0, FormatVersion::new("", 77)).await.unwrap();
+        let request = Request::Ask { client_request: ClientRequest::Jobs, passed_on_for: None };
+        connection.sender.send(&request).await.unwrap();
+        let refusal = connection.await_reply::<()>().await.unwrap().unwrap_err().message;
+        assert!(refusal.contains("found version 77 of the network protocol"), "{refusal}");
+        assert!(refusal.contains(&format!("uses version {}", PROTOCOL.number())), "{refusal}");
+    });
+}
+
+/// Starts an upload, and sends it just fast enough not to be timed out.
+async fn upload_slowly(cluster: &Cluster, node: usize) -> rotamax_base::Result<()> {
+    let object = Object { digest: Digest::default(), bytes: 400 * PIECE_BYTES as u64 };
+    let request = Request::Write {
+        object,
+        durability: Durability::Fsynced,
+        pin: Pin::Upload(1),
+        sender: None,
+    };
+    let mut connection = cluster.dial(node, PROTOCOL).await?;
+    connection.sender.send(&request).await?;
+    connection.await_reply::<()>().await??;
+    for _ in 0..400 {
+        connection.sender.send_bytes(&[0; PIECE_BYTES]).await?;
+        sleep(seconds(2)).await;
+    }
+    Ok(())
+}
+
+#[test]
+fn slow_uploads_do_not_hold_up_training() {
+    let regression_test = async {
+        let (cluster, job) = start_job(NodePlan::large(2), JobPlan::default()).await;
+        let uploads = Box::pin(join_all((0..20).map(|n| upload_slowly(&cluster, n % 2))));
+        let began = now();
+        futures::future::select(uploads, Box::pin(assert_finishes(&cluster, job))).await;
+        assert!(now() - began < seconds(30));
+    };
+    simulate(0, regression_test).assert_clean();
+}
+
+#[test]
+fn a_peer_that_only_says_wait_is_given_up_on() {
+    let regression_test = async {
+        let cluster = Cluster::start(NodePlan::large(2)).await;
+        let uploads = Box::pin(join_all((0..8).map(|_| upload_slowly(&cluster, 0))));
+        let one_too_many = Box::pin(async {
+            sleep(seconds(1)).await;
+            upload_slowly(&cluster, 0).await.unwrap_err()
+        });
+        let began = now();
+        let futures::future::Either::Right((error, _)) =
+            futures::future::select(uploads, one_too_many).await
+        else {
+            panic!("it waited until the others had finished")
+        };
+        assert!(error.message.contains("has not replied"), "{error}");
+        assert!(now() - began > LONGEST_WAIT);
+    };
+    simulate(0, regression_test).assert_clean();
+}

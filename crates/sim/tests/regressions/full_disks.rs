@@ -1,0 +1,241 @@
+//! A job that was admitted finishes on the least disk that admits it, or says why it cannot.
+
+use std::rc::Rc;
+
+use rotamax_base::ErrorKind;
+use rotamax_planner::Needs;
+use rotamax_sim::{Moment, TinyJob, count_of, network, sleep};
+
+use crate::{
+    capacity::{assert_refused, least_nodes, with_disks},
+    *,
+};
+
+/// For a test that is slow to run.
+fn tell_briefly<F: Future<Output = ()> + 'static>(regression_test: fn() -> F) {
+    (0..4).for_each(|seed| simulate(seed, regression_test()).assert_clean());
+}
+
+/// Its weights are most of what it stores.
+fn heavy_job() -> JobPlan {
+    JobPlan {
+        rows: 200,
+        classes: 100,
+        own_features: 2,
+        block_width: 1,
+        epochs: 4,
+        ..JobPlan::default()
+    }
+}
+
+fn least_disks(needs: &Needs, count: usize) -> Vec<NodePlan> {
+    least_nodes(needs, with_disks(count, 0), |node| node.disk_bytes += 100)
+}
+
+/// Starts the job on the least disk that admits it, and `extra_bytes` more on each.
+async fn start_tightly(job: &Rc<TinyJob>, nodes: usize, extra_bytes: u64) -> (Cluster, JobId) {
+    let mut nodes = least_disks(&job.needs, nodes);
+    nodes.iter_mut().for_each(|node| node.disk_bytes += extra_bytes);
+    let cluster = Cluster::start(nodes).await;
+    let job = cluster.submit(job).await.unwrap();
+    (cluster, job)
+}
+
+async fn until_committed(cluster: &Cluster, job: JobId, epoch: u32) {
+    cluster.eventually("it commits", async || counter(job) >= epoch).await;
+}
+
+/// Of each size in turn, until one is refused.
+async fn fill_with_small_jobs(cluster: &Cluster) {
+    let mut data_seeds = 1..400;
+    for rows in [2000, 200, 16] {
+        let mut was_refused = false;
+        while !was_refused {
+            let data_seed = data_seeds.next().expect("the disks fill");
+            let small = JobPlan { data_seed, rows, classes: 4, epochs: 1, ..JobPlan::default() };
+            let small = cluster.submit(&small.prepare()).await.unwrap();
+            cluster.finish_jobs().await;
+            was_refused = records(small).unwrap().progress.failure.is_some();
+        }
+    }
+}
+
+#[test]
+fn a_rebuild_fits_beside_a_half_written_epoch() {
+    tell(|| async {
+        let (cluster, job) = start_tightly(&heavy_job().prepare(), 2, 0).await;
+        as_soon_as("epoch 3 is committed", async || counter(job) >= 3).await;
+        let is_half_written = async || cluster.look(job).await.unwrap().laps_done >= 60;
+        as_soon_as("epoch 4 is half written", is_half_written).await;
+        // The next slice replica to open the epoch would read them.
+        let normalizers = records(job).unwrap().normalizers;
+        let shards = normalizers[&2].iter().chain(&normalizers[&3]);
+        shards.for_each(|shard| damage_every_copy(shard.object.digest));
+        assert_finishes(&cluster, job).await;
+        cluster.come_to_rest().await;
+        assert!(count_of("recovered: rebuilds begun") >= 3);
+    });
+}
+
+/// Seed 203636 waited for ever for capacity to rebuild in.
+#[test]
+fn a_finished_job_is_rebuilt_though_later_jobs_have_taken_all_that_they_could() {
+    tell_briefly(|| async {
+        // A dense model comes near to its reservation, so that few jobs are needed to fill the rest.
+        let job = JobPlan { rows: 300, classes: 300, own_features: 6, exact: true, ..heavy_job() }
+            .prepare();
+        let (cluster, first) = start_tightly(&job, 2, 0).await;
+        assert_finishes(&cluster, first).await;
+        fill_with_small_jobs(&cluster).await;
+        // That takes all of epochs 2 and 3 at once, beside the model.
+        let nodes = cluster.client.cluster().await.unwrap().nodes;
+        let free: u64 = nodes.iter().map(|it| it.spec.disk_bytes - it.stored_bytes).sum();
+        assert!(free < 4 * job.model_bytes, "it has capacity for two copies of both");
+        damage_every_copy(records(first).unwrap().normalizers[&3][0].object.digest);
+        cluster.come_to_rest().await;
+        assert!(count_of("recovered: rebuilds begun") >= 3);
+    });
+}
+
+#[test]
+fn a_job_is_refused_if_its_files_would_wait_in_the_capacity_of_one_that_runs() {
+    tell(|| async {
+        let first = JobPlan { epochs: 8, ..heavy_job() }.prepare();
+        let (cluster, first) = start_tightly(&first, 2, 0).await;
+        until_committed(&cluster, first, 1).await;
+        // It would fit beside the first job's model, but not beside its next epoch too.
+        let second = JobPlan { rows: 400, classes: 2, parts: 8, epochs: 1, ..JobPlan::default() };
+        assert_refused(&cluster, cluster.submit(&second.prepare()).await.unwrap()).await;
+        assert_finishes(&cluster, first).await;
+    });
+}
+
+/// Seed 300678 of the tight disks had such an upload refused.
+#[test]
+fn an_upload_that_fits_waits_while_readers_of_old_epochs_fill_the_disks() {
+    tell_briefly(|| async {
+        let first = JobPlan { exact: true, epochs: 8, ..heavy_job() }.prepare();
+        let second = JobPlan { rows: 400, classes: 2, parts: 1, epochs: 1, ..JobPlan::default() };
+        let second = second.prepare();
+        let (cluster, first) = start_tightly(&first, 2, second.needs.final_disk_bytes()).await;
+        // Each query keeps its epoch's weights for a while, and nothing is reserved for those.
+        let is_full = async || {
+            let _ = query(&cluster, first).await;
+            count_of("recovered: full disks, by pre-emption") > 0
+        };
+        as_soon_as("the disks are full", is_full).await;
+        assert_finishes(&cluster, cluster.submit(&second).await.unwrap()).await;
+    });
+}
+
+#[test]
+fn a_rebuild_and_a_running_job_take_turns_in_the_capacity_for_one() {
+    tell(|| async {
+        let second = JobPlan { data_seed: 1, epochs: 8, ..heavy_job() }.prepare();
+        let first = heavy_job().prepare();
+        let (cluster, first) = start_tightly(&first, 2, second.needs.final_disk_bytes() / 2).await;
+        assert_finishes(&cluster, first).await;
+        damage_every_copy(records(first).unwrap().normalizers[&4][0].object.digest);
+        while count_of("recovered: rebuilds begun") == 0 {
+            sleep(seconds(1)).await;
+        }
+        assert_finishes(&cluster, cluster.submit(&second).await.unwrap()).await;
+        cluster.come_to_rest().await;
+    });
+}
+
+#[test]
+fn two_rebuilds_take_turns_in_the_capacity_for_one() {
+    tell(|| async {
+        let [first, second] =
+            [0, 1].map(|data_seed| JobPlan { data_seed, ..heavy_job() }.prepare());
+        let (cluster, first) = start_tightly(&first, 2, second.needs.final_disk_bytes() / 2).await;
+        assert_finishes(&cluster, first).await;
+        let second = cluster.submit(&second).await.unwrap();
+        assert_finishes(&cluster, second).await;
+        fill_with_small_jobs(&cluster).await;
+        for job in [first, second] {
+            damage_every_copy(records(job).unwrap().normalizers[&4][0].object.digest);
+        }
+        cluster.come_to_rest().await;
+        assert_eq!(count_of("recovered: full disks, by starting over"), 0);
+    });
+}
+
+/// No real job has been found that outgrows its reservation, so admission is made to reserve too
+/// little.
+#[cfg(debug_assertions)]
+#[test]
+fn a_job_whose_weights_outgrow_their_reservation_fails_and_says_so() {
+    let regression_test = || async {
+        let (cluster, job) = start_tightly(&heavy_job().prepare(), 2, 0).await;
+        assert_finishes(&cluster, job).await;
+    };
+    for seed in 0..20 {
+        let run = rotamax_base::Failpoint::Underbooked.during(|| simulate(seed, regression_test()));
+        // The checker allows no admitted job to fail for want of capacity.
+        let violation = run.violation.expect("it cannot finish");
+        assert!(
+            violation.contains("failed") && violation.contains("was reserved for its weights"),
+            "{violation}"
+        );
+    }
+}
+
+#[test]
+fn a_piece_is_parsed_though_the_only_disks_that_have_it_are_full() {
+    tell(|| async {
+        let cluster = Cluster::start(NodePlan::large(4)).await;
+        let job = JobPlan { parts: 1, ..JobPlan::default() }.prepare();
+        let fill = async {
+            Moment::Submitted.comes().await;
+            disk::all_copies()
+                .iter()
+                .for_each(|it| disk::fail_writes(it.0, Some(ErrorKind::NoCapacity)));
+        };
+        let ((), job) = futures::join!(fill, cluster.submit(&job));
+        assert_finishes(&cluster, job.unwrap()).await;
+    });
+}
+
+#[test]
+fn a_job_that_is_not_yet_admitted_outlasts_the_failing_disk_of_the_only_node_that_is_up() {
+    tell(|| async {
+        let cluster = Cluster::start(NodePlan::large(2)).await;
+        let fail = async {
+            let leader = Moment::Submitted.comes().await;
+            cluster.crash(1 - leader);
+            disk::fail_writes(leader, Some(ErrorKind::Io));
+            sleep(seconds(30)).await;
+            disk::fail_writes(leader, None);
+            cluster.boot(1 - leader);
+        };
+        let job = JobPlan::default().prepare();
+        let ((), job) = futures::join!(fail, cluster.submit(&job));
+        assert_finishes(&cluster, job.unwrap()).await;
+    });
+}
+
+#[test]
+fn a_job_that_is_outlasting_failing_disks_does_not_fail_for_a_broken_connection() {
+    tell(|| async {
+        let cluster = Cluster::start(NodePlan::large(4)).await;
+        let fail = async {
+            let leader = Moment::Submitted.comes().await;
+            let down = cluster.others(&[leader])[0];
+            let up = cluster.others(&[down]);
+            cluster.crash(down);
+            up.iter().for_each(|&node| disk::fail_writes(node, Some(ErrorKind::Io)));
+            sleep(seconds(30)).await;
+            for &node in up.iter().cycle().take(300) {
+                network::reset_connections(node, Duration::ZERO);
+                sleep(Duration::from_millis(37)).await;
+            }
+            up.iter().for_each(|&node| disk::fail_writes(node, None));
+            cluster.boot(down);
+        };
+        let job = JobPlan::default().prepare();
+        let ((), job) = futures::join!(fail, cluster.submit(&job));
+        assert_finishes(&cluster, job.unwrap()).await;
+    });
+}

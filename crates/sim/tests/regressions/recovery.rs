@@ -1,0 +1,288 @@
+//! etcd loses its data, or refuses to work.
+
+use futures::future::join;
+use rotamax_base::ErrorKind;
+use rotamax_sim::{FaultRates, Moment, count_of, etcd, sleep};
+use rotamax_wire::{ClientRequest, RecoverOptions, StoredCopy, record::Key};
+
+use crate::*;
+
+async fn recover(cluster: &Cluster) {
+    assert!(cluster.recover(RecoverOptions::default()).await.unwrap().recovered);
+}
+
+async fn assert_stops(cluster: &Cluster, words: &str) {
+    let says_so = async || {
+        let error = cluster
+            .client
+            .ask(ClientRequest::Jobs)
+            .await
+            .expect_err("it answered from old records");
+        error.kind == ErrorKind::NeedsRecovery && error.message.contains(words)
+    };
+    cluster.eventually("the cluster says that it needs a recovery", says_so).await;
+}
+
+fn saved_files() -> Vec<(usize, u64)> {
+    let is_saved =
+        |(_, copy): &(usize, StoredCopy)| copy.durability != rotamax_wire::Durability::Scratch;
+    disk::all_copies()
+        .into_iter()
+        .filter(is_saved)
+        .map(|(node, copy)| (node, copy.number))
+        .collect()
+}
+
+/// Jobs 1 and 2 are in the snapshot. After it, job 1 is deleted and job 3 is trained.
+async fn cluster_and_old_snapshot(nodes: usize) -> (Cluster, etcd::Snapshot) {
+    let (cluster, _) = finished_job(nodes).await;
+    cluster.submit(&JobPlan { epochs: 2, ..JobPlan::default() }.prepare()).await.unwrap();
+    let snapshot = etcd::snapshot();
+    cluster.delete(1).await.unwrap();
+    cluster.submit(&JobPlan { rows: 300, ..JobPlan::default() }.prepare()).await.unwrap();
+    cluster.come_to_rest().await;
+    sleep(seconds(2)).await;
+    (cluster, snapshot)
+}
+
+async fn assert_nothing_was_lost(cluster: &Cluster) {
+    assert_eq!(cluster.look(1).await.unwrap_err().kind, ErrorKind::NotFound);
+    assert_eq!((query(cluster, 2).await, query(cluster, 3).await), (Ok(2), Ok(3)));
+    assert_eq!(cluster.submit(&JobPlan::default().prepare()).await, Ok(4));
+    cluster.come_to_rest().await;
+}
+
+fn power_off(cluster: &Cluster) {
+    cluster.nodes().into_iter().for_each(|node| cluster.lose_power(node));
+}
+
+fn power_on(cluster: &Cluster) {
+    cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
+}
+
+#[test]
+fn a_restored_snapshot_deletes_nothing_and_is_recovered_from() {
+    tell(|| async {
+        let (cluster, snapshot) = cluster_and_old_snapshot(5).await;
+        assert!(!cluster.recover(RecoverOptions::default()).await.unwrap().recovered);
+        power_off(&cluster);
+        let before = saved_files();
+        etcd::restore(snapshot);
+        power_on(&cluster);
+        assert_stops(&cluster, "etcd has gone back").await;
+        sleep(seconds(120)).await;
+        assert_eq!(saved_files(), before);
+        recover(&cluster).await;
+        assert_nothing_was_lost(&cluster).await;
+    });
+}
+
+/// The snapshot has the leader's key and lease, so only the sequence number can stop the leader.
+#[test]
+fn a_leader_does_not_write_on_after_etcd_is_restored_beneath_it() {
+    tell(|| async {
+        let (cluster, snapshot) = cluster_and_old_snapshot(4).await;
+        etcd::restore(snapshot);
+        assert_stops(&cluster, "etcd has gone back").await;
+        recover(&cluster).await;
+        assert_nothing_was_lost(&cluster).await;
+    });
+}
+
+/// The node with the empty disk starts first, and founds a cluster of its own in the empty etcd.
+#[test]
+fn etcd_and_one_node_lose_their_disks_together() {
+    tell(|| async {
+        let (cluster, _) = cluster_and_old_snapshot(4).await;
+        let unlucky = cluster.leader().await;
+        power_off(&cluster);
+        etcd::erase();
+        disk::replace(unlucky, disk::Image::default());
+        cluster.boot(unlucky);
+        sleep(seconds(5)).await;
+        power_on(&cluster);
+        sleep(seconds(5)).await;
+        assert_stops(&cluster, "etcd is empty").await;
+        recover(&cluster).await;
+        assert_nothing_was_lost(&cluster).await;
+        let view = cluster.client.cluster().await.unwrap();
+        assert!(view.nodes.iter().all(|node| node.up) && view.record_replicas == 3);
+    });
+}
+
+#[test]
+fn a_recovery_waits_for_every_node_unless_it_is_forced() {
+    tell(|| async {
+        let (cluster, _) = cluster_and_old_snapshot(5).await;
+        let away = cluster.leader().await;
+        power_off(&cluster);
+        etcd::erase();
+        cluster.others(&[away]).into_iter().for_each(|node| cluster.boot(node));
+        let refusal = cluster.recover(RecoverOptions::default()).await.unwrap_err();
+        assert!(refusal.message.contains(&format!("no answer from node{away}")), "{refusal}");
+        let forced = cluster.recover(RecoverOptions { force: true, from: None }).await.unwrap();
+        assert_eq!(forced.warnings.len(), 1);
+        cluster.boot(away);
+        assert_nothing_was_lost(&cluster).await;
+    });
+}
+
+/// Only three nodes have replicas. The others must notice by the position that they were told.
+#[test]
+fn nodes_without_a_replica_also_notice_and_do_not_settle_for_the_snapshot() {
+    tell(|| async {
+        let (cluster, snapshot) = cluster_and_old_snapshot(6).await;
+        power_off(&cluster);
+        etcd::restore(snapshot);
+        let bare = cluster.nodes().into_iter().filter(|&node| disk::record_files(node).is_empty());
+        bare.for_each(|node| cluster.boot(node));
+        assert_stops(&cluster, "etcd has gone back").await;
+        cluster.recover(RecoverOptions::default()).await.unwrap_err();
+        power_on(&cluster);
+        recover(&cluster).await;
+        assert_nothing_was_lost(&cluster).await;
+    });
+}
+
+#[test]
+fn damaged_replicas_are_passed_over() {
+    tell(|| async {
+        let (cluster, _) = cluster_and_old_snapshot(3).await;
+        etcd::erase();
+        for node in [1, 2] {
+            disk::flip_bit_in(node, disk::record_files(node).last().unwrap());
+        }
+        recover(&cluster).await;
+        assert_nothing_was_lost(&cluster).await;
+    });
+}
+
+#[test]
+fn a_recovery_that_is_interrupted_can_be_run_again() {
+    tell(|| async {
+        // Enough records for several transactions.
+        let plan = JobPlan { epochs: 70, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::large(3), plan).await;
+        let snapshot = etcd::snapshot();
+        cluster.come_to_rest().await;
+        etcd::restore(snapshot);
+        let interrupt = async {
+            while etcd::record_keys().len() < 50 {
+                sleep(Duration::from_micros(100)).await;
+            }
+            power_off(&cluster);
+            assert_eq!(count_of("recoveries of etcd"), 0, "the fault came too late");
+            power_on(&cluster);
+        };
+        join(recover(&cluster), interrupt).await;
+        assert_eq!(query(&cluster, job).await, Ok(70));
+    });
+}
+
+/// Users watch, submit and delete throughout. The checker holds the recovered records against all
+/// that they were shown.
+#[test]
+fn etcd_is_lost_again_and_again_while_jobs_train() {
+    tell(|| async {
+        let plan = JobPlan { epochs: 30, ..JobPlan::default() };
+        let (cluster, job) = start_job(small_nodes(5), plan).await;
+        let fault_rates = FaultRates {
+            reset: 0.001,
+            failed_fsync: 0.01,
+            unknown_outcome: 0.01,
+            stale_peek: 0.05,
+            ..FaultRates::default()
+        };
+        let snapshot = etcd::snapshot();
+        let losses = async {
+            for round in 0..4 {
+                fault_rates.begin();
+                Moment::AfterCommit.comes().await;
+                Moment::AfterCommit.comes().await;
+                sleep(Duration::from_millis(round * round * 5)).await;
+                match round % 2 {
+                    0 => etcd::restore(snapshot.clone()),
+                    _ => etcd::erase(),
+                }
+                if round >= 2 {
+                    power_off(&cluster);
+                    power_on(&cluster);
+                }
+                FaultRates::default().begin();
+                recover(&cluster).await;
+            }
+        };
+        let users = async {
+            let mut deleted = Vec::new();
+            while count_of("recoveries of etcd") < 4 {
+                for _ in 0..5 {
+                    let _ = (cluster.look(job).await, query(&cluster, job).await);
+                }
+                let short = JobPlan { epochs: 1, ..JobPlan::default() }.prepare();
+                if let Ok(number) = cluster.submit(&short).await {
+                    deleted.extend(cluster.delete(number).await.map(|()| number));
+                }
+                sleep(Duration::from_millis(100)).await;
+            }
+            deleted
+        };
+        let ((), deleted) = join(losses, users).await;
+        assert!(!deleted.is_empty() && deleted.into_iter().all(|job| records(job).is_none()));
+        sleep(seconds(2)).await;
+        assert_finishes(&cluster, job).await;
+        cluster.come_to_rest().await;
+    });
+}
+
+#[test]
+fn a_leader_whose_transactions_all_fail_gives_way_though_its_lease_is_renewed() {
+    tell(|| async {
+        let (cluster, job) = start_job(NodePlan::large(3), JobPlan::default()).await;
+        let leader = cluster.leader().await;
+        etcd::refuse_transactions_of(Some(leader));
+        assert_finishes(&cluster, job).await;
+        assert_ne!(cluster.leader().await, leader);
+    });
+}
+
+#[test]
+fn records_of_another_version_are_refused_and_left_alone() {
+    tell(|| async {
+        let (cluster, _) = finished_job(3).await;
+        power_off(&cluster);
+        let (files, keys): (_, Vec<Key>) = (saved_files(), etcd::record_keys());
+        etcd::forge_lineage(br#"{"version": 77}"#);
+        power_on(&cluster);
+        sleep(seconds(30)).await;
+        let refusal = cluster.client.ask(ClientRequest::Jobs).await.unwrap_err().message;
+        assert!(refusal.contains("found version 77 of the etcd records"), "{refusal}");
+        assert_eq!((saved_files(), etcd::record_keys()), (files, keys));
+    });
+}
+
+/// Slow disks keep the replicas well behind etcd, so an answer that did not wait for them is lost.
+#[test]
+fn whatever_a_client_was_told_survives_the_loss_of_etcd_and_the_leaders_disk_a_moment_later() {
+    tell(|| async {
+        let slow = |plan| NodePlan { longest_work: Duration::from_millis(200), ..plan };
+        let cluster = Cluster::start(NodePlan::large(4).into_iter().map(slow).collect()).await;
+        etcd::snapshot();
+        let lose_all = async || {
+            let leader = cluster.leader().await;
+            power_off(&cluster);
+            etcd::erase();
+            disk::replace(leader, disk::Image::default());
+            cluster.others(&[leader]).into_iter().for_each(|node| cluster.boot(node));
+            sleep(seconds(3)).await;
+            cluster.boot(leader);
+            recover(&cluster).await;
+        };
+        let job = cluster.submit(&JobPlan::default().prepare()).await.unwrap();
+        lose_all().await;
+        while cluster.look(job).await.unwrap().committed_epoch == 0 {}
+        lose_all().await;
+        cluster.delete(job).await.unwrap();
+        lose_all().await;
+        assert_eq!(cluster.look(job).await.unwrap_err().kind, ErrorKind::NotFound);
+    });
+}

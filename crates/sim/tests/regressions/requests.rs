@@ -1,0 +1,83 @@
+//! Requests at the edge of what is allowed.
+
+use rotamax_model::Query;
+use rotamax_sim::Values;
+use rotamax_wire::{IngestPhase, Until};
+
+use crate::*;
+
+#[test]
+fn more_pieces_can_be_sent_than_the_leader_places_at_once() {
+    let regression_test = async {
+        let plan = JobPlan { rows: 4200, parts: 4200, epochs: 1, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::large(3), plan).await;
+        assert_eq!(records(job).unwrap().uploads.len(), 4200);
+        cluster.delete(job).await.unwrap();
+    };
+    simulate(0, regression_test).assert_clean();
+}
+
+#[test]
+fn neither_ingest_nor_a_client_that_waits_for_the_job_waits_for_a_timer() {
+    tell(|| async {
+        let longest_work = Duration::from_millis(1);
+        let nodes = NodePlan::large(3).into_iter().map(|plan| NodePlan { longest_work, ..plan });
+        let plan = JobPlan { epochs: 40, ..JobPlan::default() };
+        let (cluster, job) = start_job(nodes.collect(), plan).await;
+        let committed_at = async {
+            as_soon_as("the last epoch is committed", async || counter(job) == 40).await;
+            now()
+        };
+        let wait = async { (cluster.client.wait(job, Until::Ended, |_| {}).await.unwrap(), now()) };
+        let (committed_at, (view, returned_at)) = futures::join!(committed_at, wait);
+        let delay = returned_at.saturating_sub(committed_at);
+        assert!(delay < Duration::from_millis(40), "the wait returned {delay:?} after the commit");
+        let end_of = |phase| view.ingest_steps.iter().find(|it| it.0 == phase).unwrap().1;
+        let scattering = end_of(IngestPhase::Scatter) - end_of(IngestPhase::Catalogue);
+        assert!(scattering < 0.06, "scattering took {scattering} s");
+    });
+}
+
+#[test]
+fn senseless_queries_harm_no_node() {
+    tell(|| async {
+        let (cluster, job) = finished_job(3).await;
+        let model = cluster.client.model(ModelName { job, epoch: None }).await.unwrap();
+        let values = [f32::NAN, f32::INFINITY, f32::MIN, f32::MAX];
+        for (value, top) in values.into_iter().zip([3, 3, 0, u32::MAX]) {
+            let nonzeros = vec![(u32::MAX, 1.0), (3, value), (3, value), (0, value)];
+            let _ = model.score(&[Query { class: Some(u32::MAX), nonzeros }], top).await;
+        }
+        assert_eq!(query(&cluster, job).await, Ok(3));
+    });
+}
+
+/// Dense columns far from zero are centred for each lap, which once made workers panic.
+#[test]
+fn dense_signed_and_out_of_scale_columns_train_to_the_reference_s_bits() {
+    for values in [Values::Dense, Values::Signed, Values::OutOfScale] {
+        let regression_test = async move {
+            let plan =
+                JobPlan { values, rows: 1000, classes: 3, block_width: 16, ..JobPlan::default() };
+            let (cluster, job) = start_job(NodePlan::large(3), plan).await;
+            assert_finishes(&cluster, job).await;
+        };
+        simulate(0, regression_test).assert_clean();
+    }
+}
+
+#[test]
+fn a_submission_that_is_too_long_for_one_etcd_value_outlasts_its_leader() {
+    let regression_test = async {
+        let plan = JobPlan { rows: 2000, parts: 2000, epochs: 1, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::large(3), plan).await;
+        assert!(rotamax_sim::count_of("records written in pages") > 0);
+        let leader = cluster.leader().await;
+        cluster.crash(leader);
+        cluster.boot(leader);
+        assert_finishes(&cluster, job).await;
+        cluster.delete(job).await.unwrap();
+        cluster.come_to_rest().await;
+    };
+    simulate(0, regression_test).assert_clean();
+}

@@ -1,0 +1,61 @@
+//! The state of a job that cannot move.
+
+use rotamax_sim::{network, now, sleep};
+use rotamax_wire::JobState;
+
+use crate::*;
+
+#[test]
+fn a_job_is_stalled_while_both_storage_nodes_of_some_of_its_data_are_down() {
+    tell(|| async {
+        let plan = JobPlan { epochs: 12, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::large(6), plan).await;
+        cluster.eventually("an epoch is committed", async || counter(job) > 0).await;
+        let block = records(job).unwrap().data.unwrap().example_blocks[0].digest;
+        let replicas: Vec<usize> = disk::saved_copies(block).iter().map(|copy| copy.node).collect();
+        // Every node restarts, so that none still has the block in memory.
+        cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
+        cluster.others(&replicas).into_iter().for_each(|node| cluster.boot(node));
+        sleep(seconds(20)).await;
+        let view = cluster.look(job).await.unwrap();
+        assert_eq!(view.state, JobState::Stalled, "{:?}", view.waiting_for);
+
+        replicas.into_iter().for_each(|node| cluster.boot(node));
+        assert_finishes(&cluster, job).await;
+        assert_eq!(cluster.look(job).await.unwrap().state, JobState::Done);
+    });
+}
+
+/// The checker allows 300 s, and after that a minute at a time, as long as each has a commit.
+#[test]
+fn a_slow_job_is_not_taken_for_a_hang() {
+    tell(|| async {
+        let slow = |plan| NodePlan { longest_work: seconds(1), ..plan };
+        let nodes = NodePlan::large(2).into_iter().map(slow).collect();
+        let plan = JobPlan { classes: 48, block_width: 1, epochs: 50, ..JobPlan::default() };
+        let (cluster, job) = start_job(nodes, plan).await;
+        let began = now();
+        assert_finishes(&cluster, job).await;
+        assert!(now() - began > seconds(300), "it took only {:?}", now() - began);
+    });
+}
+
+/// While the follower is away, the leader combines its summaries again. The follower comes back with
+/// the first ones, so nothing waits for those steps. If two were never collected, ingest stopped.
+/// About one seed in twelve comes to that.
+#[test]
+fn a_step_that_is_no_longer_needed_frees_its_thread() {
+    tell(|| async {
+        let slow = |plan| NodePlan { longest_work: Duration::from_millis(100), ..plan };
+        let cluster = Cluster::start(NodePlan::large(2).into_iter().map(slow).collect()).await;
+        let leader = cluster.leader().await;
+        let plan = JobPlan { rows: 300, parts: 300, epochs: 1, ..JobPlan::default() };
+        let job = cluster.submit(&plan.prepare()).await.unwrap();
+        for round in 0..20 {
+            sleep(seconds(8)).await;
+            let _cut = network::cut(&[leader], &cluster.others(&[leader]));
+            sleep(Duration::from_millis(5000 + 37 * round)).await;
+        }
+        assert_finishes(&cluster, job).await;
+    });
+}
