@@ -1,6 +1,8 @@
 # How much faster a cluster is than one machine, from raw text
 
-## What was measured
+This entry has two measurements. [The second](#the-second-measurement) is of the later program.
+
+## The first measurement
 
 Issue 21 asks for the time of `train` on one machine of 8 cores, divided by the time from submission to the last commit on
 separate machines of the same kind. These runs use `benches/cluster`, `--ngrams 2` and ten epochs, in turns. The build had the changes of b183bac and 6565e6a,
@@ -49,9 +51,41 @@ top-1 on `kernel` by about 0.2 either way, and trying several seeds does not rev
 **Fewer slices** (`--rings`). With two slices in place of the planner's four, `kernel` took 47.6 s, and with one 51.6 s. Loading and merging
 take back what the stages save, so we left the planner alone.
 
-## Not yet tried
+## The second measurement
 
-- Loading slices while the example blocks are still being assembled. The two steps now follow each other, and one waits mostly for disks and the other for links.
-- Storing each example block on the nodes that will hold its slice. It would save most of the loading. But a partition that cut off those nodes would then cut off
-  both the copies on disk and the copies in memory.
-- Keeping the accumulators' memory from one epoch to the next. Much of the time between epochs is spent in the operating system, and we suspect page faults.
+These runs are of b10d68b. Since the first measurement, rows became smaller and are stored where they are used ([first-tile.md](first-tile.md)), small objects share files
+([small-objects.md](small-objects.md)), stages and tiles became cheaper ([stage-cost.md](stage-cost.md)), slices overlap ([overlapping-slices.md](overlapping-slices.md)),
+and nodes reuse memory ([memory-reuse.md](memory-reuse.md)). Each turn had its own seed, so no run found its slices in memory. Every run had `train`'s fingerprint.
+
+| Job | Machines | `train`, seconds | Cluster, seconds | Ratio of the medians | Target |
+| --- | --- | --- | --- | --- | --- |
+| `kernel` | 8 | 112.8, 108.6, 103.4 | 26.8, 26.2, 28.5 | 4.1 | 5 |
+| 50 million listings | 8 | 85.9, 82.2, 86.9 | 25.2, 29.0, 26.6 | 3.2 | 5.5 |
+| 2.5 million listings | 5 | 5.6, 7.1, 6.9 | 6.1, 5.1, 5.2 | 1.3 | 1.8 |
+| 2.5 million listings | 3 | the same runs | 5.0, 6.0, 5.6 | 1.2 | |
+
+**Every cluster time has about halved, and all three targets are still missed,** because `train` gained as much on the two larger jobs. These are other machines than in the
+first measurement, and they were faster: on one set of machines, 7c7bb4c took 60.5 s for 50 million listings and 53.3 s for `kernel`, and on another a build close to this one took 33 to 35 s and 34 s.
+The smallest job was slower than `train` in one turn of three. Top-1 on `kernel` was 46.01, 46.08 and 45.81.
+
+With one machine 3 times slow and one lost in the first epoch, 50 million listings took 38.1 s in one run, which is **1.43 times the calm median.** The target is 1.3.
+The faults add less time than before, 11.5 s against 18.6, but the calm run is shorter. The first tile came 3 s later, because the slow machine must parse its own text.
+And the two faults take away 1.67 of 8 machines, which alone makes the arithmetic 1.26 times as long.
+
+### Why the ratios stay low
+
+For 50 million listings, a perfect eighth of `train`'s time would be 10.7 s. The cluster's 26.6 s are about these:
+
+| Part | Seconds | An eighth of `train`'s |
+| --- | --- | --- |
+| Parsing, counting and scattering | 3.5 | 2.6, for all of ingest |
+| Assembling example blocks, which the links bound | 3 | |
+| Indexing slices, each on two machines | 1.5 | Part of the first epoch |
+| Arithmetic in ten epochs | 12 | 8 |
+| Waiting, tails and merges in ten epochs | 6.5 | |
+
+One machine moves no row and merges nothing, so about 11 s of this have no counterpart in `train`. The target of 5.5 allows 15.6 s in all. On links of 300 MB/s it is out of reach for this
+design, and every gain in the tiles moves it further off. We have worked on the cluster's own time, and not on the ratio.
+
+For the smallest job the planner holds each slice on fewer machines than it should. With all the data on every machine the job took 3.9, 4.9, 6.0 and 4.9 s, in turns with 4.5, 6.6, 5.7 and 5.3 s
+for the planner's choice. It assumes links of 620 MB/s until it has measured them, and its estimate of the arithmetic dates from before the tiles became faster.
