@@ -68,7 +68,9 @@ impl Job {
             return Err(self.uncommitted(epoch));
         };
         let whole = || committed.blocks.iter().all(|block| cluster.has(&block.object));
-        if !committed_epochs.keeps(epoch) && !whole() {
+        // An old epoch that nobody is reading may be removed at any moment, so no read of it begins.
+        let is_being_read = committed_epochs.read_pins.contains_key(&epoch);
+        if !(committed_epochs.keeps(epoch) || (is_being_read && whole())) {
             return Err(Error::not_found(format!(
                 "the weights of job {id} at epoch {epoch} have been collected; submit with \
                  --keep-epochs to keep them"
