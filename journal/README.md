@@ -53,7 +53,7 @@ Some entries name `benches/retrain`, whose scenarios are now run by [benches/clu
 | [serving.md](serving.md) | The compact file is stored by feature |
 | [compact-size.md](compact-size.md) | What halved the compact file, and what did not |
 | [tables.md](tables.md), [tune.md](tune.md) | How tables become features, and how settings are tried |
-| [table-scaling.md](table-scaling.md) | How long each column is in a row, and why useless columns cost nothing |
+| [table-scaling.md](table-scaling.md) | How long each column is in a row, why useless columns cost nothing, and how many bins a number gets |
 | [text-features.md](text-features.md) | Which features a text gets by default, and why terms are counted rather than hashed |
 | [explanations.md](explanations.md) | What `--explain` measures a feature against |
 | [fingerprint.md](fingerprint.md) | What the fingerprint covers, and what it leaves out |

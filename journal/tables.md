@@ -39,8 +39,8 @@ and 52.0 against 52.9 (53.3 without the price).
 A value is shared between two bins, so the function is continuous, values lie between 0 and 1, and an
 outlier can do no harm. The centres are quantiles of the 1,024 rows with the smallest hashes, a sample
 that can be merged in any order. Fixed logarithmic bins would need no sample, but would put all years, or
-all latitudes in a country, into one or two bins. They were not measured, and nor were other numbers of
-bins than the square root of the rows in a class, kept between 4 and 32.
+all latitudes in a country, into one or two bins. They were not measured. The number of bins is
+the square root of the rows in a class, kept between 4 and 32, unless [the label asks for more](table-scaling.md#the-cities-needed-more-bins-not-a-larger-step).
 
 ## Character n-grams
 

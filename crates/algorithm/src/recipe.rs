@@ -197,7 +197,7 @@ impl Recipe {
             self.common_feature_penalty = COMMON_FEATURE_PENALTY * abundance(stats) * norm;
         }
         // A class's range of a number may need large weights, and a bin is in too many rows to single
-        // one out. Each of a column's bins, of which there are up to 32, is in a 16th of the rows.
+        // one out. Most columns have up to 32 bins, each of which is in a 16th of the rows or more.
         if stats.has_bins {
             self.exempt_feature_rows = shape.rows / 32;
         }

@@ -15,8 +15,14 @@ use crate::RawRow;
 
 /// How many values of each column the quantiles are taken from.
 pub(super) const SAMPLE_VALUES: usize = 1024;
+
+/// The bounds on the number of bins, before any doubling.
 const FEWEST_BINS: u64 = 4;
 const MOST_BINS: u64 = 32;
+
+/// The bins are doubled, up to this many, as long as the label explains this share of their variance.
+const MOST_DOUBLED_BINS: usize = 256;
+const LEAST_EXPLAINED_SHARE: f64 = 0.5;
 
 /// How many rows have each value of one column. It does not depend on the order of the rows, or on how
 /// they were shared among parsers.
@@ -161,18 +167,45 @@ impl NumberSamples {
         32 * self.by_group.values().map(entries).sum::<usize>()
     }
 
-    /// The ascending centres of a column's bins. There are more where each class has more rows to
-    /// learn them from, and fewer if the column has few distinct values.
-    pub(super) fn centres(&self, group: usize, rows_per_class: u64) -> Vec<f32> {
+    /// The ascending centres of a column's bins.
+    ///
+    /// If each class has a narrow range of the column, as a region has of latitude, a wide bin holds
+    /// many classes, and only huge weights could tell them apart. Such a column gets more bins. A
+    /// class's rows still fall in only a few of them, so each has enough rows to be learnt from.
+    ///
+    /// `explained_share` gives the share of the variance of some bins that the label explains.
+    pub(super) fn centres(
+        &self,
+        group: usize,
+        rows_per_class: u64,
+        explained_share: impl Fn(&[f32]) -> f64,
+    ) -> Vec<f32> {
         let Some(samples) = self.by_group.get(&(group as u16)) else { return Vec::new() };
-        let bins_for = |rows: u64| rows.isqrt().clamp(FEWEST_BINS, MOST_BINS) as usize;
+        let (mut centres, mut factor) = (samples.centres(rows_per_class, 1), 2);
+        loop {
+            let finer = samples.centres(rows_per_class, factor);
+            if !(centres.len() + 1..=MOST_DOUBLED_BINS).contains(&finer.len())
+                || explained_share(&finer) < LEAST_EXPLAINED_SHARE
+            {
+                return centres;
+            }
+            (centres, factor) = (finer, 2 * factor);
+        }
+    }
+}
+
+impl ColumnSamples {
+    /// The ascending centres of `factor` times the usual number of bins. There are more where each
+    /// class has more rows to learn them from, and fewer if the column has few distinct values.
+    fn centres(&self, rows_per_class: u64, factor: usize) -> Vec<f32> {
+        let bins_for = |rows: u64| factor * rows.isqrt().clamp(FEWEST_BINS, MOST_BINS) as usize;
         let bins = bins_for(rows_per_class);
-        let mut centres = quantiles(&samples.of_rows.ascending_values(), bins);
+        let mut centres = quantiles(&self.of_rows.ascending_values(), bins);
         // A common value is several of the quantiles. The bins that this frees go to the others,
         // as far as those have the rows to learn them from.
-        let other_rows = rows_per_class as f64 * samples.of_rows.share_without(&centres);
+        let other_rows = rows_per_class as f64 * self.of_rows.share_without(&centres);
         let more_bins = bins_for(other_rows as u64).min(bins - centres.len());
-        let mut others = samples.of_distinct_values.ascending_values();
+        let mut others = self.of_distinct_values.ascending_values();
         others.retain(|value| !centres.contains(value));
         centres.extend(quantiles(&others, more_bins));
         centres.sort_unstable_by(f32::total_cmp);

@@ -51,10 +51,11 @@ impl SampledRow {
 }
 
 impl ClassSample {
-    /// Considers one row. Only rows with several groups of features are sampled, because a single
-    /// group needs no scale.
+    /// Considers one row. A single group of features needs no scale, so its rows are sampled only
+    /// if it is a number column, whose bins must be chosen.
     pub fn offer(&mut self, row: &RawRow) {
-        let Some(terms) = row.text.as_ref().filter(|terms| terms.groups > 1) else { return };
+        let terms = row.text.as_ref().filter(|it| it.groups > 1 || !it.numbers.is_empty());
+        let Some(terms) = terms else { return };
         let class = xxh3_64(row.label.as_bytes());
         if !has_room_for(&self.classes, class, MOST_CLASSES) {
             return;

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClassSample, FeatureGroup, Featuriser, Kind, NumberSamples, bins, scaling::Scaling};
+use super::{
+    ClassSample, FeatureGroup, Featuriser, Kind, NumberSamples, bins,
+    scaling::{Scaling, explained_share},
+};
 use crate::ReadOptions;
 
 /// What a model that reads text or tables knows about each of its groups of features. Its size
@@ -32,8 +35,10 @@ impl FeatureGroups {
         rows_per_class: u64,
     ) -> Self {
         let groups = Featuriser::new(options).groups;
-        let centres = (0..groups.len()).map(|group| numbers.centres(group, rows_per_class));
-        let centres = Vec::from_iter(centres);
+        let centres_of = |group| {
+            numbers.centres(group, rows_per_class, |it| explained_share(by_class, group, it))
+        };
+        let centres = Vec::from_iter((0..groups.len()).map(centres_of));
         let scaling = Scaling::new(by_class, &groups, &centres);
         let (scales, damping) = (scaling.scales(), scaling.damping());
         Self { groups, centres, scales, damping, typical_norm: scaling.typical_norm() }

@@ -100,6 +100,12 @@ impl Scaling {
     }
 }
 
+/// The share of the variance of a number column's bins that the label explains, if the bins have
+/// these centres. It is near 1 if the rows of a class fall in the same bins.
+pub(super) fn explained_share(sample: &ClassSample, group: usize, centres: &[f32]) -> f64 {
+    GroupRows::new(sample, group, centres).evidence().explained_share
+}
+
 struct GroupScaling {
     scale: f64,
     /// For the categories or bins that the sample has.
@@ -145,6 +151,8 @@ struct Evidence {
     /// From 0 to 1. For a category it is Goodman and Kruskal's τ, in whichever direction is larger:
     /// the share of the column's variance that the label explains, or the reverse.
     relevance: f64,
+    /// The first of those two directions. It is 0 if the sample is too small to measure it.
+    explained_share: f64,
     /// The sum of the variances of the group's features, before they are scaled.
     variance: f64,
 }
@@ -241,7 +249,7 @@ impl GroupRows {
         }
         if classes < 2.0 || pairs < LEAST_PAIRS {
             // There is too little to compare, so the group keeps its full length.
-            return Evidence { relevance: 1.0, variance: 1.0 };
+            return Evidence { relevance: 1.0, explained_share: 0.0, variance: 1.0 };
         }
         let same_class = same_class / weights;
         let other_class = (dot(&all, &all) - diagonal) / (weights * weights - squared_weights);
@@ -250,8 +258,8 @@ impl GroupRows {
         let error = (other_class.max(1.0 / pairs) * variance / pairs).sqrt();
         let excess = same_class - other_class - 2.0 * error;
         let most_excess = variance.min(same_class + (classes - 1.0) * other_class);
-        let relevance = if excess > 0.0 { (excess / most_excess).min(1.0) } else { 0.0 };
-        Evidence { relevance, variance }
+        let share_of = |most: f64| if excess > 0.0 { (excess / most).min(1.0) } else { 0.0 };
+        Evidence { relevance: share_of(most_excess), explained_share: share_of(variance), variance }
     }
 }
 

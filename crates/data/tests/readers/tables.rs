@@ -279,6 +279,21 @@ fn a_number_column_that_nearly_always_has_one_value_tells_the_others_from_it() {
 }
 
 #[test]
+fn a_number_column_gets_more_bins_the_narrower_the_range_of_each_class() {
+    let (folder, options) = (Folder::new(), options(json!({"number_column": "x"})));
+    // Each of 500 classes has 16 rows, whose values lie in a range this wide.
+    let bins = |width: u64| {
+        let value = |i: u64| i % 500 * 10 + rotamax_kernel::mix(i) % width;
+        let rows = (0..8000).map(|i| format!("{},{}\n", i % 500, value(i)));
+        let path = folder.write("a.csv", "label,x\n".to_owned() + &String::from_iter(rows));
+        let data = load_with(&path, &options).unwrap();
+        assert_eq!(upload(&path, 5000, 999, &options), Ok(data.hash()));
+        data.catalogue().shape().features
+    };
+    assert_eq!([1_000_000, 500, 10].map(bins), [4, 16, 256]);
+}
+
+#[test]
 fn a_few_rare_numbers_share_a_few_bins() {
     let rows = (0..24_000).map(|i| format!("{},{}\n", i % 2, if i % 500 == 7 { i } else { 0 }));
     let table = "label,refund\n".to_owned() + &String::from_iter(rows);

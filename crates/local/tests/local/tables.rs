@@ -44,6 +44,26 @@ fn top1(categories: &str, numbers: &str) -> f64 {
     report.epochs.pop().unwrap().validation.unwrap().top1
 }
 
+/// 400 regions are the squares of a grid, and a row is a point in one of them.
+#[test]
+fn numbers_that_decide_the_label_are_learnt_at_the_default_step() {
+    let points = |rows: std::ops::Range<u64>| {
+        let mut text = "label,x,y\n".to_owned();
+        for row in rows {
+            let [x, y] = [0, 1].map(|which| mix(mix(row) + which) % 20_000);
+            writeln!(text, "{},{x},{y}", x / 1000 * 20 + y / 1000).unwrap();
+        }
+        Fixture::of(&text)
+    };
+    let (train, test) = (points(0..6000), points(6000..9000));
+    let number_columns = vec!["x".into(), "y".into()];
+    let read = ReadOptions { format: Format::Csv, number_columns, ..ReadOptions::default() };
+    let options = Options { read, validation: test.data.to_vec(), ..train.saving("model") };
+    let mut report = train.train(&Config::default(), &options).unwrap();
+    let top1 = report.epochs.pop().unwrap().validation.unwrap().top1;
+    assert!(top1 > 0.8, "{top1}");
+}
+
 #[test]
 fn useless_columns_cost_little_and_a_useful_one_among_them_helps() {
     const USELESS: &str = "constant same coin toss die code";
