@@ -72,17 +72,17 @@ def test_a_raylet_dies_in_the_middle_of_a_job(raylets, catalogue, tmp_path):
         job = client.submit(catalogue.train, replicas_per_slice=1, **job_keys)
         eventually(lambda: client.status(job).committed_epoch >= 2)
 
-        # This machine has a node and an etcd member.
-        [victim] = (node for node in raylets.worker_nodes if node.node_ip_address == WORKERS[0])
-        eventually(lambda: WORKERS[0] in hosts_at_work(client, job))
+        # The planner may use only some of the machines. Each has a node and an etcd member.
+        host = min(eventually(lambda: hosts_at_work(client, job)))
+        [victim] = (node for node in raylets.worker_nodes if node.node_ip_address == host)
         victim.kill_raylet()
-        eventually(lambda: before[WORKERS[0]] not in processes_under(tmp_path))
+        eventually(lambda: before[host] not in processes_under(tmp_path))
         assert client.status(job).state == "training", "the job ended before the node did"
         raylets.remove_node(victim, allow_graceful=False)
         assert client.wait(job, progress=False).fingerprint == expected
 
-        raylets.add_node(node_ip_address=WORKERS[0], num_cpus=1, **SMALL)
-        os.kill(before[WORKERS[1]], signal.SIGKILL)
+        raylets.add_node(node_ip_address=host, num_cpus=1, **SMALL)
+        os.kill(before[min(set(WORKERS) - {host})], signal.SIGKILL)
         eventually(lambda: len(set(nodes_up(client).values()) - set(before.values())) == 2)
         eventually(
             lambda: (
