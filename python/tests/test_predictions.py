@@ -150,7 +150,7 @@ def test_the_accuracy_at_each_level(shop):
         model.evaluate(shop.rows, label_separator="::")
 
 
-@pytest.mark.parametrize("least", [0.2, 0.9])
+@pytest.mark.parametrize("least", [0.4, 0.9])
 def test_an_unsure_row_gets_the_deepest_ancestor_that_is_likely_enough(shop, least):
     model, rows = Model.load(shop.model), shop.rows[:600]
     found = model.predict_frame(rows, min_probability=least, label_separator=SEPARATOR)
