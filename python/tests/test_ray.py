@@ -61,7 +61,14 @@ def hosts_at_work(client, job):
     return {node["host"] for node in client.nodes() if node["name"] in names}
 
 
-def test_a_raylet_dies_in_the_middle_of_a_job(raylets, catalogue, tmp_path):
+def etcd_members(folder):
+    return sum("--data-dir" in " ".join(words) for words in processes_under(folder).values())
+
+
+def test_a_raylet_dies_in_the_middle_of_a_job(raylets, catalogue, tmp_path, monkeypatch):
+    # With the head last, every worker gets an etcd member.
+    machines = sorted(rotamax.ray._machines(), key=lambda it: it.address == HEAD)
+    monkeypatch.setattr(rotamax.ray, "_machines", lambda: machines)
     job_keys = {"epochs": 150}
     expected = rotamax.train(catalogue.train, threads=2, **job_keys).fingerprint
     # Slow links make the job outlast the raylet, however fast this machine is.
@@ -79,16 +86,13 @@ def test_a_raylet_dies_in_the_middle_of_a_job(raylets, catalogue, tmp_path):
         eventually(lambda: before[host] not in processes_under(tmp_path))
         assert client.status(job).state == "training", "the job ended before the node did"
         raylets.remove_node(victim, allow_graceful=False)
+        eventually(lambda: etcd_members(tmp_path) == 2)
         assert client.wait(job, progress=False).fingerprint == expected
 
         raylets.add_node(node_ip_address=host, num_cpus=1, **SMALL)
         os.kill(before[min(set(WORKERS) - {host})], signal.SIGKILL)
         eventually(lambda: len(set(nodes_up(client).values()) - set(before.values())) == 2)
-        eventually(
-            lambda: (
-                sum("--data-dir" in " ".join(w) for w in processes_under(tmp_path).values()) == 3
-            )
-        )
+        eventually(lambda: etcd_members(tmp_path) == 3)
         assert client.export(job, tmp_path / "model").fingerprint == expected
     eventually(lambda: not processes_under(tmp_path))
     assert [path.name for path in tmp_path.iterdir()] == ["model"]
