@@ -78,3 +78,8 @@ Neither was met by 5,000 seeds, nor by the tests on real processes. Each story w
 
 A save that timed out fell back on another node and succeeded. So the leader heard of no failure, and sent the next epoch's saves over the same link.
 A node now remembers for a minute that a write to a peer has timed out, and asks other nodes first. In the story that tests it, the job had 7 commits 20 s after the cut, and now has all 40.
+
+## A replica kept its budget when the job's footprint changed
+
+Simulator seed 1008135 hung, the only one of 40,000. A job that barely fits may have its example blocks taken to be of even size, which changes each replica's budget. The planner
+then counted on one replica to combine split laps, but that replica kept its run, and so kept its old and smaller buffer. A changed budget now counts as a changed placement.

@@ -238,10 +238,15 @@ impl SlicePlacement {
             self.remove(&node, "the job is as fast without it");
             self.vacancies.pop();
         }
-        let changes = plan
-            .iter()
-            .filter(|&(node, run)| self.replicas.get(node).is_none_or(|it| it.run != *run));
-        let changes = Vec::from_iter(changes);
+        // A replica's budget is out of date if the footprint has changed since it was placed.
+        let is_as_planned = |node: &NodeName, run: BlockRun| {
+            let spec = &cluster.members[node].spec;
+            let budget = footprint.slice_budget(run, spec.memory_bytes, spec.threads);
+            self.replicas
+                .get(node)
+                .is_some_and(|it| it.run == run && Some(it.slice_budget) == budget)
+        };
+        let changes = Vec::from_iter(plan.iter().filter(|&(node, &run)| !is_as_planned(node, run)));
         let loaded = |node| self.replicas.get(node).filter(|it| it.is_loaded()).map(|it| it.run);
         let mut copies = vec![0; self.example_blocks as usize];
         self.nodes()
