@@ -1,4 +1,5 @@
-//! Outgoing connections. Each carries one call at a time, and a few idle ones are kept.
+//! Makes outgoing calls. A connection carries one call at a time, and a few idle connections are
+//! kept for later calls.
 
 use std::{
     collections::VecDeque,
@@ -13,16 +14,19 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Connection, Runtime, Stream};
 
-/// The bound that keeps a node's connections from growing with the cluster.
+/// The default limit on idle connections. It keeps a node's connections from growing with the size
+/// of the cluster.
 const MAX_IDLE_CONNECTIONS: usize = 32;
 const MAX_IDLE_TIME: Duration = Duration::from_secs(20);
 
+/// Opens byte streams to other machines.
 #[async_trait]
 pub trait Network: Send + Sync + 'static {
-    /// `address` is `host:port`.
+    /// Opens a stream to `address`, which has the form `host:port`.
     async fn connect(&self, address: &str) -> Result<Stream>;
 
-    /// True if the machine answers that nothing listens there. Silence is not a refusal.
+    /// Returns true if the machine answers that nothing listens at `address`, which proves that the
+    /// process is gone. A machine that does not answer at all has not refused.
     async fn is_refused(&self, address: &str) -> bool;
 }
 
@@ -32,6 +36,10 @@ struct Idle {
     since: Duration,
 }
 
+/// Calls peers by address, and reuses idle connections.
+///
+/// Use [`call`](Self::call) for one request and one reply, [`open`](Self::open) if more follows the
+/// first reply, and [`connect`](Self::connect) for a long-lived connection.
 pub struct Dialer {
     network: Arc<dyn Network>,
     runtime: Arc<dyn Runtime>,
@@ -42,7 +50,8 @@ pub struct Dialer {
 }
 
 impl Dialer {
-    /// Every connection offers `protocol` in its handshake.
+    /// Makes a dialer whose connections offer `protocol` in their handshake, and give up on a peer
+    /// that is silent for `timeout`.
     pub fn new(
         network: Arc<dyn Network>,
         runtime: Arc<dyn Runtime>,
@@ -59,12 +68,14 @@ impl Dialer {
         }
     }
 
-    /// For a caller that talks to many peers in turn, and has the memory.
+    /// Changes the limit on idle connections. A caller that talks to many peers in turn can raise
+    /// it, at some cost in memory.
     #[must_use]
     pub fn keeping_idle(self, most_idle: usize) -> Self {
         Self { most_idle, ..self }
     }
 
+    /// Opens a new connection, which is never shared with other calls.
     pub async fn connect(&self, address: &str) -> Result<Connection> {
         let stream = self.runtime.within(self.timeout, self.network.connect(address)).await?;
         let mut connection = Connection::new(stream, self.runtime.clone(), self.timeout);
@@ -72,12 +83,15 @@ impl Dialer {
         Ok(connection)
     }
 
+    /// Like [`Network::is_refused`], but returns false if no answer comes quickly.
     pub async fn is_refused(&self, address: &str) -> bool {
         let probe = async { Ok(self.network.is_refused(address).await) };
         self.runtime.within(self.timeout / 8, probe).await == Ok(true)
     }
 
-    /// Sends a request and waits for its first reply. The request may arrive twice.
+    /// Sends a request and waits for its first reply. The rest of the exchange uses the returned
+    /// [`Call`]. If an idle connection turns out to be closed, the request is sent again on a new
+    /// one, so it may arrive twice.
     pub async fn open<T: DeserializeOwned>(
         &self,
         address: &str,
@@ -100,7 +114,8 @@ impl Dialer {
                     let address = address.to_owned();
                     return Ok((Call { dialer: self, address, connection }, reply?));
                 }
-                // The peer closed it while it lay idle. Silence, though, is not worth a second wait.
+                // The peer closed the idle connection, so try a new one. A peer that timed out is
+                // not tried again, because that would double the wait.
                 Err(_) if was_idle && self.runtime.now() - started < self.timeout => {}
                 Err(error) => {
                     // If the peer's machine lost power, its other idle connections are silent too,
@@ -112,7 +127,7 @@ impl Dialer {
         }
     }
 
-    /// A call that is one request and one reply.
+    /// Makes a call that consists of one request and one reply. The request may arrive twice.
     pub async fn call<T: DeserializeOwned>(
         &self,
         address: &str,
@@ -123,7 +138,8 @@ impl Dialer {
         Ok(reply)
     }
 
-    /// A connection to a machine that has lost power says nothing, even once the machine is back.
+    /// Closes all idle connections. Use it when a peer may have lost power, because a connection to
+    /// such a machine stays silent even after the machine is back.
     pub fn close_idle(&self) {
         self.idle.lock().unwrap().clear();
     }
@@ -138,7 +154,10 @@ impl Dialer {
     }
 }
 
-/// Dropping it closes the connection, which is right after an error. `end` keeps it for reuse.
+/// A connection that is in use for one call.
+///
+/// Dropping it closes the connection, which is right after an error, because the stream may be in
+/// the middle of a message. Call [`end`](Self::end) after a complete exchange.
 pub struct Call<'a> {
     dialer: &'a Dialer,
     address: String,
@@ -146,6 +165,7 @@ pub struct Call<'a> {
 }
 
 impl Call<'_> {
+    /// Gives the connection back to the dialer for reuse. The peer must have nothing more to send.
     pub fn end(self) {
         let Self { dialer, address, connection } = self;
         let mut idle = dialer.idle.lock().unwrap();
@@ -176,7 +196,7 @@ mod tests {
 
     use super::*;
 
-    /// A clock that was read a moment ago, and no network.
+    /// A network that reaches nobody, and a clock that always shows one second.
     struct Earlier;
 
     impl Runtime for Earlier {

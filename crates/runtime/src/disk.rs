@@ -1,33 +1,41 @@
-//! A flat folder of files that are written once. Every call may block.
+//! A node's disk, as one folder of files that are written once and never appended to again.
 
 use std::{ops::Range, sync::Arc};
 
 use rotamax_base::Result;
 
+/// The folder in which a node stores its files. Every method may block, so call them through
+/// [`Runtime::spawn_blocking`](crate::Runtime::spawn_blocking) or a wrapper of it.
 pub trait Disk: Send + Sync + 'static {
-    /// Names and sizes of the finished files.
+    /// Returns the name and the size in bytes of each finished file.
     fn list(&self) -> Result<Vec<(String, u64)>>;
 
-    /// A file that has no name yet. It vanishes if it is dropped or the process dies.
+    /// Starts a file that has no name yet. It vanishes if it is dropped unfinished, or if the
+    /// process dies.
     fn create(&self) -> Result<Box<dyn NewFile>>;
 
+    /// Opens a finished file for reading.
     fn open(&self, name: &str) -> Result<Arc<dyn OpenFile>>;
 
     /// Removes one name. A power loss may bring it back, until [`Self::sync_removals`] is called.
     fn remove(&self, name: &str) -> Result<()>;
 
-    /// Whether a file can have several names, and holes can be punched in it.
+    /// Returns whether the file system has hard links and can punch holes. Packs, the files that
+    /// several small copies share, need both.
     fn supports_packs(&self) -> bool;
 
     /// Makes every removal so far survive a power loss.
     fn sync_removals(&self) -> Result<()>;
 
-    /// Frees the disk of these parts of a file, whose bytes are undefined from then on, even to a
-    /// reader that has it open. The file's size and its other bytes stay as they are.
+    /// Frees the disk space under these byte ranges of a file. Their contents are undefined from
+    /// then on, even to a reader that has it open. The file's size and its other bytes stay as they
+    /// are.
     fn punch_holes(&self, name: &str, ranges: &[Range<u64>]) -> Result<()>;
 }
 
+/// A file that is being written. Nobody can see it until it is finished.
 pub trait NewFile: Send {
+    /// Writes `bytes` at the end of the file.
     fn append(&mut self, bytes: &[u8]) -> Result<()>;
 
     /// Names the file. If `durable`, both it and its name survive a power loss from here on.
@@ -41,7 +49,8 @@ pub trait NewFile: Send {
     fn finish_linked(self: Box<Self>, names: &[String], durable: bool) -> Result<()>;
 }
 
-/// Stays readable after its file is removed.
+/// A file that is open for reading. It stays readable after its name is removed.
 pub trait OpenFile: Send + Sync {
+    /// Fills `into` with the bytes that start at `offset`, or fails if the file is too short.
     fn read_exact_at(&self, offset: u64, into: &mut [u8]) -> Result<()>;
 }

@@ -3,32 +3,43 @@
 use async_trait::async_trait;
 use rotamax_base::Result;
 
+/// Identifies an etcd lease. etcd deletes the keys that are attached to a lease when it expires.
 pub type LeaseId = i64;
 
+/// A client of the etcd cluster, in which the nodes elect a leader and keep its records.
 #[async_trait]
 pub trait Etcd: Send + Sync + 'static {
-    /// An error leaves the outcome unknown: the transaction may have been applied, or may be later.
+    /// Runs a transaction. After an error the outcome is unknown: the transaction may have been
+    /// applied, or may yet be applied later.
     async fn transact(&self, transaction: Transaction) -> Result<Verdict>;
 
-    /// Keys under a prefix. The answer may be stale, so it is only ever a hint.
+    /// Reads the keys under a prefix without asking a quorum. The result may be stale, so use it
+    /// only as a hint.
     async fn peek(&self, prefix: &str) -> Result<Vec<KeyValue>>;
 
+    /// Creates a lease that expires unless it is renewed every `ttl_seconds`.
     async fn grant(&self, ttl_seconds: u64) -> Result<LeaseId>;
 
-    /// False once the lease has expired.
+    /// Restarts a lease's time to live. Returns false if the lease has already expired.
     async fn renew(&self, lease: LeaseId) -> Result<bool>;
 
+    /// Ends a lease at once, which deletes the keys that are attached to it.
     async fn revoke(&self, lease: LeaseId) -> Result<()>;
 }
 
-/// If every comparison holds, the operations are applied together. Otherwise nothing is.
+/// An atomic change to etcd. If every comparison holds, the operations are applied together.
+/// Otherwise none is applied.
 #[derive(Clone, Debug)]
 pub struct Transaction {
+    /// The conditions, all of which must hold.
     pub when: Vec<Compare>,
+    /// The operations to apply, in order.
     pub then: Vec<Operation>,
 }
 
+/// A condition on one key, which guards a [`Transaction`].
 #[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant's comment describes its fields")]
 pub enum Compare {
     /// The key was created at this revision. Zero means that it does not exist.
     CreatedAt { key: String, revision: u64 },
@@ -38,25 +49,36 @@ pub enum Compare {
     ValueAbove { key: String, value: Vec<u8> },
 }
 
+/// One step of a [`Transaction`].
 #[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant's comment describes its fields")]
 pub enum Operation {
+    /// Sets the key to the value. With a lease, the key is deleted when the lease ends.
     Put { key: String, value: Vec<u8>, lease: Option<LeaseId> },
+    /// Deletes the key, if it exists.
     Delete { key: String },
+    /// Reads every key that starts with the prefix into [`Verdict::read`].
     Read { prefix: String },
 }
 
+/// The result of a [`Transaction`].
 #[derive(Clone, Debug)]
 pub struct Verdict {
+    /// Whether all the comparisons held, so that the operations were applied.
     pub applied: bool,
-    /// The store's revision after the transaction.
+    /// etcd's revision after the transaction. The revision rises with every change to any key.
     pub revision: u64,
-    /// What the `Read` operations found, in key order.
+    /// The keys that the `Read` operations found, in key order.
     pub read: Vec<KeyValue>,
 }
 
+/// A key that was read from etcd.
 #[derive(Clone, Debug)]
 pub struct KeyValue {
+    /// The whole key, including the prefix by which it was found.
     pub key: String,
+    /// The key's value when it was read.
     pub value: Vec<u8>,
+    /// The revision at which the key was created, which [`Compare::CreatedAt`] compares.
     pub created_at: u64,
 }

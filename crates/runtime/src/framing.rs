@@ -1,8 +1,9 @@
-//! Frames on a byte stream.
+//! Sends and receives messages and bulk bytes on a byte stream.
 //!
-//! A message is `length, CRC-32, postcard`. Bulk bytes follow the message that announces them, in
-//! pieces of `bytes, CRC-32`, and are read straight into memory that the receiver has set aside.
-//! Each piece must move within the connection's timeout, so no wait here is unbounded.
+//! A message is sent as a frame: its length, its CRC-32, and its encoding by `postcard`. Bulk bytes
+//! follow the message that announces them, in pieces that each end with a CRC-32. They are read
+//! straight into memory that the receiver has set aside. Each piece must move within the
+//! connection's timeout, so no wait here is unbounded.
 //!
 //! A caller's first message is a handshake that gives its protocol version. It travels with the
 //! first request, so it costs no round trip. The frame, the handshake and the encoding of a reply
@@ -16,9 +17,9 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, Wr
 
 use crate::Runtime;
 
-/// The most bytes in one message.
+/// The limit on the encoded size of one message.
 pub const MAX_FRAME_BYTES: usize = 8 << 20;
-/// Both ends cut bulk bytes at multiples of this.
+/// The size of a piece of bulk bytes. Both ends must cut the bytes at the same places.
 pub const PIECE_BYTES: usize = 128 << 10;
 const CHECKSUM_BYTES: usize = 4;
 /// The most bytes that are given to a stream in one write.
@@ -26,18 +27,21 @@ pub const WRITE_BYTES: usize = PIECE_BYTES + CHECKSUM_BYTES;
 
 /// The handshake is these bytes and then the version.
 const HANDSHAKE_MAGIC: [u8; 7] = *b"rotamax";
-/// The version of callers that send no handshake.
+/// The protocol version that is assumed for a caller that sends no handshake.
 const UNNUMBERED_VERSION: u32 = 1;
-/// A peer that is alive may still be stuck, so it may say "wait" for only this long.
+/// The longest that a caller waits for a reply while the peer keeps saying that it is still
+/// working. There must be a limit, because a peer that is alive may still be stuck.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(600);
 
+/// Anything that can be both read and written asynchronously, such as a socket.
 pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
+/// A two-way byte stream to a peer, which may be TCP, TLS or simulated.
 pub type Stream = Box<dyn Duplex>;
 
 #[derive(Serialize, Deserialize)]
 enum Reply<T> {
-    /// Still working. It tells a busy peer from a dead one.
+    /// The peer is still working. This lets the caller tell a busy peer from a dead one.
     Wait,
     Done(Result<T>),
 }
@@ -49,6 +53,7 @@ struct Timeout {
 }
 
 impl Timeout {
+    /// Runs one I/O operation, and fails if it takes longer than the limit.
     async fn allow<T>(&self, io: impl Future<Output = std::io::Result<T>>) -> Result<T> {
         let explain = |error: std::io::Error| match error.kind() {
             std::io::ErrorKind::UnexpectedEof => Error::unavailable("the connection was closed"),
@@ -58,19 +63,22 @@ impl Timeout {
     }
 }
 
+/// The writing half of a [`Connection`]. After an I/O error the connection must be dropped.
 pub struct Sender {
     stream: WriteHalf<Stream>,
-    /// The handshake, until it is sent with the first message.
+    /// Holds the handshake until it is sent with the first message.
     unsent: Vec<u8>,
     timeout: Timeout,
 }
 
 impl Sender {
+    /// Sends one message.
     pub async fn send<T: Serialize>(&mut self, message: &T) -> Result<()> {
         self.send_all(std::slice::from_ref(message)).await
     }
 
-    /// In as few writes as their size allows: a write costs far more than a short message does.
+    /// Sends several messages in as few writes as their size allows, because a write costs far more
+    /// than encoding a short message does.
     pub async fn send_all<T: Serialize>(&mut self, messages: &[T]) -> Result<()> {
         let mut frames = std::mem::take(&mut self.unsent);
         for (index, message) in messages.iter().enumerate() {
@@ -85,6 +93,7 @@ impl Sender {
         self.timeout.allow(self.stream.flush()).await
     }
 
+    /// Sends bulk bytes. An earlier message must have told the peer how many to expect.
     pub async fn send_bytes(&mut self, bytes: &[u8]) -> Result<()> {
         self.send_byte_strings(&[bytes]).await
     }
@@ -148,17 +157,19 @@ fn append_frame(mut frames: Vec<u8>, message: &impl Serialize) -> Result<Vec<u8>
     Ok(frames)
 }
 
+/// The reading half of a [`Connection`]. After an error the connection must be dropped.
 pub struct Receiver {
     stream: ReadHalf<Stream>,
     timeout: Timeout,
 }
 
 impl Receiver {
+    /// Receives the next message, which must begin within the connection's timeout.
     pub async fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
         self.receive_within(self.timeout.limit).await
     }
 
-    /// Waits up to `failure_timeout` for the message to begin.
+    /// Like [`Self::receive`], but waits up to `failure_timeout` for the message to begin.
     pub async fn receive_within<T: DeserializeOwned>(
         &mut self,
         failure_timeout: Duration,
@@ -174,9 +185,11 @@ impl Receiver {
         let [length, checksum] = header.map(u32::from_le_bytes);
         let length = length as usize;
         if length > MAX_FRAME_BYTES {
-            return Err(Error::damaged(format!("a frame claims {length} bytes")));
+            return Err(Error::damaged(format!(
+                "a frame claims to have {length} bytes, but the limit is {MAX_FRAME_BYTES}"
+            )));
         }
-        // Grown as bytes arrive, so that a false length takes no memory.
+        // The buffer grows as bytes arrive, so that a false length takes no memory.
         let mut body = Vec::new();
         while body.len() < length {
             let filled = body.len();
@@ -187,6 +200,7 @@ impl Receiver {
         Ok(body)
     }
 
+    /// Fills `into` with bulk bytes that the peer sent by [`Sender::send_bytes`].
     pub async fn receive_bytes(&mut self, into: &mut [u8]) -> Result<()> {
         for piece in into.chunks_mut(PIECE_BYTES) {
             let read = async {
@@ -208,12 +222,17 @@ fn verify(bytes: &[u8], checksum: u32) -> Result<()> {
     }
 }
 
+/// A stream that carries checked messages, with a timeout on every read and write. Its two halves
+/// can be moved to different tasks.
 pub struct Connection {
+    /// Sends messages to the peer.
     pub sender: Sender,
+    /// Receives messages from the peer.
     pub receiver: Receiver,
 }
 
 impl Connection {
+    /// Wraps `stream`. A read or a write fails if one piece of it takes longer than `timeout`.
     pub fn new(stream: Stream, runtime: Arc<dyn Runtime>, timeout: Duration) -> Self {
         let timeout = Timeout { runtime, limit: timeout };
         let (read, write) = tokio::io::split(stream);
@@ -223,14 +242,15 @@ impl Connection {
         }
     }
 
-    /// The caller's side of the handshake. Call it before sending anything.
+    /// Does the caller's side of the handshake. Call it before sending anything.
     pub fn offer_version(&mut self, protocol: FormatVersion) {
         let frame = append_frame(Vec::new(), &(HANDSHAKE_MAGIC, protocol.number()));
         self.sender.unsent = frame.expect("a handshake is small");
     }
 
-    /// The server's side of the handshake. A caller with another version is told both versions, as
-    /// the reply to its first request. Waits up to `failure_timeout` for the caller to begin.
+    /// Does the server's side of the handshake, and waits up to `failure_timeout` for the caller to
+    /// begin. A caller with another version is told both versions, in the reply to its first
+    /// request.
     pub async fn accept_version(
         &mut self,
         protocol: FormatVersion,
@@ -248,7 +268,8 @@ impl Connection {
         Err(refusal)
     }
 
-    /// If it is too big to send, the peer is told so. Hanging up would only have it ask again.
+    /// Sends the reply to a request. If the reply is too big, the peer gets an error that says so,
+    /// because closing the connection would only make it ask again.
     pub async fn reply<T: Serialize>(&mut self, result: Result<T>) -> Result<()> {
         match self.sender.send(&Reply::Done(result)).await {
             Err(unsent) if unsent.kind == ErrorKind::BadInput => {
@@ -273,7 +294,8 @@ impl Connection {
         }
     }
 
-    /// The outer error is the connection's, and the inner one is the peer's response.
+    /// Waits for what the peer sends by [`Self::reply`]. The outer error means that the connection
+    /// failed, and the inner one is an error that the peer replied with.
     pub async fn await_reply<T: DeserializeOwned>(&mut self) -> Result<Result<T>> {
         let runtime = self.receiver.timeout.runtime.clone();
         let deadline = runtime.now() + LONGEST_WAIT;

@@ -1,9 +1,13 @@
-//! Everything that a node or a client needs from the world: time, threads, sockets, a disk and
-//! etcd. `rotamax-transport` and `rotamax-server` supply the real things and `rotamax-sim` simulated ones,
-//! so the code that uses these traits is the same in production and in the simulator.
+//! Traits for everything that a node or a client needs from outside its own memory: time, threads,
+//! sockets, a disk and etcd. `rotamax-transport` and `rotamax-server` implement them for real, and
+//! `rotamax-sim` simulates them, so the same code runs in production and in the simulator. This
+//! crate also has the framing of messages ([`Connection`]) and the reuse of connections
+//! ([`Dialer`]).
 //!
-//! That code must not reach round them: no `tokio::spawn`, no `tokio::time`, no unbiased
-//! `select!`, no iteration over a `HashMap`.
+//! The simulator can replay a run only if that code is deterministic. So it must not use
+//! `tokio::spawn`, `tokio::time` or an unbiased `select!`, or iterate over a `HashMap`.
+
+#![warn(missing_docs)]
 
 mod dialer;
 mod disk;

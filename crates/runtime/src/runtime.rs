@@ -1,4 +1,4 @@
-//! Time, tasks and threads.
+//! The clock, asynchronous tasks and threads.
 
 use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
@@ -6,8 +6,13 @@ use futures::future::{AbortHandle, BoxFuture, FutureExt, abortable};
 use rotamax_base::{Error, Failpoint, JobScope, Panic, Result};
 use tokio::sync::oneshot;
 
+/// The source of time, concurrency and randomness.
+///
+/// An implementation supplies the methods of this trait. Callers mostly use the wrappers on `dyn
+/// Runtime`: `spawn` for a task, `blocking` for slow work, and `within` for a time limit.
 pub trait Runtime: Send + Sync + 'static {
-    /// Monotonic, from an arbitrary origin. Nothing compares the clocks of two nodes.
+    /// Returns the time on a monotonic clock. Its origin is arbitrary, so the times of two nodes
+    /// cannot be compared.
     fn now(&self) -> Duration;
 
     /// The time since 1970 by this machine's clock. It dates records, and decides when
@@ -17,25 +22,29 @@ pub trait Runtime: Send + Sync + 'static {
         self.now()
     }
 
+    /// Returns a future that completes once `duration` has passed.
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
 
+    /// Starts a task that cannot be cancelled. Callers should prefer `spawn`.
     fn spawn_boxed(&self, task: BoxFuture<'static, ()>);
 
     /// Runs arithmetic or disk work on a thread where it cannot delay a heartbeat.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
 
-    /// Calls `step` on one such thread until it returns false.
+    /// Calls `step` on a thread for blocking work until it returns false. The simulator lets other
+    /// events happen between the steps.
     fn spawn_steps(&self, mut step: Box<dyn FnMut() -> bool + Send>) {
         self.spawn_blocking(Box::new(move || while step() {}));
     }
 
+    /// Returns random bits. In the simulator they follow from the seed.
     fn random(&self) -> u64;
 
-    /// Is told of each panic that is caught. The simulator uses it to fail the test.
+    /// Is called for each panic that is caught. The simulator uses it to fail the test.
     fn note_panic(&self, _panic: &Panic) {}
 }
 
-/// A task that runs until it ends or this handle is dropped.
+/// A handle to a task, which runs until it ends or the handle is dropped.
 #[must_use = "dropping the handle cancels the task"]
 pub struct Spawned(AbortHandle);
 
@@ -92,7 +101,9 @@ impl dyn Runtime {
         }
     }
 
-    /// The work starts at once, and runs to its end even if the future is dropped.
+    /// Runs `work` on a thread for blocking work, and returns a future of its result. The work
+    /// starts at once, and runs to its end even if the future is dropped. If the work panics, so
+    /// does the code that awaits it.
     pub fn blocking<T, F>(self: &Arc<Self>, work: F) -> impl Future<Output = T> + use<T, F>
     where
         T: Send + 'static,
@@ -104,12 +115,14 @@ impl dyn Runtime {
         async {
             match result.await {
                 Ok(result) => result.unwrap_or_else(|panic| panic.resume()),
-                // The work was dropped unrun, so the process is on its way out.
+                // The work was dropped without being run, so the process is shutting down.
                 Err(_) => std::future::pending().await,
             }
         }
     }
 
+    /// Runs `work`, but drops it and fails with an `Unavailable` error if it takes longer than
+    /// `limit`.
     pub async fn within<T>(
         &self,
         limit: Duration,
@@ -125,7 +138,8 @@ impl dyn Runtime {
     }
 }
 
-/// The failpoints of [`Failpoint::FaultyJobs`].
+/// Implements [`Failpoint::FaultyJobs`]: job 1 panics, and job 2 aborts the process by asking for
+/// too much memory.
 fn misbehave(job: Option<u64>) {
     match job {
         Some(1) => panic!("the failpoint of job 1"),

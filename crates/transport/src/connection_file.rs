@@ -1,4 +1,4 @@
-//! The one file that a user of a cluster needs.
+//! The connection file, which tells a client where a cluster is and how to prove who it is.
 
 use std::{fs, path::Path, sync::Arc, time::UNIX_EPOCH};
 
@@ -8,27 +8,28 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Identity, Link, TcpNetwork, login_name, write_private};
 
+/// The contents of a connection file. It is the only file that a user of a cluster needs.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ConnectionFile {
-    /// `host:port` of some nodes. Any one that is up will do.
+    /// The addresses of some nodes, as `host:port`. It is enough that one of them is up.
     pub nodes: Vec<String>,
-    /// Absent for a cluster that runs without credentials.
+    /// The user's certificate and key, or `None` if the cluster runs without credentials.
     pub tls: Option<Identity>,
 }
 
 impl ConnectionFile {
-    /// What it is called in the folder of `cluster up` or of `credentials`.
+    /// The file's name in the folders that `cluster up` and `credentials` write.
     pub const NAME: &str = "connection.toml";
 
-    /// `path` is a connection file, or a folder that has one.
+    /// Reads the connection file at `path`, or the one in the folder at `path`.
     pub fn load(path: &Path) -> Result<Self> {
         let path = if path.is_dir() { path.join(Self::NAME) } else { path.to_owned() };
         let bad = |why: String| Error::bad_input(why).at(path.display());
         let text = fs::read_to_string(&path).map_err(|error| {
             bad(format!("{error}; a cluster is the folder of `cluster up`, or a connection file"))
         })?;
-        // Only the message: the whole error would quote the line, which may be part of a key.
+        // The whole error is not shown, because it quotes the line, which may be part of a key.
         let file: Self = toml::from_str(&text).map_err(|error| bad(error.message().into()))?;
         if file.nodes.is_empty() {
             return Err(bad("`nodes` is empty; list some nodes as \"host:port\"".into()));
@@ -36,12 +37,14 @@ impl ConnectionFile {
         Ok(file)
     }
 
+    /// Writes the file so that only its owner can read it, because it holds a private key.
     pub fn save(&self, path: &Path) -> Result<()> {
         write_private(path, &toml::to_string_pretty(self).expect("it holds only strings"))
     }
 
-    /// The name in its certificate or, without one, the login name. It fails if the certificate has
-    /// expired, since a node would then hang up without saying why.
+    /// Returns the name in the certificate, or the login name if there is no certificate. Fails if
+    /// the certificate has expired, since a node would then close the connection without saying
+    /// why.
     pub fn user_name(&self) -> Result<String> {
         let Some(user) = self.tls.as_ref().and_then(|identity| identity.user().ok()) else {
             return Ok(login_name().unwrap_or_else(|| "anonymous".to_owned()));
@@ -52,7 +55,8 @@ impl ConnectionFile {
         Ok(user.name)
     }
 
-    /// Its connections must be made on a tokio runtime.
+    /// Returns a network that connects with this file's credentials. It must be used on a tokio
+    /// runtime.
     pub fn network(&self) -> Result<Arc<dyn Network>> {
         Ok(Arc::new(TcpNetwork::new(self.tls.as_ref(), Link::new(None))?))
     }

@@ -1,9 +1,9 @@
-//! A cluster's certificates.
+//! Creates and reads a cluster's certificates.
 //!
-//! There are two authorities. One signs for nodes and etcd members, and the other for clients. etcd
-//! trusts only the first, so a client cannot reach it, and a node tells a client from a peer by who
-//! signed. The first authority's key is thrown away once it has signed. The second's is kept in the
-//! folder, to sign for new users.
+//! There are two certificate authorities. One signs for nodes and etcd members, and the other for
+//! clients. etcd trusts only the first, so a client cannot reach it. A node tells a client from
+//! another node by which authority signed its certificate. The first authority's key is thrown away
+//! once it has signed. The second's key is kept in the folder, to sign for new users.
 
 use std::{
     fs,
@@ -22,11 +22,14 @@ use serde::{Deserialize, Serialize};
 const CLIENT_AUTHORITY: &str = "rotamax clients";
 const FIRST_ADMIN_LIFETIME: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
+/// The kinds of certificate that are made together with a cluster's credentials.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
+    /// The certificate that all nodes share.
     Node,
+    /// The certificate that all etcd members share.
     Etcd,
-    /// The first admin: whoever made the credentials.
+    /// The certificate of the first admin, who is the person that made the credentials.
     Client,
 }
 
@@ -39,28 +42,32 @@ impl Role {
         }
     }
 
-    /// What a caller checks instead of the host's name, so that one certificate serves any machine.
+    /// Returns the name that a caller expects in the certificate. It is checked instead of the
+    /// host's name, so that one certificate serves any machine.
     pub fn server_name(self) -> String {
         format!("{}.rotamax.internal", self.file_stem())
     }
 }
 
-/// What a caller needs for mutual TLS, as PEM text.
+/// What one end of a connection needs for mutual TLS. Every field is PEM text.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Identity {
-    /// Who must have signed for the other end.
+    /// The certificate of the authority that must have signed for the other end.
     pub authority: String,
+    /// This end's certificate.
     pub certificate: String,
+    /// The private key that belongs to `certificate`.
     pub key: String,
 }
 
 impl Identity {
+    /// Reads an identity from three PEM files.
     pub fn read(authority: &Path, certificate: &Path, key: &Path) -> Result<Self> {
         Ok(Self { authority: read(authority)?, certificate: read(certificate)?, key: read(key)? })
     }
 
-    /// The user that the certificate names.
+    /// Returns the user that the certificate names.
     pub fn user(&self) -> Result<UserCertificate> {
         let chain = crate::pem::certificates(&self.certificate)?;
         read_user_certificate(chain.first().map_or(&[], |leaf| leaf))
@@ -82,25 +89,30 @@ pub(crate) fn read_user_certificate(der: &[u8]) -> Result<UserCertificate> {
     })
 }
 
-/// The name of the person who is running this process, if it is fit to be a user's name.
+/// Returns the login name of the person who runs this process, if it is valid as a user's name.
 pub fn login_name() -> Option<String> {
     let names = ["USER", "LOGNAME"].into_iter().filter_map(|variable| std::env::var(variable).ok());
     names.into_iter().find(|name| UserCertificate::check_name(name).is_ok())
 }
 
-/// A folder of PEM files. A machine needs only the authorities and its own pair.
+/// A folder of PEM files with a cluster's certificates and keys. A machine needs only the
+/// authorities' certificates, and the certificate and key of its own [`Role`].
 #[derive(Clone, Debug)]
 pub struct Credentials {
     folder: PathBuf,
 }
 
 impl Credentials {
+    /// Refers to the credentials in `folder`. Nothing is read until it is needed.
     pub fn at(folder: impl Into<PathBuf>) -> Self {
         Self { folder: folder.into() }
     }
 
-    /// `hosts` are the names or addresses of the etcd members' machines, which etcd insists on
-    /// finding in its peers' certificates, and of any node that a browser will visit.
+    /// Makes new credentials in `folder`, unless it already has some.
+    ///
+    /// `hosts` are the names or addresses to put in the certificates. They must include the
+    /// machines of the etcd members, because etcd checks its peers' addresses, and any node that a
+    /// browser will visit.
     pub fn create(folder: &Path, hosts: &[String]) -> Result<Self> {
         let credentials = Self::at(folder);
         if credentials.exist() {
@@ -115,26 +127,32 @@ impl Credentials {
         Ok(credentials)
     }
 
+    /// Returns whether the folder holds a complete set of credentials.
     pub fn exist(&self) -> bool {
         self.authority_path().exists()
     }
 
+    /// Returns the folder that holds the files.
     pub fn folder(&self) -> &Path {
         &self.folder
     }
 
+    /// Returns the path of the certificate of the authority that signs for nodes and etcd members.
     pub fn authority_path(&self) -> PathBuf {
         self.folder.join("ca.pem")
     }
 
+    /// Returns the path of the certificate for `role`.
     pub fn certificate_path(&self, role: Role) -> PathBuf {
         self.folder.join(role.file_stem()).with_extension("pem")
     }
 
+    /// Returns the path of the private key for `role`.
     pub fn key_path(&self, role: Role) -> PathBuf {
         self.folder.join(role.file_stem()).with_extension("key")
     }
 
+    /// Reads the files that `role` needs to make a connection.
     pub fn identity(&self, role: Role) -> Result<Identity> {
         Identity::read(&self.authority_path(), &self.certificate_path(role), &self.key_path(role))
     }
@@ -145,7 +163,7 @@ impl Credentials {
         let key = KeyPair::from_pem(&read(&self.client_authority_key_path())?);
         let issuer =
             Issuer::new(authority_params(CLIENT_AUTHORITY), key.map_err(Error::bad_input)?);
-        // 53 bits, which any reader of JSON can hold exactly.
+        // The serial has 53 bits, so that any reader of JSON can hold it exactly.
         let serial = getrandom::u64().map_err(Error::unavailable)? >> 12 | 1 << 52;
         let key = new_key().map_err(Error::bad_input)?;
         let certificate = user_leaf(name, serial, lifetime).signed_by(&key, &issuer);
@@ -181,13 +199,14 @@ impl Credentials {
         }
         files.push((self.client_authority_path(), clients.pem()));
         files.push((self.client_authority_key_path(), clients.key().serialize_pem()));
-        // Last, because it marks the folder as complete.
+        // This file is written last, because it marks the folder as complete.
         files.push((self.authority_path(), members.pem()));
         Ok(files)
     }
 }
 
-/// Not the default, P-384, which ring has no fast code for. A new leader shakes hands with every node.
+/// Makes a P-256 key. The default is P-384, for which `ring` has no fast code, and a new leader
+/// must do a handshake with every node.
 fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

@@ -1,5 +1,8 @@
-//! Real time, threads and sockets behind the traits of `rotamax-runtime`: all that a client needs from
-//! the world, and the first half of what a node needs. It knows nothing about what is said.
+//! Real time, threads, sockets and TLS, behind the traits of `rotamax-runtime`. A client needs
+//! nothing more. A node also needs a disk and etcd, which `rotamax-server` supplies. This crate
+//! knows nothing about the messages that it carries.
+
+#![warn(missing_docs)]
 
 mod connection_file;
 mod credentials;

@@ -1,7 +1,8 @@
-//! A process's share of the network: what all its sockets have carried, and how fast they may.
+//! Counts the bytes that a process's sockets carry, and can limit their total rate.
 //!
-//! A socket moves at most one quantum, pays for it afterwards, and waits until the link has caught
-//! up with that payment. So busy sockets take turns, and a heartbeat on a quiet one never waits.
+//! Under a limit, a socket moves at most one *quantum* of bytes at a time. The link then adds the
+//! time that those bytes take at its rate to the time for which it is busy, and the socket waits
+//! until that has passed. So busy sockets take turns, and a heartbeat on a quiet one never waits.
 
 use std::{
     fmt,
@@ -19,13 +20,15 @@ use tokio::time::Instant;
 /// How much idle time a link can make up for. Timers fire a millisecond or two late, and without
 /// this the link would fall short of its rate.
 const BURST: Duration = Duration::from_millis(5);
+/// A socket may move as many bytes in one turn as the link carries in this time.
 const QUANTUM: Duration = Duration::from_millis(2);
 
-/// Bits a second, written like `625Mbit`.
+/// A rate in bits per second, written like `625Mbit`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BitRate(u64);
 
 impl BitRate {
+    /// Converts the rate to bytes per second.
     pub fn bytes_per_second(self) -> f64 {
         self.0 as f64 / 8.0
     }
@@ -54,18 +57,19 @@ impl fmt::Display for BitRate {
     }
 }
 
+/// The byte counts and the rate limit that all the sockets of one process share.
 pub struct Link {
     pub(crate) outgoing: Direction,
     pub(crate) incoming: Direction,
 }
 
 impl Link {
-    /// `rate` caps each direction.
+    /// Makes a link that carries at most `rate` in each direction, or is unlimited without one.
     pub fn new(rate: Option<BitRate>) -> Arc<Self> {
         Arc::new(Self { outgoing: Direction::new(rate), incoming: Direction::new(rate) })
     }
 
-    /// As they went on the wire, TLS included.
+    /// Returns how many bytes all the sockets have sent, including the overhead of TLS.
     pub fn sent_bytes(&self) -> u64 {
         self.outgoing.carried_bytes.load(Relaxed)
     }
@@ -87,13 +91,14 @@ impl Direction {
         }
     }
 
-    /// The most that a socket may move in one turn.
+    /// Returns the most bytes that a socket may move in one turn.
     pub fn quantum_bytes(&self) -> usize {
         let quantum = |rate: f64| ((rate * QUANTUM.as_secs_f64()) as usize).max(1500);
         self.bytes_per_second.map_or(usize::MAX, quantum)
     }
 
-    /// Accounts for bytes just moved. Returns when the socket's next turn is, unless it is now.
+    /// Counts bytes that a socket has just moved. Returns the time of the socket's next turn, or
+    /// `None` if it need not wait.
     pub fn pay(&self, bytes: usize) -> Option<Instant> {
         self.carried_bytes.fetch_add(bytes as u64, Relaxed);
         let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second?);

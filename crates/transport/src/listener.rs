@@ -1,5 +1,5 @@
-//! Incoming connections. Whatever strangers send, they hold a bounded amount of memory for a bounded
-//! time, and they cannot keep anyone else out.
+//! Accepts incoming connections. Whatever callers without credentials send, they hold a bounded
+//! amount of memory for a bounded time, and they cannot keep anyone else out.
 
 use std::{
     collections::VecDeque,
@@ -24,17 +24,19 @@ use tokio::{
 
 use crate::{Link, ServerTls, socket::Socket};
 
-/// A whole cluster calls a new leader at the same moment.
+/// The queue of connections is long, because a whole cluster calls a new leader at the same moment.
 const BACKLOG: u32 = 4096;
 const MAX_HANDSHAKES: usize = 256;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
-/// When every place is taken and nobody has got in for this many pauses, old handshakes give way.
+/// If [`MAX_HANDSHAKES`] are under way and none has succeeded for this many pauses, the oldest are
+/// aborted to make room.
 const STALL_PAUSES: u32 = 100;
 const PAUSE: Duration = Duration::from_millis(2);
-/// Counted apart, so that clients cannot crowd nodes out.
+/// Nodes and clients have separate limits, so that clients cannot crowd nodes out.
 const MAX_NODE_CONNECTIONS: usize = 8192;
 const MAX_CLIENT_CONNECTIONS: usize = 512;
 
+/// A listening socket that authenticates its callers and limits their number.
 pub struct Listener {
     socket: TcpListener,
     acceptor: Arc<Acceptor>,
@@ -49,6 +51,7 @@ struct Acceptor {
 }
 
 impl Listener {
+    /// Listens on `address`. Without `tls`, every caller is trusted as if it were a node.
     pub fn bind(address: SocketAddr, tls: Option<ServerTls>, link: Arc<Link>) -> Result<Self> {
         let listen = || {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -67,6 +70,7 @@ impl Listener {
         })
     }
 
+    /// Returns the address, with the port that the system chose if port 0 was asked for.
     pub fn address(&self) -> SocketAddr {
         self.socket.local_addr().expect("it is bound")
     }
@@ -85,7 +89,7 @@ impl Listener {
                     let task = tokio::spawn(self.acceptor.clone().admit(stream, serve.clone()));
                     handshakes.push_back((Instant::now(), task));
                 }
-                // Out of descriptors, most likely. Some will be closed soon.
+                // The process is most likely out of file descriptors, and some will be closed soon.
                 Err(error) => {
                     tracing::warn!("cannot accept a connection: {error}");
                     sleep(Duration::from_millis(100)).await;
@@ -96,9 +100,12 @@ impl Listener {
 }
 
 impl Acceptor {
-    /// Age alone does not mark a stranger. When a thousand nodes call at once, honest handshakes are
-    /// slow because this thread is busy, and ending them only makes more work. So a stall is counted
-    /// in pauses, each of which lasts until every handshake that can go on has had its turn.
+    /// Waits until another handshake may begin, and aborts old ones if all have stalled.
+    ///
+    /// A handshake is not aborted only for being old. When a thousand nodes call at once, honest
+    /// handshakes are slow because this thread is busy, and aborting them only makes more work. So
+    /// a stall is counted in pauses, each of which lasts until every handshake that can go on has
+    /// had its turn.
     async fn make_room(&self, handshakes: &mut VecDeque<(Instant, JoinHandle<()>)>) {
         loop {
             handshakes.retain(|(_, task)| !task.is_finished());
@@ -123,14 +130,14 @@ impl Acceptor {
     {
         let (stream, caller) = match timeout(HANDSHAKE_TIME, self.handshake(stream)).await {
             Ok(Ok(caller)) => caller,
-            // Not a warning, or a stranger could fill the disk with them.
-            Ok(Err(error)) => return tracing::debug!("turned a caller away: {error}"),
-            Err(_) => return tracing::debug!("turned a silent caller away"),
+            // This is not logged as a warning, or an attacker could fill the disk with warnings.
+            Ok(Err(error)) => return tracing::debug!("refused a connection: {error}"),
+            Err(_) => return tracing::debug!("refused a connection whose handshake timed out"),
         };
         self.pauses_since_admission.store(0, Relaxed);
         let places = if caller == Caller::Node { &self.nodes } else { &self.clients };
         let Ok(place) = places.clone().try_acquire_owned() else {
-            return tracing::debug!("turned a caller away: no place for {}", caller.name());
+            return tracing::debug!("refused {}: too many connections are open", caller.name());
         };
         let calls = Box::pin(serve(stream, caller));
         tokio::spawn(async move {

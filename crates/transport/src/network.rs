@@ -1,4 +1,4 @@
-//! Outgoing connections.
+//! Makes outgoing TCP connections, with TLS if the cluster has credentials.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -14,12 +14,14 @@ use crate::{Identity, Link, Role, socket::Socket, tls};
 /// When each attempt to connect begins, if no earlier one has ended by then.
 const ATTEMPTS_AT_MILLISECONDS: [u64; 3] = [0, 40, 250];
 
+/// The real [`Network`], which connects to nodes over TCP.
 pub struct TcpNetwork {
     tls: Option<TlsConnector>,
     link: Arc<Link>,
 }
 
 impl TcpNetwork {
+    /// Makes a network that uses mutual TLS if there is an `identity`, and plain TCP otherwise.
     pub fn new(identity: Option<&Identity>, link: Arc<Link>) -> Result<Self> {
         Ok(Self { tls: identity.map(tls::connector).transpose()?, link })
     }

@@ -6,18 +6,19 @@ use futures::future::{BoxFuture, FutureExt};
 use rotamax_runtime::Runtime;
 use tokio::{runtime::Handle, time::Instant};
 
+/// The real [`Runtime`], which uses tokio and the system's clocks.
 pub struct TokioRuntime {
     handle: Handle,
     origin: Instant,
 }
 
 impl TokioRuntime {
-    /// The tokio runtime that the caller runs on.
+    /// Uses the tokio runtime that the caller runs on.
     pub fn current() -> Arc<dyn Runtime> {
         Self::on(Handle::current())
     }
 
-    /// `handle` must have its time and I/O drivers enabled.
+    /// Uses the tokio runtime of `handle`, which must have its time and I/O drivers enabled.
     pub fn on(handle: Handle) -> Arc<dyn Runtime> {
         Arc::new(Self { handle, origin: Instant::now() })
     }
@@ -45,8 +46,8 @@ impl Runtime for TokioRuntime {
         self.handle.spawn_blocking(work);
     }
 
-    /// From the system, because incarnations and submission keys must differ between processes,
-    /// even forked ones.
+    /// The bits come from the system, because the ids of node incarnations and of submissions must
+    /// differ between processes, even forked ones.
     fn random(&self) -> u64 {
         getrandom::u64().expect("the system has a source of randomness")
     }

@@ -1,4 +1,4 @@
-//! What lies under TLS: a TCP stream that is counted, paced and read ahead.
+//! The layer under TLS: a TCP stream that counts its bytes, obeys the rate limit and reads ahead.
 
 use std::{
     io::{self, IoSlice},
@@ -16,12 +16,14 @@ use tokio::{
 
 use crate::Link;
 
-/// rustls asks for 4 KiB at a time, which would be 1,500 system calls for one class block.
+/// How much is read at once. rustls asks for 4 KiB at a time, which would take 1,500 system calls
+/// for one large class block.
 const READ_AHEAD_BYTES: usize = 64 << 10;
-/// An honest handshake takes under 3 KiB. This bounds what a stranger can make rustls buffer.
+/// The most that a peer may send before it is authenticated, which bounds what an attacker can make
+/// rustls buffer. An honest handshake takes under 3 KiB.
 const HANDSHAKE_BYTES: usize = 8 << 10;
 
-/// The wait for a socket's next turn on one lane.
+/// The wait for a socket's next turn in one direction of the [`Link`].
 #[derive(Default)]
 struct ThrottleWait(Option<Pin<Box<Sleep>>>);
 
@@ -44,10 +46,11 @@ pub(crate) struct Socket {
     link: Arc<Link>,
     reading: ThrottleWait,
     writing: ThrottleWait,
-    /// Allocated only while bytes are arriving, so that a leader's thousand quiet sockets are cheap.
+    /// Bytes that were read ahead. The buffer is allocated only while bytes are arriving, so that a
+    /// leader's thousand quiet sockets take little memory.
     ahead: Vec<u8>,
     consumed: usize,
-    /// How much more the peer may say before it has proved who it is.
+    /// How many more bytes the peer may send before it is authenticated, or `None` once it is.
     allowance: Option<usize>,
 }
 
@@ -66,6 +69,7 @@ impl Socket {
         })
     }
 
+    /// Lifts the limit on what the peer may send, because it has been authenticated.
     pub fn trust(&mut self) {
         self.allowance = None;
     }
@@ -75,10 +79,10 @@ impl Socket {
         self
     }
 
-    /// Leaves `ahead` empty only at the end of the stream.
+    /// Reads more bytes into `ahead`, which stays empty only at the end of the stream.
     fn poll_fill(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        // Not an error: TLS may be reading on, past a finished handshake, into the first request.
-        // If the handshake is not finished, its time limit ends it.
+        // This is not an error, because TLS may be reading past a finished handshake into the first
+        // request. If the handshake is not finished, its time limit ends it.
         if self.allowance == Some(0) {
             return Poll::Pending;
         }

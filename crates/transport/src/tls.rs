@@ -1,4 +1,4 @@
-//! Mutual TLS 1.3, for both ends.
+//! Configures mutual TLS 1.3 for clients and servers.
 
 use std::sync::Arc;
 
@@ -18,9 +18,9 @@ use crate::{
     pem::{certificates, unusable},
 };
 
-/// Every class block is encrypted at every hop, so there is one cipher: the cheapest. Ingest on a
-/// large cluster makes a million connections, so the key exchange is also the cheapest that both ends
-/// know. The library's first choice, P-384, took over half of its processor time.
+/// Chooses the cheapest cipher, because every class block is encrypted at every hop. It also
+/// prefers the cheapest key exchange, because ingest on a large cluster makes a million
+/// connections. The library's first choice, P-384, took over half of that ingest's processor time.
 #[allow(
     deprecated,
     reason = "ring lacks post-quantum key exchange, but is small and quick to build"
@@ -55,12 +55,12 @@ pub(crate) fn connector(identity: &Identity) -> Result<TlsConnector> {
         .with_root_certificates(roots(&[&identity.authority])?)
         .with_client_auth_cert(certificates(&identity.certificate)?, key(identity)?)
         .map_err(unusable)?;
-    // All nodes share a name but not a session cache, so a ticket would only be turned down.
+    // All nodes share a name but not a session cache, so a resumption would only be refused.
     config.resumption = Resumption::disabled();
     Ok(Arc::new(config).into())
 }
 
-/// A node's end: it admits nodes and clients, and tells them apart.
+/// The server side of TLS on a node. It accepts both nodes and clients, and tells them apart.
 #[derive(Clone)]
 pub struct ServerTls {
     pub(crate) acceptor: TlsAcceptor,
@@ -68,6 +68,7 @@ pub struct ServerTls {
 }
 
 impl ServerTls {
+    /// Reads the node's certificate and key, and the certificates of both authorities.
     pub fn new(credentials: &Credentials) -> Result<Self> {
         let node = credentials.identity(Role::Node)?;
         let everyone = verifier(&[&node.authority, &credentials.client_authority()?])?;
@@ -83,7 +84,8 @@ impl ServerTls {
         Ok(Self { acceptor: Arc::new(config).into(), members })
     }
 
-    /// `chain` has passed the handshake, so one of the two authorities signed it.
+    /// Identifies the caller. `chain` has passed the handshake, so one of the two authorities
+    /// signed it.
     pub(crate) fn caller(&self, chain: &[CertificateDer<'_>]) -> Result<Caller> {
         let (leaf, rest) = chain.split_first().ok_or_else(|| Error::denied("no certificate"))?;
         match self.members.verify_client_cert(leaf, rest, UnixTime::now()) {
