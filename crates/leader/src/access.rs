@@ -72,7 +72,7 @@ impl Leader {
     /// Whether a node might read this source under a data root that is for admins only.
     fn needs_admins_data_roots(&self, source: &Source) -> bool {
         matches!(source, Source::Shared(_) | Source::Local { .. })
-            && self.cluster.members.values().any(|member| member.spec.only_admins_read_files)
+            && self.cluster.members.iter().any(|member| member.spec.only_admins_read_files)
     }
 
     /// Makes an admin's change. A request may arrive twice, so one that changes nothing is not recorded.
@@ -137,7 +137,7 @@ impl Leader {
         let key = Key::User(user.certificate.name.clone());
         self.cluster.log.put(key.clone(), &user);
         Arc::make_mut(&mut self.users).insert(user);
-        for &session in self.sessions.keys() {
+        for session in self.cluster.members.sessions() {
             self.cluster
                 .log
                 .once_confirmed(Action::Command(session, Command::Users(self.users.clone())));
@@ -176,11 +176,11 @@ impl Leader {
     /// Lets a node store `bytes` more of an upload, unless that would take its owner over quota.
     pub(crate) fn charge_upload(&mut self, owner: &str, upload: u64, bytes: u64) -> Result<()> {
         let now = self.cluster.now;
-        self.cluster.uploads.renew(upload, owner, 0, now)?;
+        self.cluster.replicas.uploads_mut().renew(upload, owner, 0, now)?;
         if let Some(quota) = self.quota_bytes(owner) {
             let used = self.used_bytes(owner, None);
             if used.saturating_add(bytes) > quota {
-                let unfinished = self.cluster.uploads.bytes_of(owner);
+                let unfinished = self.cluster.replicas.uploads().bytes_of(owner);
                 let [bytes, jobs, unfinished, quota] =
                     [bytes, used - unfinished, unfinished, quota].map(ByteSize);
                 return Err(Error::over_quota(format!(
@@ -190,14 +190,13 @@ impl Leader {
                 )));
             }
         }
-        self.cluster.uploads.renew(upload, owner, bytes, now)
+        self.cluster.replicas.uploads_mut().renew(upload, owner, bytes, now)
     }
 
     /// Records the uploads that were abandoned or have timed out. Their copies are removed next.
     pub(crate) fn end_unfinished_uploads(&mut self) {
         let cluster = &mut self.cluster;
-        let copies = cluster.replicas.copies();
-        for (owner, bytes) in cluster.uploads.review(copies, cluster.now) {
+        for (owner, bytes) in cluster.replicas.end_unfinished_uploads() {
             let detail = format!("{} of files were never submitted", ByteSize(bytes));
             // An event is written beside a change. Uploads have no record, so this one stands in.
             cluster.log.put(Key::Cluster, &self.record);
@@ -220,11 +219,11 @@ impl Leader {
             None => job.uncounted_bytes(job.uploads(), &mut counted),
         };
         let jobs: u64 = owned.filter(|job| Some(job.id) != except).map(bytes).sum();
-        jobs.saturating_add(self.cluster.uploads.bytes_of(name))
+        jobs.saturating_add(self.cluster.replicas.uploads().bytes_of(name))
     }
 
     fn nodes_up(&self) -> Vec<&NodeSpec> {
-        self.cluster.up().map(|member| &member.spec).collect()
+        self.cluster.members.up().map(|member| &member.spec).collect()
     }
 
     /// Deletes the jobs that ended longer ago than the policy allows, unless they are kept.

@@ -4,7 +4,7 @@
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_wire::{Submission, limits::MAX_MESSAGE_BYTES};
 
-use crate::{Leader, copies::MAX_STORAGE_NODES, job::Job, training::MAX_MERGES_PER_REPLICA};
+use crate::{Leader, cluster::MAX_STORAGE_NODES, job::Job, training::MAX_MERGES_PER_REPLICA};
 
 const MAX_RECORD_BYTES: u64 = 128 << 20;
 /// With these limits, the list of all jobs fits in one message, and their submissions in a leader's
@@ -69,7 +69,7 @@ impl Leader {
 
     /// The longest messages list a model's class blocks with its epochs, or a slice's example blocks.
     fn excess_of_messages(&self, job: &Job) -> Option<Error> {
-        let peers = self.cluster.members.values().map(|member| &member.spec.peer);
+        let peers = self.cluster.members.iter().map(|member| &member.spec.peer);
         let peer_bytes = peers.map(|peer| peer.name.len() + peer.address.len() + 2).max()? as u64;
         let located_bytes = SENT_OBJECT_BYTES + MAX_STORAGE_NODES as u64 * peer_bytes;
         let parent_blocks = job.parent.as_ref().map_or(0, |parent| parent.blocks.len() as u64);

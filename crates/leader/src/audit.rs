@@ -7,7 +7,7 @@ use std::{
 
 use rotamax_wire::{AuditAction, AuditEvent, JobId, record::Key};
 
-use crate::{cluster::Cluster, log::put};
+use crate::{cluster::Cluster, write_log::put};
 
 /// The most events that are kept. Every new leader reads them all, and they must fit in one response.
 const MAX_EVENTS: usize = 20_000;

@@ -120,7 +120,10 @@ impl Cluster {
     /// The next object has nowhere to go.
     fn is_full(&self, replicas: u8) -> bool {
         let hosts = |with_capacity: bool| {
-            let members = self.up().filter(|member| !(with_capacity && self.is_crowded(member)));
+            let members = self
+                .members
+                .up()
+                .filter(|member| !(with_capacity && self.members.is_crowded(member)));
             members.map(|member| &member.spec.host).collect::<BTreeSet<_>>().len()
         };
         hosts(true) < hosts(false).min(replicas.into())
@@ -155,15 +158,15 @@ impl Leader {
     /// piece fits beside all that the jobs have reserved, and the disks are full of things that will
     /// go, such as the weights of old epochs that are still being read.
     pub(crate) fn lack_of_capacity_for_upload(&self, bytes: u64, replicas: u8) -> Error {
-        let nodes = Vec::from_iter(self.cluster.up().map(|member| &member.spec));
+        let nodes = Vec::from_iter(self.cluster.members.up().map(|member| &member.spec));
         let reserved = self.taken(None, &nodes).reserved;
         let is_upload = |copy: &&StoredCopy| match copy.pin {
-            Pin::Upload(key) => self.cluster.uploads.is_pinned(key, self.cluster.now),
+            Pin::Upload(key) => self.cluster.replicas.uploads().is_pinned(key, self.cluster.now),
             _ => false,
         };
         let copies = self.cluster.replicas.copies();
         let uploaded: u64 = copies.filter(is_upload).map(|copy| copy.object.file_bytes()).sum();
-        let stored: u64 = self.cluster.up().map(|member| member.stored_bytes).sum();
+        let stored: u64 = self.cluster.members.up().map(|member| member.stored_bytes).sum();
         let needed = bytes.saturating_mul(replicas.into()).saturating_add(uploaded);
         let would_fit =
             reserved.bytes().saturating_add(needed) <= capacity_bytes(&nodes, replicas, |_| 0);
@@ -179,12 +182,12 @@ impl Leader {
 
     /// Call it before the jobs say what they want, so that what is dropped goes in the same review.
     pub(crate) fn make_room(&mut self) {
-        let largest_memory = self.cluster.up().map(|member| member.spec.memory_bytes).max();
+        let largest_memory = self.cluster.members.up().map(|member| member.spec.memory_bytes).max();
         let working = self.jobs.values().filter(|job| job.is_working());
         let sizes = working.filter_map(|job| {
             Some(job.needs(job.progress.shape?).largest_object_bytes(largest_memory?))
         });
-        self.cluster.largest_object_bytes = sizes.max().unwrap_or(0);
+        self.cluster.members.set_largest_object_bytes(sizes.max().unwrap_or(0));
 
         let jobs = &self.jobs;
         self.shortage.take_if(|shortage| {
@@ -244,7 +247,7 @@ impl Leader {
         if self.refuse_over_reservations(id) == 0 && had_right_of_way && self.jobs[&id].is_working()
         {
             let job = self.jobs.get_mut(&id).expect("it is working");
-            let all_up = self.cluster.members.values().all(|member| member.up);
+            let all_up = self.cluster.members.are_all_up();
             let shortage = self.shortage.as_mut().expect("it is being answered");
             let is_again = std::mem::replace(&mut shortage.has_started_over, true);
             if job.is_unadmitted() && is_again && all_up {
@@ -266,7 +269,7 @@ impl Leader {
     /// lacking still, which is for want of nodes.
     fn refuse_over_reservations(&mut self, id: JobId) -> u64 {
         // What is lacking may be on a node that will come back.
-        let all_up = self.cluster.members.values().all(|member| member.up);
+        let all_up = self.cluster.members.are_all_up();
         loop {
             let lacking = self.lacking_bytes(id);
             let mut newest_first = self.jobs.values_mut().rev().filter(|_| lacking > 0 && all_up);
@@ -283,7 +286,7 @@ impl Leader {
         if job.progress.shape.is_none() {
             return 0;
         }
-        let nodes: Vec<&NodeSpec> = self.cluster.up().map(|member| &member.spec).collect();
+        let nodes: Vec<&NodeSpec> = self.cluster.members.up().map(|member| &member.spec).collect();
         let mut counted = BTreeSet::new();
         let unadmitted = self.jobs.values().filter(|job| job.is_unadmitted());
         let files: u64 = unadmitted.map(|it| it.uncounted_bytes(it.uploads(), &mut counted)).sum();
@@ -298,7 +301,7 @@ impl Leader {
             lacking => format!(
                 "capacity on the disks: the {} nodes that are up have {} less than it needs. \
                  Add disk or nodes, or delete jobs",
-                self.cluster.hash_ring.len(),
+                self.cluster.members.up_count(),
                 ByteSize(lacking)
             ),
         }

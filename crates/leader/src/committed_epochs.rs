@@ -114,9 +114,9 @@ impl CommittedEpochs {
     ) -> Option<Goal> {
         self.read_pins.retain(|_, &mut until| cluster.now < until);
         let (mut goal, mut needed, mut old_blocks) = (None, BTreeSet::new(), Vec::new());
-        let are_all_up = cluster.members.values().all(|member| member.up);
+        let are_all_up = cluster.members.are_all_up();
         let is_lost = |object: &Object, delays: u32| {
-            cluster.is_lost_for(object, if are_all_up { 1 } else { delays })
+            cluster.replicas.is_lost_for(object, if are_all_up { 1 } else { delays })
         };
         for committed in self.epochs.iter().rev() {
             let epoch = committed.view.epoch;
@@ -141,7 +141,7 @@ impl CommittedEpochs {
                 false => DELAYS_BEFORE_AN_UNHURRIED_REBUILD,
             };
             let merge = normalizers.clone().any(|object| is_lost(object, delays));
-            needed.retain(|class_block| !cluster.has(block(class_block)));
+            needed.retain(|class_block| !cluster.replicas.has(block(class_block)));
             if merge {
                 needed.extend(all);
             } else if self.keeps(epoch) {
@@ -153,7 +153,8 @@ impl CommittedEpochs {
             }
         }
         for (epoch, block) in old_blocks {
-            if cluster.has(block) && goal.as_ref().is_some_and(|goal| epoch <= goal.epoch) {
+            if cluster.replicas.has(block) && goal.as_ref().is_some_and(|goal| epoch <= goal.epoch)
+            {
                 desired.add([block], DesiredReplicas::saved(1));
             }
         }

@@ -3,10 +3,7 @@
 use std::time::Duration;
 
 use rotamax_base::{Error, ErrorKind, Failpoint};
-use rotamax_wire::{
-    Durability, Failure, FencingToken, JobId, Located, NodeName, NodeSpec, Object, Peer, Task,
-    limits::MAX_MESSAGE_BYTES,
-};
+use rotamax_wire::{Failure, FencingToken, JobId, NodeName, NodeSpec};
 
 use crate::{Leader, cluster::Cluster, job::Job};
 
@@ -97,7 +94,7 @@ impl Job {
     /// Some of its data has no copy on any node that is up.
     fn lacks_data(&self, cluster: &Cluster) -> bool {
         let stored = self.data.iter().flat_map(|data| data.objects());
-        stored.chain(self.uploads()).any(|object| !cluster.has(object))
+        stored.chain(self.uploads()).any(|object| !cluster.replicas.has(object))
     }
 }
 
@@ -105,13 +102,4 @@ impl Job {
 pub(crate) fn leader_failpoint(job: &Job) {
     let is_faulty = Failpoint::FaultyJobs.is_on() && job.id == 3 && job.is_active();
     assert!(!(is_faulty && job.data.is_some()), "the failpoint of job 3");
-}
-
-/// The leader's failpoint of [`Failpoint::OversizedMessages`]: what to send in place of a task.
-pub(crate) fn oversized_task(job: Option<JobId>) -> Option<Task> {
-    (Failpoint::OversizedMessages.is_on() && job == Some(1)).then(|| {
-        let storage_node = Peer { name: "x".repeat(MAX_MESSAGE_BYTES).into(), address: "".into() };
-        let from = Located { object: Object::of(&[]), storage_nodes: vec![storage_node] };
-        Task::Copy { from, durability: Durability::Scratch }
-    })
 }

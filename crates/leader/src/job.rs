@@ -367,7 +367,7 @@ impl Job {
     }
 
     fn advance_schedule(&mut self, cluster: &mut Cluster) -> Result<(), Error> {
-        let is_lost = self.schedule.is_some_and(|schedule| cluster.is_lost(&schedule));
+        let is_lost = self.schedule.is_some_and(|schedule| cluster.replicas.is_lost(&schedule));
         let is_wanted = (self.has_laps_to_run() && self.layout.is_none())
             || (is_lost && self.progress.failure.is_none());
         let Some(data) = self.data.as_ref().filter(|_| is_wanted) else {
@@ -502,7 +502,7 @@ impl Job {
             scheduling.add_desired(desired, self.submission.replicas);
         }
         // A node that restarts reports its uploads as pinned again, but the job has taken them over.
-        cluster.uploads.hand_over(self.submission.key);
+        cluster.replicas.uploads_mut().hand_over(self.submission.key);
         desired.add(self.uploads(), saved);
         if let Some(data) = &self.data {
             desired.add(data.objects(), saved);
@@ -531,7 +531,7 @@ impl Job {
     /// a node that is down might have it, and then fails.
     fn recover_data(&mut self, cluster: &Cluster) -> Result<(), Error> {
         let Some(data) = &self.data else { return Ok(()) };
-        let lost = data.objects().find(|object| cluster.is_lost(object));
+        let lost = data.objects().find(|object| cluster.replicas.is_lost(object));
         let Some(lost) = lost.filter(|_| self.has_laps_to_run() || self.scheduling.is_some())
         else {
             self.ingest = None;
@@ -539,15 +539,15 @@ impl Job {
         };
         if self.can_read_again() {
             // Reading the files would slow the training, for data whose nodes will probably return.
-            let can_wait = cluster.members.values().any(|member| !member.up)
+            let can_wait = !cluster.members.are_all_up()
                 && self.scheduling.is_none()
                 && self.training.as_ref().is_some_and(|it| it.has_data_in_reach(cluster))
-                && !cluster.is_lost_for(lost, DELAYS_BEFORE_AN_UNHURRIED_REBUILD);
+                && !cluster.replicas.is_lost_for(lost, DELAYS_BEFORE_AN_UNHURRIED_REBUILD);
             if can_wait {
                 return Ok(());
             }
             self.ingest.get_or_insert_with(Ingest::new);
-        } else if cluster.members.values().all(|member| member.up) {
+        } else if cluster.members.are_all_up() {
             let what = match data.example_blocks.iter().position(|block| block == lost) {
                 Some(index) => format!("example block {index}"),
                 None => "the catalogue".to_owned(),

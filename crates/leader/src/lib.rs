@@ -8,30 +8,30 @@ mod audit;
 mod capacity;
 mod cluster;
 mod committed_epochs;
-mod copies;
+mod destinations;
 mod early_refusal;
 mod fencing;
 mod health;
 mod ingest;
 mod job;
-mod log;
-mod members;
+mod membership;
 mod queue;
 mod repair;
 mod replicas;
 mod requests;
 mod restore;
 mod retries;
+mod tasks;
 mod throughput;
 mod training;
-mod uploads;
 mod views;
+mod write_log;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rotamax_base::{Caller, Error, JobScope, Result};
 
-pub use self::log::Write;
+pub use self::write_log::Write;
 use rotamax_wire::{
     ClientRequest, ClientResponse, Command, FencingToken, Hello, JobId, NodeName, Policy, Report,
     Term, Timeouts, Users, Welcome,
@@ -40,7 +40,7 @@ use rotamax_wire::{
 
 use self::{
     audit::AuditLog, capacity::Shortage, cluster::Cluster, fencing::Fault, job::Job,
-    members::Member, repair::DesiredObjects, requests::Waiter,
+    repair::DesiredObjects, requests::Waiter,
 };
 
 /// Chosen by the caller, and never repeated.
@@ -85,11 +85,8 @@ pub struct MembershipSummary {
 
 pub struct Leader {
     term: Term,
-    elected_at: Duration,
-    last_join: Duration,
     record: ClusterRecord,
     cluster: Cluster,
-    sessions: BTreeMap<SessionId, NodeName>,
     jobs: BTreeMap<JobId, Job>,
     users: Arc<Users>,
     policy: Policy,
@@ -99,7 +96,6 @@ pub struct Leader {
     /// Something has happened since jobs were last advanced.
     dirty: bool,
     next_review: Duration,
-    next_heartbeat_check: Duration,
     rejections: u64,
     reports: u64,
 }
@@ -117,11 +113,8 @@ impl Leader {
     ) -> Result<Self> {
         let mut leader = Self {
             term,
-            elected_at: now,
-            last_join: now,
             record: ClusterRecord { id: random, next_job: 1, deleted: Default::default() },
             cluster: Cluster::new(name, term, timeouts, now),
-            sessions: BTreeMap::new(),
             jobs: BTreeMap::new(),
             users: Arc::default(),
             policy: Policy::default(),
@@ -130,7 +123,6 @@ impl Leader {
             waiters: Vec::new(),
             dirty: true,
             next_review: now,
-            next_heartbeat_check: now,
             rejections: 0,
             reports: 0,
         };
@@ -140,29 +132,31 @@ impl Leader {
 
     /// False just after an election, while nodes that are up may not have been heard from yet.
     pub fn is_settled(&self) -> bool {
-        self.cluster.settled
+        self.cluster.members.is_settled()
     }
 
     /// Tells a new leader the time since 1970, so that it can record when jobs start and end.
     pub fn set_unix_time(&mut self, unix_time: Duration) {
-        self.cluster.unix_time_at_zero = unix_time.saturating_sub(self.cluster.now);
+        self.cluster.set_unix_time(unix_time);
     }
 
     pub fn membership_summary(&self) -> MembershipSummary {
-        let Cluster { hash_ring, members, short_since, replicas, .. } = &self.cluster;
-        let (up, known) = (hash_ring.len(), members.len());
-        let is_missing = |digest| replicas.of(digest).is_empty();
-        let needs_the_rest = 2 * up <= known && short_since.keys().any(is_missing);
+        let Cluster { members, replicas, .. } = &self.cluster;
+        let (up, known) = (members.up_count(), members.len());
+        let needs_the_rest = 2 * up <= known && replicas.unavailable().next().is_some();
         let is_stalled = up < known
             && self.trainings().all(|training| !training.is_placed())
             && self.jobs.values().filter(|job| job.has_laps_to_run()).any(|job| {
-                job.data.iter().flat_map(|data| data.objects()).any(|it| self.cluster.is_lost(it))
+                job.data
+                    .iter()
+                    .flat_map(|data| data.objects())
+                    .any(|it| self.cluster.replicas.is_lost(it))
             });
         MembershipSummary { up, known, needs_the_rest, is_stalled }
     }
 
     pub fn handle(&mut self, now: Duration, event: Event) {
-        self.cluster.now = now;
+        self.cluster.set_time(now);
         self.dirty |= match &event {
             Event::Reported(_, Report::Heartbeat(_)) => false,
             Event::Confirmed => !self.cluster.log.unrecorded_jobs().is_empty(),
@@ -188,21 +182,18 @@ impl Leader {
 
     /// Call it after each batch of events, and at least every half a heartbeat interval.
     pub fn advance(&mut self, now: Duration) -> Vec<Action> {
-        self.cluster.now = now;
-        self.settle();
-        if now >= self.next_heartbeat_check {
-            self.next_heartbeat_check = now + self.cluster.timeouts.heartbeat() / 4;
-            self.dirty |= self.cluster.find_suspected_nodes();
-        }
+        self.cluster.set_time(now);
+        self.cluster.members.settle_if_due();
+        self.dirty |= self.cluster.members.find_suspected_nodes(&mut self.cluster.actions);
         let review_is_due = now >= self.next_review;
         let backoff_ended = self
             .trainings()
             .any(|training| training.backoff_until() + self.cluster.timeouts.heartbeat() > now);
-        if self.cluster.settled
+        if self.cluster.members.is_settled()
             && (std::mem::take(&mut self.dirty) || review_is_due || backoff_ended)
         {
             self.advance_jobs(review_is_due);
-        } else if self.may_resume_training() {
+        } else if !self.is_settled() && self.cluster.members.have_most_joined() {
             self.resume_training();
         }
         self.answer_waiters();
@@ -213,7 +204,7 @@ impl Leader {
     }
 
     fn advance_jobs(&mut self, review_is_due: bool) {
-        self.cluster.collect_copies(false);
+        repair::collect_finished_transfers(&mut self.cluster);
         // A job's work begins only once the job is in etcd. Otherwise, if that work crashed this
         // leader, the next would have no job to count the crash against, and would take it again.
         self.for_each_job(|job, cluster| {
@@ -242,14 +233,6 @@ impl Leader {
         });
     }
 
-    /// A new leader has not settled, but half of the nodes have joined and no more are arriving.
-    fn may_resume_training(&self) -> bool {
-        let cluster = &self.cluster;
-        !cluster.settled
-            && 2 * cluster.hash_ring.len() >= cluster.members.len()
-            && cluster.now >= self.last_join + 2 * cluster.timeouts.heartbeat()
-    }
-
     /// Runs the laps of jobs that were training, which is harmless whatever the missing nodes have.
     /// Nothing is committed, removed or taken for lost until the leader has settled.
     fn resume_training(&mut self) {
@@ -273,36 +256,19 @@ impl Leader {
 
     /// Looks at every object, so it is done a few times a second, and less often if they are many.
     fn review(&mut self) {
-        self.cluster.find_slow_links();
+        self.cluster.members.find_slow_links();
         self.expire_jobs();
         self.make_room();
         let mut desired = DesiredObjects::default();
         self.for_each_job(|job, cluster| job.review(cluster, &mut desired));
         self.end_unfinished_uploads();
-        let objects = self.cluster.keep_up(desired);
+        let objects = repair::reconcile(&mut self.cluster, desired);
         let (now, timeouts) = (self.cluster.now, self.cluster.timeouts);
         self.next_review =
             now + (timeouts.heartbeat() / 2).max(Duration::from_micros(20 * objects as u64));
-
-        let gone = |member: &&Member| {
-            member.session.is_none() && now >= member.down_since + timeouts.forget
-        };
-        let gone: Vec<NodeName> =
-            self.cluster.members.values().filter(gone).map(|m| m.name().clone()).collect();
-        gone.iter().for_each(|node| self.forget(node).expect("it is down"));
-    }
-
-    /// Nothing is admitted, and nothing taken for lost, until the nodes have had time to find this
-    /// leader. One that stays away is most likely the leader before.
-    fn settle(&mut self) {
-        let (up, known) = (self.cluster.hash_ring.len(), self.cluster.members.len());
-        let timeouts = self.cluster.timeouts;
-        let timeout = match known - up {
-            0 => Duration::ZERO,
-            1 => timeouts.heartbeat(),
-            _ => timeouts.repair_delay(),
-        };
-        self.cluster.settled |= up > 0 && self.cluster.now >= self.elected_at + timeout;
+        for node in self.cluster.members.long_gone() {
+            self.forget(&node).expect("it is down");
+        }
     }
 
     fn join(&mut self, session: SessionId, hello: Hello) -> Result<Welcome> {
@@ -340,36 +306,36 @@ impl Leader {
         if cluster.members.get(&name).is_none_or(|known| known.spec != spec) {
             cluster.log.put(Key::Node(name.clone()), &spec);
         }
-        let member = Member { session: Some(session), slice, ..Member::new(spec, cluster.now) };
-        cluster.members.insert(name.clone(), member);
+        cluster.members.join(session, spec, slice);
         cluster.log.once_confirmed(Action::Command(session, Command::Users(self.users.clone())));
-        self.sessions.insert(session, name);
-        self.last_join = self.cluster.now;
         Ok(Welcome { cluster: self.record.id, term: self.term })
     }
 
     fn leave(&mut self, session: SessionId) {
-        if let Some(node) = self.sessions.remove(&session) {
+        let cluster = &mut self.cluster;
+        if let Some(node) = cluster.members.leave(session) {
             tracing::warn!("{node} is down");
-            self.cluster.end_session(&node, session);
+            cluster.tokens.fail_session(session);
+            cluster.tasks.end_session(session);
+            cluster.replicas.forget(&node);
         }
     }
 
     fn take_report(&mut self, session: SessionId, report: Report) {
-        let Some(node) = self.sessions.get(&session).cloned() else { return };
-        self.reports += 1;
         let cluster = &mut self.cluster;
+        let Some(node) = cluster.members.node_of(session).cloned() else { return };
+        self.reports += 1;
         let (token, result) = match report {
             Report::Heartbeat(metrics) => {
-                let now = cluster.now;
-                self.dirty |= cluster.members[&node].is_suspected();
-                cluster.member_mut(&node).heartbeat(metrics, now);
-                cluster.announce_return(&node);
-                let fenced = cluster.release_held_back(&node);
+                self.dirty |= cluster.members.heartbeat(&node, metrics, &mut cluster.actions);
+                let fenced = cluster.tasks.release_postponed(session, &mut cluster.actions);
                 return fenced.into_iter().for_each(|token| self.reject(&node, token));
             }
             Report::Stored(copies) => return cluster.add_copies(&node, copies),
-            Report::InventoryDone => return cluster.mark_up(&node),
+            Report::InventoryDone => {
+                cluster.replicas.mark_up(&node, &cluster.members[&node].spec.host);
+                return cluster.members.mark_up(&node, &mut cluster.actions);
+            }
             Report::Lost(copy) => return cluster.drop_copies(&node, &[copy]),
             Report::Finished(token, result) => (token, result),
         };

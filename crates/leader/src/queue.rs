@@ -13,7 +13,7 @@ use rotamax_wire::{JobId, NodeName, NodeSpec};
 use crate::{
     Leader,
     job::Job,
-    members::Member,
+    membership::Member,
     training::{Offer, Training},
 };
 
@@ -92,7 +92,7 @@ impl Leader {
         // Data that is stored already is judged as it would be if it were sent again.
         needs.footprint = needs.footprint.evened().unwrap_or(needs.footprint);
         let judge = |counts: &dyn Fn(&Member) -> bool| {
-            let members = cluster.members.values().filter(|member| counts(member));
+            let members = cluster.members.iter().filter(|member| counts(member));
             let nodes: Vec<&NodeSpec> = members.map(|member| &member.spec).collect();
             admit(&needs, &nodes, self.taken(Some(job), &nodes))
         };
@@ -100,7 +100,7 @@ impl Leader {
             !member.up && cluster.now < member.down_since + 3 * cluster.timeouts.repair_delay()
         };
         match judge(&|member| member.up) {
-            Verdict::Never(_) if cluster.members.values().any(is_restarting) => {
+            Verdict::Never(_) if cluster.members.iter().any(is_restarting) => {
                 let with_them = judge(&|member| member.up || is_restarting(member));
                 matches!(with_them, Verdict::Never(_)).then_some(with_them)
             }
@@ -127,7 +127,8 @@ impl Leader {
     /// Gives each job in turn the fewest nodes that it needs, then more to whichever has fewest.
     fn shares(&mut self) -> Vec<Share> {
         let cluster = &self.cluster;
-        let mut memories: Vec<u64> = cluster.up().map(|member| member.spec.memory_bytes).collect();
+        let mut memories: Vec<u64> =
+            cluster.members.up().map(|member| member.spec.memory_bytes).collect();
         memories.sort_unstable();
         let is_alone = self.trainings().count() == 1;
         let (mut shares, mut left) = (Vec::new(), memories.len());
@@ -174,7 +175,7 @@ impl Leader {
         };
         let all_held: usize = shares.iter().map(held).sum();
         let lacking: usize = shares.iter().map(|it| it.nodes.saturating_sub(held(it))).sum();
-        let others_are_short = all_held + lacking > self.cluster.hash_ring.len();
+        let others_are_short = all_held + lacking > self.cluster.members.up_count();
         for share in shares {
             let training = self.jobs[&share.job].training.as_ref().expect("it has a share");
             if !training.wants_a_change(share.nodes, others_are_short) {
@@ -194,9 +195,11 @@ impl Leader {
     fn free_nodes(&self) -> (Vec<NodeName>, Vec<NodeName>) {
         let cluster = &self.cluster;
         let busy: BTreeSet<&NodeName> = self.trainings().flat_map(Training::nodes).collect();
-        let free = cluster.up().map(|member| member.name()).filter(|name| !busy.contains(name));
+        let free =
+            cluster.members.up().map(|member| member.name()).filter(|name| !busy.contains(name));
         free.cloned().partition(|it| {
-            !cluster.is_full_time_leader(it) && !cluster.is_quarantined(&cluster.members[it])
+            !cluster.members.is_full_time_leader(it)
+                && !cluster.members.is_quarantined(&cluster.members[it])
         })
     }
 

@@ -1,5 +1,8 @@
-//! Brings the copies that exist into line with the copies that are wanted: repairs what is short,
-//! and removes what nothing needs.
+//! Repair and garbage collection: making the copies that exist match the copies that are desired.
+//!
+//! At each review the jobs list the objects that they want in [`DesiredObjects`]. Then
+//! [`reconcile`] copies the objects that have too few replicas, moves copies off crowded disks, and
+//! removes the copies that nothing wants or pins.
 
 use std::{
     cmp::Reverse,
@@ -8,37 +11,51 @@ use std::{
 
 use rotamax_wire::{Command, Durability, NodeName, Object, Pin, StoredCopy};
 
-use crate::{Action, cluster::Cluster, copies::are_enough, members::Member, replicas::Replica};
+use crate::{
+    Action,
+    cluster::Cluster,
+    destinations,
+    membership::Member,
+    replicas::{Replica, are_enough},
+};
 
+/// A node receives at most this many repairs at once.
 const MAX_REPAIRS_PER_NODE: usize = 4;
+/// The receiver of a repair is chosen among this many nodes.
+const REPAIR_CANDIDATES: usize = 4;
 
+/// Which copies of one object a job wants.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct DesiredReplicas {
-    /// Fsynced copies to maintain. With none, whatever copies exist are just left alone.
+    /// The number of fsynced copies to maintain. If it is 0, the existing copies are left alone.
     replicas: u8,
+    /// Whether copies that are not fsynced are kept too.
     keep_scratch: bool,
-    /// A commit is waiting for it, so a restarting storage node is not waited for.
+    /// Whether a commit is waiting for the copies. If so, repair does not wait for the repair delay.
     urgent: bool,
-    /// One copy more than `replicas` is left alone, if there is one.
+    /// Whether one copy more than `replicas` is left alone, if it exists.
     keep_spare: bool,
 }
 
 impl DesiredReplicas {
+    /// Keeps whatever copies exist, and makes no new ones.
     pub const KEPT: Self =
         Self { replicas: 0, keep_scratch: true, urgent: false, keep_spare: false };
-    /// To be added to another entry for the same object.
+    /// Allows one extra copy. Add it beside another entry for the same object.
     pub const SPARE: Self = Self { keep_scratch: false, keep_spare: true, ..Self::KEPT };
 
+    /// Maintains fsynced copies on this many machines.
     pub fn saved(replicas: u8) -> Self {
         Self { replicas, keep_scratch: false, ..Self::KEPT }
     }
 
+    /// Like [`Self::saved`], but a missing copy is replaced without waiting for its node to restart.
     pub fn urgently(replicas: u8) -> Self {
         Self { urgent: true, ..Self::saved(replicas) }
     }
 }
 
-/// What the jobs want of their objects. An object may be named several times.
+/// The objects that the jobs want. If an object is listed several times, every entry is satisfied.
 #[derive(Default)]
 pub(crate) struct DesiredObjects(Vec<(Object, DesiredReplicas)>);
 
@@ -46,21 +63,21 @@ impl DesiredObjects {
     pub fn add<'a>(
         &mut self,
         objects: impl IntoIterator<Item = &'a Object>,
-        wish: DesiredReplicas,
+        desired: DesiredReplicas,
     ) {
-        self.0.extend(objects.into_iter().map(|&object| (object, wish)));
+        self.0.extend(objects.into_iter().map(|&object| (object, desired)));
     }
 
-    /// Each object once, in the order of their digests, with all that is wanted of it.
+    /// Returns one entry for each object, in the order of their digests.
     fn merged(mut self) -> Vec<(Object, DesiredReplicas)> {
         self.0.sort_by_key(|(object, _)| object.digest);
-        self.0.dedup_by(|(object, wish), (first, sum)| {
+        self.0.dedup_by(|(object, desired), (first, sum)| {
             let is_same = object.digest == first.digest;
             if is_same {
-                sum.replicas = sum.replicas.max(wish.replicas);
-                sum.keep_scratch |= wish.keep_scratch;
-                sum.urgent |= wish.urgent;
-                sum.keep_spare |= wish.keep_spare;
+                sum.replicas = sum.replicas.max(desired.replicas);
+                sum.keep_scratch |= desired.keep_scratch;
+                sum.urgent |= desired.urgent;
+                sum.keep_spare |= desired.keep_spare;
             }
             is_same
         });
@@ -68,191 +85,194 @@ impl DesiredObjects {
     }
 }
 
-/// How the copies that exist differ from those that are wanted.
+/// Forgets the transfers that have succeeded, so that their nodes can be given more. A transfer
+/// that has failed stays until the next [`reconcile`], so that it is not retried at once.
+pub(crate) fn collect_finished_transfers(cluster: &mut Cluster) {
+    cluster.replicas.retain_transfers(|handle| !matches!(cluster.tokens.poll(handle), Ok(Some(_))));
+}
+
+/// Starts repairs and removals. Returns the number of different objects that are desired.
+pub(crate) fn reconcile(cluster: &mut Cluster, desired: DesiredObjects) -> usize {
+    cluster.replicas.retain_transfers(|handle| match cluster.tokens.poll(handle) {
+        Ok(reply) => reply.is_none(),
+        Err(fault) => {
+            cluster.members.blame(&fault);
+            false
+        }
+    });
+    cluster.release_retired();
+    let desired = desired.merged();
+    let Difference { short, surplus } = compare(cluster, &desired);
+    repair(cluster, short);
+    rebalance(cluster, &desired);
+    remove(cluster, surplus);
+    desired.len()
+}
+
+/// How the copies that exist differ from those that are desired.
 #[derive(Default)]
 struct Difference {
-    /// The objects that have too few.
+    /// The objects that have too few copies.
     short: Vec<(Object, DesiredReplicas)>,
+    /// The copies that each node can remove.
     surplus: BTreeMap<NodeName, Vec<StoredCopy>>,
 }
 
-impl Cluster {
-    /// Frees the receivers of copies that have been made. Those that failed wait for `keep_up`, so
-    /// that they are not tried again at once.
-    pub fn collect_copies(&mut self, failed_too: bool) {
-        let mut faults = Vec::new();
-        self.copying.retain(|_, receivers| {
-            receivers.retain(|_, handle| match self.tokens.poll(handle) {
-                Ok(outcome) => outcome.is_none(),
-                Err(fault) => {
-                    faults.extend(failed_too.then_some(fault));
-                    !failed_too
-                }
-            });
-            !receivers.is_empty()
-        });
-        faults.iter().for_each(|fault| drop(self.blame(fault)));
+/// Walks the desired objects and the stored ones side by side. Both are ordered by their digests.
+fn compare(cluster: &Cluster, objects: &[(Object, DesiredReplicas)]) -> Difference {
+    let mut difference = Difference::default();
+    let mut stored = cluster.replicas.by_object().peekable();
+    let mut note_surplus = |replicas, desired| {
+        for Replica { node, copy, .. } in surplus(cluster, replicas, desired) {
+            difference.surplus.entry(node.clone()).or_default().push(*copy);
+        }
+    };
+    for &(object, desired) in objects {
+        while let Some((_, replicas)) = stored.next_if(|(digest, _)| **digest < object.digest) {
+            note_surplus(replicas, None);
+        }
+        let found = stored.next_if(|(digest, _)| **digest == object.digest);
+        let replicas = found.map_or(&[][..], |(_, replicas)| replicas);
+        match desired.replicas {
+            0 => {}
+            count if !are_enough(replicas, count) => difference.short.push((object, desired)),
+            _ => note_surplus(replicas, Some(desired)),
+        }
     }
+    stored.for_each(|(_, replicas)| note_surplus(replicas, None));
+    difference
+}
 
-    /// Starts repairs and removals. Returns how many different objects are wanted.
-    pub fn keep_up(&mut self, desired: DesiredObjects) -> usize {
-        self.collect_copies(true);
-        self.release_retired();
-        let desired = desired.merged();
-        let Difference { short, surplus } = self.compare_with(&desired);
-        self.repair(short);
-        self.rebalance(&desired);
-        self.remove(surplus);
-        desired.len()
+/// Returns the copies of one object that can be removed. `desired` is `None` if no job wants the
+/// object. Otherwise the object must already have the desired copies.
+fn surplus<'a>(
+    cluster: &Cluster,
+    copies: &'a [Replica],
+    desired: Option<DesiredReplicas>,
+) -> Vec<&'a Replica> {
+    let kept = desired.map_or(0, |it| usize::from(it.replicas) + usize::from(it.keep_spare));
+    if copies.len() <= kept {
+        return Vec::new();
     }
-
-    /// Walks both lists side by side, since both are in the order of their digests.
-    fn compare_with(&self, desired: &[(Object, DesiredReplicas)]) -> Difference {
-        let (mut difference, mut stored) =
-            (Difference::default(), self.replicas.by_object().peekable());
-        let mut note_surplus = |replicas, wish| {
-            for Replica { node, copy, .. } in self.surplus(replicas, wish) {
-                difference.surplus.entry(node.clone()).or_default().push(*copy);
-            }
+    let mut surplus = Vec::from_iter(copies);
+    if let Some(desired) = desired {
+        // Of several copies on one node, the newest stays. The object may have been made again
+        // because its older copies were damaged, and this one may not have been checked yet.
+        surplus.reverse();
+        surplus.sort_by_cached_key(|it| copies.iter().position(|other| other.node == it.node));
+        let is_replaced = |it: &Replica| {
+            let later = copies.iter().skip_while(|other| !std::ptr::eq(*other, it)).skip(1);
+            later.filter(|newer| newer.is_fsynced()).any(|newer| newer.node == it.node)
         };
-        for &(object, wish) in desired {
-            while let Some((_, replicas)) = stored.next_if(|(digest, _)| **digest < object.digest) {
-                note_surplus(replicas, None);
-            }
-            let found = stored.next_if(|(digest, _)| **digest == object.digest);
-            let replicas = found.map_or(&[][..], |(_, replicas)| replicas);
-            match wish.replicas {
-                0 => {}
-                count if !are_enough(replicas, count) => difference.short.push((object, wish)),
-                _ => note_surplus(replicas, Some(wish)),
-            }
-        }
-        stored.for_each(|(_, replicas)| note_surplus(replicas, None));
-        difference
-    }
-
-    fn repair(&mut self, mut short: Vec<(Object, DesiredReplicas)>) {
-        let since = |object: &Object| *self.short_since.get(&object.digest).unwrap_or(&self.now);
-        self.short_since = short.iter().map(|(object, _)| (object.digest, since(object))).collect();
-
-        let mut receiving: BTreeMap<NodeName, usize> = BTreeMap::new();
-        for node in self.copying.values().flat_map(BTreeMap::keys) {
-            *receiving.entry(node.clone()).or_default() += 1;
-        }
-        short.sort_by_key(|(_, wish)| !wish.urgent);
-        for (object, wish) in short {
-            let short_for = self.now - self.short_since[&object.digest];
-            // Even an urgent one gets a moment, because its second copy's report may be on its way.
-            let due = if wish.urgent {
-                !short_for.is_zero()
-            } else {
-                short_for >= self.timeouts.repair_delay()
-            };
-            let Some(storage_node) = self.storage_nodes(&object).next().cloned() else { continue };
-            if !due || self.copying.contains_key(&object.digest) {
-                continue;
-            }
-            let taken = self.saved_on(&object).into_iter().map(String::from).collect();
-            let mut candidates = self.candidates(&storage_node, object.bytes, 4, taken);
-            // One that has been short for long may be out of its usual partners' reach.
-            if short_for > 2 * self.timeouts.repair_delay() && !candidates.is_empty() {
-                let turn = rotamax_kernel::mix(self.next_turn() as u64) as usize % candidates.len();
-                candidates.rotate_left(turn);
-            }
-            let free =
-                |node: &NodeName| receiving.get(node).is_none_or(|&n| n < MAX_REPAIRS_PER_NODE);
-            if let Some(node) = candidates.into_iter().find(free) {
-                self.start_copy(object, &node, Durability::Fsynced);
-                *receiving.entry(node).or_default() += 1;
-            }
-        }
-    }
-
-    /// Copies pile up on the other nodes while one is away. Room on that one alone is of no use to
-    /// an object that needs two machines, so crowded nodes pass it some of theirs: it is sent a
-    /// further copy, and theirs is then the one that is surplus.
-    fn rebalance(&mut self, desired: &[(Object, DesiredReplicas)]) {
-        if !self.up().any(|member| self.is_crowded(member)) {
-            return;
-        }
-        let mut ample: Vec<&Member> = self.up().filter(|member| !self.is_crowded(member)).collect();
-        ample.sort_by_key(|member| Reverse(member.free_disk_bytes()));
-        let mut moving: Vec<NodeName> =
-            self.copying.values().flat_map(BTreeMap::keys).cloned().collect();
-        let mut moves = Vec::new();
-        for &(object, DesiredReplicas { replicas, .. }) in desired {
-            let is_on_crowded_disk =
-                self.storage_nodes(&object).any(|node| self.is_crowded(&self.members[node]));
-            if !is_on_crowded_disk || self.copying.contains_key(&object.digest) {
-                continue;
-            }
-            let hosts = self.saved_on(&object);
-            let can_take = |member: &&&Member| {
-                let incoming = moving.iter().filter(|node| *node == member.name()).count();
-                incoming < MAX_REPAIRS_PER_NODE
-                    && self.spare_disk_bytes(member) > (incoming as u64 + 1) * object.bytes
-                    && !hosts.contains(member.spec.host.as_str())
-            };
-            let is_settled = replicas > 0 && hosts.len() == usize::from(replicas);
-            if let Some(member) = ample.iter().find(can_take).filter(|_| is_settled) {
-                moving.push(member.name().clone());
-                moves.push((object, member.name().clone()));
-            }
-        }
-        for (object, node) in moves {
-            self.start_copy(object, &node, Durability::Fsynced);
-        }
-    }
-
-    fn remove(&mut self, surplus: BTreeMap<NodeName, Vec<StoredCopy>>) {
-        for (node, copies) in surplus {
-            // From here on they count for nothing, whenever the node gets to remove them.
-            self.drop_copies(&node, &copies);
-            let session = self.members[&node].session.expect("only nodes in session have copies");
-            let command = Command::Remove(copies.iter().map(|copy| copy.number).collect());
-            self.log.once_confirmed(Action::Command(session, command));
-        }
-    }
-
-    /// The copies of one object that can go. If it is wanted, it must have enough of them.
-    fn surplus<'a>(
-        &self,
-        copies: &'a [Replica],
-        wish: Option<DesiredReplicas>,
-    ) -> Vec<&'a Replica> {
-        let kept = wish.map_or(0, |it| usize::from(it.replicas) + usize::from(it.keep_spare));
-        if copies.len() <= kept {
-            return Vec::new();
-        }
-        let mut surplus = Vec::from_iter(copies);
-        if let Some(wish) = wish {
-            // Of several copies on one node the newest stays. An older one may have been damaged
-            // without anyone noticing, perhaps along with the object that has just been made again.
-            surplus.reverse();
-            surplus.sort_by_cached_key(|it| copies.iter().position(|other| other.node == it.node));
-            let is_replaced = |it: &Replica| {
-                let later = copies.iter().skip_while(|other| !std::ptr::eq(*other, it)).skip(1);
-                later.filter(|newer| newer.is_fsynced()).any(|newer| newer.node == it.node)
-            };
-            // The oldest storage nodes stay, and so does one in a second zone, unless their disks
-            // are crowded.
-            let zone = |it: &Replica| &self.members[&it.node].spec.zone;
-            let is_crowded = |it: &Replica| self.is_crowded(&self.members[&it.node]);
-            surplus.sort_by_key(|it| (!it.is_fsynced(), is_replaced(it), is_crowded(it)));
-            let first_zone = zone(surplus[0]);
-            surplus[1..]
-                .sort_by_key(|it| (is_replaced(it), is_crowded(it), zone(it) == first_zone));
-            let mut hosts = BTreeSet::new();
-            surplus.retain(|it| match it.is_fsynced() {
-                true => hosts.len() == kept || !hosts.insert(&it.host),
-                false => !wish.keep_scratch,
-            });
-        }
-        surplus.retain(|it| match it.copy.pin {
-            Pin::None => true,
-            Pin::FencingToken(token) => !self.tokens.is_live(token),
-            Pin::Upload(upload) => !self.uploads.is_pinned(upload, self.now),
+        // The nodes that have had the object longest keep it, and so does a node in a second zone,
+        // unless their disks are crowded.
+        let zone = |it: &Replica| &cluster.members[&it.node].spec.zone;
+        let is_crowded = |it: &Replica| cluster.members.is_crowded(&cluster.members[&it.node]);
+        surplus.sort_by_key(|it| (!it.is_fsynced(), is_replaced(it), is_crowded(it)));
+        let first_zone = zone(surplus[0]);
+        surplus[1..].sort_by_key(|it| (is_replaced(it), is_crowded(it), zone(it) == first_zone));
+        let mut hosts = BTreeSet::new();
+        surplus.retain(|it| match it.is_fsynced() {
+            true => hosts.len() == kept || !hosts.insert(&it.host),
+            false => !desired.keep_scratch,
         });
-        surplus
+    }
+    surplus.retain(|it| match it.copy.pin {
+        Pin::None => true,
+        Pin::FencingToken(token) => !cluster.tokens.is_live(token),
+        Pin::Upload(upload) => !cluster.replicas.uploads().is_pinned(upload, cluster.now),
+    });
+    surplus
+}
+
+/// Starts one more copy of each object that has been short of copies for long enough.
+fn repair(cluster: &mut Cluster, mut short: Vec<(Object, DesiredReplicas)>) {
+    cluster.replicas.set_short(short.iter().map(|(object, _)| object.digest));
+    let repair_delay = cluster.timeouts.repair_delay();
+    let mut receiving = cluster.replicas.transfers_by_receiver();
+    short.sort_by_key(|(_, desired)| !desired.urgent);
+    for (object, desired) in short {
+        let short_for = cluster.replicas.short_for(&object).expect("it has just been listed");
+        // Even an urgent repair waits for one review, since a copy's report may be on its way.
+        let is_due = if desired.urgent { !short_for.is_zero() } else { short_for >= repair_delay };
+        let Some(source) = cluster.replicas.storage_nodes(&object).next().cloned() else {
+            continue;
+        };
+        if !is_due || cluster.replicas.is_being_copied(&object) {
+            continue;
+        }
+        let swaps_followers = cluster.next_hashed_turn() % 2 == 1;
+        let candidates = destinations::candidates(
+            &cluster.members,
+            &source,
+            object.bytes,
+            REPAIR_CANDIDATES,
+            cluster.replicas.saved_on(&object),
+            swaps_followers,
+        );
+        let mut candidates = Vec::from_iter(candidates.into_iter().map(Member::name).cloned());
+        // If repair has not succeeded for a while, the usual receivers may be unable to reach the
+        // source. So the others get a chance.
+        if short_for > 2 * repair_delay && !candidates.is_empty() {
+            let turn = cluster.next_hashed_turn() % candidates.len();
+            candidates.rotate_left(turn);
+        }
+        let is_free =
+            |node: &NodeName| receiving.get(node).is_none_or(|&n| n < MAX_REPAIRS_PER_NODE);
+        if let Some(node) = candidates.into_iter().find(is_free) {
+            cluster.start_copy(object, &node, Durability::Fsynced);
+            *receiving.entry(node).or_default() += 1;
+        }
+    }
+}
+
+/// Moves copies from crowded disks to the emptiest ones.
+///
+/// While a node is away, copies pile up on the others. When it returns, it may have the only free
+/// space, which is useless to an object that needs two machines. So it is sent an extra copy of
+/// some objects, and a later review finds that the copy on the crowded disk is surplus.
+fn rebalance(cluster: &mut Cluster, objects: &[(Object, DesiredReplicas)]) {
+    let Cluster { members, replicas, .. } = &*cluster;
+    if !members.up().any(|member| members.is_crowded(member)) {
+        return;
+    }
+    let mut receivers = Vec::from_iter(members.up().filter(|member| !members.is_crowded(member)));
+    receivers.sort_by_key(|member| Reverse(member.free_disk_bytes()));
+    let mut receiving = replicas.transfers_by_receiver();
+    let mut moves = Vec::new();
+    for &(object, desired) in objects {
+        let is_on_crowded_disk =
+            replicas.storage_nodes(&object).any(|node| members.is_crowded(&members[node]));
+        if !is_on_crowded_disk || replicas.is_being_copied(&object) {
+            continue;
+        }
+        let hosts = replicas.saved_on(&object);
+        if desired.replicas == 0 || hosts.len() != usize::from(desired.replicas) {
+            continue;
+        }
+        let can_take = |member: &&&Member| {
+            let incoming = receiving.get(member.name()).copied().unwrap_or(0);
+            incoming < MAX_REPAIRS_PER_NODE
+                && members.spare_disk_bytes(member) > (incoming as u64 + 1) * object.bytes
+                && !hosts.contains(member.spec.host.as_str())
+        };
+        if let Some(member) = receivers.iter().find(can_take) {
+            *receiving.entry(member.name().clone()).or_default() += 1;
+            moves.push((object, member.name().clone()));
+        }
+    }
+    for (object, node) in moves {
+        cluster.start_copy(object, &node, Durability::Fsynced);
+    }
+}
+
+/// Tells the nodes to remove these copies, once etcd has confirmed that this leader still leads.
+fn remove(cluster: &mut Cluster, surplus: BTreeMap<NodeName, Vec<StoredCopy>>) {
+    for (node, copies) in surplus {
+        // The leader stops counting the copies now, however late the node removes them.
+        cluster.drop_copies(&node, &copies);
+        let session = cluster.members[&node].session.expect("only nodes in session have copies");
+        let command = Command::Remove(copies.iter().map(|copy| copy.number).collect());
+        cluster.log.once_confirmed(Action::Command(session, command));
     }
 }

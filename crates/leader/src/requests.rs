@@ -9,7 +9,7 @@ use rotamax_wire::{
     record::{DataRecord, JobKey, Key, ParentRecord, Progress},
 };
 
-use crate::{Action, Leader, RequestId, committed_epochs::Committed, job::Job, log::put};
+use crate::{Action, Leader, RequestId, committed_epochs::Committed, job::Job, write_log::put};
 
 /// A copy of a submission may lie in a paused node for as long as it is paused.
 const DELETIONS_REMEMBERED: usize = 256;
@@ -71,14 +71,14 @@ impl Leader {
                 | ClientRequest::Model { .. }
                 | ClientRequest::Normalizers { .. }
         );
-        if depends_on_copies && !cluster.settled {
+        if depends_on_copies && !cluster.members.is_settled() {
             return Err(Error::unavailable("a new leader is still hearing from the nodes"));
         }
         let user = Some(caller.name());
         let view = |job: &Job| ClientResponse::Job(Box::new(job.view()));
         match request {
             ClientRequest::Place { upload, count, bytes, replicas } => {
-                cluster.uploads.renew(upload, caller.name(), 0, cluster.now)?;
+                cluster.replicas.uploads_mut().renew(upload, caller.name(), 0, cluster.now)?;
                 self.place(count, bytes, replicas)
             }
             ClientRequest::ChargeUpload { upload, bytes } => {
@@ -86,7 +86,7 @@ impl Leader {
             }
             ClientRequest::Abandon(upload) => {
                 // It is recorded before the response, or a leader that stopped next would forget it.
-                if cluster.uploads.abandon(upload, caller.name(), cluster.now) {
+                if cluster.replicas.uploads_mut().abandon(upload, caller.name(), cluster.now) {
                     self.end_unfinished_uploads();
                 }
                 Ok(ClientResponse::Done)
@@ -138,7 +138,7 @@ impl Leader {
             }
             ClientRequest::Cluster => Ok(ClientResponse::Cluster(Box::new(self.cluster_view()))),
             ClientRequest::Forget(node) => {
-                let was_known = cluster.members.contains_key(&node);
+                let was_known = cluster.members.contains(&node);
                 self.forget(&node)?;
                 if was_known {
                     let (key, detail) = (Key::Node(node.clone()), node.to_string());
@@ -174,10 +174,7 @@ impl Leader {
     }
 
     pub(crate) fn forget(&mut self, node: &NodeName) -> Result<()> {
-        if self.cluster.members.get(node).is_some_and(|member| member.session.is_some()) {
-            return Err(Error::bad_input(format!("{node} is up; stop it first")));
-        }
-        if self.cluster.members.remove(node).is_some() {
+        if self.cluster.members.forget(node)? {
             self.cluster.log.delete(Key::Node(node.clone()));
             self.cluster.log.announce(format!("{node} is taken to be gone for good"));
         }
@@ -187,15 +184,18 @@ impl Leader {
     fn place(&mut self, count: u32, bytes: u64, replicas: u8) -> Result<ClientResponse> {
         let cluster = &mut self.cluster;
         let mut places = Vec::new();
-        let first = rotamax_kernel::mix(cluster.next_turn() as u64) as u32 as usize;
+        let first = cluster.next_hashed_turn() as u32 as usize;
         for index in 0..count.min(MAX_PLACES) as usize {
-            let near =
-                cluster.hash_ring.get((first + index) % cluster.hash_ring.len().max(1)).cloned();
+            let near = cluster
+                .members
+                .hash_ring()
+                .get((first + index) % cluster.members.up_count().max(1))
+                .cloned();
             let to =
                 near.map(|near| cluster.destination(&near, bytes, replicas, Durability::Fsynced));
             match to.filter(|to| to.candidates.len() >= usize::from(replicas)) {
                 Some(to) => places.push(to),
-                None if cluster.members.values().any(|member| !member.up) => {
+                None if !cluster.members.are_all_up() => {
                     return Err(Error::unavailable("too few nodes are up to store the data"));
                 }
                 None => return Err(self.lack_of_capacity_for_upload(bytes, replicas)),
@@ -221,8 +221,9 @@ impl Leader {
             self.check_size(&submission, Default::default(), 0)?;
         }
         self.check_number_of_jobs(&submission)?;
-        let unsaved =
-            submission.uploads().filter(|it| !self.cluster.is_saved(it, submission.replicas));
+        let unsaved = submission
+            .uploads()
+            .filter(|it| !self.cluster.replicas.is_saved(it, submission.replicas));
         let missing: Vec<_> = unsaved.map(|object| object.digest).collect();
         if !missing.is_empty() {
             return Ok(ClientResponse::UploadsMissing(missing));
@@ -262,7 +263,7 @@ impl Leader {
         writes.extend(job.parent.as_ref().map(|parent| put(job.key(JobKey::Parent), parent)));
         self.cluster.log.atomically(writes);
         self.cluster.log.note_submitted(job.id);
-        self.cluster.uploads.hand_over(job.submission.key);
+        self.cluster.replicas.uploads_mut().hand_over(job.submission.key);
         let (key, user) = (job.key(JobKey::Submission), Some(caller.name()));
         self.audit.record(&mut self.cluster, key, user, AuditAction::Submit, job.description());
         let view = job.view();
@@ -289,7 +290,7 @@ impl Leader {
         let job = self.jobs.get(&id).ok_or_else(|| no_such_job(id))?;
         let is_there = |model: &&Committed| {
             job.committed_epochs.keeps(model.view.epoch)
-                || model.blocks.iter().all(|block| self.cluster.has(&block.object))
+                || model.blocks.iter().all(|block| self.cluster.replicas.has(&block.object))
         };
         let named =
             job.committed_epochs.epochs.iter().filter(|it| it.view.fingerprint == fingerprint);

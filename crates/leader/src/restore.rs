@@ -10,7 +10,7 @@ use rotamax_wire::{
 };
 use serde::de::DeserializeOwned;
 
-use crate::{Leader, committed_epochs::Committed, job::Job, members::Member};
+use crate::{Leader, committed_epochs::Committed, job::Job};
 
 /// Records are taken out as they are used. What is left over is stale, and is deleted.
 struct Records(BTreeMap<Key, Vec<u8>>);
@@ -43,9 +43,8 @@ impl Leader {
         }
         for key in keys {
             match &key {
-                Key::Node(name) => {
-                    let spec = records.take(key.clone())?.expect("it was listed");
-                    self.cluster.members.insert(name.clone(), Member::new(spec, self.cluster.now));
+                Key::Node(_) => {
+                    self.cluster.members.restore(records.take(key)?.expect("it was listed"));
                 }
                 Key::User(_) => {
                     Arc::make_mut(&mut self.users)

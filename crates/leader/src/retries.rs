@@ -26,7 +26,7 @@ impl RetryLimit {
     pub fn record_failure(&mut self, cluster: &Cluster, fault: &Fault) -> Result<()> {
         let Fault { node, failure } = fault;
         let is_its_own = match failure.memory_bytes {
-            Some(bytes) => bytes > cluster.largest_known_task_bytes(),
+            Some(bytes) => bytes > cluster.members.largest_known_task_bytes(),
             None => {
                 matches!(failure.error.kind, ErrorKind::BadInput | ErrorKind::Damaged)
                     && failure.peer.is_none()

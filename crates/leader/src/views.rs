@@ -67,7 +67,7 @@ impl Job {
         else {
             return Err(self.uncommitted(epoch));
         };
-        let whole = || committed.blocks.iter().all(|block| cluster.has(&block.object));
+        let whole = || committed.blocks.iter().all(|block| cluster.replicas.has(&block.object));
         // An old epoch that nobody is reading may be removed at any moment, so no read of it begins.
         let is_being_read = committed_epochs.read_pins.contains_key(&epoch);
         if !(committed_epochs.keeps(epoch) || (is_being_read && whole())) {
@@ -137,7 +137,7 @@ impl Leader {
             storage_nodes.extend(training.nodes().map(|node| (node, training.job())));
             stragglers.extend(training.stragglers(cluster));
         }
-        let nodes = cluster.members.values().map(|member| NodeView {
+        let nodes = cluster.members.iter().map(|member| NodeView {
             spec: member.spec.clone(),
             up: member.up,
             job: storage_nodes.get(member.name()).copied().filter(|_| member.up),
@@ -145,14 +145,12 @@ impl Leader {
             stored_bytes: member.stored_bytes,
             metrics: member.metrics.map(|(metrics, _)| metrics).unwrap_or_default(),
         });
-        let unavailable =
-            cluster.short_since.keys().filter(|digest| cluster.replicas.of(digest).is_empty());
         ClusterView {
-            leader: cluster.leader.clone(),
+            leader: cluster.members.leader().clone(),
             term: self.term,
             nodes: nodes.collect(),
-            copies_to_repair: cluster.short_since.len() as u64,
-            objects_unavailable: unavailable.count() as u64,
+            copies_to_repair: cluster.replicas.shortages().len() as u64,
+            objects_unavailable: cluster.replicas.unavailable().count() as u64,
             record_replicas: 0,
             rejections: self.rejections,
             transactions: cluster.log.transactions,

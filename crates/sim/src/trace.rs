@@ -28,7 +28,7 @@ const PHRASES: [(&str, &str); 10] = [
     ("discarding a damaged copy", "recovered: damaged copies found"),
     ("pre-empts the other jobs", "recovered: full disks, by pre-emption"),
     ("starts its step again", "recovered: full disks, by starting over"),
-    ("working round", "recovered: nodes worked round"),
+    ("quarantining", "recovered: nodes quarantined"),
 ];
 
 #[derive(Debug, Default, PartialEq, Eq)]

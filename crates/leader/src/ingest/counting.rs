@@ -45,11 +45,13 @@ impl Counting {
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
         for (_, slot) in &mut self.shards {
             cx.steps.collect(cx.cluster, slot)?;
-            slot.keep_output_if(|ranks| cx.cluster.has(ranks));
+            slot.keep_output_if(|ranks| cx.cluster.replicas.has(ranks));
         }
         cx.steps.collect(cx.cluster, &mut self.numbering)?;
         self.numbering.keep_output_if(|result| match result {
-            NumberingResult::Done(data, _) => data.objects().iter().all(|it| cx.cluster.has(it)),
+            NumberingResult::Done(data, _) => {
+                data.objects().iter().all(|it| cx.cluster.replicas.has(it))
+            }
             _ => true,
         });
         Ok(())
@@ -119,7 +121,7 @@ impl Counting {
         let mut may_start = true;
         for piece in 0..parsing.piece_count() {
             let parsed = parsing.require(cx, piece, |cluster, parsed| {
-                parsed.chunks.iter().all(|chunk| cluster.has(&chunk.term_list))
+                parsed.chunks.iter().all(|chunk| cluster.replicas.has(&chunk.term_list))
             })?;
             may_start &=
                 parsed.is_some() || (readers_wait(cx.cluster) && parsing.is_running(piece));
@@ -146,8 +148,11 @@ impl Counting {
                 return;
             };
             // In a large cluster some node is nearly always away, and all scattering would wait for it.
-            let copies =
-                if readers_wait(cx.cluster) || !cx.cluster.has_disk_to_spare() { 2 } else { 1 };
+            let copies = if readers_wait(cx.cluster) || !cx.cluster.members.has_disk_to_spare() {
+                2
+            } else {
+                1
+            };
             let step = CountTerms {
                 buckets: buckets.clone(),
                 term_lists: self.term_lists.sources(cx.cluster),
@@ -173,7 +178,7 @@ impl Counting {
     ) {
         desired.add(self.shards.iter().flat_map(|(_, slot)| slot.output()), DesiredReplicas::KEPT);
         let is_done = self.is_counted() && matches!(self.result(), Some(NumberingResult::Done(..)));
-        if !is_done || cluster.has_disk_to_spare() {
+        if !is_done || cluster.members.has_disk_to_spare() {
             desired.add(parsing.chunks().map(|chunk| &chunk.term_list), DesiredReplicas::KEPT);
         }
         if let Some(NumberingResult::Done(data, _)) = self.result() {
@@ -203,7 +208,7 @@ fn share_buckets(
     let members = || nodes.iter().map(|node| &cluster.members[node]);
     let threads: u64 = members().map(|member| u64::from(member.spec.threads)).sum();
     let task_bytes = members().map(|member| {
-        let share = member.free_memory_bytes() / u64::from(member.spec.threads + 1);
+        let share = cluster.tasks.free_memory_bytes(member) / u64::from(member.spec.threads + 1);
         share.max(side_bytes(member.spec.memory_bytes))
     });
     let to_fit = shard_memory_bytes(list_bytes).div_ceil(task_bytes.min().unwrap_or(u64::MAX));

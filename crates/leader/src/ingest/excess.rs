@@ -19,14 +19,14 @@ impl ExcessFinder {
     pub fn advance(&mut self, cx: &mut Context, parsing: &mut Parsing) -> Result<()> {
         let slot = &mut self.0;
         cx.steps.collect(cx.cluster, slot)?;
-        slot.keep_output_if(|excess| cx.cluster.has(&excess.search));
+        slot.keep_output_if(|excess| cx.cluster.replicas.has(&excess.search));
         if let Some(excess) = slot.output() {
             let search = cx.cluster.locate(excess.search);
             return parsing.parse(cx, excess.piece as usize, Some(search));
         }
         let has_counts = |cluster: &Cluster, parsed: &Parsed| {
             let lists = parsed.chunks.iter().map(|chunk| &chunk.term_list);
-            lists.chain([&parsed.summary.object]).all(|object| cluster.has(object))
+            lists.chain([&parsed.summary.object]).all(|object| cluster.replicas.has(object))
         };
         let mut may_start = slot.is_idle();
         for piece in 0..parsing.piece_count() {

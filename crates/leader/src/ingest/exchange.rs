@@ -12,7 +12,7 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 use rotamax_base::Digest;
 use rotamax_wire::{Command, Durability, NodeName, Object, Peer, Sources, SourcesAt};
 
-use crate::{Action, cluster::Cluster, fencing::TaskHandle, members::Member};
+use crate::{Action, cluster::Cluster, fencing::TaskHandle, membership::Member};
 
 /// A step that reads the term lists or the runs calls every node that parsed, so only this many
 /// nodes run such steps. That keeps the connections from growing with the square of the cluster.
@@ -20,8 +20,8 @@ pub(super) const MAX_READING_NODES: usize = 128;
 
 /// The nodes that may run steps which read from every node: those with sound links and the most memory.
 pub(super) fn reading_nodes(cluster: &Cluster) -> Vec<NodeName> {
-    let mut nodes = cluster.hash_ring.clone();
-    nodes.retain(|node| !cluster.is_full_time_leader(node));
+    let mut nodes = cluster.members.hash_ring().to_vec();
+    nodes.retain(|node| !cluster.members.is_full_time_leader(node));
     let rank = |it: &Member| (is_hard_to_reach(cluster, it), Reverse(it.spec.memory_bytes));
     nodes.sort_by_cached_key(|node| rank(&cluster.members[node]));
     nodes.truncate(MAX_READING_NODES);
@@ -45,15 +45,18 @@ pub(super) fn is_hard_to_reach(cluster: &Cluster, member: &Member) -> bool {
 
 /// Starts to copy an object to any sound node, unless it has a second copy or is getting one.
 fn copy_elsewhere(cluster: &mut Cluster, object: Object) {
-    if cluster.storage_nodes(&object).count() > 1 || cluster.copying.contains_key(&object.digest) {
+    if cluster.replicas.storage_nodes(&object).count() > 1
+        || cluster.replicas.is_being_copied(&object)
+    {
         return;
     }
-    let first = rotamax_kernel::mix(cluster.next_turn() as u64) as usize % cluster.hash_ring.len();
+    let first =
+        rotamax_kernel::mix(cluster.next_turn() as u64) as usize % cluster.members.up_count();
     let is_sound = |node: &&NodeName| {
         let member = &cluster.members[*node];
-        member.link_failures.is_empty() && !cluster.is_quarantined(member)
+        member.link_failures.is_empty() && !cluster.members.is_quarantined(member)
     };
-    let (before, after) = cluster.hash_ring.split_at(first);
+    let (before, after) = cluster.members.hash_ring().split_at(first);
     if let Some(node) = after.iter().chain(before).find(is_sound).cloned() {
         cluster.start_copy(object, &node, Durability::Scratch);
     }
@@ -82,10 +85,11 @@ impl Exchange {
             // Jobs that read the same files make the same objects. Each keeps to the copy that was
             // newest when it first looked, which is usually its own, so that they use different links.
             let before = self.last_seen.get(&position);
-            let storage_nodes = cluster.storage_nodes(object).map(|node| &cluster.members[node]);
+            let storage_nodes =
+                cluster.replicas.storage_nodes(object).map(|node| &cluster.members[node]);
             let rank = |it: &&Member| {
                 let is_in_use = before.is_some_and(|(_, at)| *at == it.spec.peer);
-                (!cluster.is_quarantined(it), !is_hard_to_reach(cluster, it), is_in_use)
+                (!cluster.members.is_quarantined(it), !is_hard_to_reach(cluster, it), is_in_use)
             };
             let Some(storage_node) = storage_nodes.max_by_key(rank) else { continue };
             stranded.extend(is_hard_to_reach(cluster, storage_node).then_some(*object));

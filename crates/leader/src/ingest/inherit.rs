@@ -42,7 +42,7 @@ impl Inheriting {
         // Each step reads both catalogues, so it is given at least as many bytes of weights.
         let worthwhile =
             Object::total_bytes(&parent.blocks) / Object::total_bytes(&parent.catalogue).max(1);
-        let steps = worthwhile.min(cluster.hash_ring.len() as u64).max(1);
+        let steps = worthwhile.min(cluster.members.up_count() as u64).max(1);
         let each = class_blocks.div_ceil(steps as u32);
         let share = |start: u32| Share {
             class_blocks: start..class_blocks.min(start + each),
@@ -72,7 +72,7 @@ impl Inheriting {
             if let Some((objects, writer)) = slot.take_output().zip(writer) {
                 *made = objects.into_iter().map(|object| SavedBlock { object, writer }).collect();
             }
-            if !made.iter().all(|block| cluster.has(&block.object)) {
+            if !made.iter().all(|block| cluster.replicas.has(&block.object)) {
                 made.clear();
             }
         }
@@ -80,7 +80,11 @@ impl Inheriting {
             return Ok(Some(self.made().copied().collect()));
         }
         check_parent(cluster, parent)?;
-        if parent.objects().chain(&data.catalogue).chain([&self.schedule]).all(|it| cluster.has(it))
+        if parent
+            .objects()
+            .chain(&data.catalogue)
+            .chain([&self.schedule])
+            .all(|it| cluster.replicas.has(it))
         {
             self.start_steps(cluster, submission, data, parent);
         }
@@ -131,8 +135,8 @@ impl Inheriting {
 
 /// Fails if part of the parent model is gone, and no node that is down could have it.
 pub(super) fn check_parent(cluster: &Cluster, parent: &ParentRecord) -> Result<()> {
-    match parent.objects().find(|object| cluster.is_lost(object)) {
-        Some(lost) if cluster.members.values().all(|member| member.up) => {
+    match parent.objects().find(|object| cluster.replicas.is_lost(object)) {
+        Some(lost) if cluster.members.are_all_up() => {
             Err(Error::not_found(format!("every copy of {}, of its parent, is gone", lost.digest)))
         }
         _ => Ok(()),

@@ -70,7 +70,7 @@ impl Listing {
     /// True once every node that is up has said which parts it has.
     fn ask_every_node(&mut self, cx: &mut Context, paths: &[String]) -> Result<bool> {
         let mut all_answered = true;
-        for node in cx.cluster.hash_ring.clone() {
+        for node in cx.cluster.members.hash_ring().to_vec() {
             let slot = self.local.entry(node.clone()).or_default();
             match cx.steps.collect(cx.cluster, slot) {
                 Err(error) if error.kind == ErrorKind::BadInput => {
@@ -106,7 +106,7 @@ impl Listing {
             self.refusals.contains_key(*node)
                 || self.local.get(*node).and_then(Slot::output).is_some()
         };
-        let unheard = cx.cluster.members.keys().find(|node| !has_answered(node));
+        let unheard = cx.cluster.members.names().find(|node| !has_answered(node));
         if let Some(node) = unheard.filter(|_| parts.len() < expected) {
             cx.waiting_for = Some(format!("{node}, which is down and may have the missing parts"));
             return Ok(None);
@@ -168,8 +168,8 @@ fn cut(cx: &Context, parts: Vec<(Part, Origin)>) -> Vec<(Piece, Origin)> {
         }
     }
     // Shared files are always cut finer, so that a slow node can take fewer pieces.
-    let shared_piece_bytes = piece_bytes(shared_bytes / threads(&cluster.hash_ring), 2);
-    let callers = cluster.hash_ring.len().min(MAX_READING_NODES) as u64;
+    let shared_piece_bytes = piece_bytes(shared_bytes / threads(cluster.members.hash_ring()), 2);
+    let callers = cluster.members.up_count().min(MAX_READING_NODES) as u64;
     let shared_piece_bytes = shared_piece_bytes.max(callers * PIECE_BYTES_FOR_A_CALLER);
     let most_bytes = 4 * chunk_bytes(cluster);
     let pieces_of = |(part, origin): &(Part, Origin)| {

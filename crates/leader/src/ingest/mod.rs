@@ -240,7 +240,7 @@ impl Pipeline {
         let inputs = (&mut self.parsing, &mut self.counting);
         let Some(shuffled) = self.shuffle.advance(cx, inputs, &data)? else { return Ok(None) };
         let (record, replicas) = (data_record(&data, shuffled), cx.submission.replicas);
-        if record.objects().all(|object| cx.cluster.is_saved(object, replicas)) {
+        if record.objects().all(|object| cx.cluster.replicas.is_saved(object, replicas)) {
             return Ok(Some(record));
         }
         cx.waiting_for = Some(format!("capacity for its data on {replicas} machines"));

@@ -40,10 +40,10 @@ impl ClassOrdering {
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
         for (_, slot) in &mut self.profiles {
             cx.steps.collect(cx.cluster, slot)?;
-            slot.keep_output_if(|profiles| cx.cluster.has(profiles));
+            slot.keep_output_if(|profiles| cx.cluster.replicas.has(profiles));
         }
         cx.steps.collect(cx.cluster, &mut self.order)?;
-        self.order.keep_output_if(|order| cx.cluster.has(order));
+        self.order.keep_output_if(|order| cx.cluster.replicas.has(order));
         Ok(())
     }
 
@@ -73,7 +73,7 @@ impl ClassOrdering {
             let Some(mut on) = steps.pick_any(cluster, thread_bytes) else { return };
             // Training cannot begin without the order, so it gets a node's threads if they have room.
             let member = &cluster.members[&on.node];
-            let to_fit = member.free_memory_bytes() / 2 / thread_bytes.max(1);
+            let to_fit = cluster.tasks.free_memory_bytes(member) / 2 / thread_bytes.max(1);
             let worthwhile = data.shape.classes / CLASSES_OF_A_THREAD;
             let threads = to_fit.min(member.spec.threads.min(worthwhile).into()).max(1) as u32;
             on.memory_bytes = u64::from(threads) * thread_bytes;
@@ -134,8 +134,10 @@ fn profile_bytes(data: &NumberedData, ranges: u64) -> u64 {
 /// One task for each thread, or more if a task's sections would take much of a node's memory.
 fn share_ranges(cluster: &Cluster, data: &NumberedData) -> Vec<(Range<u32>, Slot<ProfileClasses>)> {
     let ranges = data.order.ranges;
-    let to_fit = (8 * data.order.sample_bytes).div_ceil(cluster.largest_task_bytes.max(1));
-    let tasks = cluster.up().map(|member| member.spec.threads).sum::<u32>().min(MAX_PROFILE_TASKS);
+    let to_fit =
+        (8 * data.order.sample_bytes).div_ceil(cluster.members.largest_task_bytes().max(1));
+    let tasks =
+        cluster.members.up().map(|member| member.spec.threads).sum::<u32>().min(MAX_PROFILE_TASKS);
     let tasks = u64::from(tasks).max(to_fit).clamp(1, ranges.into()) as u32;
     let cut = |task: u32| (u64::from(ranges) * u64::from(task) / u64::from(tasks)) as u32;
     (0..tasks).map(|task| (cut(task)..cut(task + 1), Slot::default())).collect()

@@ -16,7 +16,6 @@ use super::{
 };
 use crate::{
     cluster::Cluster,
-    members::Member,
     repair::{DesiredObjects, DesiredReplicas},
 };
 
@@ -39,7 +38,7 @@ const LARGEST_CHUNK_BYTES: u64 = 32 << 20;
 
 /// The size of a chunk that the smallest node can parse and scatter while it trains another job.
 fn small_chunk_bytes(cluster: &Cluster) -> u64 {
-    let side = cluster.up().map(|member| side_bytes(member.spec.memory_bytes)).min();
+    let side = cluster.members.up().map(|member| side_bytes(member.spec.memory_bytes)).min();
     (side.unwrap_or(0) / 4).clamp(1 << 20, LARGEST_CHUNK_BYTES)
 }
 
@@ -47,8 +46,9 @@ fn small_chunk_bytes(cluster: &Cluster) -> u64 {
 /// tasks. Every chunk lists its terms and becomes a run, so a few large ones cost far less than many
 /// small ones.
 pub(super) fn chunk_bytes(cluster: &Cluster) -> u64 {
-    let fitting_bytes = cluster.up().map(|member| {
-        let task_bytes = member.ingest_memory_bytes() / u64::from(member.spec.threads + 1);
+    let fitting_bytes = cluster.members.up().map(|member| {
+        let task_bytes =
+            cluster.tasks.ingest_memory_bytes(member) / u64::from(member.spec.threads + 1);
         (task_bytes / CHUNK_MEMORY_FACTOR).min(member.spec.disk_bytes / CHUNKS_OF_A_DISK)
     });
     fitting_bytes.min().unwrap_or(0).clamp(small_chunk_bytes(cluster), LARGEST_CHUNK_BYTES)
@@ -110,7 +110,12 @@ impl Parsing {
     /// scattered. It should then be restarted, which at least halves the chunks. Otherwise it might
     /// have to wait until other jobs have finished.
     pub fn lacks_memory(&self, cluster: &Cluster, is_scattered: impl Fn(usize) -> bool) -> bool {
-        let least_bytes = cluster.up().map(Member::ingest_memory_bytes).min().unwrap_or(u64::MAX);
+        let least_bytes = cluster
+            .members
+            .up()
+            .map(|it| cluster.tasks.ingest_memory_bytes(it))
+            .min()
+            .unwrap_or(u64::MAX);
         let fitting_bytes = (least_bytes / CHUNK_MEMORY_FACTOR).max(small_chunk_bytes(cluster));
         let is_too_large = |(piece, state): (usize, &PieceState)| match state.slot.output() {
             _ if is_scattered(piece) => false,
@@ -239,11 +244,12 @@ impl Parsing {
         index: usize,
     ) -> Result<Option<StoredSummary>> {
         if level == 0 {
-            let parsed = self.require(cx, index, |cluster, it| cluster.has(&it.summary.object))?;
+            let parsed =
+                self.require(cx, index, |cluster, it| cluster.replicas.has(&it.summary.object))?;
             return Ok(parsed.map(|parsed| parsed.summary));
         }
         let slot = &mut self.merges[level - 1][index];
-        slot.keep_output_if(|summary| cx.cluster.has(&summary.object));
+        slot.keep_output_if(|summary| cx.cluster.replicas.has(&summary.object));
         if !slot.is_idle() {
             return Ok(slot.output().copied());
         }
@@ -282,18 +288,22 @@ impl PieceState {
         let (cluster, name) = (&*cx.cluster, &self.piece.name);
         let awaited = match &self.origin {
             Origin::Anywhere => return Ok(cx.steps.pick_any(cluster, memory_bytes)),
-            Origin::Machine(nodes) if nodes.iter().any(|node| cluster.is_up(node)) => {
-                let up = nodes.iter().filter(|node| cluster.is_up(node));
+            Origin::Machine(nodes) if nodes.iter().any(|node| cluster.members.is_up(node)) => {
+                let up = nodes.iter().filter(|node| cluster.members.is_up(node));
                 return Ok(cx.steps.pick(cluster, up, memory_bytes));
             }
-            Origin::Upload(object) if cluster.has(object) => {
-                return Ok(cx.steps.pick(cluster, cluster.storage_nodes(object), memory_bytes));
+            Origin::Upload(object) if cluster.replicas.has(object) => {
+                return Ok(cx.steps.pick(
+                    cluster,
+                    cluster.replicas.storage_nodes(object),
+                    memory_bytes,
+                ));
             }
-            Origin::Machine(nodes) if nodes.iter().any(|it| cluster.members.contains_key(it)) => {
+            Origin::Machine(nodes) if nodes.iter().any(|it| cluster.members.contains(it)) => {
                 format!("{}, which has {name} and is down", nodes[0])
             }
             Origin::Upload(object)
-                if !cluster.is_lost(object) || cluster.members.values().any(|it| !it.up) =>
+                if !cluster.replicas.is_lost(object) || !cluster.members.are_all_up() =>
             {
                 format!("a node that has the upload of {name}")
             }

@@ -60,16 +60,17 @@ impl Scheduling {
             let problem = "its schedule was lost, and came out different when it was made again";
             return Err(Error::damaged(problem));
         }
-        self.making.keep_output_if(|made| cluster.has(&made.schedule));
-        self.reading.keep_output_if(|read| cluster.has(&read.schedule));
+        self.making.keep_output_if(|made| cluster.replicas.has(&made.schedule));
+        self.reading.keep_output_if(|read| cluster.replicas.has(&read.schedule));
         if let Some(Scheduled { schedule, layout }) = self.output() {
-            let is_ready = recorded.is_some() || cluster.is_saved(schedule, submission.replicas);
+            let is_ready =
+                recorded.is_some() || cluster.replicas.is_saved(schedule, submission.replicas);
             return Ok(is_ready.then(|| (*schedule, layout.clone())));
         }
         if !self.is_idle() {
             return Ok(None);
         }
-        match recorded.filter(|schedule| cluster.has(schedule)) {
+        match recorded.filter(|schedule| cluster.replicas.has(schedule)) {
             Some(schedule) => self.start_reading(cluster, schedule),
             None => self.start_making(cluster, submission, data, parent)?,
         }
@@ -104,7 +105,8 @@ impl Scheduling {
             inputs.extend(data.catalogue.iter().chain(&parent.catalogue).chain([&parent.schedule]));
         }
         let picked = self.steps.pick_any(cluster, self.memory.scheduling_bytes);
-        let Some(on) = picked.filter(|_| inputs.iter().all(|object| cluster.has(object))) else {
+        let Some(on) = picked.filter(|_| inputs.iter().all(|object| cluster.replicas.has(object)))
+        else {
             return Ok(());
         };
         let bytes = data.stats.bytes + data.order.bytes;

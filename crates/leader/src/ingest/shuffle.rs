@@ -51,7 +51,7 @@ impl Shuffle {
     /// Refuses data if no node has the memory for one of these steps. Once a job is admitted, it
     /// would wait for such a node for ever.
     pub fn check_fits(cluster: &Cluster, parsing: &Parsing, data: &NumberedData) -> Result<()> {
-        let largest = cluster.largest_known_task_bytes();
+        let largest = cluster.members.largest_known_task_bytes();
         let chunk_bytes = parsing.chunks().map(|chunk| chunk.rows.bytes).max().unwrap_or(0);
         let to_scatter = Scatterer::memory_bytes(data.numbering.bytes, chunk_bytes);
         check_step_fits("numbering the features of its rows", to_scatter, largest)?;
@@ -66,7 +66,7 @@ impl Shuffle {
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
         for slot in &mut self.scatters {
             cx.steps.collect(cx.cluster, slot)?;
-            slot.keep_output_if(|runs| runs.iter().all(|run| cx.cluster.has(run)));
+            slot.keep_output_if(|runs| runs.iter().all(|run| cx.cluster.replicas.has(run)));
         }
         for (sections, slot) in &mut self.assembling {
             cx.steps.collect(cx.cluster, slot)?;
@@ -77,7 +77,7 @@ impl Shuffle {
         }
         self.assembling.retain(|(_, slot)| slot.task().is_some());
         for assembled in &mut self.assembled {
-            assembled.take_if(|it| !cx.cluster.has(&it.object));
+            assembled.take_if(|it| !cx.cluster.replicas.has(&it.object));
         }
         self.ordering.collect(cx)
     }
@@ -159,7 +159,7 @@ impl Shuffle {
         for piece in missing {
             let slot = &mut self.scatters[piece];
             let has_rows = |cluster: &Cluster, parsed: &Parsed| {
-                parsed.chunks.iter().all(|chunk| cluster.has(&chunk.rows))
+                parsed.chunks.iter().all(|chunk| cluster.replicas.has(&chunk.rows))
             };
             if slot.is_idle()
                 && let Some((parsed, shards)) =
@@ -194,11 +194,11 @@ impl Shuffle {
 
         // Every task calls every node. Several each let a slow node take fewer, but in a large
         // cluster the calls cost more than that saves.
-        let is_large = cx.cluster.hash_ring.len() > MAX_READING_NODES;
+        let is_large = cx.cluster.members.up_count() > MAX_READING_NODES;
         let tasks_of =
             |node| if is_large { 1 } else { 2 * (cx.cluster.members[node].spec.threads + 1) };
         let tasks = (nodes.iter().map(tasks_of).sum::<u32>() as usize).max(1);
-        let homes = Homes::new(cx.cluster.hash_ring.len(), data.shape, desired.len());
+        let homes = Homes::new(cx.cluster.members.up_count(), data.shape, desired.len());
         let even_share = (data.shape.example_blocks as usize).div_ceil(tasks);
 
         while desired.contains(&true) {
@@ -206,19 +206,25 @@ impl Shuffle {
                 return;
             };
             // A task with several sections builds two at once, which takes two more sections' worth.
-            let spare_bytes =
-                cx.cluster.members[&on.node].free_memory_bytes().saturating_sub(fixed_bytes);
+            let spare_bytes = cx
+                .cluster
+                .tasks
+                .free_memory_bytes(&cx.cluster.members[&on.node])
+                .saturating_sub(fixed_bytes);
             let most = ((spare_bytes / 2 / section_bytes.max(1)).saturating_sub(1) as usize)
                 .clamp(1, even_share);
             // In a large cluster only some nodes assemble, so they take the sections in order.
-            let place = cx.cluster.place_in_hash_ring(&on.node).ok().filter(|_| !is_large);
+            let place = cx.cluster.members.place_in_hash_ring(&on.node).ok().filter(|_| !is_large);
             let Range { start: first, end } = homes.next_sections(&desired, place, most);
             desired[first..end].fill(false);
             let count = (end - first) as u64;
             on.memory_bytes = fixed_bytes + section_bytes * if count == 1 { 1 } else { count + 2 };
             let destination = |section: usize| {
-                let near =
-                    if is_large { &cx.cluster.hash_ring[homes.of(section)] } else { &on.node };
+                let near = if is_large {
+                    &cx.cluster.members.hash_ring()[homes.of(section)]
+                } else {
+                    &on.node
+                };
                 cx.cluster.fixed_destination(near, section_bytes, cx.submission.replicas)
             };
             let step = Assemble {
@@ -289,13 +295,14 @@ fn start_scatter(
     let memory_bytes = Scatterer::memory_bytes(data.numbering.bytes, chunk_bytes);
     let suits = |node: &&NodeName| {
         let member = &cluster.members[*node];
-        !cluster.is_quarantined(member)
+        !cluster.members.is_quarantined(member)
             && !is_hard_to_reach(cluster, member)
             && !steps.outgrows(cluster, node, memory_bytes)
     };
     // Jobs that read the same files make the same chunks, so several nodes may have them.
-    let mut storage_nodes =
-        Vec::from_iter(cluster.storage_nodes(&parsed.chunks[0].rows).filter(suits).cloned());
+    let mut storage_nodes = Vec::from_iter(
+        cluster.replicas.storage_nodes(&parsed.chunks[0].rows).filter(suits).cloned(),
+    );
     let picked = if storage_nodes.is_empty() {
         steps.pick_any(cluster, memory_bytes)
     } else {

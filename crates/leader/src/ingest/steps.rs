@@ -9,8 +9,9 @@ use rotamax_wire::{Destination, NodeName, Object, Outcome, Step, Task};
 
 use crate::{
     cluster::Cluster,
+    destinations,
     fencing::{Fault, TaskHandle},
-    members::Member,
+    membership::Member,
     retries::RetryLimit,
 };
 
@@ -97,7 +98,7 @@ pub(super) struct StepScheduler {
 
 /// Whether this node gets a step only if no other node can run it.
 fn is_spared(cluster: &Cluster, member: &Member) -> bool {
-    cluster.is_quarantined(member) || cluster.is_full_time_leader(member.name())
+    cluster.members.is_quarantined(member) || cluster.members.is_full_time_leader(member.name())
 }
 
 impl StepScheduler {
@@ -131,12 +132,12 @@ impl StepScheduler {
 
     /// Where a step on `node` saves what can be made again.
     pub fn scratch(&self, cluster: &Cluster, node: &NodeName) -> Destination {
-        cluster.scratch_destination(node, self.scratch != Scratch::OwnDisk)
+        destinations::scratch(&cluster.members, node, self.scratch != Scratch::OwnDisk)
     }
 
     /// Asking for more than any node has would wait for ever. Running out of it gets an answer.
     fn grant_bytes(&self, cluster: &Cluster, memory_bytes: u64) -> u64 {
-        memory_bytes.max(self.least_memory_bytes).min(cluster.largest_task_bytes)
+        memory_bytes.max(self.least_memory_bytes).min(cluster.members.largest_task_bytes())
     }
 
     /// The least busy of these nodes that has a core and the memory free. One task more than it has
@@ -155,15 +156,15 @@ impl StepScheduler {
         nodes.retain(|member| task_budget_bytes(member.spec.memory_bytes) >= bytes);
         let any_sound = nodes.iter().any(|member| !is_spared(cluster, member));
         let free = nodes.into_iter().filter(|member| {
-            member.ingest_tasks <= member.spec.threads
-                && member.free_memory_bytes() >= bytes
+            cluster.tasks.ingest_steps(member) <= member.spec.threads
+                && cluster.tasks.free_memory_bytes(member) >= bytes
                 && !(any_sound && is_spared(cluster, member))
         });
         // The tie is broken differently each time, so that a retry goes elsewhere.
         let load = |member: &&Member| {
             let tie =
-                rotamax_kernel::mix(member.session.unwrap_or(0) ^ (cluster.turn as u64) << 20);
-            (member.ingest_tasks * 64 / member.spec.threads, tie)
+                rotamax_kernel::mix(member.session.unwrap_or(0) ^ (cluster.turn() as u64) << 20);
+            (cluster.tasks.ingest_steps(member) * 64 / member.spec.threads, tie)
         };
         let node = free.min_by_key(load)?.name().clone();
         Some(Picked { node, memory_bytes: bytes })
@@ -171,13 +172,15 @@ impl StepScheduler {
 
     /// The same, among all the nodes that are up.
     pub fn pick_any(&self, cluster: &Cluster, memory_bytes: u64) -> Option<Picked> {
-        self.pick(cluster, &cluster.hash_ring, memory_bytes)
+        self.pick(cluster, cluster.members.hash_ring(), memory_bytes)
     }
 
     /// The same, but it prefers a sound node that has this object.
     pub fn pick_near(&self, cluster: &Cluster, object: &Object, bytes: u64) -> Option<Picked> {
-        let near =
-            cluster.storage_nodes(object).filter(|it| !is_spared(cluster, &cluster.members[*it]));
+        let near = cluster
+            .replicas
+            .storage_nodes(object)
+            .filter(|it| !is_spared(cluster, &cluster.members[*it]));
         self.pick(cluster, near, bytes).or_else(|| self.pick_any(cluster, bytes))
     }
 
@@ -222,13 +225,13 @@ impl StepScheduler {
     fn record_fault(&mut self, cluster: &mut Cluster, fault: &Fault) -> Result<()> {
         let error = &fault.failure.error;
         tracing::warn!("an ingest step failed on {}: {error}", fault.node);
-        cluster.blame(fault);
+        cluster.members.blame(fault);
         if error.kind == ErrorKind::BadInput {
             return Err(error.clone());
         }
         self.retries.record_failure(cluster, fault)?;
         if let Some(wanted_bytes) = fault.failure.memory_bytes {
-            if wanted_bytes > cluster.largest_known_task_bytes() && !self.is_admitted {
+            if wanted_bytes > cluster.members.largest_known_task_bytes() && !self.is_admitted {
                 return Err(error.clone().at("the job cannot fit"));
             }
             self.least_memory_bytes = self.least_memory_bytes.max(wanted_bytes + wanted_bytes / 2);
@@ -248,7 +251,7 @@ impl StepScheduler {
             }
         }
         self.last_fault = Some(format!("another try, after a fault on {}: {error}", fault.node));
-        if cluster.is_up(&fault.node) {
+        if cluster.members.is_up(&fault.node) {
             self.backoff_until = cluster.now + cluster.timeouts.heartbeat() / 2;
         }
         Ok(())
@@ -258,7 +261,6 @@ impl StepScheduler {
     fn may_pass(&self, cluster: &Cluster, error: &Error) -> bool {
         let timeout = REPAIR_DELAYS_FOR_A_DISK * cluster.timeouts.repair_delay();
         error.kind == ErrorKind::Io
-            && (cluster.now < self.first_own_fault_at + timeout
-                || cluster.members.values().any(|member| !member.up))
+            && (cluster.now < self.first_own_fault_at + timeout || !cluster.members.are_all_up())
     }
 }

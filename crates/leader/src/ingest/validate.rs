@@ -55,15 +55,15 @@ impl Validating {
         let blocks = || model.blocks.iter().map(|block| &block.object);
         let inputs = || rows().chain(&data.catalogue).chain([&schedule]);
         // Lost class blocks are rebuilt, so only the other inputs can be gone for good.
-        if inputs().any(|it| cluster.is_lost(it)) && cluster.members.values().all(|it| it.up) {
+        if inputs().any(|it| cluster.replicas.is_lost(it)) && cluster.members.are_all_up() {
             return Err(Error::not_found(
                 "every copy of the rows, the catalogue or the schedule is gone",
             ));
         }
-        if !inputs().chain(blocks()).all(|object| cluster.has(object)) {
+        if !inputs().chain(blocks()).all(|object| cluster.replicas.has(object)) {
             return Ok(None);
         }
-        let batch_bytes = self.memory.validation_batch_bytes(cluster.largest_task_bytes);
+        let batch_bytes = self.memory.validation_batch_bytes(cluster.members.largest_task_bytes());
         // Weights are usually far under their bound, so the step asks for more when it has seen them.
         let memory_bytes = self.memory.validation_fixed_bytes + batch_bytes;
         let Some(on) = self.steps.pick_any(cluster, memory_bytes) else {

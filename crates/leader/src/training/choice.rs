@@ -8,7 +8,8 @@ use rotamax_wire::{NodeName, Object};
 
 use super::{Contents, Training};
 use crate::{
-    cluster::Cluster, committed_epochs::CommittedEpochs, members::Member, throughput::throughputs,
+    cluster::Cluster, committed_epochs::CommittedEpochs, membership::Member,
+    throughput::throughputs,
 };
 
 /// The nodes that a job may have, besides those that it holds.
@@ -44,17 +45,21 @@ impl Training {
     /// True if each example block is on some node's disk or in its memory.
     pub fn has_data_in_reach(&self, cluster: &Cluster) -> bool {
         let in_memory = |block: u32| {
-            cluster.up().any(|it| it.slice_of(self.schedule).is_some_and(|it| it.contains(block)))
+            cluster
+                .members
+                .up()
+                .any(|it| it.slice_of(self.schedule).is_some_and(|it| it.contains(block)))
         };
-        let is_there = |(block, object): (u32, &Object)| cluster.has(object) || in_memory(block);
-        cluster.has(&self.schedule) && (0..).zip(&self.data.example_blocks).all(is_there)
+        let is_there =
+            |(block, object): (u32, &Object)| cluster.replicas.has(object) || in_memory(block);
+        cluster.replicas.has(&self.schedule) && (0..).zip(&self.data.example_blocks).all(is_there)
     }
 
     /// How many of the nodes that are up would make the job faster.
     pub fn useful_nodes(&mut self, cluster: &Cluster, committed_epochs: &CommittedEpochs) -> usize {
-        let up = cluster.hash_ring.len();
+        let up = cluster.members.up_count();
         if self.useful_nodes.is_none_or(|(_, then_up)| then_up != up) {
-            let candidates = self.candidates(cluster, &cluster.hash_ring);
+            let candidates = self.candidates(cluster, cluster.members.hash_ring());
             let placement = self.problem(committed_epochs).place(&candidates);
             self.useful_nodes = Some((placement.map_or(0, |placement| placement.nodes()), up));
         }
@@ -71,7 +76,7 @@ impl Training {
                 || (it.slice.is_none()
                     && it.metrics.is_some_and(|it| it.0.arithmetic.seconds > 0.0))
         };
-        let worked = cluster.up().filter(has_worked);
+        let worked = cluster.members.up().filter(has_worked);
         let nodes = Vec::from_iter(worked.map(Member::name).cloned());
         let candidates = self.candidates(cluster, &nodes);
         nodes.into_iter().zip(candidates).filter(|(_, it)| it.straggler).map(|it| it.0).collect()
@@ -159,11 +164,11 @@ impl Training {
     ) -> bool {
         let mut nodes = Vec::from_iter(self.nodes().chain(free).take(most).cloned());
         // Neighbours share slices, so their order should have nothing to do with their names.
-        nodes.sort_by_cached_key(|node| cluster.place_in_hash_ring(node));
+        nodes.sort_by_cached_key(|node| cluster.members.place_in_hash_ring(node));
         // A job that needs a suspect tries a new order each time, in the hope of avoiding the bad
         // link. If the others kept their slices, the ends of that link might always be neighbours.
         let must_shuffle = !self.is_placed()
-            && nodes.iter().any(|node| cluster.has_suspect_link(&cluster.members[node]));
+            && nodes.iter().any(|node| cluster.members.has_suspect_link(&cluster.members[node]));
         if must_shuffle {
             let salt = cluster.next_turn();
             nodes.sort_by_cached_key(|node| Digest::of(format!("{salt}{node}").as_bytes()));
@@ -174,9 +179,9 @@ impl Training {
             *candidate = Candidate { throughput, straggler: false, held: None, ..*candidate };
         }
         // A new cut could push out of memory the only copy of an example block that is in reach.
-        let is_stored = self.data.example_blocks.iter().all(|block| cluster.has(block));
+        let is_stored = self.data.example_blocks.iter().all(|block| cluster.replicas.has(block));
         // A fault is expected to last as long again as it has lasted already.
-        let absent = cluster.members.values().filter(|member| !member.up || member.is_suspected());
+        let absent = cluster.members.iter().filter(|member| !member.up || member.is_suspected());
         let latest = absent.map(|member| member.suspected_since.unwrap_or(member.down_since)).max();
         let steady_seconds = latest.map_or(f64::INFINITY, |it| (cluster.now - it).as_secs_f64());
         let problem = self.problem(committed_epochs).steady_for(steady_seconds);

@@ -212,7 +212,7 @@ impl EpochDriver {
 
     /// True if it can do no more until some of last epoch's objects are back.
     pub fn is_blocked(&self, cluster: &Cluster, inputs: Inputs) -> bool {
-        let lacks = |object: &Object| !cluster.has(object);
+        let lacks = |object: &Object| !cluster.replicas.has(object);
         let objects = inputs.blocks.iter().map(|block| &block.object);
         let mut objects = objects.chain(inputs.normalizers.iter().map(|shard| &shard.object));
         let is_done =
@@ -257,8 +257,8 @@ impl EpochDriver {
         self.poll_stages(cluster, faults);
         self.poll_saves(cluster, faults);
         self.merges.poll(cluster, faults)?;
-        if self.copies_lost != cluster.copies_lost || cluster.now >= self.next_check {
-            self.copies_lost = cluster.copies_lost;
+        if self.copies_lost != cluster.replicas.losses() || cluster.now >= self.next_check {
+            self.copies_lost = cluster.replicas.losses();
             self.next_check = cluster.now + cluster.timeouts.repair_delay();
             self.forget_lost_results(cluster);
         }
@@ -378,7 +378,7 @@ impl EpochDriver {
 
     /// Running laps again is quicker than waiting for a node that may not return.
     fn forget_lost_results(&mut self, cluster: &Cluster) {
-        self.results.retain(|object| cluster.has(object));
+        self.results.retain(|object| cluster.replicas.has(object));
         self.merges.forget_lost(cluster);
         for batch in 0..self.stages.batches().len() {
             let lacks = self.results.lacks(&self.stages.batches()[batch]);
@@ -569,7 +569,7 @@ impl EpochDriver {
                 let bytes = block_bytes * blocks.len() as u64;
                 // The node before it on the hash ring usually holds the slice too. If it has the
                 // second copy, it need not fetch the normalizers when the next epoch opens.
-                let before = cluster.predecessor(&peer.name);
+                let before = cluster.members.predecessor(&peer.name);
                 let near =
                     sources.iter().map(|(peer, _)| &peer.name).find(|&it| Some(it) == before);
                 let near = near.filter(|it| !placement.is_straggler(it)).unwrap_or(&peer.name);

@@ -118,6 +118,8 @@ impl Merges {
 
     /// Forgets the shards of which no copy is left.
     pub fn forget_lost(&mut self, cluster: &Cluster) {
-        self.0.iter_mut().for_each(|it| it.merged.retain(|(shard, _)| cluster.has(&shard.object)));
+        self.0
+            .iter_mut()
+            .for_each(|it| it.merged.retain(|(shard, _)| cluster.replicas.has(&shard.object)));
     }
 }

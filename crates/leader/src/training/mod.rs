@@ -37,9 +37,9 @@ use super::{
     cluster::Cluster,
     committed_epochs::{Committed, CommittedEpochs, Goal, Inputs},
     fencing::Fault,
-    log::put,
     repair::{DesiredObjects, DesiredReplicas},
     retries::RetryLimit,
+    write_log::put,
 };
 
 /// Laps that are to be run, and their driver once there are nodes to run them on.
@@ -218,8 +218,8 @@ impl Training {
         committed_epochs: &CommittedEpochs,
     ) {
         self.placement.measure_speeds(cluster);
-        self.has_spare_copies =
-            self.forward.is_some() && cluster.can_spare_a_copy(committed_epochs.disk_replicas);
+        self.has_spare_copies = self.forward.is_some()
+            && cluster.members.can_spare_a_copy(committed_epochs.disk_replicas);
         if self.has_spare_copies {
             let last = committed_epochs.epochs.last().into_iter().flat_map(|last| &last.blocks);
             desired.add(
@@ -277,10 +277,10 @@ impl Training {
         let Fault { node, failure } = fault;
         let why = format!("{node}: {}", failure.error);
         tracing::debug!("job {}: a task failed on {why}", self.job);
-        if let Some(suspect) = cluster.blame(fault).filter(|_| failure.peer.is_some()) {
+        if let Some(suspect) = cluster.members.blame(fault).filter(|_| failure.peer.is_some()) {
             self.placement.remove(&suspect, &why);
         }
-        if cluster.is_up(node) {
+        if cluster.members.is_up(node) {
             self.backoff_until = cluster.now + cluster.timeouts.heartbeat() / 8;
         }
         self.last_fault = Some(why);
@@ -307,9 +307,9 @@ impl Training {
             )));
         }
         if let Some(EpochResult { normalizers, .. }) = driver.result()
-            && normalizers
-                .iter()
-                .all(|shard| cluster.is_saved(&shard.object, committed_epochs.disk_replicas))
+            && normalizers.iter().all(|shard| {
+                cluster.replicas.is_saved(&shard.object, committed_epochs.disk_replicas)
+            })
             && committed.normalizers != normalizers
         {
             cluster.log.put(Key::Job(self.job, JobKey::Normalizers(epoch)), &normalizers);
@@ -332,8 +332,9 @@ impl Training {
         let Some(EpochResult { blocks, normalizers, loss }) = driver.result() else { return false };
         let objects = normalizers.iter().map(|shard| &shard.object);
         let mut objects = objects.chain(blocks.iter().map(|block| &block.object));
-        if !cluster.settled
-            || !objects.all(|object| cluster.is_saved(object, committed_epochs.disk_replicas))
+        if !cluster.members.is_settled()
+            || !objects
+                .all(|object| cluster.replicas.is_saved(object, committed_epochs.disk_replicas))
         {
             return false;
         }
@@ -456,7 +457,8 @@ impl Training {
         if self.drivers().any(|driver| !driver.is_idle()) && self.last_fault.is_none() {
             return None;
         }
-        let hosts: BTreeSet<&str> = cluster.up().map(|member| member.spec.host.as_str()).collect();
+        let hosts: BTreeSet<&str> =
+            cluster.members.up().map(|member| member.spec.host.as_str()).collect();
         if hosts.len() < usize::from(committed_epochs.disk_replicas) {
             return Some(format!(
                 "more nodes: a commit needs copies on {} machines",
@@ -472,9 +474,9 @@ impl Training {
             self.last_fault.as_ref().map(|fault| format!("another try, after a fault on {fault}"));
         retry.or_else(|| {
             // Copies are short for a while after any node's death, and that is no lack of capacity.
-            let is_overdue = |&since| cluster.now > since + 3 * cluster.timeouts.repair_delay();
+            let is_overdue = |short_for| short_for > 3 * cluster.timeouts.repair_delay();
             let uncommitted = self.laps_done() == self.footprint.layout().class_blocks() as usize
-                && cluster.short_since.values().any(is_overdue);
+                && cluster.replicas.shortages().any(is_overdue);
             uncommitted.then(|| "capacity for every copy of the epoch, to commit it".to_owned())
         })
     }

@@ -15,7 +15,7 @@ use crate::{
     SessionId,
     cluster::Cluster,
     fencing::{Fault, TaskHandle},
-    members::Member,
+    membership::Member,
     throughput::throughputs,
 };
 
@@ -297,8 +297,8 @@ impl SlicePlacement {
             let counts = self.counts(self.replicas.values());
             let rank = |&run: &BlockRun| {
                 let blocks = run.blocks().map(|block| &contents.example_blocks[block as usize]);
-                let to_fetch =
-                    blocks.filter(|it| !cluster.storage_nodes(it).any(|it| it == member.name()));
+                let to_fetch = blocks
+                    .filter(|it| !cluster.replicas.storage_nodes(it).any(|it| it == member.name()));
                 let must_load = member.slice_of(contents.schedule) != Some(run);
                 (
                     self.fewest(&counts, run) > 0,
@@ -392,7 +392,7 @@ impl SlicePlacement {
                         "job {job}: {node} holds slice {slice} (example blocks {blocks}) under \
                          token {token}"
                     );
-                    cluster.member_mut(node).slice = Some((schedule.digest, blocks));
+                    cluster.members.set_slice(node, schedule, Some(blocks));
                     replica.load = match std::mem::replace(&mut replica.load, Load::NotBegun) {
                         Load::Loading(handle) => Load::Loaded(handle),
                         other => other,
@@ -457,9 +457,9 @@ impl SlicePlacement {
         }
         // This comes last, because the nodes may copy their new slices from each other's old ones.
         for (node, next) in changing {
-            let member = cluster.member_mut(node);
-            let kept = member.slice_of(contents.schedule).and_then(|held| next.shared_with(held));
-            member.slice = kept.map(|kept| (contents.schedule.digest, kept));
+            let held = cluster.members[node].slice_of(contents.schedule);
+            let kept = held.and_then(|held| next.shared_with(held));
+            cluster.members.set_slice(node, contents.schedule, kept);
         }
     }
 
@@ -492,7 +492,7 @@ fn memory_sources(
     node: &NodeName,
 ) -> Vec<(Peer, BlockRun)> {
     let mut sources: Vec<(Peer, BlockRun)> = Vec::new();
-    for member in cluster.up().filter(|member| member.name() != node) {
+    for member in cluster.members.up().filter(|member| member.name() != node) {
         if let Some(held) = member.slice_of(schedule)
             && held.overlap(slice) > 0
             && sources.len() < MAX_MEMORY_SOURCES

@@ -93,7 +93,7 @@ fn a_cut_link_that_every_lap_needs_is_worked_round() {
         let link = placed.windows(2).find(|link| !link.contains(&leader)).unwrap();
         let _cut = network::cut(&link[..1], &link[1..]);
         assert_finishes(&cluster, job).await;
-        assert!(count_of("recovered: nodes worked round") > 0);
+        assert!(count_of("recovered: nodes quarantined") > 0);
     });
 }
 

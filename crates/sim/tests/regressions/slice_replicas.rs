@@ -140,7 +140,7 @@ async fn pause_a_replica(cluster: &Cluster, job: JobId, members: &[usize]) -> bo
     };
     cluster.pause(paused, wait).await;
     assert_finishes(cluster, job).await;
-    assert_eq!(count_of("recovered: nodes worked round"), 0, "no link was at fault");
+    assert_eq!(count_of("recovered: nodes quarantined"), 0, "no link was at fault");
     is_fenced
 }
 

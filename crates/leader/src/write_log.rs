@@ -38,7 +38,7 @@ enum Entry {
 }
 
 #[derive(Default)]
-pub(crate) struct Log {
+pub(crate) struct WriteLog {
     queue: VecDeque<Entry>,
     /// What waits for the transaction in flight, if there is one.
     in_flight: Option<Vec<Entry>>,
@@ -48,7 +48,7 @@ pub(crate) struct Log {
     pub transactions: u64,
 }
 
-impl Log {
+impl WriteLog {
     /// Makes these writes in one transaction. A long record's pages are written before it.
     pub fn atomically(&mut self, mut writes: Vec<Write>) {
         let mut unused_pages = Vec::new();

@@ -1,0 +1,95 @@
+//! What the leader knows about one node.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rotamax_base::Digest;
+use rotamax_wire::{BlockRun, NodeMetrics, NodeName, NodeSpec, Object};
+
+use crate::{SessionId, throughput::MovingAverage};
+
+/// A node that belongs to the cluster, whether it is up or down.
+///
+/// Anyone may read the fields. Only [`Membership`](super::Membership) can change them, because it
+/// never lends a member mutably.
+pub(crate) struct Member {
+    /// The node's name, address and resources, as it gave them when it last joined.
+    pub spec: NodeSpec,
+    /// The node's connection to this leader, if it has one.
+    pub session: Option<SessionId>,
+    /// Whether the node is in a session and has reported every copy on its disk.
+    pub up: bool,
+    /// When the node's last session ended. It is meaningful only while the node is not up.
+    pub down_since: Duration,
+    /// When the leader noticed that the node had missed several heartbeats. The next heartbeat
+    /// clears it.
+    pub suspected_since: Option<Duration>,
+    /// When a heartbeat last cleared a suspicion.
+    pub(super) cleared_at: Option<Duration>,
+    /// Until this time, the node gets work only if no other node can do it.
+    pub(super) quarantined_until: Duration,
+    /// The totals in the node's latest heartbeat, and when it arrived.
+    pub metrics: Option<(NodeMetrics, Duration)>,
+    /// The node's recent throughput, derived from its heartbeats.
+    pub moving_average: MovingAverage,
+    /// Whether its link is much slower than the other nodes'. If so, objects are read from it and
+    /// saved to it only as a last resort.
+    pub has_slow_link: bool,
+    /// The peers that it has failed to reach, or that have failed to reach it, while both were up.
+    pub link_failures: BTreeMap<NodeName, LinkFailures>,
+    /// The disk space that its copies take.
+    pub stored_bytes: u64,
+    /// The example blocks that it has in memory, with the digest of their job's schedule.
+    pub slice: Option<(Digest, BlockRun)>,
+}
+
+/// How often the link between two nodes has failed, and when it last did.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LinkFailures {
+    pub(super) count: u32,
+    pub(super) last: Duration,
+}
+
+impl Member {
+    /// Returns a member that has no session, and counts as down from `now`.
+    pub(super) fn new(spec: NodeSpec, now: Duration) -> Self {
+        Self {
+            spec,
+            session: None,
+            up: false,
+            down_since: now,
+            suspected_since: None,
+            cleared_at: None,
+            quarantined_until: Duration::ZERO,
+            metrics: None,
+            moving_average: MovingAverage::default(),
+            has_slow_link: false,
+            link_failures: BTreeMap::new(),
+            stored_bytes: 0,
+            slice: None,
+        }
+    }
+
+    pub fn name(&self) -> &NodeName {
+        &self.spec.peer.name
+    }
+
+    /// Whether the node has missed several heartbeats, but is not yet taken to be down.
+    pub fn is_suspected(&self) -> bool {
+        self.suspected_since.is_some()
+    }
+
+    /// The example blocks that the node has in memory for the job with this schedule.
+    pub fn slice_of(&self, schedule: Object) -> Option<BlockRun> {
+        self.slice.filter(|(digest, _)| *digest == schedule.digest).map(|(_, slice)| slice)
+    }
+
+    pub fn free_disk_bytes(&self) -> u64 {
+        self.spec.disk_bytes.saturating_sub(self.stored_bytes)
+    }
+
+    /// Whether the node's latest heartbeat is older than `limit`. A node that has sent none yet is
+    /// not silent.
+    pub(super) fn is_silent(&self, now: Duration, limit: Duration) -> bool {
+        self.metrics.is_some_and(|(_, at)| now > at + limit)
+    }
+}

@@ -1,0 +1,462 @@
+//! Which nodes belong to the cluster, and how healthy each is.
+//!
+//! A node passes through these states:
+//!
+//! 1. It **joins** by opening a session, and starts to report the copies on its disk.
+//! 2. It is **up** once it has reported them all. Only then is it given work.
+//! 3. It is **down** once its session has ended, because the connection broke or was silent for the
+//!    failure timeout. It stays a member, and may join again.
+//! 4. It is **forgotten** when it has been down for a long time, or when an admin says so.
+//!
+//! Waiting for the failure timeout is slow, so the leader also avoids some nodes that are still up.
+//! A node is **suspected** when it has missed a few heartbeats. It is **quarantined** while it is
+//! suspected, and for a while after a task's failure has pointed to its disk or its link. Both only
+//! steer work elsewhere. Correctness never depends on them.
+
+mod member;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Index,
+    time::Duration,
+};
+
+use rotamax_base::{Digest, Error, ErrorKind, Result};
+use rotamax_planner::task_budget_bytes;
+use rotamax_wire::{BlockRun, Command, NodeMetrics, NodeName, NodeSpec, Object, Timeouts};
+
+pub(crate) use self::member::Member;
+use crate::{Action, SessionId, fencing::Fault, throughput::slow_links};
+
+const SUSPECTED_AFTER_HEARTBEATS: u32 = 3;
+/// The length of a quarantine, in failure timeouts.
+const QUARANTINE_TIMEOUTS: u32 = 10;
+const NODES_FOR_A_FULL_TIME_LEADER: usize = 100;
+
+/// The members of the cluster, their sessions and their health.
+///
+/// The leader tells it of sessions and heartbeats. The code that runs jobs asks it which nodes can
+/// take work, and calls [`blame`](Self::blame) when a task fails.
+pub(crate) struct Membership {
+    /// The node that this leader runs on.
+    leader: NodeName,
+    timeouts: Timeouts,
+    now: Duration,
+    members: BTreeMap<NodeName, Member>,
+    sessions: BTreeMap<SessionId, NodeName>,
+    /// The members that are up, ordered by the hashes of their names.
+    hash_ring: Vec<NodeName>,
+    /// The nodes that their peers have been told to avoid, and have not yet been told are back.
+    announced_suspects: BTreeSet<NodeName>,
+    next_heartbeat_check: Duration,
+    elected_at: Duration,
+    last_join: Duration,
+    is_settled: bool,
+    /// This is kept up to date, because computing it would visit every member.
+    largest_task_bytes: u64,
+    largest_object_bytes: u64,
+}
+
+/// Panics if the node is not a member. Use [`Membership::get`] for one that may have been forgotten.
+impl Index<&NodeName> for Membership {
+    type Output = Member;
+
+    fn index(&self, node: &NodeName) -> &Member {
+        &self.members[node]
+    }
+}
+
+impl Membership {
+    /// Returns an empty membership for a leader that was elected at `now` on the node `leader`.
+    pub fn new(leader: NodeName, timeouts: Timeouts, now: Duration) -> Self {
+        Self {
+            leader,
+            timeouts,
+            now,
+            members: BTreeMap::new(),
+            sessions: BTreeMap::new(),
+            hash_ring: Vec::new(),
+            announced_suspects: BTreeSet::new(),
+            next_heartbeat_check: now,
+            elected_at: now,
+            last_join: now,
+            is_settled: false,
+            largest_task_bytes: 0,
+            largest_object_bytes: 0,
+        }
+    }
+
+    pub fn set_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    // Looking members up.
+
+    pub fn get(&self, node: &NodeName) -> Option<&Member> {
+        self.members.get(node)
+    }
+
+    fn get_mut(&mut self, node: &NodeName) -> &mut Member {
+        self.members.get_mut(node).expect("the node is a member")
+    }
+
+    pub fn contains(&self, node: &NodeName) -> bool {
+        self.members.contains_key(node)
+    }
+
+    /// Every member, up or down, in the order of their names.
+    pub fn iter(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.members.values()
+    }
+
+    /// The names of all the members, in order.
+    pub fn names(&self) -> impl Iterator<Item = &NodeName> {
+        self.members.keys()
+    }
+
+    /// The number of members, up or down.
+    pub fn len(&self) -> usize {
+        self.members.len()
+    }
+
+    /// The members that are up, in the order of their names.
+    pub fn up(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.iter().filter(|member| member.up)
+    }
+
+    pub fn up_count(&self) -> usize {
+        self.hash_ring.len()
+    }
+
+    pub fn is_up(&self, node: &NodeName) -> bool {
+        self.get(node).is_some_and(|member| member.up)
+    }
+
+    /// If this is true, then an object that no node has reported is not coming back.
+    pub fn are_all_up(&self) -> bool {
+        self.up_count() == self.len()
+    }
+
+    /// The node that this leader runs on.
+    pub fn leader(&self) -> &NodeName {
+        &self.leader
+    }
+
+    /// Whether `node` leads so large a cluster that it should get work only as a last resort. Such
+    /// a leader is busy enough to slow a job down, and its state needs the memory that tasks would use.
+    pub fn is_full_time_leader(&self, node: &NodeName) -> bool {
+        self.up_count() >= NODES_FOR_A_FULL_TIME_LEADER && *node == self.leader
+    }
+
+    // The hash ring.
+
+    /// The nodes that are up, in a circular order that is unrelated to their names. A node's copies
+    /// go to the few nodes that follow it, so that few pairs of nodes hold the only copies of anything.
+    pub fn hash_ring(&self) -> &[NodeName] {
+        &self.hash_ring
+    }
+
+    /// The node's index in the hash ring. If it is not up, the error is the index that it would have.
+    pub fn place_in_hash_ring(&self, node: &NodeName) -> Result<usize, usize> {
+        let key = |name: &NodeName| Digest::of(name.as_bytes());
+        self.hash_ring.binary_search_by_key(&key(node), key)
+    }
+
+    /// The node that comes before this one on the hash ring.
+    pub fn predecessor(&self, node: &NodeName) -> Option<&NodeName> {
+        let (Ok(place) | Err(place)) = self.place_in_hash_ring(node);
+        self.hash_ring[..place].last().or(self.hash_ring.last())
+    }
+
+    // Joining and leaving.
+
+    /// Adds a member that an earlier leader recorded. It counts as down until it joins.
+    pub fn restore(&mut self, spec: NodeSpec) {
+        self.members.insert(spec.peer.name.clone(), Member::new(spec, self.now));
+    }
+
+    /// Begins a node's session. The caller must first end any session that the node still has.
+    /// `slice` is what the node says it has in memory.
+    pub fn join(&mut self, session: SessionId, spec: NodeSpec, slice: Option<(Digest, BlockRun)>) {
+        let name = spec.peer.name.clone();
+        let member = Member { session: Some(session), slice, ..Member::new(spec, self.now) };
+        self.members.insert(name.clone(), member);
+        self.sessions.insert(session, name);
+        self.last_join = self.now;
+    }
+
+    /// The node at the other end of a session, or `None` if the session has ended.
+    pub fn node_of(&self, session: SessionId) -> Option<&NodeName> {
+        self.sessions.get(&session)
+    }
+
+    /// Every open session, oldest first.
+    pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.sessions.keys().copied()
+    }
+
+    /// Makes a node available for work, once it has reported every copy on its disk.
+    pub fn mark_up(&mut self, node: &NodeName, actions: &mut Vec<Action>) {
+        self.get_mut(node).up = true;
+        self.announce_return(node, actions);
+        if let Err(place) = self.place_in_hash_ring(node) {
+            self.hash_ring.insert(place, node.clone());
+        }
+        self.update_largest_task_bytes();
+    }
+
+    /// Ends a session, and returns its node, which is now down. Returns `None` if the session had
+    /// ended already.
+    pub fn leave(&mut self, session: SessionId) -> Option<NodeName> {
+        let node = self.sessions.remove(&session)?;
+        self.hash_ring.retain(|other| *other != node);
+        for member in self.members.values_mut() {
+            member.link_failures.remove(&node);
+        }
+        let now = self.now;
+        let member = self.get_mut(&node);
+        *member = Member { metrics: member.metrics, ..Member::new(member.spec.clone(), now) };
+        self.update_largest_task_bytes();
+        Some(node)
+    }
+
+    /// Removes a member that is down, and returns whether it was a member.
+    pub fn forget(&mut self, node: &NodeName) -> Result<bool> {
+        if self.get(node).is_some_and(|member| member.session.is_some()) {
+            return Err(Error::bad_input(format!(
+                "{node} is up, so it cannot be forgotten; stop it first"
+            )));
+        }
+        Ok(self.members.remove(node).is_some())
+    }
+
+    /// The members that have been down for so long that they should be forgotten.
+    pub fn long_gone(&self) -> Vec<NodeName> {
+        let is_long_gone = |member: &&Member| {
+            member.session.is_none() && self.now >= member.down_since + self.timeouts.forget
+        };
+        self.iter().filter(is_long_gone).map(Member::name).cloned().collect()
+    }
+
+    // The time just after an election.
+
+    /// Whether the nodes have had time to find this leader. Until then, a node that seems to be
+    /// down may be up, so no job is admitted and no object is taken to be lost.
+    pub fn is_settled(&self) -> bool {
+        self.is_settled
+    }
+
+    /// Becomes settled if the missing members have been waited for long enough. A single missing
+    /// node is probably the previous leader, whose failure caused the election, so that wait is short.
+    pub fn settle_if_due(&mut self) {
+        let wait = match self.len() - self.up_count() {
+            0 => Duration::ZERO,
+            1 => self.timeouts.heartbeat(),
+            _ => self.timeouts.repair_delay(),
+        };
+        self.is_settled |= self.up_count() > 0 && self.now >= self.elected_at + wait;
+    }
+
+    /// Whether at least half of the members are up, and no node has joined for two heartbeats.
+    pub fn have_most_joined(&self) -> bool {
+        2 * self.up_count() >= self.len()
+            && self.now >= self.last_join + 2 * self.timeouts.heartbeat()
+    }
+
+    // Heartbeats and suspicion.
+
+    /// Records a heartbeat, and returns whether it has cleared a suspicion.
+    pub fn heartbeat(
+        &mut self,
+        node: &NodeName,
+        metrics: NodeMetrics,
+        actions: &mut Vec<Action>,
+    ) -> bool {
+        let now = self.now;
+        let member = self.get_mut(node);
+        if let Some((before, then)) = member.metrics.replace((metrics, now)) {
+            member.moving_average.observe(&before, &metrics, (now - then).as_secs_f64());
+        }
+        let was_suspected = member.suspected_since.take().is_some();
+        if was_suspected {
+            member.cleared_at = Some(now);
+        }
+        self.announce_return(node, actions);
+        was_suspected
+    }
+
+    /// Suspects the nodes that have missed several heartbeats, and tells the other nodes to give up
+    /// their transfers with them. Returns whether there is a new suspect.
+    ///
+    /// It may be called as often as is convenient. It looks at the members four times a heartbeat.
+    pub fn find_suspected_nodes(&mut self, actions: &mut Vec<Action>) -> bool {
+        let (now, limit) = (self.now, self.silence_limit());
+        if now < self.next_heartbeat_check {
+            return false;
+        }
+        self.next_heartbeat_check = now + self.timeouts.heartbeat() / 4;
+        let silent = self.up().filter(|member| member.is_silent(now, limit));
+        // If most nodes seem silent, it is more likely that the leader itself has been held up.
+        if 2 * silent.clone().count() > self.up_count() {
+            return false;
+        }
+        let new_suspects =
+            Vec::from_iter(silent.filter(|it| !it.is_suspected()).map(Member::name).cloned());
+        for node in &new_suspects {
+            tracing::warn!("{node} has missed its heartbeats");
+            self.get_mut(node).suspected_since = Some(now);
+            self.announced_suspects.insert(node.clone());
+            let sessions = self.iter().filter(|it| !it.is_suspected()).filter_map(|it| it.session);
+            let warn = |session| Action::Command(session, Command::PeerIsSuspected(node.clone()));
+            actions.extend(sessions.map(warn));
+        }
+        !new_suspects.is_empty()
+    }
+
+    fn silence_limit(&self) -> Duration {
+        SUSPECTED_AFTER_HEARTBEATS * self.timeouts.heartbeat()
+    }
+
+    /// Tells the nodes that `node` is back, if they had been told that it was suspected.
+    fn announce_return(&mut self, node: &NodeName, actions: &mut Vec<Action>) {
+        if self.announced_suspects.remove(node) {
+            let sessions = self.iter().filter_map(|member| member.session);
+            let tell = |session| Action::Command(session, Command::PeerIsBack(node.clone()));
+            actions.extend(sessions.map(tell));
+        }
+    }
+
+    /// Marks the members whose links have lately been much slower than the others'.
+    pub fn find_slow_links(&mut self) {
+        let averages = Vec::from_iter(self.iter().map(|it| (&it.moving_average, it.spec.threads)));
+        let are_slow = slow_links(&averages);
+        for (member, is_slow) in self.members.values_mut().zip(are_slow) {
+            member.has_slow_link = is_slow;
+        }
+    }
+
+    // Quarantine.
+
+    /// Whether the member should get work only if no other node can do it.
+    pub fn is_quarantined(&self, member: &Member) -> bool {
+        member.quarantined_until > self.now || member.is_suspected()
+    }
+
+    /// Whether the member is quarantined, and one of its links has failed.
+    pub fn has_suspect_link(&self, member: &Member) -> bool {
+        self.is_quarantined(member) && !member.link_failures.is_empty()
+    }
+
+    /// Works out which node's disk or link made a task fail, and quarantines that node. Returns
+    /// it, or `None` if the failure does not point to any node that is up.
+    pub fn blame(&mut self, fault: &Fault) -> Option<NodeName> {
+        let Fault { node, failure } = fault;
+        if !self.is_up(node) {
+            return None;
+        }
+        let has_bad_disk = failure.error.kind == ErrorKind::Io
+            || (failure.error.kind == ErrorKind::NoCapacity && failure.memory_bytes.is_none());
+        let culprit = match &failure.peer {
+            Some(peer) if peer != node && self.is_up(peer) => self.blame_link(node, peer)?,
+            None if has_bad_disk => node,
+            _ => return None,
+        };
+        tracing::warn!("quarantining {culprit}, after a task failed on {node}: {}", failure.error);
+        self.get_mut(culprit).quarantined_until =
+            self.now + QUARANTINE_TIMEOUTS * self.timeouts.failure_timeout;
+        Some(culprit.clone())
+    }
+
+    /// Counts a failure of `node` to reach `peer`, and returns the end of the link to quarantine.
+    ///
+    /// A link's first failure quarantines neither end. It usually means that the peer has just died
+    /// and the leader has not heard yet.
+    fn blame_link<'a>(&mut self, node: &'a NodeName, peer: &'a NodeName) -> Option<&'a NodeName> {
+        let (now, limit) = (self.now, self.silence_limit());
+        // Transfers that were under way together fail together, so they count as one failure.
+        let earlier = self[node].link_failures.get(peer);
+        let is_repeat = earlier.is_some_and(|it| now < it.last + self.timeouts.heartbeat());
+        // If the leader has not been hearing from one end either, the link is not the cause.
+        let was_silent = |member: &Member| {
+            member.is_silent(now, limit) || member.cleared_at.is_some_and(|at| now < at + limit)
+        };
+        if is_repeat || was_silent(&self[peer]) || was_silent(&self[node]) {
+            return None;
+        }
+        for (one, other) in [(peer, node), (node, peer)] {
+            let failures = self.get_mut(one).link_failures.entry(other.clone()).or_default();
+            (failures.count, failures.last) = (failures.count + 1, now);
+        }
+        // The end with more failed links is blamed, and at a tie the peer. But if the peer is
+        // quarantined already and that has not helped, then it may have been the wrong end.
+        let bad_links = |name| self[name].link_failures.len();
+        let blames_node = bad_links(node) > bad_links(peer)
+            || (bad_links(node) == bad_links(peer) && self.is_quarantined(&self[peer]));
+        (self[node].link_failures[peer].count > 1).then_some(if blames_node { node } else { peer })
+    }
+
+    // Memory.
+
+    /// The most memory that a node which is up can give one task.
+    pub fn largest_task_bytes(&self) -> u64 {
+        self.largest_task_bytes
+    }
+
+    fn update_largest_task_bytes(&mut self) {
+        let largest = self.up().map(|member| member.spec.memory_bytes).max();
+        self.largest_task_bytes = task_budget_bytes(largest.unwrap_or(0));
+    }
+
+    /// The most memory that any member can give one task, counting those that are down.
+    pub fn largest_known_task_bytes(&self) -> u64 {
+        task_budget_bytes(self.iter().map(|it| it.spec.memory_bytes).max().unwrap_or(0))
+    }
+
+    /// Records which example blocks a node has in memory, for the job with this schedule.
+    pub fn set_slice(&mut self, node: &NodeName, schedule: Object, blocks: Option<BlockRun>) {
+        self.get_mut(node).slice = blocks.map(|blocks| (schedule.digest, blocks));
+    }
+
+    // Disks.
+
+    /// Counts new copies towards a node's disk space.
+    pub fn add_stored_bytes(&mut self, node: &NodeName, bytes: u64) {
+        self.get_mut(node).stored_bytes += bytes;
+    }
+
+    /// Stops counting copies that a node has lost, or has been told to remove.
+    pub fn subtract_stored_bytes(&mut self, node: &NodeName, bytes: u64) {
+        self.get_mut(node).stored_bytes -= bytes;
+    }
+
+    /// Sets the size of the largest object that the running jobs save. A disk that has no space for
+    /// such an object is crowded.
+    pub fn set_largest_object_bytes(&mut self, bytes: u64) {
+        self.largest_object_bytes = bytes;
+    }
+
+    /// How much more the member's disk can take before it is crowded.
+    pub fn spare_disk_bytes(&self, member: &Member) -> u64 {
+        let reserve = (member.spec.disk_bytes / 32).max(self.largest_object_bytes);
+        member.free_disk_bytes().saturating_sub(reserve)
+    }
+
+    /// Whether the member's disk is so nearly full that copies should be moved off it.
+    pub fn is_crowded(&self, member: &Member) -> bool {
+        self.spare_disk_bytes(member) == 0
+    }
+
+    /// Whether every disk is under half full, so that it may keep copies that no job has reserved.
+    pub fn has_disk_to_spare(&self) -> bool {
+        self.up().all(|member| member.stored_bytes < member.spec.disk_bytes / 2)
+    }
+
+    /// Whether objects can be saved with one copy more than `replicas`. A small cluster never does
+    /// that, because each of its nodes already has a large share of the writes.
+    pub fn can_spare_a_copy(&self, replicas: u8) -> bool {
+        let hosts = BTreeSet::from_iter(self.up().map(|member| &member.spec.host));
+        hosts.len() >= 8 * usize::from(replicas) && self.has_disk_to_spare()
+    }
+}

@@ -1,0 +1,285 @@
+//! Where the copies of each object are, which copies are being made, and which uploads are pinned.
+//!
+//! No record in etcd says where copies are. The leader knows only what each node has reported in its
+//! present session, and forgets that when the session ends.
+
+#[cfg(test)]
+mod tests;
+mod uploads;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use rotamax_base::{Digest, Failpoint};
+use rotamax_wire::{Durability, NodeName, Object, StoredCopy};
+
+use self::uploads::Uploads;
+use crate::fencing::TaskHandle;
+
+/// One copy of an object, and the node that has it.
+pub(crate) struct Replica {
+    pub node: NodeName,
+    /// The node's machine. Several nodes may share one.
+    pub host: Arc<str>,
+    pub copy: StoredCopy,
+}
+
+impl Replica {
+    pub fn is_fsynced(&self) -> bool {
+        self.copy.durability == Durability::Fsynced
+    }
+}
+
+/// Whether these copies of one object are fsynced on at least `desired` different machines.
+pub(crate) fn are_enough(replicas: &[Replica], desired: u8) -> bool {
+    let is_first_on_its_host = |&(at, it): &(usize, &Replica)| {
+        it.is_fsynced() && !replicas[..at].iter().any(|old| old.is_fsynced() && old.host == it.host)
+    };
+    let hosts = replicas.iter().enumerate().filter(is_first_on_its_host).count();
+    hosts >= if Failpoint::OneCopy.is_on() { 1 } else { desired.into() }
+}
+
+/// The copies on the nodes that are up.
+///
+/// The leader tells it what the nodes report. Jobs ask it whether an object is saved, readable or
+/// lost. It decides nothing itself: `repair` compares it with what the jobs want.
+///
+/// The copies of a node that is still reporting its disk are held back until the node is up. So no
+/// lookup has to ask which nodes are up, which matters because an epoch makes thousands of lookups.
+pub(crate) struct Replicas {
+    now: Duration,
+    repair_delay: Duration,
+    /// Each list has the oldest report first, and is never empty.
+    by_object: BTreeMap<Digest, Vec<Replica>>,
+    /// The machine of each node that is up.
+    hosts: BTreeMap<NodeName, Arc<str>>,
+    /// The copies of the nodes that have joined but are not up yet.
+    held_back: BTreeMap<NodeName, Vec<StoredCopy>>,
+    /// The tasks that are making new copies, by object and by receiving node.
+    transfers: BTreeMap<Digest, BTreeMap<NodeName, TaskHandle>>,
+    /// The objects that had fewer copies than desired at the last review, and since when.
+    short_since: BTreeMap<Digest, Duration>,
+    losses: u64,
+    uploads: Uploads,
+}
+
+impl Replicas {
+    pub fn new(repair_delay: Duration, now: Duration) -> Self {
+        Self {
+            now,
+            repair_delay,
+            by_object: BTreeMap::new(),
+            hosts: BTreeMap::new(),
+            held_back: BTreeMap::new(),
+            transfers: BTreeMap::new(),
+            short_since: BTreeMap::new(),
+            losses: 0,
+            uploads: Uploads::default(),
+        }
+    }
+
+    pub fn set_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    // What the nodes report.
+
+    /// Records copies that a node has stored, and returns the disk space that they take.
+    pub fn add(&mut self, node: &NodeName, copies: Vec<StoredCopy>) -> u64 {
+        copies.iter().for_each(|copy| self.uploads.note_copy(copy, self.now));
+        let bytes = copies.iter().map(|copy| copy.object.file_bytes()).sum();
+        self.insert(node, copies);
+        bytes
+    }
+
+    fn insert(&mut self, node: &NodeName, copies: Vec<StoredCopy>) {
+        let Some(host) = self.hosts.get(node) else {
+            return self.held_back.entry(node.clone()).or_default().extend(copies);
+        };
+        for copy in copies {
+            let replica = Replica { node: node.clone(), host: host.clone(), copy };
+            let replicas = self.by_object.entry(copy.object.digest);
+            replicas.or_insert_with(|| Vec::with_capacity(2)).push(replica);
+        }
+    }
+
+    /// Forgets some of a node's copies, and returns the disk space that this frees.
+    ///
+    /// A copy that is unknown frees nothing. That happens if the node finds a copy damaged while
+    /// the command to remove it is on its way.
+    pub fn remove(&mut self, node: &NodeName, copies: &[StoredCopy]) -> u64 {
+        self.losses += 1;
+        let known = copies.iter().filter(|copy| self.remove_one(node, copy));
+        known.map(|copy| copy.object.file_bytes()).sum()
+    }
+
+    fn remove_one(&mut self, node: &NodeName, copy: &StoredCopy) -> bool {
+        if let Some(copies) = self.held_back.get_mut(node) {
+            return copies.extract_if(.., |it| it.number == copy.number).count() > 0;
+        }
+        let Some(replicas) = self.by_object.get_mut(&copy.object.digest) else { return false };
+        let is_it = |it: &mut Replica| it.copy.number == copy.number && it.node == *node;
+        let was_known = replicas.extract_if(.., is_it).count() > 0;
+        if replicas.is_empty() {
+            self.by_object.remove(&copy.object.digest);
+        }
+        was_known
+    }
+
+    /// Starts to count a node's copies, now that it has reported them all.
+    pub fn mark_up(&mut self, node: &NodeName, host: &str) {
+        self.hosts.insert(node.clone(), host.into());
+        let copies = self.held_back.remove(node).unwrap_or_default();
+        self.insert(node, copies);
+    }
+
+    /// Forgets every copy of a node whose session has ended. It may come back with any disk.
+    pub fn forget(&mut self, node: &NodeName) {
+        self.losses += 1;
+        self.held_back.remove(node);
+        if self.hosts.remove(node).is_some() {
+            self.by_object.retain(|_, replicas| {
+                replicas.retain(|replica| replica.node != *node);
+                !replicas.is_empty()
+            });
+        }
+    }
+
+    // Looking copies up.
+
+    /// The copies of one object, oldest report first. A node may have several.
+    pub fn of(&self, digest: &Digest) -> &[Replica] {
+        self.by_object.get(digest).map_or(&[], Vec::as_slice)
+    }
+
+    /// Every object that has a copy, in the order of their digests.
+    pub fn by_object(&self) -> impl Iterator<Item = (&Digest, &[Replica])> {
+        self.by_object.iter().map(|(digest, replicas)| (digest, &replicas[..]))
+    }
+
+    /// Every copy of every object.
+    pub fn copies(&self) -> impl Iterator<Item = &StoredCopy> {
+        self.by_object.values().flatten().map(|replica| &replica.copy)
+    }
+
+    /// The nodes that have a copy of the object. A node with two copies is named twice.
+    pub fn storage_nodes(&self, object: &Object) -> impl Iterator<Item = &NodeName> {
+        self.of(&object.digest).iter().map(|replica| &replica.node)
+    }
+
+    /// Whether a node that is up has a copy of the object, fsynced or not.
+    pub fn has(&self, object: &Object) -> bool {
+        self.by_object.contains_key(&object.digest)
+    }
+
+    /// The machines that have the object fsynced.
+    pub fn saved_on(&self, object: &Object) -> BTreeSet<&str> {
+        let fsynced = self.of(&object.digest).iter().filter(|it| it.is_fsynced());
+        fsynced.map(|replica| &*replica.host).collect()
+    }
+
+    /// Whether the object is fsynced on this many machines. A commit waits for this (promise 1).
+    pub fn is_saved(&self, object: &Object, replicas: u8) -> bool {
+        are_enough(self.of(&object.digest), replicas)
+    }
+
+    /// A counter that rises whenever an object may have lost its last copy. While it stays the
+    /// same, a caller need not check its objects again.
+    pub fn losses(&self) -> u64 {
+        self.losses
+    }
+
+    // Objects that are short of copies.
+
+    /// Replaces the set of objects that have fewer copies than desired. Those that were already in
+    /// the set keep the time at which they entered it.
+    pub fn set_short(&mut self, objects: impl Iterator<Item = Digest>) {
+        let since = |digest| (digest, *self.short_since.get(&digest).unwrap_or(&self.now));
+        self.short_since = objects.map(since).collect();
+    }
+
+    /// How long the object has been short of copies, or `None` if it is not.
+    pub fn short_for(&self, object: &Object) -> Option<Duration> {
+        self.short_since.get(&object.digest).map(|&since| self.now - since)
+    }
+
+    /// How long each object that is short of copies has been so.
+    pub fn shortages(&self) -> impl ExactSizeIterator<Item = Duration> {
+        self.short_since.values().map(|&since| self.now - since)
+    }
+
+    /// The objects that a job wants, but that no node which is up has.
+    pub fn unavailable(&self) -> impl Iterator<Item = &Digest> {
+        self.short_since.keys().filter(|digest| !self.by_object.contains_key(digest))
+    }
+
+    /// Whether the object has no copy, and has been short of copies for the repair delay. A node
+    /// that was only restarting would have reported it again by then.
+    pub fn is_lost(&self, object: &Object) -> bool {
+        self.is_lost_for(object, 1)
+    }
+
+    /// Whether the object has no copy, and has been short of copies for this many repair delays.
+    pub fn is_lost_for(&self, object: &Object, delays: u32) -> bool {
+        self.short_for(object).is_some_and(|time| time >= delays * self.repair_delay)
+            && !self.has(object)
+    }
+
+    // Copies that are being made.
+
+    /// Records that the task with this handle is copying `object` to the node `to`.
+    pub fn add_transfer(&mut self, object: &Object, to: &NodeName, handle: TaskHandle) {
+        self.transfers.entry(object.digest).or_default().insert(to.clone(), handle);
+    }
+
+    /// Drops the handles of the transfers for which `keep` returns false.
+    pub fn retain_transfers(&mut self, mut keep: impl FnMut(&TaskHandle) -> bool) {
+        self.transfers.retain(|_, receivers| {
+            receivers.retain(|_, handle| keep(handle));
+            !receivers.is_empty()
+        });
+    }
+
+    pub fn is_being_copied(&self, object: &Object) -> bool {
+        self.transfers.contains_key(&object.digest)
+    }
+
+    pub fn is_being_copied_to(&self, object: &Object, node: &NodeName) -> bool {
+        self.transfers.get(&object.digest).is_some_and(|receivers| receivers.contains_key(node))
+    }
+
+    /// The number of nodes that are receiving a copy of the object.
+    pub fn transfers_of(&self, object: &Object) -> usize {
+        self.transfers.get(&object.digest).map_or(0, BTreeMap::len)
+    }
+
+    /// The number of copies that each node is receiving. Nodes that receive none are left out.
+    pub fn transfers_by_receiver(&self) -> BTreeMap<NodeName, usize> {
+        let mut counts = BTreeMap::new();
+        for node in self.transfers.values().flat_map(BTreeMap::keys) {
+            *counts.entry(node.clone()).or_default() += 1;
+        }
+        counts
+    }
+
+    // Uploads.
+
+    /// The uploads whose copies are pinned although no job wants them yet.
+    pub fn uploads(&self) -> &Uploads {
+        &self.uploads
+    }
+
+    pub fn uploads_mut(&mut self) -> &mut Uploads {
+        &mut self.uploads
+    }
+
+    /// Ends the uploads that were abandoned or have timed out, and returns the owner and the size
+    /// of each. Call it just before collecting garbage.
+    pub fn end_unfinished_uploads(&mut self) -> Vec<(String, u64)> {
+        let copies = self.by_object.values().flatten().map(|replica| &replica.copy);
+        self.uploads.review(copies, self.now)
+    }
+}
