@@ -1,4 +1,4 @@
-//! A cluster of production nodes, and the power switch of each.
+//! A cluster of production nodes in the simulated world, which a test can start, crash and pause.
 
 use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
@@ -11,6 +11,7 @@ use rotamax_worker::{Host, Machine, Node};
 
 use crate::{
     random, trace,
+    wait::eventually,
     world::{
         disk::{self, Folder},
         etcd::{self, Session},
@@ -19,21 +20,27 @@ use crate::{
     },
 };
 
+/// The machine and the budgets of one simulated node.
 #[derive(Clone, Debug)]
 pub struct NodePlan {
+    /// The number of its machine. Nodes on one machine count as one for the copies of an object.
     pub host: usize,
+    /// The number of its zone, if it has one.
     pub zone: Option<usize>,
+    /// How many threads it has for arithmetic.
     pub threads: u32,
-    /// What holding a slice may take of its memory.
+    /// The bytes of memory that its slices, stages and buffer may use.
     pub slice_budget: u64,
+    /// The disk that it may use, as `--disk` sets it.
     pub disk_bytes: u64,
+    /// The speed of its clock, where 1 is true time.
     pub clock_rate: f64,
-    /// The longest that any piece of arithmetic or disk work takes.
+    /// The longest that one piece of arithmetic or disk work takes. Each takes a random time.
     pub longest_work: Duration,
 }
 
 impl NodePlan {
-    /// Nodes with room for any tiny job, each on a machine of its own.
+    /// Returns nodes that have the capacity for any tiny job, each on a machine of its own.
     pub fn large(count: usize) -> Vec<Self> {
         let node = |host| Self {
             host,
@@ -47,11 +54,13 @@ impl NodePlan {
         (0..count).map(node).collect()
     }
 
+    /// Returns the `--memory` that leaves the node its slice budget.
     pub fn memory_bytes(&self) -> u64 {
         const AMPLE_BYTES: u64 = 64 << 20;
         AMPLE_BYTES - slice_budget_bytes(AMPLE_BYTES) + self.slice_budget
     }
 
+    /// Returns what the node tells the leader when it joins, with a new incarnation.
     pub fn spec(&self, index: usize) -> NodeSpec {
         NodeSpec {
             peer: Peer {
@@ -71,6 +80,7 @@ impl NodePlan {
     }
 }
 
+/// A machine that lets nodes read every path, and measures neither its traffic nor its memory.
 struct Unmetered;
 
 impl Machine for Unmetered {
@@ -87,17 +97,18 @@ impl Machine for Unmetered {
     }
 }
 
-/// Clones are handles on the same cluster. Nodes are known by their numbers.
+/// A handle on a simulated cluster. Clones share the cluster, and nodes are named by their indices.
 #[derive(Clone)]
 pub struct Cluster {
     plans: Rc<[NodePlan]>,
     timeouts: Timeouts,
     processes: Rc<RefCell<Vec<Option<Process>>>>,
+    /// The production client. What it is told is not checked, so prefer the cluster's own methods.
     pub client: Client,
 }
 
 impl Cluster {
-    /// Returns once every node has joined.
+    /// Starts a node for each plan, and returns once all of them have joined.
     pub async fn start(plans: Vec<NodePlan>) -> Self {
         let addresses: Vec<String> = (0..plans.len()).map(network::address).collect();
         let client =
@@ -112,16 +123,16 @@ impl Cluster {
             let view = cluster.client.cluster().await;
             view.is_ok_and(|view| view.nodes.iter().filter(|it| it.up).count() == addresses.len())
         };
-        cluster.eventually("every node joins", all_up).await;
+        eventually("every node joins", all_up).await;
         cluster
     }
 
-    /// A connection to a node for requests that the client library would not make.
+    /// Connects to a node as a user, for requests that the client library would not make.
     pub async fn dial(&self, node: usize, protocol: FormatVersion) -> Result<Connection> {
         self.dial_from(CLIENTS, node, protocol).await
     }
 
-    /// The same with a node's credentials.
+    /// Connects to a node with the credentials of another node.
     pub async fn dial_as_a_node(&self, node: usize) -> Result<Connection> {
         self.dial_from(network::OPERATOR, node, rotamax_wire::versions::PROTOCOL).await
     }
@@ -137,30 +148,32 @@ impl Cluster {
         dialer.connect(&network::address(node)).await
     }
 
-    /// `rotamax cluster recover`, run with a node's credentials.
+    /// Does what `rotamax cluster recover` does, with a node's credentials.
     pub async fn recover(&self, options: RecoverOptions) -> Result<Recovery> {
         let addresses: Vec<String> = self.nodes().into_iter().map(network::address).collect();
         let operator = Arc::new(Interface(network::OPERATOR));
         Client::new(&addresses, operator, Arc::new(Process::WORLD)).recover(options).await
     }
 
+    /// Returns the index of every node, whether or not it is running.
     pub fn nodes(&self) -> Vec<usize> {
         (0..self.plans.len()).collect()
     }
 
-    /// The mean time between the ends of two visits, on the node where that is longest. The mean of
-    /// [`random::up_to`] is a third of its limit.
-    pub(crate) fn slowest_visit(&self) -> Duration {
+    /// Returns the mean time between the ends of two stages, on the node where that is longest. The
+    /// mean of [`random::up_to`] is a third of its limit.
+    pub(crate) fn slowest_stage(&self) -> Duration {
         self.plans.iter().map(|it| it.longest_work / 3 / it.threads).max().unwrap_or_default()
     }
 
+    /// Returns every node that is not one of `nodes`.
     pub fn others(&self, nodes: &[usize]) -> Vec<usize> {
         (0..self.plans.len()).filter(|node| !nodes.contains(node)).collect()
     }
 
-    /// Waits for there to be one.
+    /// Waits until some node leads, and returns that node.
     pub async fn leader(&self) -> usize {
-        self.eventually("a leader is elected", async || etcd::leader().is_some()).await;
+        eventually("a leader is elected", async || etcd::leader().is_some()).await;
         etcd::leader().expect("there is one").0
     }
 
@@ -194,20 +207,23 @@ impl Cluster {
         });
     }
 
-    /// `kill -9`: its peers see their connections close, and its files stay as they are.
+    /// Kills a node as `kill -9` does. Its peers see their connections close, and its files stay as
+    /// they are.
     pub fn crash(&self, node: usize) {
         let process = self.processes.borrow_mut()[node].take();
         network::stop_listening(node);
         process.into_iter().for_each(Process::kill);
     }
 
-    /// Its peers hear nothing, and it keeps only what it fsynced.
+    /// Cuts a node's power. Its peers hear nothing more, and it is sure to keep only what it
+    /// fsynced.
     pub fn lose_power(&self, node: usize) {
-        network::go_dark(node);
+        network::power_off(node);
         self.crash(node);
         disk::lose_power(node);
     }
 
+    /// Stops all of a node's tasks, as `SIGSTOP` does, while `until` runs.
     pub async fn pause(&self, node: usize, until: impl Future<Output = ()>) {
         let process = self.process(node);
         process.into_iter().for_each(Process::pause);

@@ -1,4 +1,7 @@
-//! The large faults. Each strikes, lasts a while and is undone; several may overlap.
+//! The large faults, which affect a whole node, link or object.
+//!
+//! Each is injected, lasts for a while and is then healed. Several may overlap. The small faults,
+//! which affect one message or file, are in [`FaultRates`](crate::FaultRates).
 
 use std::time::Duration;
 
@@ -7,7 +10,7 @@ use rotamax_base::ErrorKind;
 use rotamax_wire::Object;
 
 use crate::{
-    Cluster, JobRecords, Moment, promises,
+    Cluster, JobRecords, Trigger, promises,
     random::{self, below, chance, pick},
     trace,
     world::{
@@ -18,6 +21,7 @@ use crate::{
     },
 };
 
+/// A kind of large fault. [`FAULTS`] describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Crash,
@@ -44,7 +48,7 @@ pub enum Fault {
     LostData,
 }
 
-/// Each fault, and what it is counted as.
+/// Every fault, with the name under which a run counts it.
 pub const FAULTS: [(Fault, &str); 22] = [
     (Fault::Crash, "fault: crash"),
     (Fault::PowerLoss, "fault: power loss"),
@@ -70,20 +74,20 @@ pub const FAULTS: [(Fault, &str); 22] = [
     (Fault::LostData, "fault: every copy of some data"),
 ];
 
-/// Waits for a time or for a moment, and returns the node to aim at.
-pub async fn take_aim(cluster: &Cluster) -> usize {
+/// Waits for a random time or for a random trigger, and returns the node to inject a fault into.
+pub async fn await_target(cluster: &Cluster) -> usize {
     let anyone = pick(&cluster.nodes());
     let mut aimed = None;
     if chance(0.7) {
-        let moment = pick(&Moment::ALL);
+        let trigger = pick(&Trigger::ALL);
         for _ in 0..pick(&[1, 1, 2, 3, 8]) {
-            aimed = within(Duration::from_secs(2), moment.comes()).await;
+            aimed = within(Duration::from_secs(2), trigger.wait()).await;
             if aimed.is_none() {
                 break;
             }
         }
         if aimed.is_some() {
-            trace::count("faults aimed at a moment");
+            trace::count("faults aimed at a trigger");
         }
     } else {
         sleep(random::up_to_seconds(3)).await;
@@ -95,7 +99,8 @@ pub async fn take_aim(cluster: &Cluster) -> usize {
     }
 }
 
-/// Faults of one node or one link, which a cluster with a node to spare must work round.
+/// The faults that affect only one node or link. A cluster with a node to spare must finish its
+/// jobs while one of them lasts.
 pub const LASTING: [Fault; 10] = [
     Fault::Crash,
     Fault::PowerLoss,
@@ -109,24 +114,26 @@ pub const LASTING: [Fault; 10] = [
     Fault::EmptyDisk,
 ];
 
-/// Both sides of every time-out are met often.
+/// Draws the length of a fault, so that faults both shorter and longer than each timeout are
+/// common.
 pub fn any_duration() -> Duration {
     Duration::from_millis(pick(&[200, 4000, 8000, 14_000])).mul_f64(random::fraction())
 }
 
 impl Fault {
-    /// It lasts until `mended` is done. `duration` sets the pace of its smaller parts.
-    pub async fn strike(
+    /// Injects the fault into `node`. Most faults last until `healed` completes. Those that have
+    /// several phases, or that affect etcd, take their timing from `duration` instead.
+    pub async fn inject(
         self,
         cluster: &Cluster,
         node: usize,
         duration: Duration,
-        mended: impl Future<Output = ()>,
+        healed: impl Future<Output = ()>,
     ) {
         trace::note(format_args!("FAULT {self:?} of node{node} for {duration:.3?}"));
         match self {
             Self::Crash | Self::PowerLoss | Self::EmptyDisk | Self::OldDisk => {
-                self.restart(cluster, node, mended).await
+                self.restart(cluster, node, healed).await
             }
             Self::Blackout => {
                 let restart =
@@ -134,12 +141,12 @@ impl Fault {
                 let restarts = join_all(cluster.nodes().into_iter().map(restart));
                 futures::join!(restarts, etcd::outage(random::up_to(duration)));
             }
-            Self::Pause => cluster.pause(node, mended).await,
+            Self::Pause => cluster.pause(node, healed).await,
             Self::FullDisk | Self::FailingDisk => {
                 let kind =
                     if self == Self::FullDisk { ErrorKind::NoCapacity } else { ErrorKind::Io };
                 disk::fail_writes(node, Some(kind));
-                mended.await;
+                healed.await;
                 disk::fail_writes(node, None);
             }
             Self::FlippedBit => {
@@ -154,7 +161,7 @@ impl Fault {
             | Self::LinkBetweenSlices
             | Self::CutFromEtcd => {
                 let _cut = self.cut(cluster, node);
-                mended.await;
+                healed.await;
             }
             Self::Flapping => {
                 let kind = pick(&[
@@ -175,16 +182,17 @@ impl Fault {
                 etcd::hold_next(duration);
                 let then = pick(&[Self::Crash, Self::Pause, Self::CutFromEtcd]);
                 let duration = any_duration();
-                let strike: LocalBoxFuture<()> =
-                    Box::pin(then.strike(cluster, node, duration, sleep(duration)));
-                strike.await;
+                let inject: LocalBoxFuture<()> =
+                    Box::pin(then.inject(cluster, node, duration, sleep(duration)));
+                inject.await;
             }
             Self::EarlyExpiry => etcd::expire_leases(),
             Self::LostBlock | Self::LostNormalizers | Self::LostData => self.destroy(cluster).await,
         }
     }
 
-    async fn restart(self, cluster: &Cluster, node: usize, mended: impl Future<Output = ()>) {
+    /// Stops the node in this fault's way, and starts it again when `healed` completes.
+    async fn restart(self, cluster: &Cluster, node: usize, healed: impl Future<Output = ()>) {
         let image = if self == Self::OldDisk { disk::image(node) } else { Image::default() };
         if self == Self::OldDisk {
             sleep(random::up_to_seconds(4)).await;
@@ -197,10 +205,11 @@ impl Fault {
                 disk::replace(node, image);
             }
         }
-        mended.await;
+        healed.await;
         cluster.boot(node);
     }
 
+    /// Cuts the links that this kind of partition cuts, until the result is dropped.
     fn cut(self, cluster: &Cluster, node: usize) -> network::Partition {
         let mut inside = vec![node];
         if self == Self::Minority {
@@ -257,7 +266,8 @@ fn any_job() -> Option<JobRecords> {
     promises::records(*jobs.get(below(jobs.len()))?)
 }
 
-/// The link from `node` to a replica of the slice after its own, or to any node if it holds none.
+/// Returns the two ends of a link from `node` to a replica of the slice after its own. If it holds
+/// no slice, the other end is any node.
 fn link_between_slices(cluster: &Cluster, node: usize) -> (Vec<usize>, Vec<usize>) {
     let slices = any_job().map(|records| records.slices).unwrap_or_default();
     let from_its_own =

@@ -1,6 +1,6 @@
-//! Tiny real jobs, and what the reference makes of each.
+//! Tiny real jobs, and the results that the reference trainer gives for each.
 
-use std::{fmt::Write, rc::Rc, sync::Arc};
+use std::sync::Arc;
 
 use rotamax_algorithm::{
     ClassBlock, ClassOrder, Config, EpochEnd, ExampleBlock, Kernel, Layout, Sampler, Schedule,
@@ -17,12 +17,11 @@ use rotamax_model::{Inheritance, Partial, Query, score};
 use rotamax_planner::{Footprint, Needs, StepMemory};
 use rotamax_wire::{Measured, Object};
 
-use crate::promises;
-
 const FEATURES: u64 = 12;
+/// How many classes each query asks for.
 pub(crate) const TOP: u32 = 3;
 
-/// The kind of numbers in a job's shared features.
+/// The kind of rows that a job has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Values {
     /// Small positive integers, in about a quarter of the columns of each row.
@@ -41,6 +40,9 @@ pub enum Values {
     Text,
     /// The same text, read with pairs of words and a limit on the terms that are kept.
     Pairs,
+    /// A CSV table. Each row has the same words as a title, a category, and a signed number that
+    /// is sometimes missing.
+    Table,
 }
 
 impl Values {
@@ -50,8 +52,25 @@ impl Values {
         *others.get((data_seed % 6) as usize).unwrap_or(&Self::Counts)
     }
 
-    fn is_text(self) -> bool {
-        matches!(self, Self::Text | Self::Pairs)
+    /// Returns the name under which a run counts jobs with such rows.
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::Counts | Self::Constant => "counts",
+            Self::Signed => "signed",
+            Self::Dense => "dense",
+            Self::OutOfScale => "out-of-scale",
+            Self::Text | Self::Pairs => "text",
+            Self::Table => "table",
+        }
+    }
+
+    /// Returns the extension of a file of such rows, and its header.
+    fn file_format(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Text | Self::Pairs => ("tsv", ""),
+            Self::Table => ("csv", "label,title,brand,price\n"),
+            _ => ("svm", ""),
+        }
     }
 
     fn read_options(self) -> ReadOptions {
@@ -59,6 +78,12 @@ impl Values {
             Self::Pairs => {
                 ReadOptions { ngrams: Some(2), max_features: Some(24), ..Default::default() }
             }
+            Self::Table => ReadOptions {
+                text_columns: vec!["title".into()],
+                category_columns: vec!["brand".into()],
+                number_columns: vec!["price".into()],
+                ..Default::default()
+            },
             _ => ReadOptions::default(),
         }
     }
@@ -69,7 +94,7 @@ impl Values {
         let count = (1 + (bits >> (32 + 2 * feature) & 3)) as f32;
         let sparse = (is_typical || bits >> (2 * feature) & 3 == 0).then_some(count);
         match self {
-            Self::Counts | Self::Text | Self::Pairs => sparse,
+            Self::Counts | Self::Text | Self::Pairs | Self::Table => sparse,
             Self::Signed => sparse.map(|count| count - 2.5),
             Self::Dense => (feature < 4).then_some(7.5 + count + f32::from(is_typical)),
             Self::OutOfScale => sparse.map(|it| if feature == 0 { 1000.0 * it } else { it }),
@@ -78,25 +103,38 @@ impl Values {
     }
 }
 
+/// The data and the options of a tiny job. [`JobPlan::prepare`] turns it into a [`TinyJob`].
 #[derive(Clone, Debug)]
 pub struct JobPlan {
-    /// These six make the data.
+    /// The kind of rows. This field and the next five decide the data.
     pub values: Values,
+    /// The seed from which the rows are drawn.
     pub data_seed: u64,
+    /// How many rows the data has.
     pub rows: u32,
+    /// How many classes the data has. They take turns in the rows.
     pub classes: u32,
+    /// How many files the rows are divided among.
     pub parts: u32,
-    /// For each row, besides the few that all rows share.
+    /// How many features each row has to itself, besides the few that all rows share.
     pub own_features: u32,
+    /// The job's `--seed`.
     pub seed: u64,
+    /// The job's `--epochs`.
     pub epochs: u32,
+    /// The job's `--block-width`, which is the number of classes in a class block.
     pub block_width: u32,
+    /// Whether the job has `--exact`. If so, `part_rows` is ignored.
     pub exact: bool,
     /// Splits the laps of class blocks that have at least twice this many rows.
     pub part_rows: Option<u64>,
+    /// The job's `--replicas-per-slice`. With `None` the leader chooses.
     pub replicas_per_slice: Option<u32>,
+    /// The job's `--replicas`, which is the number of machines that save each object.
     pub replicas: u8,
+    /// Whether the job keeps the weights of every epoch.
     pub keep_epochs: bool,
+    /// The job's owner.
     pub user: &'static str,
 }
 
@@ -130,10 +168,12 @@ pub(crate) struct Oracle {
     pub answers: Vec<Partial>,
 }
 
+/// A job that is ready to be submitted, with everything that the checker compares it against.
 pub struct TinyJob {
+    /// The plan that it was made from.
     pub plan: JobPlan,
     pub(crate) submission: NewJob,
-    /// Names, and LIBSVM or raw text.
+    /// The name and the contents of each input file.
     pub(crate) parts: Vec<(String, Vec<u8>)>,
     pub(crate) queries: Vec<Query>,
     pub(crate) example_blocks: Vec<Digest>,
@@ -141,27 +181,18 @@ pub struct TinyJob {
     pub(crate) has_split_laps: bool,
     /// The size of the final model.
     pub model_bytes: u64,
-    /// From epoch 1.
+    /// The reference's model after each epoch, beginning with epoch 1.
     pub(crate) oracles: Vec<Oracle>,
-    /// As admission estimates it.
+    /// The memory and disk that the job needs, as admission will estimate them.
     pub needs: Needs,
-    /// The final model, for a warm start to begin from.
+    /// The catalogue and the class blocks of the final model, from which a warm start begins.
     catalogue: Catalogue,
     blocks: Vec<ClassBlock>,
 }
 
 impl JobPlan {
-    /// Trains the reference, against which the job will be checked.
-    pub fn prepare(self) -> Rc<TinyJob> {
-        promises::expect(|name| self.train(name, None).expect("the job is a valid one"))
-    }
-
-    /// The same, for a warm start from the final model of `parent`.
-    pub fn prepare_from(self, parent: &TinyJob) -> Rc<TinyJob> {
-        promises::expect(|name| self.train(name, Some(parent)).expect("the job is a valid one"))
-    }
-
-    fn train(self, name: String, parent: Option<&TinyJob>) -> Result<TinyJob> {
+    /// Makes the data, and trains the reference on it.
+    pub(crate) fn train(self, name: String, parent: Option<&TinyJob>) -> Result<TinyJob> {
         let Self { seed, epochs, block_width, replicas_per_slice, replicas, keep_epochs, .. } =
             self;
         let mut config =
@@ -170,7 +201,9 @@ impl JobPlan {
         config.parent = parent.and_then(|parent| Some(parent.oracles.last()?.fingerprint));
         let parts = self.write_parts();
         let options = self.values.read_options();
-        let text = Vec::from_iter(parts.iter().flat_map(|part| &part.1).copied());
+        let (_, header) = self.values.file_format();
+        let rows = parts.iter().flat_map(|(_, text)| &text[header.len()..]);
+        let text = Vec::from_iter(header.as_bytes().iter().chain(rows).copied());
         let Ingested { catalogue, example_blocks: stored, order, header_bytes } =
             ingest(&parts[0].0, &text, &options)?;
         let inheritance =
@@ -244,41 +277,48 @@ impl JobPlan {
         })
     }
 
+    /// Returns the name and the contents of each input file.
     fn write_parts(&self) -> Vec<(String, Vec<u8>)> {
-        let mut parts = vec![String::new(); self.parts as usize];
+        let (extension, header) = self.values.file_format();
+        let empty = |index| (format!("part-{index}.{extension}"), Vec::from(header));
+        let mut parts = Vec::from_iter((0..self.parts).map(empty));
         for row in 0..self.rows {
-            let bits = mix(mix(self.data_seed) ^ u64::from(row));
-            let class = match self.values {
-                Values::Constant => row.min(self.classes - 1),
-                _ => row % self.classes,
-            };
-            let line = &mut parts[(row * self.parts / self.rows) as usize];
-            write!(line, "{class}").expect("it is a string");
-            if self.values.is_text() {
-                // Every row has the first word, and no other row has the second.
-                write!(line, "\tthe r{row}").expect("it is a string");
-            }
-            for feature in 0..FEATURES {
-                match self.values.cell(bits, class, feature) {
-                    Some(_) if self.values.is_text() => write!(line, " w{feature}"),
-                    Some(value) => write!(line, " {}:{value}", feature + 1),
-                    None => Ok(()),
-                }
-                .expect("it is a string");
-            }
-            for feature in row * self.own_features..(row + 1) * self.own_features {
-                write!(line, " {}:1", FEATURES + 1 + u64::from(feature)).expect("it is a string");
-            }
-            line.push('\n');
+            parts[(row * self.parts / self.rows) as usize].1.extend(self.line(row).bytes());
         }
-        let extension = if self.values.is_text() { "tsv" } else { "svm" };
-        let named =
-            |(index, text): (usize, String)| (format!("part-{index}.{extension}"), text.into());
-        parts.into_iter().enumerate().map(named).collect()
+        parts
+    }
+
+    fn line(&self, row: u32) -> String {
+        let bits = mix(mix(self.data_seed) ^ u64::from(row));
+        let class = match self.values {
+            Values::Constant => row.min(self.classes - 1),
+            _ => row % self.classes,
+        };
+        let cell = |feature| Some((feature, self.values.cell(bits, class, feature)?));
+        let cells = (0..FEATURES).filter_map(cell);
+        // Every row has the first word, and no other row has the second.
+        let text = || {
+            let words = String::from_iter(cells.clone().map(|(feature, _)| format!(" w{feature}")));
+            format!("the r{row}{words}")
+        };
+        match self.values {
+            Values::Text | Values::Pairs => format!("{class}\t{}\n", text()),
+            Values::Table => {
+                let price = Some((bits >> 56) as i32 - 50).filter(|price| price % 7 != 0);
+                let price = price.map(|price| price.to_string()).unwrap_or_default();
+                format!("{class},\"{}, new\",b{},{price}\n", text(), (bits >> 24) % 5)
+            }
+            _ => {
+                let own = row * self.own_features..(row + 1) * self.own_features;
+                let cells = cells.chain(own.map(|feature| (FEATURES + u64::from(feature), 1.0)));
+                let cells = cells.map(|(feature, value)| format!(" {}:{value}", feature + 1));
+                format!("{class}{}\n", String::from_iter(cells))
+            }
+        }
     }
 }
 
-/// One part's rows, parsed as one chunk.
+/// Parses one file as a single chunk.
 fn parse(name: &str, text: &[u8], options: &ReadOptions) -> Result<(Chunk, Summary)> {
     let mut parser = Parser::from_reader(&Piece::whole(name, text.len() as u64), text, options)?;
     let chunk = parser.next_chunk(usize::MAX, bucket_count(0))?;
@@ -293,7 +333,8 @@ struct Ingested {
     header_bytes: u64,
 }
 
-/// The steps of ingest at their plainest, on all the rows as one chunk and all the terms as one shard.
+/// Runs the steps of ingest in their simplest form: all the rows are one chunk, and all the terms
+/// are one shard.
 fn ingest(name: &str, text: &[u8], options: &ReadOptions) -> Result<Ingested> {
     let (chunk, summary) = parse(name, text, options)?;
     if let FeatureChoice::ReadAgain(chosen) = summary.choose_features(options) {
@@ -325,7 +366,7 @@ fn ingest(name: &str, text: &[u8], options: &ReadOptions) -> Result<Ingested> {
     })
 }
 
-/// What admission will learn from parsing each part as one chunk.
+/// Returns what admission will measure when each file is parsed as one chunk.
 fn measure(
     parts: &[(String, Vec<u8>)],
     options: &ReadOptions,
@@ -366,7 +407,7 @@ impl Oracle {
 }
 
 impl TinyJob {
-    /// A warm start has one more than its plan says.
+    /// Returns how many epochs the job runs. A warm start runs one more than its plan says.
     pub fn epochs(&self) -> u32 {
         self.oracles.len() as u32
     }

@@ -1,4 +1,4 @@
-//! The one source of chance in a run.
+//! The only source of randomness in a run, so that a seed decides everything.
 
 use std::{cell::Cell, ops::RangeInclusive, time::Duration};
 
@@ -35,7 +35,7 @@ pub fn pick<T: Clone>(choices: &[T]) -> T {
     choices[below(choices.len())].clone()
 }
 
-/// Mostly short, and now and then near `longest`.
+/// Draws a duration that is usually short, and is now and then near `longest`.
 pub fn up_to(longest: Duration) -> Duration {
     let share = fraction();
     Duration::from_nanos((longest.as_nanos() as f64 * share * share) as u64)

@@ -1,19 +1,24 @@
-//! Many seeds on many threads.
+//! Runs many seeds on many threads, and adds up their results.
 
 use std::{collections::BTreeMap, fmt, ops::Range, sync::Mutex, thread, time::Duration};
 
 use crate::{Counts, Run};
 
+/// The totals of many runs. `Display` prints them as a table.
 #[derive(Debug, Default)]
 pub struct Sweep {
+    /// How many seeds were run.
     pub seeds: u64,
+    /// The simulated time of all the runs together.
     pub simulated: Duration,
+    /// The sums of the runs' counts.
     pub counts: Counts,
-    /// By seed.
+    /// The violation of each seed that had one.
     pub violations: BTreeMap<u64, String>,
 }
 
-/// Stops early once `most_violations` have been found.
+/// Calls `run` for each seed, on several threads. Stops early once `most_violations` have been
+/// found.
 pub fn sweep(
     seeds: Range<u64>,
     threads: usize,

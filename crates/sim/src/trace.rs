@@ -1,47 +1,36 @@
-//! What happened in a run: counts, the first broken promise, and the log if it is asked for.
+//! The result of a run: how often things happened, and the first broken promise.
 
 use std::{
     cell::RefCell,
     collections::BTreeMap,
-    fmt::{Arguments, Debug, Display},
-    sync::{LazyLock, Once},
+    fmt::{Arguments, Display},
     time::Duration,
 };
 
-use tracing::{Event, Level, Metadata, Subscriber, field::Field, span};
+use crate::random;
 
-use crate::{promises, random, world::executor};
+/// The `tracing` target of the simulator's own lines.
+pub const NOTES: &str = "simulator";
 
-pub type Counts = BTreeMap<&'static str, u64>;
+/// How often each named thing has happened.
+pub type Counts = BTreeMap<String, u64>;
 
-/// `ROTAMAX_SIM_LOG=1` prints every fault, record and log line, with its time and its node.
-static VERBOSE: LazyLock<bool> = LazyLock::new(|| std::env::var_os("ROTAMAX_SIM_LOG").is_some());
-
-/// How some lines of the nodes' own logs begin, and what each is counted as.
-const PHRASES: [(&str, &str); 10] = [
-    ("rejected a transaction", "rejected: a deposed leader's transaction"),
-    ("rejected a transfer", "rejected: a transfer"),
-    ("rejected a write", "rejected: a write"),
-    ("rejected the work", "rejected: a result"),
-    ("rebuilding", "recovered: rebuilds begun"),
-    ("running ", "recovered: stages counted again"),
-    ("discarding a damaged copy", "recovered: damaged copies found"),
-    ("pre-empts the other jobs", "recovered: full disks, by pre-emption"),
-    ("starts its step again", "recovered: full disks, by starting over"),
-    ("quarantining", "recovered: nodes quarantined"),
-];
-
+/// The result of one simulation.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Run {
     /// The first promise that was broken, or the first panic.
     pub violation: Option<String>,
+    /// How often each fault, recovery and other event happened.
     pub counts: Counts,
+    /// How much simulated time the run took.
     pub simulated: Duration,
-    /// A hash of every byte that was sent and when, so equal traces mean an exact replay.
+    /// A hash of the size and the time of every message. Equal traces show that a run was replayed
+    /// exactly.
     pub trace: u64,
 }
 
 impl Run {
+    /// Panics if the run had a violation.
     #[track_caller]
     pub fn assert_clean(&self) {
         if let Some(violation) = &self.violation {
@@ -55,9 +44,6 @@ thread_local! {
 }
 
 pub fn reset() {
-    static LISTEN: Once = Once::new();
-    LISTEN
-        .call_once(|| tracing::subscriber::set_global_default(Listener).expect("it is the first"));
     RUN.take();
 }
 
@@ -66,26 +52,35 @@ pub fn close(simulated: Duration) -> Run {
     Run { simulated, ..RUN.take() }
 }
 
+/// Mixes a value into the run's trace.
 pub fn trace(value: u64) {
     RUN.with_borrow_mut(|run| run.trace = rotamax_kernel::mix(run.trace ^ value));
 }
 
-pub fn count(what: &'static str) {
-    RUN.with_borrow_mut(|run| *run.counts.entry(what).or_default() += 1);
+/// Counts one more of something.
+pub fn count(what: &str) {
+    RUN.with_borrow_mut(|run| match run.counts.get_mut(what) {
+        Some(count) => *count += 1,
+        None => drop(run.counts.insert(what.to_owned(), 1)),
+    });
 }
 
-/// How often something has happened so far in this run.
+/// Counts something at most once in a run, so that a sweep shows how many runs had it.
+pub fn count_once(what: String) {
+    RUN.with_borrow_mut(|run| run.counts.insert(what, 1));
+}
+
+/// Returns how often something has happened so far in this run.
 pub fn count_of(what: &str) -> u64 {
     RUN.with_borrow(|run| run.counts.get(what).copied().unwrap_or(0))
 }
 
+/// Adds a line to the log that `ROTAMAX_SIM_LOG=1` prints.
 pub fn note(line: Arguments) {
-    if *VERBOSE {
-        eprintln!("{:10.4} {:>7} {line}", executor::now().as_secs_f64(), executor::running_name());
-    }
+    tracing::trace!(target: NOTES, "{line}");
 }
 
-/// Ends the run after this step.
+/// Records a violation, unless there is an earlier one. The run ends after the present step.
 pub fn violate(what: impl Display) {
     note(format_args!("VIOLATION: {what}"));
     RUN.with_borrow_mut(|run| run.violation = run.violation.take().or(Some(what.to_string())));
@@ -104,34 +99,3 @@ macro_rules! require {
     };
 }
 pub(crate) use require;
-
-/// Hears the nodes' logs. Events come on the thread of the run that they belong to.
-struct Listener;
-
-impl Subscriber for Listener {
-    fn enabled(&self, metadata: &Metadata) -> bool {
-        *VERBOSE || *metadata.level() <= Level::INFO || metadata.target() == "decisions"
-    }
-
-    fn event(&self, event: &Event) {
-        event.record(&mut |_: &Field, message: &dyn Debug| {
-            let message = format!("{message:?}");
-            note(format_args!("{message}"));
-            promises::see_log_line(&executor::running_name(), &message);
-            let line = message.strip_prefix("job ").and_then(|rest| rest.split_once(": "));
-            let line = line.map_or(&*message, |(_, line)| line);
-            if let Some((_, what)) = PHRASES.iter().find(|(phrase, _)| line.starts_with(phrase)) {
-                count(what);
-            }
-        });
-    }
-
-    fn new_span(&self, _: &span::Attributes) -> span::Id {
-        span::Id::from_u64(1)
-    }
-
-    fn record(&self, _: &span::Id, _: &span::Record) {}
-    fn record_follows_from(&self, _: &span::Id, _: &span::Id) {}
-    fn enter(&self, _: &span::Id) {}
-    fn exit(&self, _: &span::Id) {}
-}

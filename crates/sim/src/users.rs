@@ -1,4 +1,4 @@
-//! What users do, through the production client. Whatever they are told goes to the checker.
+//! What users do, through the production client. The checker sees everything that they are told.
 
 use std::{cell::Cell, time::Duration};
 
@@ -11,23 +11,23 @@ use crate::{
     job::TOP,
     promises::{self, records},
     trace::{self, require},
+    wait::{TIMEOUT, problem_after, until_resolved},
     world::executor::{self, now, sleep},
 };
 
-/// With no fault in its way, anything that a tiny job needs is done well within this.
-const TIMEOUT: Duration = Duration::from_secs(300);
 /// Jobs with more arithmetic than that allows may go on for this long after each commit.
 const OVERTIME: Duration = Duration::from_secs(60);
-/// How long the cluster keeps an upload that was never submitted, and a little more.
+/// This is a little longer than the cluster keeps an upload that was never submitted.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(900);
 
 impl Cluster {
-    /// Streams the job's data in.
+    /// Submits the job and streams its data in.
     pub async fn submit(&self, job: &TinyJob) -> Result<JobId> {
         self.submit_with(job, None, None).await
     }
 
-    /// `source` stands in for streamed data, and `parent` is for a warm start.
+    /// Submits the job. If `source` is given, it replaces the streamed data. `parent` is the job
+    /// that a warm start begins from.
     pub async fn submit_with(
         &self,
         job: &TinyJob,
@@ -42,7 +42,8 @@ impl Cluster {
         Ok(view.job)
     }
 
-    pub async fn look(&self, job: JobId) -> Result<JobView> {
+    /// Asks for the job's status.
+    pub async fn status(&self, job: JobId) -> Result<JobView> {
         let floor = promises::highest_epoch_shown(job);
         let view = self.client.job(job).await;
         match &view {
@@ -69,20 +70,17 @@ impl Cluster {
         Ok(epoch)
     }
 
+    /// Cancels the job, which keeps its last committed model.
     pub async fn cancel(&self, job: JobId) -> Result<()> {
         promises::give_up(job);
         let floor = promises::highest_epoch_shown(job);
         self.client.cancel(job).await.map(|view| promises::check_view(&view, floor))
     }
 
+    /// Deletes the job and its model.
     pub async fn delete(&self, job: JobId) -> Result<()> {
         promises::give_up(job);
         self.client.delete(job).await
-    }
-
-    /// A hang is a violation.
-    pub async fn eventually(&self, what: &str, mut holds: impl AsyncFnMut() -> bool) {
-        until_no(TIMEOUT, async || (!holds().await).then(|| format!("never: {what}"))).await;
     }
 
     /// Waits until every job has ended.
@@ -97,7 +95,7 @@ impl Cluster {
             Some(format!("job {} is not done", promises::unfinished_job()?))
         };
         let mut limit = TIMEOUT;
-        while is_there_still(limit, unfinished).await.is_some() {
+        while problem_after(limit, unfinished).await.is_some() {
             limit = deadline.min(last_commit.get() + OVERTIME).saturating_sub(now());
             if limit.is_zero() {
                 let job = promises::unfinished_job().expect("there was one");
@@ -116,42 +114,47 @@ impl Cluster {
             let epochs = it.job.epochs() - it.progress.committed_epoch;
             epochs * it.job.needs.footprint.layout().class_blocks()
         });
-        self.slowest_visit() * laps.sum()
+        self.slowest_stage() * laps.sum()
     }
 
-    /// The end of every test: the jobs finish, their models answer, and the disks hold just what
-    /// they should.
-    pub async fn come_to_rest(&self) {
+    /// Waits until the jobs have finished, their models answer, and the disks and etcd hold exactly
+    /// what they should. It is a violation if any of that takes too long.
+    pub async fn settle(&self) {
         let began = now();
         self.finish_jobs().await;
         trace::count(match (now() - began).as_secs() {
-            0..10 => "at rest: jobs ended within 10 s",
-            10..40 => "at rest: jobs ended within 40 s",
-            _ => "at rest: jobs took longer",
+            0..10 => "after the faults: jobs ended within 10 s",
+            10..40 => "after the faults: jobs ended within 40 s",
+            _ => "after the faults: jobs took longer",
         });
-        self.hear_from_every_job().await;
-        until_no(TIMEOUT, async || promises::untidy_copy(false).or_else(promises::untidy_record))
-            .await;
+        self.await_answers().await;
+        until_resolved(TIMEOUT, async || {
+            promises::missing_or_leaked_copy(false).or_else(promises::leaked_record)
+        })
+        .await;
     }
 
-    pub(crate) async fn hear_from_every_job(&self) {
+    /// Waits until every job has answered a request for its status and a query.
+    pub(crate) async fn await_answers(&self) {
         for job in promises::job_ids() {
-            until_no(TIMEOUT, async || self.failure_to_answer(job).await).await;
+            until_resolved(TIMEOUT, async || self.failure_to_answer(job).await).await;
         }
     }
 
-    /// Waits for abandoned uploads to expire too.
-    pub async fn come_to_a_long_rest(&self) {
-        self.come_to_rest().await;
-        until_no(UPLOAD_TIMEOUT, async || promises::untidy_copy(true)).await;
-        // An idle node follows and scrubs, and its leader serves its session.
+    /// Does what [`Self::settle`] does, and also waits for abandoned uploads to expire and for
+    /// every finished task to be dropped.
+    pub async fn settle_fully(&self) {
+        self.settle().await;
+        until_resolved(UPLOAD_TIMEOUT, async || promises::missing_or_leaked_copy(true)).await;
+        // An idle node has three tasks: it follows the leader, it scrubs its disk, and the leader
+        // serves its session.
         let most = 3 * self.nodes().len() + 8;
         let tasks = async || Some(executor::tasks()).filter(|&count| count > most);
-        until_no(TIMEOUT, async || Some(format!("{} tasks still run", tasks().await?))).await;
+        until_resolved(TIMEOUT, async || Some(format!("{} tasks still run", tasks().await?))).await;
     }
 
     async fn failure_to_answer(&self, job: JobId) -> Option<String> {
-        let mut answer = self.look(job).await.map(|view| view.committed_epoch);
+        let mut answer = self.status(job).await.map(|view| view.committed_epoch);
         if answer.as_ref().is_ok_and(|&epoch| epoch > 0) {
             answer = self.query(ModelName { job, epoch: None }, Duration::ZERO).await;
         }
@@ -161,26 +164,5 @@ impl Cluster {
             .err()
             .filter(|_| !is_excused)
             .map(|error| format!("job {job} cannot answer: {error}"))
-    }
-}
-
-async fn until_no(limit: Duration, problem: impl AsyncFnMut() -> Option<String>) {
-    if let Some(problem) = is_there_still(limit, problem).await {
-        trace::violate(format_args!("hang: {problem}"));
-        std::future::pending().await
-    }
-}
-
-async fn is_there_still(
-    limit: Duration,
-    mut problem: impl AsyncFnMut() -> Option<String>,
-) -> Option<String> {
-    let began = now();
-    loop {
-        let problem = problem().await?;
-        if now() > began + limit {
-            return Some(problem);
-        }
-        sleep(Duration::from_millis(50) + (now() - began) / 8).await;
     }
 }

@@ -1,9 +1,14 @@
-//! The checks can fail: each deliberate bug is caught, as a breach of the promise that it breaks.
+//! Shows that the checks can fail. Each failpoint is a deliberate bug, and must be caught as a
+//! breach of the promise that it breaks.
 
 #![cfg(debug_assertions)]
 
 use rotamax_base::Failpoint;
-use rotamax_sim::{Run, run_seed};
+use rotamax_sim::{Run, Scenario};
+
+fn run_seed(seed: u64) -> Run {
+    Scenario::default().run(seed)
+}
 
 fn assert_caught(failpoint: Failpoint, promise: &str) {
     assert_caught_within(200, failpoint, promise);
@@ -13,7 +18,8 @@ fn assert_caught_within(seeds: u64, failpoint: Failpoint, promise: &str) {
     let run = |seed| failpoint.during(|| run_seed(seed));
     let breaks_it = |run: &Run| {
         let Some(violation) = &run.violation else { return false };
-        // Only this one breaks others too: a late transaction can turn the counter back.
+        // Only `FencingOff` may break another promise first, because a late transaction can turn
+        // the counter back.
         let is_it = violation.starts_with(promise);
         assert!(is_it || failpoint == Failpoint::FencingOff, "{violation}");
         is_it
@@ -30,7 +36,7 @@ fn fencing_off_is_caught() {
     assert_caught(Failpoint::FencingOff, "promise 3");
 }
 
-/// Few seeds fence a slice replica at the moment when it is saving.
+/// This needs more seeds, because few of them fence off a slice replica while it is saving.
 #[test]
 fn a_result_from_a_fenced_replica_is_caught() {
     assert_caught_within(3000, Failpoint::FencedReplicaKept, "promise 3");

@@ -1,13 +1,24 @@
-//! The fixed share of seeds that every run of the tests tries.
+//! Runs a fixed range of seeds of each kind of random scenario.
 
-use rotamax_sim::{run_seed, run_seed_on, run_text_seed, run_tight_seed, sweep};
+use rotamax_sim::{Data, Recipe, Run, Scenario, Sweep, sweep};
+
+fn run_seed(seed: u64) -> Run {
+    Scenario::default().run(seed)
+}
+
+/// Runs the first seeds of a scenario, and asserts that none has a violation.
+fn clean_sweep(seeds: u64, scenario: Scenario) -> Sweep {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let total = sweep(0..seeds, threads, 5, |seed| scenario.run(seed));
+    assert!(total.violations.is_empty(), "{scenario:?}\n{total}");
+    total
+}
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    let total = sweep(0..5000, threads, 5, run_seed);
-    assert!(total.violations.is_empty(), "{total}");
-    // Seeds that never reached the code that recovers would pass too.
+    let total = clean_sweep(5000, Scenario::default());
+    // Seeds that never reached the code that recovers from faults would pass too, so each kind of
+    // recovery must have happened.
     for what in [
         "rejected: a deposed leader's transaction",
         "rejected: a transfer",
@@ -30,22 +41,40 @@ fn the_first_seeds_keep_every_promise() {
 
 #[test]
 fn admitted_jobs_finish_on_the_least_disk_that_admits_them() {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    let total = sweep(0..1000, threads, 5, run_tight_seed);
-    assert!(total.violations.is_empty(), "{total}");
+    clean_sweep(1000, Scenario { tight_disks: true, ..Scenario::default() });
 }
 
 #[test]
 fn jobs_of_raw_text_keep_every_promise() {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    let total = sweep(0..1000, threads, 5, run_text_seed);
-    assert!(total.violations.is_empty(), "{total}");
+    let total = clean_sweep(1000, Scenario { data: Some(Data::Text), ..Scenario::default() });
     assert!(total.counts.get("answers: queries checked") >= Some(&500), "{total}");
 }
 
 #[test]
+fn a_scenario_can_fix_the_rows_the_recipe_and_split_laps() {
+    let kinds = [
+        (Data::Signed, "signed"),
+        (Data::Dense, "dense"),
+        (Data::Table, "table"),
+        (Data::Text, "text"),
+    ];
+    for (data, name) in kinds {
+        let any = Scenario { data: Some(data), ..Scenario::default() };
+        for (scenario, how) in [
+            (Scenario { recipe: Some(Recipe::Default), ..any }, "the default recipe"),
+            (Scenario { recipe: Some(Recipe::Exact), ..any }, "--exact"),
+            (Scenario { split_laps: true, ..any }, "split laps"),
+        ] {
+            let total = clean_sweep(40, scenario);
+            let what = format!("seeds that finished a job of: {name} rows, {how}");
+            assert!(total.counts.get(&what) >= Some(&25), "too few {what} in\n{total}");
+        }
+    }
+}
+
+#[test]
 fn a_thousand_nodes_keep_every_promise() {
-    run_seed_on(1000, 0).assert_clean();
+    Scenario { nodes: Some(1000), ..Scenario::default() }.run(0).assert_clean();
 }
 
 #[test]

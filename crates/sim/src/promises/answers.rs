@@ -4,16 +4,18 @@ use rotamax_base::Digest;
 use rotamax_model::Partial;
 use rotamax_wire::{JobId, JobView};
 
-use super::{JobRecords, LEDGER, Ledger};
+use super::{CHECKER, Checker, JobRecords};
 use crate::trace::{self, require};
 
-/// Taken before a request is sent. Its answer may show no less.
+/// Returns the highest epoch of the job that any client has been shown. Call it before sending a
+/// request, because the answer must not show an earlier epoch.
 pub(crate) fn highest_epoch_shown(job: JobId) -> u32 {
-    LEDGER.with_borrow(|ledger| ledger.shown.get(&job).copied().unwrap_or(0))
+    CHECKER.with_borrow(|checker| checker.shown.get(&job).copied().unwrap_or(0))
 }
 
-impl Ledger {
-    /// Promises 1 and 4: what is shown has been committed, and is not older than `floor`.
+impl Checker {
+    /// Checks promises 1 and 4 for an epoch that a client is shown: it has been committed, and it
+    /// is not older than `floor`. Returns the job's records.
     fn show(&mut self, job: JobId, epoch: u32, floor: u32) -> Option<&JobRecords> {
         let shown = self.shown.entry(job).or_default();
         *shown = epoch.max(*shown);
@@ -31,11 +33,12 @@ impl Ledger {
     }
 }
 
+/// Checks that a job's status shows the reference's fingerprints and losses.
 pub(crate) fn check_view(view: &JobView, floor: u32) {
     let (job, epoch) = (view.job, view.committed_epoch);
     trace::count("answers: views checked");
-    LEDGER.with_borrow_mut(|ledger| {
-        let Some(records) = ledger.show(job, epoch, floor) else { return };
+    CHECKER.with_borrow_mut(|checker| {
+        let Some(records) = checker.show(job, epoch, floor) else { return };
         let oracles = records.job.oracles.iter().take(epoch as usize);
         let epochs = view.epochs.iter().map(|epoch| (epoch.fingerprint, epoch.loss));
         require!(
@@ -46,6 +49,7 @@ pub(crate) fn check_view(view: &JobView, floor: u32) {
     });
 }
 
+/// Checks that a query was answered exactly as the reference's model of that epoch answers it.
 pub(crate) fn check_answers(
     job: JobId,
     (epoch, fingerprint): (u32, Digest),
@@ -53,8 +57,8 @@ pub(crate) fn check_answers(
     answers: &[Partial],
 ) {
     trace::count("answers: queries checked");
-    LEDGER.with_borrow_mut(|ledger| {
-        let oracle = ledger.show(job, epoch, floor).and_then(|records| records.job.oracle(epoch));
+    CHECKER.with_borrow_mut(|checker| {
+        let oracle = checker.show(job, epoch, floor).and_then(|records| records.job.oracle(epoch));
         require!(
             oracle.is_some_and(
                 |oracle| oracle.fingerprint == fingerprint && oracle.answers == answers

@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 
 use rotamax_wire::{JobId, SavedBlock};
 
-use super::LEDGER;
+use super::CHECKER;
 use crate::trace::require;
 
-/// By what a result is of, such as "class block 3 part 1": its digest and its writer's fencing token.
+/// The digest of each accepted result and its writer's fencing token, by the result's name, such as
+/// "class block 3 part 1".
 type Accepted = BTreeMap<String, (String, String)>;
 
 /// What the leaders have logged.
@@ -47,11 +48,11 @@ impl Decisions {
     }
 }
 
-/// The node `leader` has logged this line. Returns `None` if the line is not a decision.
+/// Checks a line that the node `leader` has logged. Returns `None` if the line is not a decision.
 pub(crate) fn see_log_line(leader: &str, line: &str) -> Option<()> {
     let words = Vec::from_iter(line.split(' ').map(|word| word.trim_end_matches([':', ','])));
-    LEDGER.with_borrow_mut(|ledger| {
-        let decisions = &mut ledger.decisions;
+    CHECKER.with_borrow_mut(|checker| {
+        let decisions = &mut checker.decisions;
         if let [node, "is", "down"] = words[..] {
             decisions.replicas.retain(|key, replica| key.0 != leader || replica != node);
         }
@@ -106,7 +107,8 @@ pub(crate) fn see_log_line(leader: &str, line: &str) -> Option<()> {
                 let parts = format!("{name} part ");
                 run.retain(|other, _| !other.starts_with(&parts));
                 run.insert(name, result);
-                if let (["class", "block", index], Some(records)) = (piece, ledger.jobs.get(&job)) {
+                if let (["class", "block", index], Some(records)) = (piece, checker.jobs.get(&job))
+                {
                     let oracle = records.job.oracle(epoch).zip(index.parse::<usize>().ok());
                     let oracle = oracle.map(|(oracle, index)| oracle.blocks[index].to_string());
                     require!(oracle.as_deref() == Some(*digest), "promise 2: {what} is wrong");

@@ -1,12 +1,13 @@
-//! The checker. It sees what an auditor with perfect sight would: every change to etcd, every file
-//! on every disk, every order and report, the leader's log, and every answer to a client. It never
-//! looks inside a node.
+//! The checker of the five promises.
+//!
+//! It sees every change to etcd, every file on every disk, every command and report, the leader's
+//! log, and every answer to a client. It never looks inside a node.
 
 mod answers;
-mod at_rest;
 mod decisions;
 mod recovery;
 mod sessions;
+mod settled;
 mod transactions;
 
 use std::{
@@ -16,30 +17,47 @@ use std::{
 };
 
 pub(crate) use answers::{check_answers, check_view, highest_epoch_shown};
-pub(crate) use at_rest::{unfinished_job, untidy_copy, untidy_record};
 pub(crate) use decisions::see_log_line;
-pub(crate) use recovery::{check_recovery, checkpoint, keeps_checkpoints};
 use rotamax_base::Digest;
 use rotamax_wire::{
     JobId, NormalizerShard, Object, SavedBlock,
     record::{DataRecord, Progress},
 };
-pub(crate) use sessions::{see_command, see_report};
-pub(crate) use transactions::check_transaction;
+pub(crate) use settled::{leaked_record, missing_or_leaked_copy, unfinished_job};
 
-use crate::{TinyJob, trace::require, world::disk};
+use crate::{
+    JobPlan, TinyJob,
+    trace::require,
+    world::{Observer, disk},
+};
+
+/// The checks that the world calls.
+pub(crate) const OBSERVER: Observer = Observer {
+    removal: check_removal,
+    transaction: transactions::check_transaction,
+    keeps_checkpoints: recovery::keeps_checkpoints,
+    checkpoint: recovery::checkpoint,
+    recovery: recovery::check_recovery,
+    command: sessions::see_command,
+    report: sessions::see_report,
+};
 
 /// What etcd holds about one job.
 #[derive(Clone)]
 pub struct JobRecords {
     pub(crate) job: Rc<TinyJob>,
+    /// The files that were uploaded with the submission.
     pub uploads: Vec<Object>,
     parent: Vec<Object>,
+    /// The committed-epoch counter, and whether the job has been admitted, cancelled or has failed.
     pub progress: Progress,
+    /// The stored data set, once ingest has ended.
     pub data: Option<DataRecord>,
-    /// By epoch and page.
+    /// The saved class blocks, by epoch and page.
     pages: BTreeMap<(u32, u32), Vec<SavedBlock>>,
+    /// The normalizer shards, by epoch.
     pub normalizers: BTreeMap<u32, Vec<NormalizerShard>>,
+    /// The object that holds the job's schedule, once it has been made.
     pub schedule: Option<Object>,
     /// The replicas of each slice, in the order in which class blocks visit them.
     pub slices: Vec<Vec<usize>>,
@@ -48,16 +66,18 @@ pub struct JobRecords {
 }
 
 impl JobRecords {
+    /// Returns whether the job still has epochs to train.
     pub fn is_active(&self) -> bool {
         let Progress { committed_epoch, cancelled, failure, .. } = &self.progress;
         !cancelled && failure.is_none() && *committed_epoch < self.job.epochs()
     }
 
+    /// Returns the saved class blocks of an epoch, in order.
     pub fn blocks(&self, epoch: u32) -> impl Iterator<Item = &SavedBlock> {
         self.pages.range((epoch, 0)..=(epoch, u32::MAX)).flat_map(|(_, page)| page)
     }
 
-    /// What it is trained from, and cannot make again.
+    /// Returns the objects that the job is trained from, which it cannot compute again.
     pub fn inputs(&self) -> Vec<Object> {
         let mut inputs = self.parent.clone();
         match &self.data {
@@ -68,7 +88,7 @@ impl JobRecords {
         inputs
     }
 
-    /// Every object that the cluster must keep for it.
+    /// Returns every object that the cluster must keep for the job.
     pub fn kept(&self) -> Vec<Object> {
         let last = self.progress.committed_epoch;
         let epochs = if self.job.plan.keep_epochs { 1..=last } else { last..=last };
@@ -79,15 +99,16 @@ impl JobRecords {
         kept
     }
 
-    /// Faults have destroyed every copy of some input, so it may fail, or be beyond repair.
+    /// Returns whether faults have destroyed every copy of some input. If so, the job may fail.
     pub(crate) fn has_lost_input(&self) -> bool {
         self.inputs().iter().any(|object| disk::was_lost(object.digest))
     }
 }
 
+/// Everything that the checker remembers of a run.
 #[derive(Default)]
-struct Ledger {
-    /// A submission's name is its index here.
+struct Checker {
+    /// The jobs that tests have prepared. A submission's name is its job's index in this list.
     expected: Vec<Rc<TinyJob>>,
     jobs: BTreeMap<JobId, JobRecords>,
     deleted: BTreeMap<JobId, JobRecords>,
@@ -100,39 +121,54 @@ struct Ledger {
 }
 
 thread_local! {
-    static LEDGER: RefCell<Ledger> = RefCell::default();
+    static CHECKER: RefCell<Checker> = RefCell::default();
 }
 
 pub(crate) fn reset() {
-    LEDGER.take();
+    CHECKER.take();
     recovery::reset();
 }
 
-pub(crate) fn expect(job: impl FnOnce(String) -> TinyJob) -> Rc<TinyJob> {
-    LEDGER.with_borrow_mut(|ledger| {
-        let job = Rc::new(job(ledger.expected.len().to_string()));
-        ledger.expected.push(job.clone());
-        job
-    })
+impl JobPlan {
+    /// Trains the reference, and tells the checker to compare the job with it.
+    pub fn prepare(self) -> Rc<TinyJob> {
+        self.prepare_with_parent(None)
+    }
+
+    /// Does the same for a warm start from the final model of `parent`.
+    pub fn prepare_from(self, parent: &TinyJob) -> Rc<TinyJob> {
+        self.prepare_with_parent(Some(parent))
+    }
+
+    fn prepare_with_parent(self, parent: Option<&TinyJob>) -> Rc<TinyJob> {
+        CHECKER.with_borrow_mut(|checker| {
+            let name = checker.expected.len().to_string();
+            let job = Rc::new(self.train(name, parent).expect("the job is a valid one"));
+            checker.expected.push(job.clone());
+            job
+        })
+    }
 }
 
+/// Tells the checker that a user has asked to cancel or delete the job.
 pub(crate) fn give_up(job: JobId) {
-    LEDGER.with_borrow_mut(|ledger| ledger.given_up.insert(job));
+    CHECKER.with_borrow_mut(|checker| checker.given_up.insert(job));
 }
 
+/// Returns what etcd now holds about a job, or `None` if it has no such job.
 pub fn records(job: JobId) -> Option<JobRecords> {
-    LEDGER.with_borrow(|ledger| ledger.jobs.get(&job).cloned())
+    CHECKER.with_borrow(|checker| checker.jobs.get(&job).cloned())
 }
 
 pub(crate) fn job_ids() -> Vec<JobId> {
-    LEDGER.with_borrow(|ledger| ledger.jobs.keys().copied().collect())
+    CHECKER.with_borrow(|checker| checker.jobs.keys().copied().collect())
 }
 
-/// Promise 1, after the commit: no clean-up takes a copy that is one of the last two. Returns
-/// whether any job needs the object.
-pub(crate) fn check_removal(node: usize, digest: Digest) -> bool {
+/// Checks promise 1 when a node removes a copy: an object that a job needs must remain on two
+/// machines. Returns whether any job needs the object.
+fn check_removal(node: usize, digest: Digest) -> bool {
     let needs_it = |(_, records): &(&JobId, &JobRecords)| records.needed.contains(&digest);
-    let job = LEDGER.with_borrow(|ledger| Some(*ledger.jobs.iter().find(needs_it)?.0));
+    let job = CHECKER.with_borrow(|checker| Some(*checker.jobs.iter().find(needs_it)?.0));
     let Some(job) = job else { return false };
     let hosts = disk::hosts_to_credit(digest, 0);
     require!(

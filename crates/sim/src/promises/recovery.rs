@@ -8,20 +8,21 @@ use std::{cell::RefCell, collections::BTreeMap};
 
 use rotamax_wire::JobId;
 
-use super::{JobRecords, LEDGER};
-use crate::trace::{self, require};
-
-/// etcd's records, by key.
-pub(crate) type State = BTreeMap<String, Vec<u8>>;
+use super::{CHECKER, JobRecords};
+use crate::{
+    trace::{self, require},
+    world::Records,
+};
 
 struct Checkpoint {
-    state: State,
+    state: Records,
     jobs: BTreeMap<JobId, JobRecords>,
     deleted: BTreeMap<JobId, JobRecords>,
 }
 
 thread_local! {
-    /// By the number of changes. Empty unless the test has said that etcd may be lost.
+    /// The checkpoints, by the number of changes that led to each. They are kept only once a test
+    /// has taken a snapshot of etcd.
     static CHECKPOINTS: RefCell<BTreeMap<u64, Checkpoint>> = RefCell::default();
 }
 
@@ -29,29 +30,31 @@ pub(super) fn reset() {
     CHECKPOINTS.take();
 }
 
-pub(crate) fn keeps_checkpoints() -> bool {
+pub(super) fn keeps_checkpoints() -> bool {
     CHECKPOINTS.with_borrow(|all| !all.is_empty())
 }
 
-/// These are the records after this many changes.
-pub(crate) fn checkpoint(changes: u64, state: State) {
-    let (jobs, deleted) = LEDGER.with_borrow(|it| (it.jobs.clone(), it.deleted.clone()));
+/// Remembers that etcd held `state` after this many changes.
+pub(super) fn checkpoint(changes: u64, state: Records) {
+    let (jobs, deleted) = CHECKER.with_borrow(|it| (it.jobs.clone(), it.deleted.clone()));
     CHECKPOINTS.with_borrow_mut(|all| all.insert(changes, Checkpoint { state, jobs, deleted }));
 }
 
-/// A recovery has ended, and says that these are the records after this many changes.
-pub(crate) fn check_recovery(changes: u64, state: State) {
+/// Checks a finished recovery, which claims that etcd held `state` after this many changes.
+pub(super) fn check_recovery(changes: u64, state: Records) {
     trace::count("recoveries of etcd");
     let mut later = CHECKPOINTS.with_borrow_mut(|all| all.split_off(&changes));
     let Some(then) = later.remove(&changes) else {
-        return trace::violate(format_args!("etcd was recovered to change {changes}, long past"));
+        return trace::violate(format_args!(
+            "etcd was recovered to change {changes}, which is not a recent state"
+        ));
     };
     if !later.is_empty() {
         trace::count("recoveries of etcd that left out unseen changes");
     }
     require!(then.state == state, "the recovered records are not those of change {changes}");
-    LEDGER.with_borrow_mut(|ledger| {
-        for (job, &shown) in &ledger.shown {
+    CHECKER.with_borrow_mut(|checker| {
+        for (job, &shown) in &checker.shown {
             let records = then.jobs.get(job).or(then.deleted.get(job));
             let counter = records.map(|it| it.progress.committed_epoch);
             require!(
@@ -59,7 +62,7 @@ pub(crate) fn check_recovery(changes: u64, state: State) {
                 "promise 1: job {job} was shown at epoch {shown}, and recovered at {counter:?}"
             );
         }
-        (ledger.jobs, ledger.deleted) = (then.jobs, then.deleted);
+        (checker.jobs, checker.deleted) = (then.jobs, then.deleted);
     });
     checkpoint(changes, state);
 }

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_wire::{Command, FencingToken, Object, Outcome, Report, SavedBlock};
 
-use super::LEDGER;
-use crate::Moment;
+use super::CHECKER;
+use crate::Trigger;
 
 /// What the workers have reported under tokens that were live at the time.
 #[derive(Default)]
@@ -25,21 +25,21 @@ impl Writers {
     }
 }
 
-/// The leader is sending this order.
-pub(crate) fn see_command(command: Command) {
+/// Notes a command that the leader is sending.
+pub(super) fn see_command(command: Command) {
     if let Command::Release(token) = command {
-        LEDGER.with_borrow_mut(|ledger| ledger.writers.released.insert(token));
+        CHECKER.with_borrow_mut(|checker| checker.writers.released.insert(token));
     }
 }
 
-/// A worker is sending this report to the node `leader`.
-pub(crate) fn see_report(leader: usize, report: Report) {
+/// Notes a report that a worker is sending to the node `leader`.
+pub(super) fn see_report(leader: usize, report: Report) {
     if let Report::Finished(token, Ok(Outcome::Saved(objects))) = report {
-        LEDGER.with_borrow_mut(|ledger| {
-            if !ledger.writers.released.contains(&token) {
-                ledger.writers.saved.insert(token, objects);
+        CHECKER.with_borrow_mut(|checker| {
+            if !checker.writers.released.contains(&token) {
+                checker.writers.saved.insert(token, objects);
             }
         });
-        Moment::BeforeAccept.announce(leader);
+        Trigger::BeforeAccept.fire(leader);
     }
 }

@@ -12,17 +12,18 @@ use rotamax_wire::{
 };
 use serde::de::DeserializeOwned;
 
-use super::{JobRecords, LEDGER, Ledger, decisions::Decisions, sessions::Writers};
+use super::{CHECKER, Checker, JobRecords, decisions::Decisions, sessions::Writers};
 use crate::{
-    Moment,
+    TinyJob, Trigger,
     trace::{self, require},
     world::disk,
 };
 
 type Changes = Vec<(JobKey, Option<Vec<u8>>)>;
 
-/// `term` is the sender's, if it is the leader. Writes that change nothing are left out.
-pub(crate) fn check_transaction(
+/// Checks a transaction that `node` sent. `term` is that node's term, if it is the leader.
+/// `changes` leaves out the writes that change nothing.
+pub(super) fn check_transaction(
     node: usize,
     term: Option<Term>,
     changes: Vec<(Key, Option<Vec<u8>>)>,
@@ -37,7 +38,7 @@ pub(crate) fn check_transaction(
     }
     let Some(term) = term else { return };
     for (id, changes) in by_job {
-        LEDGER.with_borrow_mut(|ledger| Step { id, node, term }.apply(ledger, &changes));
+        CHECKER.with_borrow_mut(|checker| Step { id, node, term }.apply(checker, &changes));
     }
 }
 
@@ -63,6 +64,16 @@ fn take_placement(records: &mut JobRecords, placement: PlacementRecord) {
     }
 }
 
+/// Counts this run as one in which such a job was trained to its end.
+fn count_coverage(job: &TinyJob) {
+    let data = job.plan.values.name();
+    let recipe = if job.plan.exact { "--exact" } else { "the default recipe" };
+    trace::count_once(format!("seeds that finished a job of: {data} rows, {recipe}"));
+    if job.has_split_laps {
+        trace::count_once(format!("seeds that finished a job of: {data} rows, split laps"));
+    }
+}
+
 /// One transaction's effect on one job.
 struct Step {
     id: JobId,
@@ -71,18 +82,18 @@ struct Step {
 }
 
 impl Step {
-    fn apply(&self, ledger: &mut Ledger, changes: &Changes) {
+    fn apply(&self, checker: &mut Checker, changes: &Changes) {
         let id = self.id;
         if let Some(submission) = written(changes, JobKey::Submission) {
-            self.submit(ledger, submission);
+            self.submit(checker, submission);
         }
-        let given_up = ledger.given_up.contains(&id);
-        let Some(records) = ledger.jobs.get_mut(&id) else { return };
+        let given_up = checker.given_up.contains(&id);
+        let Some(records) = checker.jobs.get_mut(&id) else { return };
         let progress: Option<Progress> = written(changes, JobKey::Progress);
         self.take_writes(records, changes);
         if let Some(progress) = progress {
             require!(given_up || !progress.cancelled, "job {id} was cancelled unasked");
-            self.check_progress(records, &progress, changes, &ledger.writers, &ledger.decisions);
+            self.check_progress(records, &progress, changes, &checker.writers, &checker.decisions);
             records.progress = progress;
         }
         for (key, _) in changes.iter().filter(|(_, value)| value.is_none()) {
@@ -95,18 +106,18 @@ impl Step {
         records.needed = records.kept().iter().map(|object| object.digest).collect();
         if changes.contains(&(JobKey::Submission, None)) {
             trace::count("jobs: deleted");
-            ledger.deleted.extend(ledger.jobs.remove_entry(&id));
+            checker.deleted.extend(checker.jobs.remove_entry(&id));
         }
     }
 
-    fn submit(&self, ledger: &mut Ledger, submission: Submission) {
+    fn submit(&self, checker: &mut Checker, submission: Submission) {
         let id = self.id;
-        let is_new = !ledger.jobs.contains_key(&id) && !ledger.deleted.contains_key(&id);
+        let is_new = !checker.jobs.contains_key(&id) && !checker.deleted.contains_key(&id);
         require!(is_new, "the number {id} was given to a second job");
         let index: usize = submission.name.and_then(|name| name.parse().ok()).expect("it is ours");
-        let mut earlier = ledger.jobs.iter().chain(&ledger.deleted);
+        let mut earlier = checker.jobs.iter().chain(&checker.deleted);
         if let Some((other, _)) =
-            earlier.find(|(_, it)| Rc::ptr_eq(&it.job, &ledger.expected[index]))
+            earlier.find(|(_, it)| Rc::ptr_eq(&it.job, &checker.expected[index]))
         {
             trace::violate(format_args!("one submission made job {other}, and then job {id}"));
         }
@@ -115,7 +126,7 @@ impl Step {
             _ => Vec::new(),
         };
         let records = JobRecords {
-            job: ledger.expected[index].clone(),
+            job: checker.expected[index].clone(),
             uploads,
             parent: Vec::new(),
             progress: Progress::default(),
@@ -127,9 +138,9 @@ impl Step {
             needed: BTreeSet::new(),
         };
         self.check_saved(&records, "its submission", records.uploads.iter().copied());
-        ledger.jobs.insert(id, records);
+        checker.jobs.insert(id, records);
         trace::count("jobs: submitted");
-        Moment::Submitted.announce(self.node);
+        Trigger::Submitted.fire(self.node);
     }
 
     fn take_writes(&self, records: &mut JobRecords, changes: &Changes) {
@@ -221,7 +232,10 @@ impl Step {
         if let (None, Some(error)) = (&old.failure, &new.failure) {
             let refused = error.kind == ErrorKind::NoCapacity && old.shape.is_none();
             let has_lost_input = error.kind == ErrorKind::NotFound && records.has_lost_input();
-            require!(refused || has_lost_input, "job {id} failed for no good reason: {error}");
+            require!(
+                refused || has_lost_input,
+                "job {id} failed, though nothing that it needs was lost: {error}"
+            );
             trace::count(if refused { "jobs: refused" } else { "jobs: failed, data destroyed" });
         }
     }
@@ -251,10 +265,12 @@ impl Step {
         }
         if epoch == records.job.epochs() {
             trace::count("jobs: done");
+            count_coverage(&records.job);
         }
-        Moment::AfterCommit.announce(self.node);
+        Trigger::AfterCommit.fire(self.node);
     }
 
+    /// Checks promise 1: each of the objects is fsynced on as many machines as the job asked for.
     fn check_saved(&self, records: &JobRecords, what: &str, objects: impl Iterator<Item = Object>) {
         for Object { digest, .. } in objects {
             let hosts = disk::hosts_to_credit(digest, self.term);

@@ -1,11 +1,11 @@
-//! A whole run drawn from a seed: a cluster, its users and its faults, and then a demand that
-//! everything come right.
+//! Random scenarios. A seed draws a cluster, its users and its faults. Once the faults are over,
+//! every job must finish and everything that was lost must be repaired.
 //!
 //! Each seed uses only some kinds of fault. With all of them at once, the harshest would hide the
 //! rest.
 
-mod shapes;
-mod trouble;
+mod fault_schedule;
+mod generate;
 mod workload;
 
 use std::time::Duration;
@@ -19,107 +19,141 @@ use crate::{
     world,
 };
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum ScenarioKind {
-    /// Nothing goes wrong, so nothing may be refused or go unanswered.
-    Calm,
-    /// The cluster is too small for the job, which it must refuse.
-    TooSmall,
-    /// One fault that is not mended until the jobs have finished in spite of it.
-    Lasting,
-    /// Many faults, which then all heal.
-    Storm,
+/// The choices of a scenario that are fixed. The seed makes all the others.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Scenario {
+    /// The size of the cluster. By default it is from 2 to 60 nodes, and usually small
+    #[arg(long, value_parser = clap::value_parser!(u32).range(2..))]
+    pub nodes: Option<u32>,
+    /// Give every cluster the least disk that admission accepts, and jobs that fill it
+    #[arg(long)]
+    pub tight_disks: bool,
+    /// The rows of every job. By default they are counts, signed, dense or out of scale
+    #[arg(long)]
+    pub data: Option<Data>,
+    /// The recipe of every job. By default one job in five has --exact
+    #[arg(long)]
+    pub recipe: Option<Recipe>,
+    /// Give every job the default recipe, and classes so heavy that their laps are split
+    #[arg(long, conflicts_with = "recipe")]
+    pub split_laps: bool,
 }
 
-pub fn run_seed(seed: u64) -> Run {
-    simulate(seed, async {
-        let nodes = match below(200) {
-            0 => within(17..=60),
-            1..=20 => within(7..=16),
-            _ => within(2..=6),
-        };
-        play(nodes as usize, Jobs::Usual).await
-    })
-}
-
-pub fn run_seed_on(nodes: usize, seed: u64) -> Run {
-    simulate(seed, play(nodes, Jobs::Usual))
-}
-
-/// Disks that only just fit, of more kinds than the few ordinary seeds with such disks have.
-pub fn run_tight_seed(seed: u64) -> Run {
-    simulate(seed, async { play(pick(&[2, 2, 3, 3, 4, 5, 6, 10]), Jobs::Bulky).await })
-}
-
-/// Jobs of raw text, which take steps of ingest that numbered features do not.
-pub fn run_text_seed(seed: u64) -> Run {
-    simulate(seed, async { play(pick(&[2, 3, 3, 4, 5, 6, 12]), Jobs::Text).await })
-}
-
-/// The kind of jobs that a seed draws.
-#[derive(Clone, Copy, PartialEq)]
-enum Jobs {
-    Usual,
-    /// They always get the least disk that admits them.
-    Bulky,
+/// The kind of rows that a scenario's jobs have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Data {
+    /// Sparse rows of small positive numbers
+    Counts,
+    /// Sparse rows in which half of the numbers are negative
+    Signed,
+    /// Rows that have a number in every column
+    Dense,
+    /// Sparse rows with one column that is far larger than the others
+    OutOfScale,
+    /// A CSV table with a text, a category and a number in each row
+    Table,
+    /// Raw text, whose features are chosen from the data
     Text,
 }
 
-async fn play(nodes: usize, kind: Jobs) {
-    let always_tight = kind == Jobs::Bulky;
+/// The arithmetic that a scenario's jobs use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Recipe {
+    /// What a job has without --exact
+    Default,
+    /// What a job has with --exact
+    Exact,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum ScenarioKind {
+    /// Nothing goes wrong, so nothing may be refused or go unanswered.
+    NoFaults,
+    /// The cluster is too small for the job, which it must refuse.
+    TooSmall,
+    /// One fault is not healed until the jobs have finished in spite of it.
+    OneLastingFault,
+    /// Many faults are injected, and then all are healed.
+    ManyFaults,
+}
+
+impl Scenario {
+    /// Runs the scenario that this seed draws.
+    pub fn run(self, seed: u64) -> Run {
+        simulate(seed, play(self))
+    }
+
+    fn draw_node_count(self) -> usize {
+        match self.nodes {
+            Some(nodes) => nodes as usize,
+            None if self.tight_disks => pick(&[2, 2, 3, 3, 4, 5, 6, 10]),
+            None if self.data == Some(Data::Text) => pick(&[2, 3, 3, 4, 5, 6, 12]),
+            None => match below(200) {
+                0 => within(17..=60) as usize,
+                1..=20 => within(7..=16) as usize,
+                _ => within(2..=6) as usize,
+            },
+        }
+    }
+}
+
+async fn play(scenario: Scenario) {
+    let (nodes, always_tight) = (scenario.draw_node_count(), scenario.tight_disks);
     let hosts = if chance(0.25) { within(2..=nodes as u32) as usize } else { nodes };
-    let scenario_kind = match below(100) {
-        0..=2 => ScenarioKind::Calm,
-        3..=13 if always_tight => ScenarioKind::Calm,
+    let kind = match below(100) {
+        0..=2 => ScenarioKind::NoFaults,
+        3..=13 if always_tight => ScenarioKind::NoFaults,
         3 => ScenarioKind::TooSmall,
-        4..=13 if hosts > 3 => ScenarioKind::Lasting,
-        _ => ScenarioKind::Storm,
+        4..=13 if hosts > 3 => ScenarioKind::OneLastingFault,
+        _ => ScenarioKind::ManyFaults,
     };
     let has_tight_disks = always_tight
-        || (matches!(scenario_kind, ScenarioKind::Calm | ScenarioKind::Storm) && chance(0.05));
-    let mut jobs = match kind {
-        Jobs::Usual => shapes::draw_jobs(nodes, hosts, has_tight_disks),
-        Jobs::Bulky => shapes::draw_bulky_jobs(nodes, hosts),
-        Jobs::Text => shapes::draw_text_jobs(nodes, hosts),
-    };
-    let mut plans = shapes::draw_nodes(nodes, hosts);
-    if scenario_kind == ScenarioKind::TooSmall {
+        || (matches!(kind, ScenarioKind::NoFaults | ScenarioKind::ManyFaults) && chance(0.05));
+    let mut jobs = generate::draw_jobs(scenario, nodes as u32, hosts, has_tight_disks);
+    let mut plans = generate::draw_nodes(nodes, hosts);
+    if kind == ScenarioKind::TooSmall {
         jobs.truncate(1);
-        shapes::starve(&mut plans, &jobs[0]);
+        generate::make_too_small(&mut plans, &jobs[0]);
     } else if chance(0.7) {
-        shapes::squeeze_memory(
+        generate::squeeze_memory(
             &mut plans,
             &jobs,
-            if scenario_kind == ScenarioKind::Lasting { 2 } else { 0 },
+            if kind == ScenarioKind::OneLastingFault { 2 } else { 0 },
         );
     }
     let has_shared_folder = !has_tight_disks || chance(0.5);
     if has_tight_disks {
         let sizes: &[u64] = if always_tight && chance(0.3) { &[1, 2, 5] } else { &[1] };
-        shapes::squeeze_disks(&mut plans, &jobs, sizes, has_shared_folder);
+        generate::squeeze_disks(&mut plans, &jobs, sizes, has_shared_folder);
     }
     world::set_latency(Duration::from_millis(pick(&[1, 5, 40])));
     jobs.iter().for_each(|job| trace::note(format_args!("{:?}", job.plan)));
-    plans.iter().for_each(|plan| trace::note(format_args!("{scenario_kind:?}: {plan:?}")));
+    plans.iter().for_each(|plan| trace::note(format_args!("{kind:?}: {plan:?}")));
     let cluster = Cluster::start(plans).await;
-    let workload =
-        Workload::new(&cluster, jobs, scenario_kind == ScenarioKind::Calm, has_shared_folder);
-    match scenario_kind {
-        ScenarioKind::Calm | ScenarioKind::TooSmall => workload.run().await,
-        ScenarioKind::Lasting => trouble::outlast(&cluster, workload.run()).await,
-        ScenarioKind::Storm => futures::join!(workload.run(), trouble::storm(&cluster)).0,
+    let workload = Workload::new(&cluster, jobs, kind == ScenarioKind::NoFaults, has_shared_folder);
+    match kind {
+        ScenarioKind::NoFaults | ScenarioKind::TooSmall => workload.run().await,
+        ScenarioKind::OneLastingFault => {
+            fault_schedule::one_lasting_fault(&cluster, workload.run()).await
+        }
+        ScenarioKind::ManyFaults => {
+            futures::join!(workload.run(), fault_schedule::many_faults(&cluster)).0
+        }
     }
     if chance(0.005) {
-        cluster.come_to_a_long_rest().await
+        cluster.settle_fully().await
     } else {
-        cluster.come_to_rest().await
+        cluster.settle().await
     }
-    match scenario_kind {
-        ScenarioKind::Calm => {
+    match kind {
+        ScenarioKind::NoFaults => {
             require!(count_of("jobs: refused") == 0, "a job that fits was refused")
         }
         ScenarioKind::TooSmall => {
-            require!(count_of("jobs: admitted") == 0, "promise 5: the job cannot fit")
+            require!(
+                count_of("jobs: admitted") == 0,
+                "promise 5: a job that cannot fit was admitted"
+            )
         }
         _ => {}
     }

@@ -1,4 +1,4 @@
-//! Users who submit, watch, query, cancel and delete.
+//! The users of a random scenario, who submit, watch, query, cancel and delete jobs.
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
@@ -16,10 +16,11 @@ use crate::{
     trace::{self, require},
 };
 
+/// Some jobs, each of which has a user who submits and follows it.
 pub struct Workload {
     cluster: Cluster,
     jobs: Vec<Rc<TinyJob>>,
-    is_calm: bool,
+    is_fault_free: bool,
     may_share: bool,
     /// Real files, for the jobs whose nodes read their data for themselves.
     folders: RefCell<Vec<TempDir>>,
@@ -30,8 +31,19 @@ fn find_job(is_it: impl Fn(&JobRecords) -> bool) -> Option<JobId> {
 }
 
 impl Workload {
-    pub fn new(cluster: &Cluster, jobs: Vec<Rc<TinyJob>>, is_calm: bool, may_share: bool) -> Self {
-        Self { cluster: cluster.clone(), jobs, is_calm, may_share, folders: RefCell::default() }
+    pub fn new(
+        cluster: &Cluster,
+        jobs: Vec<Rc<TinyJob>>,
+        is_fault_free: bool,
+        may_share: bool,
+    ) -> Self {
+        Self {
+            cluster: cluster.clone(),
+            jobs,
+            is_fault_free,
+            may_share,
+            folders: RefCell::default(),
+        }
     }
 
     pub async fn run(&self) {
@@ -57,7 +69,7 @@ impl Workload {
         submitted.map_err(|error| self.decline("submissions that failed", &error)).ok()
     }
 
-    /// A warm start begins from the first job, if that is done soon.
+    /// Waits up to 20 s for the first job to finish, so that a warm start can begin from it.
     async fn await_parent(&self) -> Option<JobId> {
         let first = &self.jobs[0];
         for _ in 0..40 {
@@ -71,6 +83,7 @@ impl Workload {
         None
     }
 
+    /// Writes the job's files to a real folder, from which the nodes read them.
     fn share(&self, job: &TinyJob) -> Source {
         let folder = TempDir::new().expect("there is a temporary folder");
         for (name, text) in &job.parts {
@@ -81,20 +94,24 @@ impl Workload {
         Source::Shared(vec![path])
     }
 
-    /// Under faults any request may fail. It is the answers that are checked.
+    /// Counts a failed request. Under faults any request may fail, but without faults none may.
     fn decline(&self, what: &'static str, error: &Error) {
         trace::note(format_args!("{what}: {error}"));
         trace::count(what);
-        require!(!self.is_calm || error.kind == ErrorKind::NotFound, "without faults: {error}");
+        require!(
+            !self.is_fault_free || error.kind == ErrorKind::NotFound,
+            "without faults: {error}"
+        );
     }
 
+    /// Asks for the job's status and queries it a few times, and sometimes cancels or deletes it.
     async fn follow(&self, job: JobId, epochs: u32) {
         let (cluster, gap) = (&self.cluster, Duration::from_millis(pick(&[200, 2000, 5000])));
         for _ in 0..below(8) {
             sleep(random::up_to(gap)).await;
             let name = ModelName { job, epoch: chance(0.3).then(|| within(1..=epochs)) };
             let asked = match chance(0.4) {
-                true => cluster.look(job).await.map(drop),
+                true => cluster.status(job).await.map(drop),
                 false => cluster.query(name, random::up_to(gap)).await.map(drop),
             };
             asked.unwrap_or_else(|error| self.decline("answers: declined", &error));

@@ -1,4 +1,5 @@
-//! Disks that keep only what was fsynced, and a record of what faults have destroyed on them.
+//! Simulated disks, which are sure to keep only what was fsynced, and a record of the copies that
+//! faults have destroyed.
 
 use std::{
     cell::RefCell,
@@ -12,16 +13,16 @@ use rotamax_runtime::{Disk, NewFile, OpenFile};
 use rotamax_wire::{Durability, StoredCopy, Term};
 use rotamax_worker::CopyFile;
 
-use super::{FaultRates, etcd};
-use crate::{Moment, promises, random, trace};
+use super::{FaultRates, etcd, observer};
+use crate::{Trigger, random, trace};
 
 /// One name of a file.
 #[derive(Clone)]
 struct File {
-    /// The same for all the names of one file.
+    /// All the names of one file have the same inode.
     inode: u64,
     bytes: Arc<Vec<u8>>,
-    /// What its name says that it is, and the part of the file that is its own.
+    /// The copy that the name describes, if any, and the part of the file that holds that copy.
     copy: Option<StoredCopy>,
     range: Range<u64>,
     fsynced: bool,
@@ -49,9 +50,9 @@ pub struct Image(BTreeMap<String, File>, BTreeMap<u64, Vec<Range<u64>>>);
 struct Drive {
     host: usize,
     files: Image,
-    /// A removal is not fsynced, so a power loss may undo it until the folder next is.
+    /// Removals that a power loss may undo, because the folder has not been fsynced since.
     unsynced_removals: Vec<(String, File)>,
-    /// Nor is a hole, so a power loss may put these back as they were.
+    /// The inode of each punched hole that a power loss may undo.
     unsynced_holes: Vec<u64>,
     write_error: Option<ErrorKind>,
 }
@@ -59,8 +60,11 @@ struct Drive {
 /// An fsynced copy.
 #[derive(Clone, Copy)]
 pub struct Saved {
+    /// The node whose disk has the copy.
     pub node: usize,
+    /// That node's machine.
     pub host: usize,
+    /// Whether a fault has flipped a bit in it.
     pub damaged: bool,
 }
 
@@ -90,6 +94,7 @@ pub(crate) fn install(host: usize) {
     DISKS.with_borrow_mut(|disks| disks.drives.push(Drive { host, ..Drive::default() }));
 }
 
+/// Returns every fsynced copy of an object, including the damaged ones.
 pub fn saved_copies(digest: Digest) -> Vec<Saved> {
     let prefix = digest.to_string();
     let mut found = Vec::new();
@@ -107,8 +112,8 @@ pub fn saved_copies(digest: Digest) -> Vec<Saved> {
     found
 }
 
-/// The hosts that have it fsynced, and those that did until a fault destroyed their copy behind the
-/// back of the leader of `term`.
+/// Counts the machines that have the object fsynced. A copy that a fault destroyed during `term` or
+/// later still counts, because the leader of that term may not know of the loss.
 pub(crate) fn hosts_to_credit(digest: Digest, term: Term) -> usize {
     let mut hosts: BTreeSet<usize> = saved_copies(digest).iter().map(|copy| copy.host).collect();
     DISKS.with_borrow(|disks| {
@@ -122,7 +127,7 @@ pub(crate) fn was_lost(digest: Digest) -> bool {
     DISKS.with_borrow(|disks| disks.lost.contains(&digest))
 }
 
-/// Every copy on every disk, with its node.
+/// Returns every copy on every disk, with its node.
 pub fn all_copies() -> Vec<(usize, StoredCopy)> {
     DISKS.with_borrow(|disks| {
         let drives = disks.drives.iter().enumerate();
@@ -133,7 +138,7 @@ pub fn all_copies() -> Vec<(usize, StoredCopy)> {
     })
 }
 
-/// Describes a part of a pack that no name refers to, and that still takes disk.
+/// Describes a part of a pack that still takes disk although no name refers to it, if there is one.
 pub(crate) fn untrimmed_pack() -> Option<String> {
     let untrimmed = |(node, drive): (usize, &Drive)| {
         let Image(files, holes) = &drive.files;
@@ -165,6 +170,7 @@ fn note_destroyed(node: usize, file: &File) {
     note_if_lost(digest);
 }
 
+/// Takes a snapshot of a node's disk, which [`replace`] can put back.
 pub fn image(node: usize) -> Image {
     with(node, |drive| drive.files.clone())
 }
@@ -178,7 +184,7 @@ pub fn replace(node: usize, image: Image) {
     old.0.values().for_each(|file| note_destroyed(node, file));
 }
 
-/// Each file that was not fsynced is lost, torn or left whole.
+/// Each file that was not fsynced is lost, cut short or left whole, at random.
 pub(crate) fn lose_power(node: usize) {
     with(node, |drive| {
         drive.files.0.retain(|_, file| file.fsynced || random::chance(0.5));
@@ -209,7 +215,7 @@ pub fn flip_bit(node: usize, digest: Digest) {
     note_if_lost(digest);
 }
 
-/// The files of the node's replica of etcd's records.
+/// Returns the names of the files in which a node keeps its replica of etcd's records.
 pub fn record_files(node: usize) -> Vec<String> {
     let is_replica = |name: &&String| name.starts_with("records.");
     with(node, |drive| drive.files.0.keys().filter(is_replica).cloned().collect())
@@ -224,7 +230,8 @@ pub fn flip_bit_in(node: usize, name: &str) {
     });
 }
 
-/// `NoCapacity` is a disk that something other than the node has filled. `None` mends it.
+/// Makes every write to a node's disk fail with this kind of error, or with `None` heals the disk.
+/// `NoCapacity` stands for a disk that another program has filled.
 pub fn fail_writes(node: usize, kind: Option<ErrorKind>) {
     with(node, |drive| drive.write_error = kind);
 }
@@ -257,10 +264,10 @@ impl Disk for Folder {
         match file.saved_digest() {
             Some(_) if file.damaged => note_destroyed(self.0, &file),
             Some(digest) => {
-                if promises::check_removal(self.0, digest) {
+                if (observer().removal)(self.0, digest) {
                     note_if_lost(digest);
                 }
-                Moment::Removed.announce(self.0);
+                Trigger::Removed.fire(self.0);
             }
             None => {}
         }
@@ -268,7 +275,7 @@ impl Disk for Folder {
         Ok(())
     }
 
-    /// One disk in eight does not.
+    /// One disk in eight does not support packs, so that both ways of storing copies are tested.
     fn supports_packs(&self) -> bool {
         self.0 % 8 != 7
     }
@@ -362,9 +369,9 @@ fn add_name(node: usize, name: String, file: File) {
     });
     let is_first = |copy: StoredCopy| saved_copies(copy.object.digest).len() == 1;
     if copy.is_some_and(|copy| copy.durability == Durability::Scratch) {
-        Moment::ScratchWritten.announce(node);
-    } else if Moment::FirstCopy.is_awaited() && copy.is_some_and(is_first) {
-        Moment::FirstCopy.announce(node);
+        Trigger::ScratchWritten.fire(node);
+    } else if Trigger::FirstCopy.is_awaited() && copy.is_some_and(is_first) {
+        Trigger::FirstCopy.fire(node);
     }
 }
 

@@ -1,5 +1,7 @@
-//! etcd as its clients see it: one order of transactions, but answers that get lost, requests that
-//! land long after their sender gave up, and reads from the past.
+//! A simulated etcd.
+//!
+//! Transactions are applied in one order, as in the real one. But answers can be lost, a request
+//! can land long after its sender gave up, and reads outside a transaction can be stale.
 
 use std::{cell::RefCell, collections::BTreeMap, ops::Bound, time::Duration};
 
@@ -17,12 +19,13 @@ use rotamax_wire::{
 use rotamax_worker::{ALARM_KEY, LEADER_KEY, LINEAGE_KEY, STATE_PREFIX};
 
 use super::{
-    FaultRates,
+    FaultRates, Records,
     executor::{Process, now, sleep, within},
     latency,
     network::{ETCD, carries},
+    observer,
 };
-use crate::{Moment, promises, random, trace};
+use crate::{Trigger, random, trace};
 
 const TIMEOUT: Duration = Duration::from_millis(2500);
 /// The defaults of etcd's `--max-request-bytes` and `--max-txn-ops`.
@@ -53,7 +56,7 @@ struct Store {
     leases: BTreeMap<LeaseId, Lease>,
     leases_granted: LeaseId,
     outages: u32,
-    /// The next request waits this long on its way.
+    /// How long the next transaction is delayed on its way.
     hold: Option<Duration>,
     /// This node's transactions fail, though its other calls work.
     refused: Option<usize>,
@@ -69,19 +72,19 @@ pub(super) fn reset() {
     STORE.set(Store { revision: 1, ..Store::default() });
 }
 
-/// The present revision, in a form that can be compared with terms.
+/// Returns the present revision, in a form that can be compared with terms.
 pub(super) fn revision() -> u64 {
     STORE.with_borrow(|store| store.term_at(store.revision))
 }
 
-/// The node that holds the leader's key, and its term.
+/// Returns the node that holds the leader's key, and its term.
 pub fn leader() -> Option<(usize, Term)> {
     STORE.with_borrow(|store| {
         store.keys.get(LEADER_KEY).map(|key| (key.creator.node, key.created_at))
     })
 }
 
-/// The keys of the leader's state.
+/// Returns the keys of all the leader's records.
 pub fn record_keys() -> Vec<Key> {
     STORE.with_borrow(|store| store.keys.keys().filter_map(|key| record_key(key)).collect())
 }
@@ -94,16 +97,17 @@ pub struct Snapshot {
     leases: Vec<(LeaseId, Duration)>,
 }
 
-/// Call it before etcd is restored or erased: the checker then starts to keep what it will need.
+/// Takes a snapshot. A test must call this before it restores or erases etcd, because only from
+/// then on does the checker keep the states that it compares a recovery with.
 pub fn snapshot() -> Snapshot {
     STORE.with_borrow(|store| {
-        promises::checkpoint(store.position.map_or(0, LogPosition::changes), store.state());
+        (observer().checkpoint)(store.position.map_or(0, LogPosition::changes), store.state());
         let leases = store.leases.iter().map(|(&id, lease)| (id, lease.ttl)).collect();
         Snapshot { revision: store.revision, keys: store.keys.clone(), leases }
     })
 }
 
-/// Every member is restored from the snapshot. Requests on their way reach the restored etcd.
+/// Restores every member from the snapshot. Requests that are on their way reach the restored etcd.
 pub fn restore(Snapshot { revision, keys, leases }: Snapshot) {
     trace::note(format_args!("FAULT etcd goes back to revision {revision}"));
     STORE.with_borrow_mut(|store| {
@@ -117,7 +121,7 @@ pub fn restore(Snapshot { revision, keys, leases }: Snapshot) {
     });
 }
 
-/// Every member loses its disk.
+/// Empties etcd, as if every member had lost its disk.
 pub fn erase() {
     restore(Snapshot { revision: 1, keys: BTreeMap::new(), leases: Vec::new() });
 }
@@ -127,7 +131,7 @@ pub fn forge_lineage(json: &[u8]) {
     STORE.with_borrow_mut(|store| store.keys.get_mut(LINEAGE_KEY).unwrap().value = json.to_vec());
 }
 
-/// From now on, every transaction of this node gets an error.
+/// Makes every later transaction of this node fail. `None` ends that.
 pub fn refuse_transactions_of(node: Option<usize>) {
     STORE.with_borrow_mut(|store| store.refused = node);
 }
@@ -137,7 +141,8 @@ pub fn hold_next(delay: Duration) {
     STORE.with_borrow_mut(|store| store.hold = Some(delay));
 }
 
-/// etcd has no quorum for this long. When it has one again, it renews every lease.
+/// Leaves etcd without a quorum for this long. Afterwards it renews every lease, as the real one
+/// does.
 pub async fn outage(duration: Duration) {
     STORE.with_borrow_mut(|store| store.outages += 1);
     sleep(duration).await;
@@ -175,11 +180,12 @@ impl Store {
         self.position.map_or(revision, |position| position.term_at(revision))
     }
 
-    fn state(&self) -> BTreeMap<String, Vec<u8>> {
+    fn state(&self) -> Records {
         self.read(STATE_PREFIX, 0).into_iter().map(|found| (found.key, found.value)).collect()
     }
 
-    /// Gives the checker a transaction. A recovery is checked as a whole, when it removes the alarm.
+    /// Shows a transaction to the observer. A recovery is shown as a whole, when it removes the
+    /// alarm.
     fn check(&mut self, node: usize, term: Option<Term>, changes: Vec<Write>, had_alarm: bool) {
         let lineage =
             self.keys.get(LINEAGE_KEY).and_then(|it| RecordLineage::from_json(&it.value).ok());
@@ -187,19 +193,20 @@ impl Store {
         if had_alarm {
             if !self.keys.contains_key(ALARM_KEY) {
                 self.position = position;
-                promises::check_recovery(position.map_or(0, LogPosition::changes), self.state());
+                (observer().recovery)(position.map_or(0, LogPosition::changes), self.state());
             }
             return;
         }
-        promises::check_transaction(node, term.map(|term| self.term_at(term)), changes);
-        // After a loss, a leader may write a little before it meets a node that knows more.
+        (observer().transaction)(node, term.map(|term| self.term_at(term)), changes);
+        // After etcd has lost records, a leader may write a few changes before it meets a node that
+        // knows of later ones. Those changes are not part of the records' history.
         let follows = |new: &LogPosition| {
             self.position.is_none_or(|old| old.cluster() == new.cluster() && old < *new)
         };
         if let Some(position) = position.filter(follows) {
             self.position = Some(position);
-            if promises::keeps_checkpoints() {
-                promises::checkpoint(position.changes(), self.state());
+            if (observer().keeps_checkpoints)() {
+                (observer().checkpoint)(position.changes(), self.state());
             }
         }
     }
@@ -212,7 +219,7 @@ impl Store {
         self.keys.extend(entry.map(|entry| (key, entry)));
     }
 
-    /// The keys under `prefix`, as they were before the last `changes` of `past`.
+    /// Returns the keys under `prefix`, as they were before the last `changes` entries of `past`.
     fn read(&self, prefix: &str, changes: usize) -> Vec<KeyValue> {
         let keys = self.keys.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
         let keys = keys.take_while(|(key, _)| key.starts_with(prefix));
@@ -231,7 +238,8 @@ impl Store {
         self.keys.get(LEADER_KEY).filter(|key| key.creator == session).map(|key| key.created_at)
     }
 
-    /// `sent_in` is the term that `from` held when it sent this. It may have won another since.
+    /// Applies a transaction. `sent_in` is the term that `from` held when it sent it, and `from`
+    /// may have won another term since.
     fn transact(
         &mut self,
         from: Session,
@@ -273,7 +281,7 @@ impl Store {
             let value = entry.as_ref().map(|entry| &entry.value);
             if key == LEADER_KEY && value.is_some() {
                 trace::count("elections");
-                Moment::Elected.announce(from.node);
+                Trigger::Elected.fire(from.node);
             }
             if self.keys.get(&key).map(|old| &old.value) != value {
                 changes.extend(record_key(&key).map(|key| (key, value.cloned())));
@@ -310,7 +318,7 @@ impl Store {
     }
 }
 
-/// Refuses what etcd with its default settings would. No node may send such a request.
+/// Refuses a request that etcd would refuse with its default limits. Sending one is a violation.
 fn check_limits(transaction: &Transaction) -> Result<()> {
     let size = |operation: &Operation| match operation {
         Operation::Put { key, value, .. } => OPERATION_BYTES + key.len() + value.len(),
@@ -348,7 +356,8 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    /// The request travels by itself, so it may land after its sender has given up or died.
+    /// Sends a request in a task of its own, so that it can land after its sender has given up or
+    /// died.
     async fn call<T: Send + 'static>(
         self,
         is_transaction: bool,
@@ -388,7 +397,7 @@ impl Etcd for Session {
         for operation in &transaction.then {
             let Operation::Put { key, .. } = operation else { continue };
             if let Some(Key::Job(_, JobKey::Epoch(_))) = record_key(key) {
-                Moment::BeforeCommit.announce(self.node);
+                Trigger::BeforeCommit.fire(self.node);
             }
         }
         let (from, sent_in) = (*self, STORE.with_borrow(|store| store.term_of(*self)));

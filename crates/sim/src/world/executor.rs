@@ -22,15 +22,15 @@ use slab::Slab;
 
 use crate::{random, trace};
 
-/// This many steps at one instant are a loop that never waits.
+/// A run that takes this many steps without time passing is in a loop that never waits.
 const MOST_STEPS_AT_ONCE: u32 = 5_000_000;
 
-/// One life of a node, from its start to its crash.
+/// One run of a node's program, from its start to its crash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Process(usize);
 
 #[derive(Default)]
-struct Life {
+struct ProcessState {
     name: String,
     dead: bool,
     pauses: u32,
@@ -50,7 +50,7 @@ struct Task {
 struct Signal {
     slot: usize,
     process: Process,
-    /// Stays set once the task has ended, so that a late wake does nothing.
+    /// This stays set once the task has ended, so that a late wake does nothing.
     queued: AtomicBool,
 }
 
@@ -68,9 +68,10 @@ impl Wake for Signal {
 #[derive(Default)]
 struct Executor {
     now: Duration,
-    lives: Vec<Life>,
+    processes: Vec<ProcessState>,
     tasks: Slab<Task>,
-    /// The world's own tasks go first, so that an aimed fault lands on its moment.
+    /// The ready tasks of [`Process::WORLD`]. They run first, so that a fault lands exactly at its
+    /// trigger.
     urgent: VecDeque<Arc<Signal>>,
     ready: Vec<Arc<Signal>>,
     timers: BTreeMap<(Duration, u64), Waker>,
@@ -87,7 +88,7 @@ thread_local! {
     static EXECUTOR: RefCell<Executor> = RefCell::default();
 }
 
-/// Nothing may be woken or dropped inside.
+/// Borrows the executor. `work` must not wake or drop a task, because that would borrow it again.
 fn with<T>(work: impl FnOnce(&mut Executor) -> T) -> T {
     EXECUTOR.with_borrow_mut(work)
 }
@@ -100,11 +101,11 @@ impl Executor {
                 None if self.ready.is_empty() => return None,
                 None => self.ready.swap_remove(random::below(self.ready.len())),
             };
-            let life = &mut self.lives[signal.process.0];
+            let state = &mut self.processes[signal.process.0];
             let task = self.tasks.get_mut(signal.slot);
             match task.filter(|task| Arc::ptr_eq(&task.signal, &signal)) {
                 None => {}
-                Some(_) if life.pauses > 0 => life.parked.push(signal),
+                Some(_) if state.pauses > 0 => state.parked.push(signal),
                 Some(task) => {
                     self.running = signal.process.0;
                     return Some((signal, task.future.take().expect("one task runs at a time")));
@@ -126,7 +127,7 @@ pub fn run(test: impl Future<Output = ()> + 'static) -> Duration {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied());
         trace::violate(format_args!("panic: {}", text.unwrap_or("with no message")));
-        // Their destructors might meet a poisoned lock.
+        // The tasks are leaked, because their destructors might meet a poisoned lock.
         std::mem::forget(with(|executor| std::mem::take(&mut executor.tasks)));
     }
     while with(|executor| !executor.tasks.is_empty()) {
@@ -164,12 +165,15 @@ fn poll(signal: Arc<Signal>, mut future: LocalBoxFuture<'static, ()>) {
     }
 }
 
+/// Returns the simulated time since the run began.
 pub fn now() -> Duration {
     with(|executor| executor.now)
 }
 
+/// Makes timers fire only on multiples of `tick`.
+///
 /// Steps take no simulated time, so without a tick a leader would wake for each report alone. A
-/// real one finds many waiting, and the more so the larger its cluster.
+/// real leader finds many reports waiting, and more of them in a larger cluster.
 pub fn set_tick(tick: Duration) {
     with(|executor| executor.tick_nanos = tick.as_nanos() as u64);
 }
@@ -179,15 +183,16 @@ pub fn tasks() -> usize {
 }
 
 pub fn running_name() -> String {
-    with(|executor| executor.lives.get(executor.running).map(|life| life.name.clone()))
+    with(|executor| executor.processes.get(executor.running).map(|state| state.name.clone()))
         .unwrap_or_default()
 }
 
+/// Waits for this much simulated time.
 pub fn sleep(duration: Duration) -> Sleep {
     Sleep::until(now() + duration)
 }
 
-/// `None` if `work` takes longer than `limit`.
+/// Runs `work`, and gives up with `None` if it takes longer than `limit`.
 pub async fn within<T>(limit: Duration, work: impl Future<Output = T>) -> Option<T> {
     match select(std::pin::pin!(work), sleep(limit)).await {
         Either::Left((value, _)) => Some(value),
@@ -233,20 +238,26 @@ impl Drop for Sleep {
 }
 
 impl Process {
-    /// etcd, the users and the faults.
+    /// The process that runs etcd, the users and the faults. It never fails.
     pub const WORLD: Self = Self(0);
 
     pub fn new(name: String, clock_rate: f64, longest_work: Duration) -> Self {
         let clock_origin = random::up_to_seconds(100);
         with(|executor| {
-            let life = Life { name, clock_rate, clock_origin, longest_work, ..Life::default() };
-            executor.lives.push(life);
-            Self(executor.lives.len() - 1)
+            let state = ProcessState {
+                name,
+                clock_rate,
+                clock_origin,
+                longest_work,
+                ..ProcessState::default()
+            };
+            executor.processes.push(state);
+            Self(executor.processes.len() - 1)
         })
     }
 
     pub fn spawn(self, future: impl Future<Output = ()> + 'static) {
-        if with(|executor| executor.lives[self.0].dead) {
+        if with(|executor| executor.processes[self.0].dead) {
             return;
         }
         let signal = with(|executor| {
@@ -261,7 +272,7 @@ impl Process {
 
     pub fn kill(self) {
         let doomed: Vec<Task> = with(|executor| {
-            executor.lives[self.0].dead = true;
+            executor.processes[self.0].dead = true;
             let tasks = executor.tasks.iter().filter(|(_, task)| task.signal.process == self);
             let slots: Vec<usize> = tasks.map(|(slot, _)| slot).collect();
             slots.into_iter().map(|slot| executor.tasks.remove(slot)).collect()
@@ -269,16 +280,16 @@ impl Process {
         drop(doomed);
     }
 
-    /// Its clock runs on. Pauses nest.
+    /// Stops the process's tasks, but not its clock. It takes one `resume` to undo each `pause`.
     pub fn pause(self) {
-        with(|executor| executor.lives[self.0].pauses += 1);
+        with(|executor| executor.processes[self.0].pauses += 1);
     }
 
     pub fn resume(self) {
         with(|executor| {
-            let life = &mut executor.lives[self.0];
-            life.pauses = life.pauses.saturating_sub(1);
-            executor.ready.append(&mut life.parked);
+            let state = &mut executor.processes[self.0];
+            state.pauses = state.pauses.saturating_sub(1);
+            executor.ready.append(&mut state.parked);
         });
     }
 }
@@ -286,14 +297,14 @@ impl Process {
 impl Runtime for Process {
     fn now(&self) -> Duration {
         with(|executor| {
-            let (time, life) = (executor.work_began.take(), &executor.lives[self.0]);
-            let nanos = time.unwrap_or(executor.now).as_nanos() as u64 as f64 * life.clock_rate;
-            life.clock_origin + Duration::from_nanos(nanos as u64)
+            let (time, state) = (executor.work_began.take(), &executor.processes[self.0]);
+            let nanos = time.unwrap_or(executor.now).as_nanos() as u64 as f64 * state.clock_rate;
+            state.clock_origin + Duration::from_nanos(nanos as u64)
         })
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        let rate = with(|executor| executor.lives[self.0].clock_rate);
+        let rate = with(|executor| executor.processes[self.0].clock_rate);
         Box::pin(sleep(Duration::from_nanos((duration.as_secs_f64() * 1e9 / rate) as u64 + 2)))
     }
 
@@ -301,8 +312,9 @@ impl Runtime for Process {
         self.spawn(task);
     }
 
-    /// The work runs in an instant, at the end of the time that it is taken to need. Its first
-    /// look at the clock shows the start of that time, so that it can measure a node's throughput.
+    /// Runs the work in an instant, at the end of the time that it is taken to need. The first time
+    /// that the work reads the clock, it sees the start of that time, so it can measure the node's
+    /// throughput.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         let mut work = Some(work);
         self.spawn_steps(Box::new(move || {
@@ -313,7 +325,7 @@ impl Runtime for Process {
 
     fn spawn_steps(&self, mut step: Box<dyn FnMut() -> bool + Send>) {
         let (mut began, longest) =
-            with(|executor| (executor.now, executor.lives[self.0].longest_work));
+            with(|executor| (executor.now, executor.processes[self.0].longest_work));
         self.spawn(async move {
             let mut has_more = true;
             while has_more {

@@ -1,24 +1,33 @@
-//! The simulated implementations of `rotamax-runtime`'s traits, and the levers that break them.
+//! The simulated implementations of the traits of `rotamax-runtime`, and the functions that inject
+//! faults into them.
 
 pub mod disk;
 pub mod etcd;
 pub mod executor;
 pub mod network;
+mod observer;
 
 use std::{cell::Cell, time::Duration};
 
-/// Small faults that can strike any message or file. Each `f64` is a probability.
+use observer::observer;
+pub use observer::{Observer, Records};
+
+/// The probability of each small fault, which affects one message, file or request.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FaultRates {
     /// A message is held up for seconds, and other connections overtake it.
     pub stall: f64,
+    /// A connection is reset just after a message is sent on it.
     pub reset: f64,
+    /// One bit of a message is flipped.
     pub flipped_bit: f64,
-    /// All that was asked on a connection is asked again later.
+    /// Everything that a caller sent on a connection is sent again later.
     pub replay: f64,
+    /// An fsync fails.
     pub failed_fsync: f64,
     /// A transaction's answer is an error, and it may be applied at any later time.
     pub unknown_outcome: f64,
+    /// A read of etcd outside a transaction misses the last few changes.
     pub stale_peek: f64,
 }
 
@@ -28,6 +37,7 @@ thread_local! {
 }
 
 impl FaultRates {
+    /// Applies these rates from now on. The default rates end all small faults.
     pub fn begin(self) {
         FAULT_RATES.set(self);
     }
@@ -37,7 +47,7 @@ impl FaultRates {
     }
 }
 
-/// The longest that a message takes when there are no faults.
+/// Sets the longest that a message takes when there are no faults.
 pub fn set_latency(longest: Duration) {
     LATENCY.set(longest);
 }
@@ -51,7 +61,9 @@ fn latency() -> Duration {
     Duration::from_micros(20) + crate::random::up_to(longest)
 }
 
-pub fn reset() {
+/// Replaces this thread's world with an empty one, which reports to `observer`.
+pub fn reset(observer: &'static Observer) {
+    observer::set(observer);
     FaultRates::default().begin();
     set_latency(Duration::from_millis(2));
     disk::reset();

@@ -1,6 +1,7 @@
-//! Connections that behave as TCP's do: ordered, but free to stall, reset or fall silent.
+//! A simulated network. As with TCP, a connection keeps its bytes in order, but it can stall, be
+//! reset or fall silent.
 //!
-//! An end of a link is a node's number, [`CLIENTS`] or [`ETCD`].
+//! Each end of a link is a node's index, [`CLIENTS`] or [`ETCD`].
 
 use std::{
     cell::RefCell,
@@ -23,15 +24,13 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use super::{
     FaultRates,
     executor::{Process, Sleep, now, sleep},
-    latency,
+    latency, observer,
 };
-use crate::{
-    Moment,
-    promises::{see_command, see_report},
-    random, trace,
-};
+use crate::{Trigger, random, trace};
 
+/// The end of a link at which all the users are.
 pub const CLIENTS: usize = usize::MAX;
+/// The end of a link at which etcd is.
 pub const ETCD: usize = usize::MAX - 1;
 /// A machine that has a node's credentials, but runs no node.
 pub(crate) const OPERATOR: usize = usize::MAX - 2;
@@ -52,7 +51,8 @@ struct Connection {
     ends: [usize; 2],
     pipes: [Pipe; 2],
     open_sockets: u8,
-    /// It began with a greeting, so its frames are reports and not requests.
+    /// Whether it began with a request to join, so that it carries commands and reports. This is
+    /// `None` until the first bytes are sent.
     is_session: Option<bool>,
     /// For a session, what each side has sent of a frame that is not yet whole.
     unread: [Vec<u8>; 2],
@@ -60,7 +60,7 @@ struct Connection {
     recording: Option<Vec<u8>>,
 }
 
-/// Nothing gets from any of `from` to any of `to`. Both are sorted.
+/// A one-way cut: nothing gets from any of `from` to any of `to`. Both lists are sorted.
 struct Cut {
     from: Vec<usize>,
     to: Vec<usize>,
@@ -70,11 +70,11 @@ struct Cut {
 struct Net {
     listeners: BTreeMap<usize, (Process, Arc<Node>)>,
     /// Machines with no power, which do not even refuse a connection.
-    dark: BTreeSet<usize>,
+    unpowered: BTreeSet<usize>,
     connections: Slab<Connection>,
     cuts: BTreeMap<u64, Cut>,
     cuts_made: u64,
-    /// Readers behind a cut.
+    /// The readers that wait for a cut to heal.
     stalled: Vec<Waker>,
 }
 
@@ -86,7 +86,8 @@ pub(super) fn reset() {
     NET.take();
 }
 
-/// Drops the nodes while there is still a network for their sockets to leave.
+/// Drops the nodes. That must happen before the network is reset, because their sockets use it when
+/// they are dropped.
 pub(crate) fn close() {
     drop(NET.with_borrow_mut(|net| std::mem::take(&mut net.listeners)));
 }
@@ -100,7 +101,7 @@ impl Net {
 }
 
 impl Connection {
-    /// Shows the checker what one side is sending.
+    /// Shows the observer what one side is sending.
     fn watch(&mut self, side: usize, bytes: &[u8]) {
         let is_greeting = || matches!(request_in(bytes), Some((Request::Join(_), _)));
         match self.is_session {
@@ -109,10 +110,10 @@ impl Connection {
             _ => self.is_session = Some(false),
         }
         if side == 0
-            && Moment::Transfer.is_awaited()
+            && Trigger::Transfer.is_awaited()
             && matches!(request_in(bytes), Some((Request::Pull(Pull::Output(_)), _)))
         {
-            Moment::Transfer.announce(self.ends[1]);
+            Trigger::Transfer.fire(self.ends[1]);
         }
     }
 
@@ -124,8 +125,8 @@ impl Connection {
             match side {
                 0 => postcard::from_bytes(body)
                     .into_iter()
-                    .for_each(|it| see_report(self.ends[1], it)),
-                _ => postcard::from_bytes(body).into_iter().for_each(see_command),
+                    .for_each(|it| (observer().report)(self.ends[1], it)),
+                _ => postcard::from_bytes(body).into_iter().for_each(observer().command),
             }
         }
         unread.drain(..start);
@@ -148,10 +149,11 @@ pub(super) fn carries(from: usize, to: usize) -> bool {
     NET.with_borrow(|net| net.carries(from, to))
 }
 
-/// A cut, for as long as this lives.
+/// Some cut links. They heal when this is dropped.
 #[must_use = "dropping it heals the cut"]
 pub struct Partition(Vec<u64>);
 
+/// Holds up everything that any of `from` sends to any of `to`.
 pub fn cut_one_way(from: &[usize], to: &[usize]) -> Partition {
     let mut cut = Cut { from: from.to_vec(), to: to.to_vec() };
     cut.from.sort_unstable();
@@ -163,6 +165,7 @@ pub fn cut_one_way(from: &[usize], to: &[usize]) -> Partition {
     })
 }
 
+/// Cuts every link between `a` and `b`, in both directions.
 pub fn cut(a: &[usize], b: &[usize]) -> Partition {
     let mut both = cut_one_way(a, b);
     both.0.append(&mut cut_one_way(b, a).0);
@@ -194,14 +197,15 @@ pub(crate) fn address(node: usize) -> String {
 
 pub(crate) fn listen(index: usize, process: Process, node: Arc<Node>) {
     NET.with_borrow_mut(|net| {
-        net.dark.remove(&index);
+        net.unpowered.remove(&index);
         net.listeners.insert(index, (process, node))
     });
 }
 
-pub(crate) fn go_dark(index: usize) {
+/// Takes a machine off the network as a power loss does: its peers find out only much later.
+pub(crate) fn power_off(index: usize) {
     reset_connections(index, Duration::from_secs(20));
-    NET.with_borrow_mut(|net| net.dark.insert(index));
+    NET.with_borrow_mut(|net| net.unpowered.insert(index));
 }
 
 pub(crate) fn stop_listening(index: usize) {
@@ -224,7 +228,7 @@ impl Network for Interface {
         let answers = |net: &Net| {
             net.carries(self.0, server)
                 && net.carries(server, self.0)
-                && !net.dark.contains(&server)
+                && !net.unpowered.contains(&server)
         };
         while !NET.with_borrow(answers) {
             sleep(Duration::from_secs(1)).await;
@@ -252,7 +256,7 @@ fn open(caller: usize, server: usize, recording: Option<Vec<u8>>) -> Option<Sock
     Some(near)
 }
 
-/// The body of the frame that these bytes begin with, and where it ends.
+/// Returns the body of the frame that these bytes begin with, and the offset of its end.
 fn frame_in(bytes: &[u8]) -> Option<(&[u8], usize)> {
     let end = FRAME_HEADER_BYTES + u32::from_le_bytes(*bytes.first_chunk()?) as usize;
     Some((bytes.get(FRAME_HEADER_BYTES..end)?, end))
@@ -263,7 +267,7 @@ fn first_admin() -> UserCertificate {
     UserCertificate { name: "admin".to_owned(), serial, expires_at: u64::MAX }
 }
 
-/// The request that these bytes begin with, after any handshake, and where it ends.
+/// Returns the request that these bytes begin with, after any handshake, and the offset of its end.
 fn request_in(frame: &[u8]) -> Option<(Request, usize)> {
     let (body, end) = frame_in(frame)?;
     if body.starts_with(b"rotamax") {
@@ -274,7 +278,8 @@ fn request_in(frame: &[u8]) -> Option<(Request, usize)> {
 
 /// Sends a finished connection's requests again, as a retry that was long delayed would.
 async fn replay([caller, server]: [usize; 2], mut sent: Vec<u8>) {
-    // A node sends its reports only once it is welcomed, so all that can come late is its greeting.
+    // A node sends reports only after the leader has welcomed it, so only its request to join can
+    // come late.
     if let Some((Request::Join(_), length)) = request_in(&sent) {
         sent.truncate(length);
     }
@@ -321,7 +326,8 @@ impl Socket {
         });
     }
 
-    /// Reads what has arrived. Otherwise it says when to look again, if it will not be woken.
+    /// Reads what has arrived. If nothing has, the error gives the time at which to look again, or
+    /// `None` if `waker` will be woken.
     fn receive(&self, into: &mut ReadBuf, waker: &Waker) -> Result<(), Option<Duration>> {
         NET.with_borrow_mut(|net| {
             let (far, ends) = (1 - self.side, net.connections[self.connection].ends);

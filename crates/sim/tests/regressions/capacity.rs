@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use rotamax_base::ErrorKind;
 use rotamax_planner::{Needs, Taken, Verdict, admit};
-use rotamax_sim::{Moment, network, sleep};
+use rotamax_sim::{Trigger, network, sleep};
 use rotamax_wire::{Durability, Pin, Source};
 
 use crate::*;
 
-/// The smallest nodes that are enough for `needs`, as `grow` enlarges them.
+/// Enlarges every node with `grow` until admission accepts a job with these needs.
 pub fn least_nodes(
     needs: &Needs,
     mut nodes: Vec<NodePlan>,
@@ -24,6 +24,7 @@ pub fn least_nodes(
     }
 }
 
+/// Returns `count` nodes with the least memory that admission accepts.
 fn least_memory(needs: &Needs, count: usize) -> Vec<NodePlan> {
     let slice_budget = needs.footprint.least_overhead_bytes();
     let empty = NodePlan::large(count).into_iter().map(|plan| NodePlan { slice_budget, ..plan });
@@ -32,11 +33,11 @@ fn least_memory(needs: &Needs, count: usize) -> Vec<NodePlan> {
 
 #[test]
 fn a_placement_that_needs_every_node_parts_the_ends_of_a_cut_link() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let job = JobPlan { rows: 200, epochs: 8, ..JobPlan::default() }.prepare();
         let cluster = Cluster::start(least_memory(&job.needs, 5)).await;
         let job = cluster.submit(&job).await.unwrap();
-        Moment::AfterCommit.comes().await;
+        Trigger::AfterCommit.wait().await;
         let placed = replicas(job);
         assert_eq!(placed.len(), 5);
         // A node that cannot reach the leader is down, and is waited for.
@@ -61,13 +62,13 @@ fn scratch_objects() -> BTreeSet<Digest> {
 
 pub async fn assert_refused(cluster: &Cluster, job: JobId) {
     cluster.finish_jobs().await;
-    let view = cluster.look(job).await.unwrap();
+    let view = cluster.status(job).await.unwrap();
     assert_eq!((view.admitted, view.error.unwrap().kind), (false, ErrorKind::NoCapacity));
 }
 
 #[test]
 fn a_job_that_just_fits_in_memory_runs_though_its_example_blocks_are_uneven() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let job = JobPlan::default().prepare();
         let nodes = least_memory(&job.needs, 6);
         let cluster = Cluster::start(nodes).await;
@@ -81,7 +82,7 @@ fn a_job_that_just_fits_in_memory_runs_though_its_example_blocks_are_uneven() {
 
 #[test]
 fn a_job_that_just_does_not_fit_in_memory_is_refused() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let job = JobPlan::default().prepare();
         let mut nodes = least_memory(&job.needs, 6);
         nodes.iter_mut().for_each(|node| node.slice_budget -= 8);
@@ -92,7 +93,7 @@ fn a_job_that_just_does_not_fit_in_memory_is_refused() {
 
 #[test]
 fn a_job_with_no_capacity_for_its_files_beside_its_rows_is_refused() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let job = JobPlan { rows: 6000, classes: 2, parts: 60, epochs: 1, ..JobPlan::default() }
             .prepare();
         // One byte is uploaded, so that the same capacity is reserved for the steps of ingest.
@@ -105,7 +106,7 @@ fn a_job_with_no_capacity_for_its_files_beside_its_rows_is_refused() {
 
 #[test]
 fn a_node_whose_disk_is_full_can_hold_a_slice() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let job = JobPlan::default().prepare();
         let cluster = Cluster::start(least_memory(&job.needs, 3)).await;
         disk::fail_writes(2, Some(ErrorKind::NoCapacity));
@@ -115,10 +116,10 @@ fn a_node_whose_disk_is_full_can_hold_a_slice() {
 
 #[test]
 fn a_piece_is_parsed_again_elsewhere_when_its_disk_stops_taking_writes() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let plan = JobPlan { parts: 1, ..JobPlan::default() };
         let (cluster, job) = start_job(NodePlan::large(4), plan).await;
-        let parser = Moment::ScratchWritten.comes().await;
+        let parser = Trigger::ScratchWritten.wait().await;
         disk::fail_writes(parser, Some(ErrorKind::Io));
         assert_finishes(&cluster, job).await;
     });
@@ -126,7 +127,7 @@ fn a_piece_is_parsed_again_elsewhere_when_its_disk_stops_taking_writes() {
 
 #[test]
 fn a_new_leader_frees_the_uploads_of_a_job_that_has_stored_its_data() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job) = start_job(NodePlan::large(3), JobPlan::default()).await;
         let leader = cluster.leader().await;
         cluster.crash(leader);
@@ -139,20 +140,20 @@ fn a_new_leader_frees_the_uploads_of_a_job_that_has_stored_its_data() {
 
 #[test]
 fn disks_that_filled_up_while_a_node_was_away_share_their_copies_with_it() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let plan = JobPlan { classes: 48, block_width: 1, parts: 3, ..JobPlan::default() };
-        // With every epoch kept, little of its reservation is slack.
+        // When every epoch is kept, the job uses nearly all of its reservation.
         let job = JobPlan { epochs: 40, keep_epochs: true, ..plan }.prepare();
         let nodes = least_nodes(&job.needs, with_disks(3, 0), |node| node.disk_bytes += 100);
         let cluster = Cluster::start(nodes).await;
         let job = cluster.submit(&job).await.unwrap();
-        Moment::BeforeAccept.comes().await;
+        Trigger::BeforeAccept.wait().await;
         cluster.crash(2);
         let says_what_it_lacks = async || {
-            let reason = cluster.look(job).await.ok().and_then(|view| view.waiting_for);
+            let reason = cluster.status(job).await.ok().and_then(|view| view.waiting_for);
             reason.is_some_and(|reason| reason.contains("less than it needs"))
         };
-        cluster.eventually("it says what it lacks", says_what_it_lacks).await;
+        eventually("it says what it lacks", says_what_it_lacks).await;
         sleep(seconds(40)).await;
         assert!(counter(job) < 40, "two disks are too few");
         cluster.boot(2);
@@ -177,7 +178,7 @@ fn nodes_too_small_for_the_largest_example_block_are_not_counted_on() {
 
 #[test]
 fn a_job_that_waits_for_disk_keeps_no_parsed_rows_on_it() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let plan = JobPlan { classes: 48, block_width: 1, parts: 3, ..JobPlan::default() };
         let first = JobPlan { epochs: 40, ..plan.clone() }.prepare();
         let second = JobPlan { data_seed: 1, ..plan }.prepare();
@@ -185,7 +186,7 @@ fn a_job_that_waits_for_disk_keeps_no_parsed_rows_on_it() {
         nodes.iter_mut().for_each(|node| node.disk_bytes += second.needs.final_disk_bytes() / 3);
         let cluster = Cluster::start(nodes).await;
         cluster.submit(&first).await.unwrap();
-        Moment::AfterCommit.comes().await;
+        Trigger::AfterCommit.wait().await;
         let second = cluster.submit(&second).await.unwrap();
         sleep(seconds(1)).await;
         let before = scratch_objects();
@@ -199,7 +200,7 @@ fn a_job_that_waits_for_disk_keeps_no_parsed_rows_on_it() {
 
 #[test]
 fn a_job_is_given_enough_nodes_in_whatever_order_they_are_given_slices() {
-    tell(|| async {
+    on_many_seeds(|| async {
         // Its example blocks fit on the four smaller nodes, but not with the largest of them first.
         let plan = JobPlan {
             data_seed: 5683729124538818292,
@@ -247,7 +248,7 @@ fn a_job_whose_uneven_example_blocks_take_every_node_is_squeezed_when_one_is_los
             let nodes = NodePlan::large(6).into_iter().map(|it| NodePlan { slice_budget, ..it });
             let cluster = Cluster::start(nodes.collect()).await;
             let job = cluster.submit(&job).await.unwrap();
-            let leader = Moment::AfterCommit.comes().await;
+            let leader = Trigger::AfterCommit.wait().await;
             took_every_node.set(took_every_node.get() + u32::from(replicas(job).len() == 6));
             cluster.crash((leader + 1) % 6);
             assert_finishes(&cluster, job).await;

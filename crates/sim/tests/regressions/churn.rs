@@ -20,7 +20,7 @@ const LIMIT: Duration = Duration::from_secs(60);
 /// the leader, because a new leader begins ingest again.
 async fn churn(cluster: &Cluster, seed: u64) {
     let victims = &cluster.others(&[cluster.leader().await]);
-    let strike = |turn: u64| async move {
+    let inject = |turn: u64| async move {
         sleep(seconds(turn)).await;
         let bits = mix(seed << 32 | turn);
         let node = victims[(bits >> 8) as usize % victims.len()];
@@ -32,11 +32,11 @@ async fn churn(cluster: &Cluster, seed: u64) {
             cluster.pause(node, sleep(seconds(2 + bits % 3))).await;
         }
     };
-    stream::iter(0..300).for_each_concurrent(None, strike).await
+    stream::iter(0..300).for_each_concurrent(None, inject).await
 }
 
-/// Each step that assembles example blocks reads from every node that parsed. When one such node
-/// that was away failed them all, they hardly ever ended.
+/// Each step that assembles example blocks reads from every node that parsed. Ingest once hardly
+/// ever ended here, because one absent node made all of those steps fail.
 #[test]
 fn a_job_is_ingested_and_trains_while_a_node_fails_every_second() {
     for seed in 0..5 {
@@ -46,7 +46,7 @@ fn a_job_is_ingested_and_trains_while_a_node_fails_every_second() {
             let plan = JobPlan { rows: 640, parts: 160, epochs: 1, ..JobPlan::default() };
             let (cluster, job) = start_job(nodes, plan).await;
             let has_started = async || records(job).unwrap().progress.started;
-            cluster.eventually("the job is admitted", has_started).await;
+            eventually("the job is admitted", has_started).await;
 
             let began = now();
             let work = async {
@@ -55,7 +55,7 @@ fn a_job_is_ingested_and_trains_while_a_node_fails_every_second() {
                     sleep(Duration::from_millis(100)).await;
                 }
                 println!("seed {seed}: ingested in {:?}", now() - began);
-                cluster.eventually("an epoch is committed", async || counter(job) > 0).await;
+                eventually("an epoch is committed", async || counter(job) > 0).await;
             };
             let (work, churn) = (pin!(work), pin!(churn(&cluster, seed)));
             let has_trained = matches!(select(work, churn).await, Either::Left(_));

@@ -10,7 +10,7 @@ use crate::*;
 
 #[test]
 fn a_caller_with_another_version_is_told_both() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let cluster = Cluster::start(NodePlan::large(2)).await;
         let mut connection = cluster.dial(0, FormatVersion::new("", 77)).await.unwrap();
         let request = Request::Ask { client_request: ClientRequest::Jobs, passed_on_for: None };

@@ -4,19 +4,19 @@ use std::rc::Rc;
 
 use rotamax_base::ErrorKind;
 use rotamax_planner::Needs;
-use rotamax_sim::{Moment, TinyJob, count_of, network, sleep};
+use rotamax_sim::{TinyJob, Trigger, count_of, network, sleep};
 
 use crate::{
     capacity::{assert_refused, least_nodes, with_disks},
     *,
 };
 
-/// For a test that is slow to run.
-fn tell_briefly<F: Future<Output = ()> + 'static>(regression_test: fn() -> F) {
+/// Like [`on_many_seeds`], for a test that is slow to run.
+fn on_a_few_seeds<F: Future<Output = ()> + 'static>(regression_test: fn() -> F) {
     (0..4).for_each(|seed| simulate(seed, regression_test()).assert_clean());
 }
 
-/// Its weights are most of what it stores.
+/// Returns a job whose weights are most of what it stores.
 fn heavy_job() -> JobPlan {
     JobPlan {
         rows: 200,
@@ -41,11 +41,11 @@ async fn start_tightly(job: &Rc<TinyJob>, nodes: usize, extra_bytes: u64) -> (Cl
     (cluster, job)
 }
 
-async fn until_committed(cluster: &Cluster, job: JobId, epoch: u32) {
-    cluster.eventually("it commits", async || counter(job) >= epoch).await;
+async fn until_committed(job: JobId, epoch: u32) {
+    eventually("it commits", async || counter(job) >= epoch).await;
 }
 
-/// Of each size in turn, until one is refused.
+/// Trains jobs of one size until one is refused, and then does the same with smaller ones.
 async fn fill_with_small_jobs(cluster: &Cluster) {
     let mut data_seeds = 1..400;
     for rows in [2000, 200, 16] {
@@ -62,47 +62,47 @@ async fn fill_with_small_jobs(cluster: &Cluster) {
 
 #[test]
 fn a_rebuild_fits_beside_a_half_written_epoch() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job) = start_tightly(&heavy_job().prepare(), 2, 0).await;
         as_soon_as("epoch 3 is committed", async || counter(job) >= 3).await;
-        let is_half_written = async || cluster.look(job).await.unwrap().laps_done >= 60;
+        let is_half_written = async || cluster.status(job).await.unwrap().laps_done >= 60;
         as_soon_as("epoch 4 is half written", is_half_written).await;
-        // The next slice replica to open the epoch would read them.
+        // The next slice replica to open the epoch would read these normalizers.
         let normalizers = records(job).unwrap().normalizers;
         let shards = normalizers[&2].iter().chain(&normalizers[&3]);
         shards.for_each(|shard| damage_every_copy(shard.object.digest));
         assert_finishes(&cluster, job).await;
-        cluster.come_to_rest().await;
+        cluster.settle().await;
         assert!(count_of("recovered: rebuilds begun") >= 3);
     });
 }
 
-/// Seed 203636 waited for ever for capacity to rebuild in.
+/// A rebuild once waited for ever for the disk that it needed.
 #[test]
 fn a_finished_job_is_rebuilt_though_later_jobs_have_taken_all_that_they_could() {
-    tell_briefly(|| async {
+    on_a_few_seeds(|| async {
         // A dense model comes near to its reservation, so that few jobs are needed to fill the rest.
         let job = JobPlan { rows: 300, classes: 300, own_features: 6, exact: true, ..heavy_job() }
             .prepare();
         let (cluster, first) = start_tightly(&job, 2, 0).await;
         assert_finishes(&cluster, first).await;
         fill_with_small_jobs(&cluster).await;
-        // That takes all of epochs 2 and 3 at once, beside the model.
+        // The rebuild will need all of epochs 2 and 3 at once, beside the model.
         let nodes = cluster.client.cluster().await.unwrap().nodes;
         let free: u64 = nodes.iter().map(|it| it.spec.disk_bytes - it.stored_bytes).sum();
         assert!(free < 4 * job.model_bytes, "it has capacity for two copies of both");
         damage_every_copy(records(first).unwrap().normalizers[&3][0].object.digest);
-        cluster.come_to_rest().await;
+        cluster.settle().await;
         assert!(count_of("recovered: rebuilds begun") >= 3);
     });
 }
 
 #[test]
 fn a_job_is_refused_if_its_files_would_wait_in_the_capacity_of_one_that_runs() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let first = JobPlan { epochs: 8, ..heavy_job() }.prepare();
         let (cluster, first) = start_tightly(&first, 2, 0).await;
-        until_committed(&cluster, first, 1).await;
+        until_committed(first, 1).await;
         // It would fit beside the first job's model, but not beside its next epoch too.
         let second = JobPlan { rows: 400, classes: 2, parts: 8, epochs: 1, ..JobPlan::default() };
         assert_refused(&cluster, cluster.submit(&second.prepare()).await.unwrap()).await;
@@ -110,10 +110,10 @@ fn a_job_is_refused_if_its_files_would_wait_in_the_capacity_of_one_that_runs() {
     });
 }
 
-/// Seed 300678 of the tight disks had such an upload refused.
+/// Such an upload was once refused.
 #[test]
 fn an_upload_that_fits_waits_while_readers_of_old_epochs_fill_the_disks() {
-    tell_briefly(|| async {
+    on_a_few_seeds(|| async {
         let first = JobPlan { exact: true, epochs: 8, ..heavy_job() }.prepare();
         let second = JobPlan { rows: 400, classes: 2, parts: 1, epochs: 1, ..JobPlan::default() };
         let second = second.prepare();
@@ -130,7 +130,7 @@ fn an_upload_that_fits_waits_while_readers_of_old_epochs_fill_the_disks() {
 
 #[test]
 fn a_rebuild_and_a_running_job_take_turns_in_the_capacity_for_one() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let second = JobPlan { data_seed: 1, epochs: 8, ..heavy_job() }.prepare();
         let first = heavy_job().prepare();
         let (cluster, first) = start_tightly(&first, 2, second.needs.final_disk_bytes() / 2).await;
@@ -140,13 +140,13 @@ fn a_rebuild_and_a_running_job_take_turns_in_the_capacity_for_one() {
             sleep(seconds(1)).await;
         }
         assert_finishes(&cluster, cluster.submit(&second).await.unwrap()).await;
-        cluster.come_to_rest().await;
+        cluster.settle().await;
     });
 }
 
 #[test]
 fn two_rebuilds_take_turns_in_the_capacity_for_one() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let [first, second] =
             [0, 1].map(|data_seed| JobPlan { data_seed, ..heavy_job() }.prepare());
         let (cluster, first) = start_tightly(&first, 2, second.needs.final_disk_bytes() / 2).await;
@@ -157,7 +157,7 @@ fn two_rebuilds_take_turns_in_the_capacity_for_one() {
         for job in [first, second] {
             damage_every_copy(records(job).unwrap().normalizers[&4][0].object.digest);
         }
-        cluster.come_to_rest().await;
+        cluster.settle().await;
         assert_eq!(count_of("recovered: full disks, by starting over"), 0);
     });
 }
@@ -184,11 +184,11 @@ fn a_job_whose_weights_outgrow_their_reservation_fails_and_says_so() {
 
 #[test]
 fn a_piece_is_parsed_though_the_only_disks_that_have_it_are_full() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let cluster = Cluster::start(NodePlan::large(4)).await;
         let job = JobPlan { parts: 1, ..JobPlan::default() }.prepare();
         let fill = async {
-            Moment::Submitted.comes().await;
+            Trigger::Submitted.wait().await;
             disk::all_copies()
                 .iter()
                 .for_each(|it| disk::fail_writes(it.0, Some(ErrorKind::NoCapacity)));
@@ -200,10 +200,10 @@ fn a_piece_is_parsed_though_the_only_disks_that_have_it_are_full() {
 
 #[test]
 fn a_job_that_is_not_yet_admitted_outlasts_the_failing_disk_of_the_only_node_that_is_up() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let cluster = Cluster::start(NodePlan::large(2)).await;
         let fail = async {
-            let leader = Moment::Submitted.comes().await;
+            let leader = Trigger::Submitted.wait().await;
             cluster.crash(1 - leader);
             disk::fail_writes(leader, Some(ErrorKind::Io));
             sleep(seconds(30)).await;
@@ -218,10 +218,10 @@ fn a_job_that_is_not_yet_admitted_outlasts_the_failing_disk_of_the_only_node_tha
 
 #[test]
 fn a_job_that_is_outlasting_failing_disks_does_not_fail_for_a_broken_connection() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let cluster = Cluster::start(NodePlan::large(4)).await;
         let fail = async {
-            let leader = Moment::Submitted.comes().await;
+            let leader = Trigger::Submitted.wait().await;
             let down = cluster.others(&[leader])[0];
             let up = cluster.others(&[down]);
             cluster.crash(down);

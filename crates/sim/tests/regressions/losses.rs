@@ -1,9 +1,9 @@
-//! Every copy of something is destroyed.
+//! Faults that destroy every copy of an object.
 
 use std::collections::BTreeSet;
 
 use rotamax_base::ErrorKind;
-use rotamax_sim::{Moment, count_of, sleep};
+use rotamax_sim::{Trigger, count_of, sleep};
 use rotamax_wire::{ClientRequest, Durability, Pin};
 
 use crate::*;
@@ -18,35 +18,35 @@ fn an_example_block_of(job: JobId) -> Digest {
 
 #[test]
 fn a_lost_block_is_not_guessed_at_and_is_rebuilt_to_the_same_hash() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job) = finished_job(4).await;
         let block = a_block_of(job);
         damage_every_copy(block);
         assert_eq!(query(&cluster, job).await.unwrap_err().kind, ErrorKind::Unavailable);
         assert_eq!(counter(job), 3);
-        cluster.come_to_rest().await;
+        cluster.settle().await;
         assert_eq!(disk::saved_copies(block).len(), 2);
     });
 }
 
 #[test]
 fn lost_normalizers_are_rebuilt() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job) = finished_job(4).await;
         damage_every_copy(records(job).unwrap().normalizers[&2][0].object.digest);
-        cluster.come_to_rest().await;
+        cluster.settle().await;
         assert_eq!(count_of("recovered: rebuilds begun"), 2, "epoch 2 needs epoch 1's weights");
     });
 }
 
 #[test]
 fn a_job_that_cannot_be_rebuilt_fails_and_names_what_is_gone() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job) = finished_job(4).await;
         damage_every_copy(a_block_of(job));
         damage_every_copy(an_example_block_of(job));
         sleep(seconds(60)).await;
-        let view = cluster.look(job).await.unwrap();
+        let view = cluster.status(job).await.unwrap();
         assert!(view.error.unwrap().message.contains("every copy of example block 2"));
         assert_eq!(view.committed_epoch, 3);
     });
@@ -54,7 +54,7 @@ fn a_job_that_cannot_be_rebuilt_fails_and_names_what_is_gone() {
 
 #[test]
 fn a_job_that_fails_halfway_through_a_rebuild_frees_the_old_epochs() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job) = finished_job(4).await;
         damage_every_copy(a_block_of(job));
         query(&cluster, job).await.unwrap_err();
@@ -62,50 +62,50 @@ fn a_job_that_fails_halfway_through_a_rebuild_frees_the_old_epochs() {
             sleep(Duration::from_millis(1)).await;
         }
         damage_every_copy(an_example_block_of(job));
-        // Or it would finish with the example block that it has in memory.
+        // Without a restart, it would finish with the example block that it has in memory.
         cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
         cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
-        cluster.eventually("it fails", async || count_of("jobs: failed, data destroyed") > 0).await;
-        cluster.come_to_rest().await;
+        eventually("it fails", async || count_of("jobs: failed, data destroyed") > 0).await;
+        cluster.settle().await;
     });
 }
 
 #[test]
 fn a_job_waits_for_the_machines_that_had_its_data_until_they_are_forgotten() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job) = start_job(small_nodes(6), JobPlan::default()).await;
-        Moment::AfterCommit.comes().await;
+        Trigger::AfterCommit.wait().await;
         let replicas = disk::saved_copies(an_example_block_of(job));
         cluster.nodes().into_iter().for_each(|node| cluster.lose_power(node));
         let gone: Vec<usize> = replicas.iter().map(|copy| copy.node).collect();
         gone.iter().for_each(|&node| disk::replace(node, disk::Image::default()));
         cluster.others(&gone).into_iter().for_each(|node| cluster.boot(node));
         sleep(seconds(60)).await;
-        let view = cluster.look(job).await.unwrap();
+        let view = cluster.status(job).await.unwrap();
         assert!(view.error.is_none() && view.waiting_for.unwrap().contains("node that is down"));
         for node in gone {
             cluster.client.ask(ClientRequest::Forget(format!("node{node}").into())).await.unwrap();
         }
-        cluster.come_to_rest().await;
-        assert_eq!(cluster.look(job).await.unwrap().error.unwrap().kind, ErrorKind::NotFound);
+        cluster.settle().await;
+        assert_eq!(cluster.status(job).await.unwrap().error.unwrap().kind, ErrorKind::NotFound);
     });
 }
 
 #[test]
 fn a_catalogue_that_is_lost_while_every_node_assembles_is_made_again() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let plan = JobPlan { rows: 700, ..JobPlan::default() };
         let (cluster, job) = start_job(NodePlan::large(2), plan).await;
-        // The catalogue and its stats are the first things that a step saves for good.
+        // The catalogue and its statistics are the first objects that ingest saves with an fsync.
         let mut saved: BTreeSet<Digest> = BTreeSet::new();
         while saved.len() < 2 {
-            Moment::FirstCopy.comes().await;
+            Trigger::FirstCopy.wait().await;
             let copies = disk::all_copies().into_iter().map(|(_, copy)| copy);
             let made = copies.filter(|copy| !matches!(copy.pin, Pin::Upload(_)));
             let made = made.filter(|copy| copy.durability == Durability::Fsynced);
             saved.extend(made.map(|copy| copy.object.digest));
         }
-        Moment::FirstCopy.comes().await;
+        Trigger::FirstCopy.wait().await;
         saved.into_iter().for_each(damage_every_copy);
         assert_finishes(&cluster, job).await;
     });

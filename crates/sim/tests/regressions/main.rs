@@ -1,5 +1,8 @@
-//! Faults aimed by hand. The checker watches every step of each test, so a test says only what is
-//! particular to it.
+//! Regression tests, each of which injects chosen faults at chosen points.
+//!
+//! The checker watches every step of every test, so a test asserts only what is particular to it. A
+//! test should reach its situation by construction, and should assert that it did, because any
+//! change to the leader or the worker changes the order of events in a seed.
 
 mod capacity;
 mod churn;
@@ -18,11 +21,11 @@ use std::{collections::BTreeSet, time::Duration};
 
 use rotamax_base::Digest;
 use rotamax_client::ModelName;
-use rotamax_sim::{Cluster, JobPlan, NodePlan, disk, now, records, simulate, sleep};
+use rotamax_sim::{Cluster, JobPlan, NodePlan, disk, eventually, now, records, simulate, sleep};
 use rotamax_wire::{BlockRun, JobId};
 
-/// A test must hold however its tasks happen to interleave, so it is told on several seeds.
-fn tell<F: Future<Output = ()> + 'static>(regression_test: fn() -> F) {
+/// Runs a test on 20 seeds, because it must hold however its tasks happen to interleave.
+fn on_many_seeds<F: Future<Output = ()> + 'static>(regression_test: fn() -> F) {
     for seed in 0..20 {
         println!("seed {seed}");
         simulate(seed, regression_test()).assert_clean();
@@ -33,13 +36,13 @@ fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
-/// Nodes of which each can hold half of the default job's data.
+/// Returns nodes that can each hold half of the default job's data.
 fn small_nodes(count: usize) -> Vec<NodePlan> {
     nodes_for_slices(count, &JobPlan::default(), 2)
 }
 
-/// Nodes with the least memory in which `slices` of them can hold the job's data, and nearly one
-/// example block more, since those are uneven.
+/// Returns nodes with the least memory in which `slices` of them can hold the job's data. Each has
+/// nearly one example block more, because example blocks differ in size.
 fn nodes_for_slices(count: usize, plan: &JobPlan, slices: u32) -> Vec<NodePlan> {
     let job = plan.clone().prepare();
     let footprint = &job.needs.footprint;
@@ -50,7 +53,7 @@ fn nodes_for_slices(count: usize, plan: &JobPlan, slices: u32) -> Vec<NodePlan> 
     NodePlan::large(count).into_iter().map(|plan| NodePlan { slice_budget, ..plan }).collect()
 }
 
-/// The nodes that hold the job's slices, in the order of the slices.
+/// Returns the nodes that hold the job's slices, in the order of the slices.
 fn replicas(job: JobId) -> Vec<usize> {
     let mut seen = BTreeSet::new();
     records(job).unwrap().slices.concat().into_iter().filter(|&node| seen.insert(node)).collect()
@@ -64,12 +67,12 @@ async fn start_job(nodes: Vec<NodePlan>, plan: JobPlan) -> (Cluster, JobId) {
 
 async fn finished_job(nodes: usize) -> (Cluster, JobId) {
     let (cluster, job) = start_job(NodePlan::large(nodes), JobPlan::default()).await;
-    cluster.come_to_rest().await;
+    cluster.settle().await;
     (cluster, job)
 }
 
-/// Looks every millisecond, for a test whose fault must not miss its moment. `eventually` looks
-/// less and less often.
+/// Waits until `holds` returns true, and asks it every millisecond. `eventually` asks less
+/// and less often, so it can miss a state that is soon over.
 async fn as_soon_as(what: &str, mut holds: impl AsyncFnMut() -> bool) {
     let began = now();
     while !holds().await {
@@ -84,7 +87,7 @@ fn counter(job: JobId) -> u32 {
 
 async fn assert_finishes(cluster: &Cluster, job: JobId) {
     cluster.finish_jobs().await;
-    let view = cluster.look(job).await.unwrap();
+    let view = cluster.status(job).await.unwrap();
     assert_eq!((view.committed_epoch, view.error), (view.planned_epochs, None));
 }
 

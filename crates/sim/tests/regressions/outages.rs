@@ -5,7 +5,7 @@ use rotamax_wire::{Durability, Object, Pin, Request};
 
 use crate::*;
 
-/// Whether `node` goes ahead with a transfer that is said to come from `sender`.
+/// Returns whether `node` goes ahead with a transfer that is said to come from `sender`.
 async fn accepts_a_write(cluster: &Cluster, node: usize, sender: usize) -> bool {
     let sender = Some(NodePlan::large(1)[0].spec(sender).peer);
     let (object, durability) = (Object::of(b"never sent"), Durability::Scratch);
@@ -37,7 +37,7 @@ fn transfers_with_a_silent_peer_fail_at_once_until_it_is_back() {
     }
 }
 
-/// A job of many short epochs in four slices, once it has committed a few.
+/// Starts a job of many short epochs in four slices, and waits until it has committed a few.
 async fn job_under_way(nodes: usize) -> (Cluster, JobId) {
     let plan = JobPlan { rows: 200, classes: 40, block_width: 1, epochs: 60, ..JobPlan::default() };
     let quick = |node| NodePlan { longest_work: Duration::from_millis(2), ..node };
@@ -88,7 +88,7 @@ fn a_cut_link_that_only_saves_use_is_not_waited_for_in_every_epoch() {
             [0, 2, 3].into_iter().for_each(|node| nodes[node].slice_budget = 0);
             let cluster = Cluster::start(nodes).await;
             (1..4).for_each(|node| cluster.crash(node));
-            cluster.eventually("a small node leads", async || cluster.leader().await == 0).await;
+            eventually("a small node leads", async || cluster.leader().await == 0).await;
             (1..4).for_each(|node| cluster.boot(node));
             sleep(seconds(5)).await;
             let plan = JobPlan { rows: 400, classes: 48, epochs: 40, ..JobPlan::default() };

@@ -1,15 +1,15 @@
-//! Nodes that die, sleep or are cut off while they own something.
+//! Nodes that die, are paused or are cut off while they own some work.
 
-use rotamax_sim::{JobPlan, Moment, count_of, etcd, network, records, sleep};
+use rotamax_sim::{JobPlan, Trigger, count_of, etcd, network, records, sleep};
 use rotamax_wire::Source;
 
 use crate::*;
 
 #[test]
 fn a_leader_that_sleeps_through_its_lease_cannot_commit() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job) = start_job(NodePlan::large(4), JobPlan::default()).await;
-        let leader = Moment::BeforeCommit.comes().await;
+        let leader = Trigger::BeforeCommit.wait().await;
         etcd::hold_next(seconds(30));
         cluster
             .pause(leader, async {
@@ -19,58 +19,58 @@ fn a_leader_that_sleeps_through_its_lease_cannot_commit() {
             .await;
         sleep(seconds(30)).await;
         assert_eq!(count_of("rejected: a deposed leader's transaction"), 1);
-        cluster.come_to_rest().await;
+        cluster.settle().await;
     });
 }
 
 #[test]
 fn a_worker_that_sleeps_with_a_block_is_turned_away_when_it_wakes() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job) = start_job(small_nodes(5), JobPlan::default()).await;
         let leader = cluster.leader().await;
         let mut worker = leader;
         while worker == leader {
-            worker = Moment::Transfer.comes().await;
+            worker = Trigger::Transfer.wait().await;
         }
         cluster.pause(worker, assert_finishes(&cluster, job)).await;
         sleep(seconds(5)).await;
         assert!(count_of("rejected: a result") + count_of("rejected: a transfer") > 0);
-        cluster.come_to_rest().await;
+        cluster.settle().await;
     });
 }
 
 #[test]
 fn a_commit_that_its_leader_never_hears_of_survives_a_blackout() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job) = start_job(small_nodes(4), JobPlan::default()).await;
-        Moment::AfterCommit.comes().await;
+        Trigger::AfterCommit.wait().await;
         cluster.nodes().into_iter().for_each(|node| cluster.lose_power(node));
         cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
         assert!(query(&cluster, job).await.unwrap() >= 1);
         assert_finishes(&cluster, job).await;
-        cluster.come_to_rest().await;
+        cluster.settle().await;
     });
 }
 
 #[test]
 fn a_machine_is_destroyed_between_the_first_copy_and_the_second() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job) = start_job(small_nodes(5), JobPlan::default()).await;
-        Moment::AfterCommit.comes().await;
-        let node = Moment::FirstCopy.comes().await;
+        Trigger::AfterCommit.wait().await;
+        let node = Trigger::FirstCopy.wait().await;
         cluster.lose_power(node);
         disk::replace(node, disk::Image::default());
         assert_finishes(&cluster, job).await;
-        cluster.come_to_rest().await;
+        cluster.settle().await;
     });
 }
 
 #[test]
 fn slices_are_placed_again_round_a_link_that_stays_cut() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job) = start_job(small_nodes(5), JobPlan::default()).await;
         while replicas(job).is_empty() {
-            Moment::Transfer.comes().await;
+            Trigger::Transfer.wait().await;
         }
         let slices = records(job).unwrap().slices;
         let next = slices.iter().find(|replicas| !replicas.contains(&slices[0][0])).unwrap();
@@ -79,14 +79,14 @@ fn slices_are_placed_again_round_a_link_that_stays_cut() {
     });
 }
 
-/// Where slices have several replicas, as above, laps may never need the link that is cut.
+/// In the test above, slices have several replicas, so laps may never need the link that is cut.
 #[test]
 fn a_cut_link_that_every_lap_needs_is_worked_round() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let plan = JobPlan { replicas_per_slice: Some(1), ..JobPlan::default() };
         let (cluster, job) = start_job(nodes_for_slices(7, &plan, 4), plan).await;
         while replicas(job).is_empty() {
-            Moment::Transfer.comes().await;
+            Trigger::Transfer.wait().await;
         }
         // A node that is cut off from the leader would simply be taken to be down.
         let (placed, leader) = (replicas(job).repeat(2), cluster.leader().await);
@@ -114,7 +114,7 @@ fn ingest_works_round_any_one_link_that_stays_cut() {
 
 #[test]
 fn a_node_that_stays_cut_off_from_half_the_others_is_worked_round() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let plan = JobPlan {
             rows: 400,
             classes: 48,
@@ -134,14 +134,14 @@ fn a_node_that_stays_cut_off_from_half_the_others_is_worked_round() {
 
 #[test]
 fn a_suspect_whose_merge_fails_loses_its_slice() {
-    tell(|| async {
+    on_many_seeds(|| async {
         // Two replicas of the only slice never transfer a block, so only their merges need the link
         // between them.
         let mut nodes = NodePlan::large(3);
         nodes[0].slice_budget = 0;
         let cluster = Cluster::start(nodes).await;
         (1..3).for_each(|node| cluster.crash(node));
-        cluster.eventually("the small node leads", async || cluster.leader().await == 0).await;
+        eventually("the small node leads", async || cluster.leader().await == 0).await;
         (1..3).for_each(|node| cluster.boot(node));
         sleep(seconds(5)).await;
         let plan = JobPlan {
@@ -152,7 +152,7 @@ fn a_suspect_whose_merge_fails_loses_its_slice() {
             ..JobPlan::default()
         };
         let job = cluster.submit(&plan.prepare()).await.unwrap();
-        Moment::BeforeAccept.comes().await;
+        Trigger::BeforeAccept.wait().await;
         assert_eq!(records(job).unwrap().slices, [[1, 2]]);
         let _cut = network::cut(&[1], &[2]);
         as_soon_as("a replica is fenced", async || replicas(job).len() < 2).await;
@@ -163,18 +163,18 @@ fn a_suspect_whose_merge_fails_loses_its_slice() {
 
 #[test]
 fn a_deposed_leader_s_clean_up_spares_an_identical_job() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, first) = finished_job(4).await;
         cluster.delete(first).await.unwrap();
         let leader = cluster.leader().await;
-        Moment::Removed.comes().await;
+        Trigger::Removed.wait().await;
         let second = async {
             sleep(seconds(5)).await;
             let second = cluster.submit(&JobPlan::default().prepare()).await.unwrap();
             assert_finishes(&cluster, second).await;
         };
         cluster.pause(leader, second).await;
-        cluster.come_to_rest().await;
+        cluster.settle().await;
     });
 }
 
@@ -193,9 +193,9 @@ fn a_thousand_nodes_lose_their_leader_and_a_rack_in_mid_epoch() {
         let nodes = nodes_for_slices(1000, &plan, 4).into_iter();
         let nodes = nodes.map(|plan| NodePlan { zone: Some(plan.host / 20), ..plan });
         let (cluster, job) = start_job(nodes.collect(), plan).await;
-        Moment::AfterCommit.comes().await;
+        Trigger::AfterCommit.wait().await;
         assert!(replicas(job).len() > 500);
-        let leader = Moment::BeforeAccept.comes().await;
+        let leader = Trigger::BeforeAccept.wait().await;
         (leader / 20 * 20..).take(20).for_each(|node| cluster.lose_power(node));
         assert_finishes(&cluster, job).await;
         assert_eq!(query(&cluster, job).await, Ok(2));
@@ -205,13 +205,13 @@ fn a_thousand_nodes_lose_their_leader_and_a_rack_in_mid_epoch() {
 
 #[test]
 fn a_submission_that_slept_in_a_paused_node_does_not_bring_its_deleted_job_back() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, first) = finished_job(4).await;
         let leader = cluster.leader().await;
         // The client asks whichever node answered last, and then another if that one is slow.
         let followers = cluster.others(&[leader]);
         let deaf = network::cut(&[network::CLIENTS], &cluster.others(&[followers[0]]));
-        cluster.look(first).await.unwrap();
+        cluster.status(first).await.unwrap();
         drop(deaf);
         let submit_and_delete = async {
             let (job, source) = (JobPlan::default().prepare(), Source::SameAs(first));

@@ -1,8 +1,8 @@
-//! etcd loses its data, or refuses to work.
+//! Faults in which etcd loses its data or refuses to work.
 
 use futures::future::join;
 use rotamax_base::ErrorKind;
-use rotamax_sim::{FaultRates, Moment, count_of, etcd, sleep};
+use rotamax_sim::{FaultRates, Trigger, count_of, etcd, sleep};
 use rotamax_wire::{ClientRequest, RecoverOptions, StoredCopy, record::Key};
 
 use crate::*;
@@ -20,7 +20,7 @@ async fn assert_stops(cluster: &Cluster, words: &str) {
             .expect_err("it answered from old records");
         error.kind == ErrorKind::NeedsRecovery && error.message.contains(words)
     };
-    cluster.eventually("the cluster says that it needs a recovery", says_so).await;
+    eventually("the cluster says that it needs a recovery", says_so).await;
 }
 
 fn saved_files() -> Vec<(usize, u64)> {
@@ -33,23 +33,24 @@ fn saved_files() -> Vec<(usize, u64)> {
         .collect()
 }
 
-/// Jobs 1 and 2 are in the snapshot. After it, job 1 is deleted and job 3 is trained.
+/// Returns a cluster and a snapshot that has jobs 1 and 2. Since the snapshot, job 1 has been
+/// deleted and job 3 has been trained.
 async fn cluster_and_old_snapshot(nodes: usize) -> (Cluster, etcd::Snapshot) {
     let (cluster, _) = finished_job(nodes).await;
     cluster.submit(&JobPlan { epochs: 2, ..JobPlan::default() }.prepare()).await.unwrap();
     let snapshot = etcd::snapshot();
     cluster.delete(1).await.unwrap();
     cluster.submit(&JobPlan { rows: 300, ..JobPlan::default() }.prepare()).await.unwrap();
-    cluster.come_to_rest().await;
+    cluster.settle().await;
     sleep(seconds(2)).await;
     (cluster, snapshot)
 }
 
 async fn assert_nothing_was_lost(cluster: &Cluster) {
-    assert_eq!(cluster.look(1).await.unwrap_err().kind, ErrorKind::NotFound);
+    assert_eq!(cluster.status(1).await.unwrap_err().kind, ErrorKind::NotFound);
     assert_eq!((query(cluster, 2).await, query(cluster, 3).await), (Ok(2), Ok(3)));
     assert_eq!(cluster.submit(&JobPlan::default().prepare()).await, Ok(4));
-    cluster.come_to_rest().await;
+    cluster.settle().await;
 }
 
 fn power_off(cluster: &Cluster) {
@@ -62,7 +63,7 @@ fn power_on(cluster: &Cluster) {
 
 #[test]
 fn a_restored_snapshot_deletes_nothing_and_is_recovered_from() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, snapshot) = cluster_and_old_snapshot(5).await;
         assert!(!cluster.recover(RecoverOptions::default()).await.unwrap().recovered);
         power_off(&cluster);
@@ -80,7 +81,7 @@ fn a_restored_snapshot_deletes_nothing_and_is_recovered_from() {
 /// The snapshot has the leader's key and lease, so only the sequence number can stop the leader.
 #[test]
 fn a_leader_does_not_write_on_after_etcd_is_restored_beneath_it() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, snapshot) = cluster_and_old_snapshot(4).await;
         etcd::restore(snapshot);
         assert_stops(&cluster, "etcd has gone back").await;
@@ -92,7 +93,7 @@ fn a_leader_does_not_write_on_after_etcd_is_restored_beneath_it() {
 /// The node with the empty disk starts first, and founds a cluster of its own in the empty etcd.
 #[test]
 fn etcd_and_one_node_lose_their_disks_together() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, _) = cluster_and_old_snapshot(4).await;
         let unlucky = cluster.leader().await;
         power_off(&cluster);
@@ -112,7 +113,7 @@ fn etcd_and_one_node_lose_their_disks_together() {
 
 #[test]
 fn a_recovery_waits_for_every_node_unless_it_is_forced() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, _) = cluster_and_old_snapshot(5).await;
         let away = cluster.leader().await;
         power_off(&cluster);
@@ -127,10 +128,11 @@ fn a_recovery_waits_for_every_node_unless_it_is_forced() {
     });
 }
 
-/// Only three nodes have replicas. The others must notice by the position that they were told.
+/// Only three nodes have replicas of the records. The others must notice the loss from the last log
+/// position that the leader told them.
 #[test]
 fn nodes_without_a_replica_also_notice_and_do_not_settle_for_the_snapshot() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, snapshot) = cluster_and_old_snapshot(6).await;
         power_off(&cluster);
         etcd::restore(snapshot);
@@ -146,7 +148,7 @@ fn nodes_without_a_replica_also_notice_and_do_not_settle_for_the_snapshot() {
 
 #[test]
 fn damaged_replicas_are_passed_over() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, _) = cluster_and_old_snapshot(3).await;
         etcd::erase();
         for node in [1, 2] {
@@ -159,12 +161,12 @@ fn damaged_replicas_are_passed_over() {
 
 #[test]
 fn a_recovery_that_is_interrupted_can_be_run_again() {
-    tell(|| async {
-        // Enough records for several transactions.
+    on_many_seeds(|| async {
+        // This many epochs make enough records that the recovery takes several transactions.
         let plan = JobPlan { epochs: 70, ..JobPlan::default() };
         let (cluster, job) = start_job(NodePlan::large(3), plan).await;
         let snapshot = etcd::snapshot();
-        cluster.come_to_rest().await;
+        cluster.settle().await;
         etcd::restore(snapshot);
         let interrupt = async {
             while etcd::record_keys().len() < 50 {
@@ -179,11 +181,11 @@ fn a_recovery_that_is_interrupted_can_be_run_again() {
     });
 }
 
-/// Users watch, submit and delete throughout. The checker holds the recovered records against all
-/// that they were shown.
+/// Users watch, submit and delete jobs throughout. The checker compares the recovered records with
+/// everything that they were shown.
 #[test]
 fn etcd_is_lost_again_and_again_while_jobs_train() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let plan = JobPlan { epochs: 30, ..JobPlan::default() };
         let (cluster, job) = start_job(small_nodes(5), plan).await;
         let fault_rates = FaultRates {
@@ -197,8 +199,8 @@ fn etcd_is_lost_again_and_again_while_jobs_train() {
         let losses = async {
             for round in 0..4 {
                 fault_rates.begin();
-                Moment::AfterCommit.comes().await;
-                Moment::AfterCommit.comes().await;
+                Trigger::AfterCommit.wait().await;
+                Trigger::AfterCommit.wait().await;
                 sleep(Duration::from_millis(round * round * 5)).await;
                 match round % 2 {
                     0 => etcd::restore(snapshot.clone()),
@@ -216,7 +218,7 @@ fn etcd_is_lost_again_and_again_while_jobs_train() {
             let mut deleted = Vec::new();
             while count_of("recoveries of etcd") < 4 {
                 for _ in 0..5 {
-                    let _ = (cluster.look(job).await, query(&cluster, job).await);
+                    let _ = (cluster.status(job).await, query(&cluster, job).await);
                 }
                 let short = JobPlan { epochs: 1, ..JobPlan::default() }.prepare();
                 if let Ok(number) = cluster.submit(&short).await {
@@ -230,13 +232,13 @@ fn etcd_is_lost_again_and_again_while_jobs_train() {
         assert!(!deleted.is_empty() && deleted.into_iter().all(|job| records(job).is_none()));
         sleep(seconds(2)).await;
         assert_finishes(&cluster, job).await;
-        cluster.come_to_rest().await;
+        cluster.settle().await;
     });
 }
 
 #[test]
 fn a_leader_whose_transactions_all_fail_gives_way_though_its_lease_is_renewed() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job) = start_job(NodePlan::large(3), JobPlan::default()).await;
         let leader = cluster.leader().await;
         etcd::refuse_transactions_of(Some(leader));
@@ -247,7 +249,7 @@ fn a_leader_whose_transactions_all_fail_gives_way_though_its_lease_is_renewed() 
 
 #[test]
 fn records_of_another_version_are_refused_and_left_alone() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, _) = finished_job(3).await;
         power_off(&cluster);
         let (files, keys): (_, Vec<Key>) = (saved_files(), etcd::record_keys());
@@ -263,7 +265,7 @@ fn records_of_another_version_are_refused_and_left_alone() {
 /// Slow disks keep the replicas well behind etcd, so an answer that did not wait for them is lost.
 #[test]
 fn whatever_a_client_was_told_survives_the_loss_of_etcd_and_the_leaders_disk_a_moment_later() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let slow = |plan| NodePlan { longest_work: Duration::from_millis(200), ..plan };
         let cluster = Cluster::start(NodePlan::large(4).into_iter().map(slow).collect()).await;
         etcd::snapshot();
@@ -279,10 +281,10 @@ fn whatever_a_client_was_told_survives_the_loss_of_etcd_and_the_leaders_disk_a_m
         };
         let job = cluster.submit(&JobPlan::default().prepare()).await.unwrap();
         lose_all().await;
-        while cluster.look(job).await.unwrap().committed_epoch == 0 {}
+        while cluster.status(job).await.unwrap().committed_epoch == 0 {}
         lose_all().await;
         cluster.delete(job).await.unwrap();
         lose_all().await;
-        assert_eq!(cluster.look(job).await.unwrap_err().kind, ErrorKind::NotFound);
+        assert_eq!(cluster.status(job).await.unwrap_err().kind, ErrorKind::NotFound);
     });
 }

@@ -19,7 +19,7 @@ fn more_pieces_can_be_sent_than_the_leader_places_at_once() {
 
 #[test]
 fn neither_ingest_nor_a_client_that_waits_for_the_job_waits_for_a_timer() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let longest_work = Duration::from_millis(1);
         let nodes = NodePlan::large(3).into_iter().map(|plan| NodePlan { longest_work, ..plan });
         let plan = JobPlan { epochs: 40, ..JobPlan::default() };
@@ -40,7 +40,7 @@ fn neither_ingest_nor_a_client_that_waits_for_the_job_waits_for_a_timer() {
 
 #[test]
 fn senseless_queries_harm_no_node() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job) = finished_job(3).await;
         let model = cluster.client.model(ModelName { job, epoch: None }).await.unwrap();
         let values = [f32::NAN, f32::INFINITY, f32::MIN, f32::MAX];
@@ -77,7 +77,7 @@ fn a_submission_that_is_too_long_for_one_etcd_value_outlasts_its_leader() {
         cluster.boot(leader);
         assert_finishes(&cluster, job).await;
         cluster.delete(job).await.unwrap();
-        cluster.come_to_rest().await;
+        cluster.settle().await;
     };
     simulate(0, regression_test).assert_clean();
 }

@@ -1,11 +1,11 @@
 //! Slices that have several replicas.
 
-use rotamax_sim::{Moment, Values, count_of, network, sleep};
+use rotamax_sim::{Trigger, Values, count_of, network, sleep};
 
 use crate::*;
 
-/// Sixteen nodes of unlike speeds, with small buffers and many laps, that each hold a quarter of
-/// the data. Returns the replicas, slice after slice.
+/// Starts a job of many laps on sixteen nodes of different speeds. Each node has a small buffer and
+/// holds a quarter of the data. Returns the slice replicas, in the order of their slices.
 async fn replicated_job(disk_replicas: u8) -> (Cluster, JobId, Vec<usize>) {
     replicated_job_slowed(disk_replicas, 1).await
 }
@@ -26,15 +26,15 @@ async fn replicated_job_slowed(disk_replicas: u8, slowness: u32) -> (Cluster, Jo
     };
     let nodes = nodes_for_slices(16, &plan, 4).into_iter().map(node).collect();
     let (cluster, job) = start_job(nodes, plan).await;
-    Moment::Transfer.comes().await;
-    cluster.eventually("the placement is recorded", async || !replicas(job).is_empty()).await;
+    Trigger::Transfer.wait().await;
+    eventually("the placement is recorded", async || !replicas(job).is_empty()).await;
     assert_eq!(Vec::from_iter(records(job).unwrap().slices.iter().map(Vec::len)), [4; 8]);
     (cluster, job, replicas(job))
 }
 
 #[test]
 fn crowded_replicas_keep_moving() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job, _) = replicated_job(2).await;
         assert_finishes(&cluster, job).await;
     });
@@ -42,12 +42,12 @@ fn crowded_replicas_keep_moving() {
 
 #[test]
 fn one_replica_after_another_is_lost() {
-    tell(|| async {
+    on_many_seeds(|| async {
         // Both are gone for good, and the second before the first one's copies are made again.
         let (cluster, job, members) = replicated_job(3).await;
         for member in members.into_iter().step_by(3).take(2) {
             cluster.lose_power(member);
-            Moment::AfterCommit.comes().await;
+            Trigger::AfterCommit.wait().await;
         }
         assert_finishes(&cluster, job).await;
     });
@@ -55,10 +55,10 @@ fn one_replica_after_another_is_lost() {
 
 #[test]
 fn with_two_copies_it_needs_only_one_of_two_lost_members_back() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job, members) = replicated_job(2).await;
         cluster.lose_power(members[0]);
-        Moment::AfterCommit.comes().await;
+        Trigger::AfterCommit.wait().await;
         cluster.lose_power(members[3]);
         sleep(seconds(20)).await;
         cluster.boot(members[0]);
@@ -68,7 +68,7 @@ fn with_two_copies_it_needs_only_one_of_two_lost_members_back() {
 
 #[test]
 fn a_replica_that_is_cut_off_from_half_of_the_others_is_worked_round() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job, members) = replicated_job(2).await;
         let _cut = network::cut(&members[..1], &members[members.len() / 2..]);
         assert_finishes(&cluster, job).await;
@@ -77,17 +77,17 @@ fn a_replica_that_is_cut_off_from_half_of_the_others_is_worked_round() {
 
 #[test]
 fn losing_a_replica_in_mid_epoch_disturbs_no_other() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job, members) = replicated_job(2).await;
         let leader = cluster.leader().await;
-        while cluster.look(job).await.unwrap().laps_done < 20 {
+        while cluster.status(job).await.unwrap().laps_done < 20 {
             sleep(Duration::from_millis(20)).await;
         }
         let (epoch, lost) = (counter(job), *members.iter().find(|&&it| it != leader).unwrap());
         let mut others = replicas(job);
         others.retain(|&node| node != lost);
         cluster.lose_power(lost);
-        cluster.eventually("it is fenced off", async || !replicas(job).contains(&lost)).await;
+        eventually("it is fenced off", async || !replicas(job).contains(&lost)).await;
         assert_eq!((counter(job), replicas(job)), (epoch, others));
         assert_finishes(&cluster, job).await;
         assert_eq!(count_of("recovered: stages counted again"), 1);
@@ -97,9 +97,9 @@ fn losing_a_replica_in_mid_epoch_disturbs_no_other() {
 
 #[test]
 fn training_goes_on_from_memory_when_both_copies_of_some_data_are_cut_off() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job, _) = replicated_job(2).await;
-        cluster.eventually("every slice has been loaded", async || counter(job) > 0).await;
+        eventually("every slice has been loaded", async || counter(job) > 0).await;
         let leader = cluster.leader().await;
         let blocks = records(job).unwrap().data.unwrap().example_blocks;
         let disks = |it: &rotamax_wire::Object| {
@@ -117,13 +117,13 @@ fn training_goes_on_from_memory_when_both_copies_of_some_data_are_cut_off() {
 
 #[test]
 fn a_brief_outage_of_both_copies_of_old_normalizers_starts_no_rebuild() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job) = finished_job(4).await;
         let copies = disk::saved_copies(records(job).unwrap().normalizers[&2][0].object.digest);
         copies.iter().for_each(|copy| cluster.crash(copy.node));
         sleep(seconds(20)).await;
         copies.iter().for_each(|copy| cluster.boot(copy.node));
-        cluster.come_to_rest().await;
+        cluster.settle().await;
         assert_eq!(count_of("recovered: rebuilds begun"), 0);
     });
 }
@@ -146,23 +146,23 @@ async fn pause_a_replica(cluster: &Cluster, job: JobId, members: &[usize]) -> bo
 
 #[test]
 fn a_paused_replica_with_no_work_to_lose_is_fenced_before_it_is_taken_to_be_down() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job, members) = replicated_job(2).await;
-        Moment::BeforeCommit.comes().await;
+        Trigger::BeforeCommit.wait().await;
         assert!(pause_a_replica(&cluster, job, &members).await);
     });
 }
 
 #[test]
 fn a_paused_replica_whose_work_is_quick_to_redo_is_fenced_before_it_is_taken_to_be_down() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job, members) = replicated_job(2).await;
         as_soon_as("an epoch is committed", async || counter(job) > 0).await;
-        as_soon_as("laps end", async || cluster.look(job).await.unwrap().laps_done > 0).await;
+        as_soon_as("laps end", async || cluster.status(job).await.unwrap().laps_done > 0).await;
         // A replica that is asked for a stage's output has counted that stage.
-        let (leader, mut busy) = (cluster.leader().await, Moment::Transfer.comes().await);
+        let (leader, mut busy) = (cluster.leader().await, Trigger::Transfer.wait().await);
         while busy == leader {
-            busy = Moment::Transfer.comes().await;
+            busy = Trigger::Transfer.wait().await;
         }
         assert!(members.contains(&busy) && pause_a_replica(&cluster, job, &[busy]).await);
         assert!(count_of("recovered: stages counted again") > 0, "it had no work to lose");
@@ -171,22 +171,23 @@ fn a_paused_replica_whose_work_is_quick_to_redo_is_fenced_before_it_is_taken_to_
 
 #[test]
 fn a_replica_that_pauses_in_a_long_epoch_keeps_its_work() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let (cluster, job, members) = replicated_job_slowed(2, 20).await;
         as_soon_as("an epoch is committed", async || counter(job) > 0).await;
-        as_soon_as("laps end", async || cluster.look(job).await.unwrap().laps_done > 0).await;
+        as_soon_as("laps end", async || cluster.status(job).await.unwrap().laps_done > 0).await;
         assert!(!pause_a_replica(&cluster, job, &members).await);
         assert_eq!(count_of("recovered: stages counted again"), 0);
     });
 }
 
-/// Indexing depends on an example block's number, so one in memory cannot stand in for its twin.
+/// The way an example block is indexed depends on its number, so one that is in memory cannot stand
+/// in for another that has the same bytes.
 #[test]
 fn example_blocks_with_the_same_bytes_are_told_apart_in_memory() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let plan = JobPlan { values: Values::Constant, rows: 96, classes: 2, ..JobPlan::default() };
         let (cluster, job) = start_job(NodePlan::large(3), plan).await;
-        let leader = Moment::AfterCommit.comes().await;
+        let leader = Trigger::AfterCommit.wait().await;
         let blocks = records(job).unwrap().data.unwrap().example_blocks;
         assert!((1..blocks.len()).any(|at| blocks[..at].contains(&blocks[at])), "none are twins");
         cluster.crash(leader);
@@ -197,7 +198,7 @@ fn example_blocks_with_the_same_bytes_are_told_apart_in_memory() {
 
 #[test]
 fn a_result_whose_only_copy_is_gone_before_it_is_reported_is_made_again() {
-    tell(|| async {
+    on_many_seeds(|| async {
         // Only node 0 can hold a slice, and it must save on the others.
         let mut nodes = NodePlan::large(5);
         nodes[1..].iter_mut().for_each(|node| node.slice_budget = 0);
@@ -213,7 +214,7 @@ fn a_result_whose_only_copy_is_gone_before_it_is_reported_is_made_again() {
         let plan = JobPlan { classes: 2, epochs: 1, part_rows: Some(20), ..JobPlan::default() };
         let job = cluster.submit(&plan.prepare()).await.unwrap();
         as_soon_as("it is placed", async || !replicas(job).is_empty()).await;
-        let keeper = Moment::ScratchWritten.comes().await;
+        let keeper = Trigger::ScratchWritten.wait().await;
         if keeper != leader {
             let delay = network::cut_one_way(&[0], &[leader]);
             sleep(Duration::from_millis(100)).await;

@@ -1,4 +1,4 @@
-//! The state of a job that cannot move.
+//! Jobs that cannot make progress, and jobs that only seem not to.
 
 use rotamax_sim::{network, now, sleep};
 use rotamax_wire::JobState;
@@ -7,29 +7,29 @@ use crate::*;
 
 #[test]
 fn a_job_is_stalled_while_both_storage_nodes_of_some_of_its_data_are_down() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let plan = JobPlan { epochs: 12, ..JobPlan::default() };
         let (cluster, job) = start_job(NodePlan::large(6), plan).await;
-        cluster.eventually("an epoch is committed", async || counter(job) > 0).await;
+        eventually("an epoch is committed", async || counter(job) > 0).await;
         let block = records(job).unwrap().data.unwrap().example_blocks[0].digest;
         let replicas: Vec<usize> = disk::saved_copies(block).iter().map(|copy| copy.node).collect();
         // Every node restarts, so that none still has the block in memory.
         cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
         cluster.others(&replicas).into_iter().for_each(|node| cluster.boot(node));
         sleep(seconds(20)).await;
-        let view = cluster.look(job).await.unwrap();
+        let view = cluster.status(job).await.unwrap();
         assert_eq!(view.state, JobState::Stalled, "{:?}", view.waiting_for);
 
         replicas.into_iter().for_each(|node| cluster.boot(node));
         assert_finishes(&cluster, job).await;
-        assert_eq!(cluster.look(job).await.unwrap().state, JobState::Done);
+        assert_eq!(cluster.status(job).await.unwrap().state, JobState::Done);
     });
 }
 
 /// The checker allows 300 s, and after that a minute at a time, as long as each has a commit.
 #[test]
 fn a_slow_job_is_not_taken_for_a_hang() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let slow = |plan| NodePlan { longest_work: seconds(1), ..plan };
         let nodes = NodePlan::large(2).into_iter().map(slow).collect();
         let plan = JobPlan { classes: 48, block_width: 1, epochs: 50, ..JobPlan::default() };
@@ -45,7 +45,7 @@ fn a_slow_job_is_not_taken_for_a_hang() {
 /// About one seed in twelve comes to that.
 #[test]
 fn a_step_that_is_no_longer_needed_frees_its_thread() {
-    tell(|| async {
+    on_many_seeds(|| async {
         let slow = |plan| NodePlan { longest_work: Duration::from_millis(100), ..plan };
         let cluster = Cluster::start(NodePlan::large(2).into_iter().map(slow).collect()).await;
         let leader = cluster.leader().await;

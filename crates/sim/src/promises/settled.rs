@@ -1,4 +1,4 @@
-//! What must come true, in bounded time, once the faults have stopped.
+//! The checks of what must become true, within a bounded time, once the faults have stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,32 +8,33 @@ use rotamax_wire::{
     record::{JobKey, Key},
 };
 
-use super::{LEDGER, Ledger};
+use super::{CHECKER, Checker};
 use crate::world::{disk, etcd};
 
 pub(crate) fn unfinished_job() -> Option<JobId> {
-    LEDGER.with_borrow(|ledger| Some(*ledger.jobs.iter().find(|(_, job)| job.is_active())?.0))
+    CHECKER.with_borrow(|checker| Some(*checker.jobs.iter().find(|(_, job)| job.is_active())?.0))
 }
 
-/// Describes a copy that is missing or left over. An upload may be kept for as long as its client
-/// might come back, so those count only `with_uploads`.
-pub(crate) fn untidy_copy(with_uploads: bool) -> Option<String> {
-    LEDGER
-        .with_borrow(|ledger| ledger.missing_copy().or_else(|| ledger.leaked_copy(with_uploads)))
+/// Describes a copy that is missing or left over, if there is one. The cluster may keep an upload
+/// for as long as its client might come back, so uploads count only if `with_uploads` is set.
+pub(crate) fn missing_or_leaked_copy(with_uploads: bool) -> Option<String> {
+    CHECKER
+        .with_borrow(|checker| checker.missing_copy().or_else(|| checker.leaked_copy(with_uploads)))
         .or_else(disk::untrimmed_pack)
 }
 
-pub(crate) fn untidy_record() -> Option<String> {
+/// Describes a record that should have been deleted from etcd, if there is one.
+pub(crate) fn leaked_record() -> Option<String> {
     let is_stale = |key: &Key| match key {
         Key::Job(_, JobKey::Placement) => true,
-        Key::Job(id, _) => LEDGER.with_borrow(|ledger| !ledger.jobs.contains_key(id)),
-        Key::Page(..) => LEDGER.with_borrow(|ledger| ledger.jobs.is_empty()),
+        Key::Job(id, _) => CHECKER.with_borrow(|checker| !checker.jobs.contains_key(id)),
+        Key::Page(..) => CHECKER.with_borrow(|checker| checker.jobs.is_empty()),
         _ => false,
     };
     Some(format!("etcd still has {}", etcd::record_keys().into_iter().find(is_stale)?))
 }
 
-impl Ledger {
+impl Checker {
     fn missing_copy(&self) -> Option<String> {
         for (id, records) in &self.jobs {
             let may_be_gone = records.has_lost_input() || records.progress.failure.is_some();

@@ -1,43 +1,32 @@
-//! The jobs and the nodes that a seed draws.
+//! Draws the jobs and the nodes of a scenario.
 
 use std::{rc::Rc, time::Duration};
 
 use rotamax_planner::{Needs, Reservation, Taken, Verdict, admit};
 use rotamax_wire::NodeSpec;
 
+use super::{Data, Recipe, Scenario};
 use crate::{
     JobPlan, NodePlan, TinyJob, Values,
     random::{self, below, chance, pick, within},
 };
 
-/// `many_classes` makes the weights outweigh the data, as they do in real jobs.
-pub fn draw_jobs(nodes: usize, hosts: usize, many_classes: bool) -> Vec<Rc<TinyJob>> {
-    draw_and_adjust(nodes as u32, hosts, |plan| match many_classes {
-        true => JobPlan { classes: plan.rows.min(60), parts: nodes as u32, ..plan },
-        false => plan,
-    })
-}
-
-/// Jobs whose weights or whose rows outweigh what admission sets aside on each node.
-pub fn draw_bulky_jobs(nodes: usize, hosts: usize) -> Vec<Rc<TinyJob>> {
-    draw_and_adjust(nodes as u32, hosts, |plan| match below(3) {
-        0 => JobPlan { rows: within(300..=1500), classes: within(2..=4), ..plan },
-        1 => JobPlan { rows: plan.rows.max(60), classes: 60, block_width: 1, ..plan },
-        _ => plan,
-    })
-}
-
-/// Jobs of raw text. All read it in the same way, so that one can be another's parent.
-pub fn draw_text_jobs(nodes: usize, hosts: usize) -> Vec<Rc<TinyJob>> {
-    let values = pick(&[Values::Text, Values::Pairs]);
-    draw_and_adjust(nodes as u32, hosts, |plan| JobPlan { values, ..plan })
-}
-
-fn draw_and_adjust(
+/// Draws one to four jobs, and trains the reference for each.
+pub fn draw_jobs(
+    scenario: Scenario,
     nodes: u32,
     hosts: usize,
-    adjust: impl Fn(JobPlan) -> JobPlan,
+    has_tight_disks: bool,
 ) -> Vec<Rc<TinyJob>> {
+    // All the jobs read text in the same way, so that one can be another's parent.
+    let values = scenario.data.map(|data| match data {
+        Data::Counts => Values::Counts,
+        Data::Signed => Values::Signed,
+        Data::Dense => Values::Dense,
+        Data::OutOfScale => Values::OutOfScale,
+        Data::Table => Values::Table,
+        Data::Text => pick(&[Values::Text, Values::Pairs]),
+    });
     let draw = || JobPlan {
         values: Values::Counts,
         data_seed: random::bits(),
@@ -56,16 +45,25 @@ fn draw_and_adjust(
         user: pick(&["ada", "bo"]),
     };
     let draw = || {
-        let plan = draw();
-        adjust(JobPlan {
-            values: Values::of_seed(plan.data_seed),
-            exact: plan.seed % 5 == 0,
-            ..plan
-        })
+        let mut plan = draw();
+        plan.values = values.unwrap_or(Values::of_seed(plan.data_seed));
+        plan.exact = scenario.recipe.map_or(plan.seed % 5 == 0, |recipe| recipe == Recipe::Exact);
+        if scenario.tight_disks {
+            plan = make_bulky(plan);
+        } else if has_tight_disks && scenario.data != Some(Data::Text) {
+            // With many classes the weights outweigh the data, as they do in real jobs.
+            plan = JobPlan { classes: plan.rows.min(60), parts: nodes, ..plan };
+        }
+        if scenario.split_laps {
+            (plan.rows, plan.exact) = (plan.rows.max(2 * plan.classes), false);
+            plan.part_rows = Some(within(1..=plan.rows / plan.classes / 2).into());
+        }
+        plan
     };
     let mut plans = vec![draw()];
     for _ in 0..pick(&[0, 0, 0, 1, 1, 2]) {
-        // The same job again stores the same hashes, so one's clean-up races with the other's saves.
+        // An identical job stores objects with the same hashes, so that one job's garbage
+        // collection races with the other's saves.
         let JobPlan { values, data_seed, rows, classes, parts, .. } = plans[0];
         plans.push(match below(3) {
             0 => plans[0].clone(),
@@ -80,6 +78,16 @@ fn draw_and_adjust(
     jobs
 }
 
+/// Often makes a job's rows or its weights outweigh the disk that admission sets aside on each node.
+fn make_bulky(plan: JobPlan) -> JobPlan {
+    match below(3) {
+        0 => JobPlan { rows: within(300..=1500), classes: within(2..=4), ..plan },
+        1 => JobPlan { rows: plan.rows.max(60), classes: 60, block_width: 1, ..plan },
+        _ => plan,
+    }
+}
+
+/// Draws nodes that differ in their threads, their speed and the rates of their clocks.
 pub fn draw_nodes(count: usize, hosts: usize) -> Vec<NodePlan> {
     let (zones, threads) = (pick(&[0, 0, 2, 3]), pick(&[1, 1, 2, 4]));
     let (is_uneven, skew) = (chance(0.3), pick(&[0.0, 0.01, 0.3]));
@@ -95,8 +103,8 @@ pub fn draw_nodes(count: usize, hosts: usize) -> Vec<NodePlan> {
     plans
 }
 
-/// Gives the nodes the least memory with which some of them, all but `spare` at most, are
-/// admitted for any of the jobs.
+/// Gives the nodes the least memory with which a random number of them can hold any one of the
+/// jobs. At least `spare` nodes are left over.
 pub fn squeeze_memory(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], spare: usize) {
     let usable = plans.len() - spare;
     let slice_count = 1 + below(usable).max(below(usable));
@@ -111,7 +119,8 @@ pub fn squeeze_memory(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], spare: usize
         }
     }
     let halves: &[u64] = if chance(0.3) { &[2, 2, 3, 6] } else { &[2] };
-    // A workspace is far larger than a tiny job's data, so only the room for data is multiplied.
+    // A stage's workspace is far larger than a tiny job's data, so only the memory for data is
+    // scaled.
     let overhead =
         jobs.iter().map(|job| job.needs.footprint.least_overhead_bytes()).max().unwrap_or(0);
     for plan in plans {
@@ -120,7 +129,8 @@ pub fn squeeze_memory(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], spare: usize
 }
 
 /// Gives the nodes the least disk on which each job is admitted beside the others, in proportions
-/// drawn from `sizes`. With `may_share`, that is so whether it is streamed in or read from a folder.
+/// drawn from `sizes`. With `may_share`, each job fits both when it is streamed in and when it is
+/// read from a shared folder.
 pub fn squeeze_disks(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], sizes: &[u64], may_share: bool) {
     let sizes: Vec<u64> = plans.iter().map(|_| pick(sizes)).collect();
     let mut specs: Vec<NodeSpec> = plans.iter().enumerate().map(|(i, plan)| plan.spec(i)).collect();
@@ -153,7 +163,7 @@ pub fn squeeze_disks(plans: &mut [NodePlan], jobs: &[Rc<TinyJob>], sizes: &[u64]
 }
 
 /// Leaves too little memory for the data, or too little disk for two copies of it and the weights.
-pub fn starve(plans: &mut [NodePlan], job: &TinyJob) {
+pub fn make_too_small(plans: &mut [NodePlan], job: &TinyJob) {
     let layout = job.needs.footprint.layout();
     let (shape, count) = (layout.shape, plans.len() as u64);
     let weights_bytes = job.model_bytes;

@@ -1,12 +1,15 @@
-//! Instants at which a fault is most likely to do harm. Whoever waits for one runs before any node
-//! takes another step.
+//! Triggers, which are the events at which a fault is most likely to expose a bug.
+//!
+//! A test that waits for a trigger resumes before any node takes another step, so its fault lands
+//! exactly at that event.
 
 use std::cell::RefCell;
 
 use futures::channel::oneshot;
 
+/// An event that a test can wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Moment {
+pub enum Trigger {
     /// A leader has won an election, and does not know it yet.
     Elected,
     /// A job has been recorded, and its client has not been told.
@@ -17,7 +20,8 @@ pub enum Moment {
     FirstCopy,
     /// A node is being asked for the output of a stage.
     Transfer,
-    /// A worker has reported saved class blocks, and the leader has not heard. It names the leader.
+    /// A worker has reported that it saved class blocks, and the leader has not yet read the
+    /// report. The node of this trigger is the leader.
     BeforeAccept,
     /// A transaction that commits an epoch has left the leader, and has not reached etcd.
     BeforeCommit,
@@ -28,14 +32,15 @@ pub enum Moment {
 }
 
 thread_local! {
-    static WAITING: RefCell<Vec<(Moment, oneshot::Sender<usize>)>> = RefCell::default();
+    static WAITING: RefCell<Vec<(Trigger, oneshot::Sender<usize>)>> = RefCell::default();
 }
 
 pub fn reset() {
     WAITING.take();
 }
 
-impl Moment {
+impl Trigger {
+    /// Every trigger, for a scenario to choose from.
     pub const ALL: [Self; 9] = [
         Self::Elected,
         Self::Submitted,
@@ -48,21 +53,22 @@ impl Moment {
         Self::Removed,
     ];
 
-    /// Waits for it, and returns the node to which it happened.
-    pub async fn comes(self) -> usize {
-        let (tell, told) = oneshot::channel();
-        WAITING.with_borrow_mut(|waiting| waiting.push((self, tell)));
-        told.await.expect("waiters are told before they are dropped")
+    /// Waits for the next such event, and returns the node at which it happened.
+    pub async fn wait(self) -> usize {
+        let (sender, receiver) = oneshot::channel();
+        WAITING.with_borrow_mut(|waiting| waiting.push((self, sender)));
+        receiver.await.expect("waiters are told before they are dropped")
     }
 
     pub(crate) fn is_awaited(self) -> bool {
-        WAITING.with_borrow(|waiting| waiting.iter().any(|(moment, _)| *moment == self))
+        WAITING.with_borrow(|waiting| waiting.iter().any(|(trigger, _)| *trigger == self))
     }
 
-    pub(crate) fn announce(self, node: usize) {
+    /// Wakes everything that waits for this trigger.
+    pub(crate) fn fire(self, node: usize) {
         WAITING.with_borrow_mut(|waiting| {
-            for (_, tell) in waiting.extract_if(.., |(moment, _)| *moment == self) {
-                let _ = tell.send(node);
+            for (_, sender) in waiting.extract_if(.., |(trigger, _)| *trigger == self) {
+                let _ = sender.send(node);
             }
         });
     }

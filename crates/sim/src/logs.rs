@@ -1,0 +1,71 @@
+//! Reads the nodes' logs. It shows them to the checker, counts some lines, and prints them if asked.
+
+use std::{
+    fmt::Debug,
+    sync::{LazyLock, Once},
+};
+
+use tracing::{Event, Level, Metadata, Subscriber, field::Field, span};
+
+use crate::{promises, trace, world::executor};
+
+/// `ROTAMAX_SIM_LOG=1` prints every fault, record and log line, with its time and its node.
+static VERBOSE: LazyLock<bool> = LazyLock::new(|| std::env::var_os("ROTAMAX_SIM_LOG").is_some());
+
+/// How some lines of the nodes' logs begin, and the name under which each is counted.
+const PHRASES: [(&str, &str); 10] = [
+    ("rejected a transaction", "rejected: a deposed leader's transaction"),
+    ("rejected a transfer", "rejected: a transfer"),
+    ("rejected a write", "rejected: a write"),
+    ("rejected the work", "rejected: a result"),
+    ("rebuilding", "recovered: rebuilds begun"),
+    ("running ", "recovered: stages counted again"),
+    ("discarding a damaged copy", "recovered: damaged copies found"),
+    ("pre-empts the other jobs", "recovered: full disks, by pre-emption"),
+    ("starts its step again", "recovered: full disks, by starting over"),
+    ("quarantining", "recovered: nodes quarantined"),
+];
+
+/// Starts to receive the logs of this process, unless it already does.
+pub fn listen() {
+    static LISTEN: Once = Once::new();
+    LISTEN
+        .call_once(|| tracing::subscriber::set_global_default(Listener).expect("it is the first"));
+}
+
+/// Each event arrives on the thread of the run that it belongs to.
+struct Listener;
+
+impl Subscriber for Listener {
+    fn enabled(&self, metadata: &Metadata) -> bool {
+        *VERBOSE || *metadata.level() <= Level::INFO || metadata.target() == "decisions"
+    }
+
+    fn event(&self, event: &Event) {
+        event.record(&mut |_: &Field, message: &dyn Debug| {
+            let message = format!("{message:?}");
+            let node = executor::running_name();
+            if *VERBOSE {
+                eprintln!("{:10.4} {node:>7} {message}", executor::now().as_secs_f64());
+            }
+            if event.metadata().target() == trace::NOTES {
+                return;
+            }
+            promises::see_log_line(&node, &message);
+            let line = message.strip_prefix("job ").and_then(|rest| rest.split_once(": "));
+            let line = line.map_or(&*message, |(_, line)| line);
+            if let Some((_, what)) = PHRASES.iter().find(|(phrase, _)| line.starts_with(phrase)) {
+                trace::count(what);
+            }
+        });
+    }
+
+    fn new_span(&self, _: &span::Attributes) -> span::Id {
+        span::Id::from_u64(1)
+    }
+
+    fn record(&self, _: &span::Id, _: &span::Record) {}
+    fn record_follows_from(&self, _: &span::Id, _: &span::Id) {}
+    fn enter(&self, _: &span::Id) {}
+    fn exit(&self, _: &span::Id) {}
+}
