@@ -1,4 +1,4 @@
-"""Faults on real processes, and the checker of their record. Run it from tests/."""
+"""Injects faults into real processes, and checks the record of the run. Run it from tests/."""
 
 import argparse
 import os
@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 from . import checks, machines, record, runner
-from .controls import FAILPOINTS
+from .failpoints import FAILPOINTS
 from .scenarios import SCENARIOS
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -66,7 +66,7 @@ def main() -> bool:
         case "check":
             run = checks.Run(record.load(args.folder), args.slack)
             found = runner.listing(checks.violations(run))
-            print(runner.describe(checks.extent(run)), *found or ["no violation"], sep="\n")
+            print(runner.describe(checks.totals(run)), *found or ["no violation"], sep="\n")
             return not found
         case "play":
             return runner.play(args.name, args.binary, args.folder, args.seed)

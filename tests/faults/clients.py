@@ -1,4 +1,4 @@
-"""Users, as seen from outside: every call is a real command, and every call is recorded."""
+"""The cluster's users. Every call runs a real command, and is recorded."""
 
 import json
 import os
@@ -13,10 +13,10 @@ import uuid
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from .catalogue import (
+from .datasets import (
     FORMS,
     QUERY_ROWS,
-    Catalogue,
+    DataSets,
     Spec,
     summarise,
     summarise_compact,
@@ -35,6 +35,8 @@ LOCAL_PARTS = "/proc/self/cwd/parts"
 
 @dataclass
 class Job:
+    """A job as its users last saw it."""
+
     number: int
     spec: Spec
     epoch: int = 0
@@ -48,29 +50,31 @@ def _view(job: dict) -> dict:
 
 
 class Client:
-    def __init__(self, binary: Path, connection: Path, catalogue: Catalogue, recorder: Recorder):
+    """Runs commands as one user, and records each one. Most methods return the recorded call."""
+
+    def __init__(self, binary: Path, connection: Path, datasets: DataSets, recorder: Recorder):
         self.binary, self.connection = binary, connection
-        self.catalogue, self.recorder = catalogue, recorder
+        self.datasets, self.recorder = datasets, recorder
 
     def through(self, address: str, folder: Path) -> "Client":
-        """A client that knows only one node, and so may hear from a deposed leader."""
+        """Returns a client that knows only one node, and so may hear from a deposed leader."""
         path = folder / f"{self.connection.stem}-{address}.toml"
         text = self.connection.read_text()
         # Another thread's command may be reading the file at this moment.
         draft = path.with_suffix(f".{uuid.uuid4().hex}")
         draft.write_text(re.sub(r"nodes = \[[^\]]*\]", f'nodes = ["{address}"]', text))
         draft.replace(path)
-        return Client(self.binary, path, self.catalogue, self.recorder)
+        return Client(self.binary, path, self.datasets, self.recorder)
 
     def add_user(self, name: str) -> "Client":
         """Registers a user who is no admin. This client must be the first admin's."""
         path = self.connection.with_name(f"{name}.toml")
         call = self.attempt("user add", name, "--credentials", path.parent, "--out", path)
         assert call["exit"] == 0, call["error"]
-        return Client(self.binary, path, self.catalogue, self.recorder)
+        return Client(self.binary, path, self.datasets, self.recorder)
 
     def attempt(self, op: str, *args) -> dict:
-        """A command whose answer the scenario judges. The checker asks only that it ends well."""
+        """Runs a command whose answer the scenario judges. The checker asks only that it ends."""
         return self._call(op, list(args), lambda answer: answer, is_attempt=True)
 
     def _call(
@@ -95,7 +99,7 @@ class Client:
         return self.recorder.add("call", t=start, op=op, args=command[1:], **outcome, **context)
 
     def submit(self, spec: Spec, key: str, *options, too_large=False) -> dict:
-        data = [LOCAL_PARTS if "--local-parts" in options else self.catalogue.data(spec) / "train"]
+        data = [LOCAL_PARTS if "--local-parts" in options else self.datasets.data(spec) / "train"]
         data = [] if "--data-of" in options else data + spec.reading_options()
         user = key.split("/")[0]
         args = [*data, *spec.options(), "--user", user, "--key", key, "--name", key, *options]
@@ -122,7 +126,7 @@ class Client:
 
     def ask(self, op: str, job: Job, query: int, epoch: int | None = None) -> dict:
         model = job.number if epoch is None else f"{job.number}@{epoch}"
-        rows = self.catalogue.query(job.spec, query)
+        rows = self.datasets.query(job.spec, query)
         about = {"job": job.number, "spec": job.spec.name, "query": query, "asked_epoch": epoch}
         return self._call(op, [model, rows], summarise, **about)
 
@@ -163,36 +167,38 @@ class Traffic:
         self, specs: list[Spec], users: int, observers: list[Client], sets_replica_count=True
     ):
         for spec in specs:
-            self.client.catalogue.data(spec)
+            self.client.datasets.data(spec)
         self._users = [
             spawn(self._use, f"user-{user}", specs, sets_replica_count) for user in range(users)
         ]
         self._observers = [spawn(self._observe, *each) for each in enumerate(observers)]
 
     def add_user(self, name: str, specs: list[Spec]):
-        """One more user, who leaves the number of each slice's replicas to the leader."""
+        """Adds a user who leaves the number of each slice's replicas to the leader."""
         for spec in specs:
-            self.client.catalogue.data(spec)
+            self.client.datasets.data(spec)
         self._users.append(spawn(self._use, name, specs, False))
 
     def add_child_job(self, spec: Spec, shared_files: bool):
-        """One more user, whose jobs live on what a job that was then deleted had stored."""
+        """Adds a user whose jobs take the data or the weights of a job that is then deleted."""
         specs = [replace(spec, form=form) for form in FORMS]
         specs += [replace(spec, exact=1), replace(spec, part_rows=40)]
         for each in specs:
-            self.client.catalogue.data(each)
-            self.client.catalogue.data(each.parent)
-        self._users.append(spawn(self._inherit, specs, shared_files))
+            self.client.datasets.data(each)
+            self.client.datasets.data(each.parent)
+        self._users.append(spawn(self._derive_jobs, specs, shared_files))
 
     def add_retrainer(self, name: str, specs: list[Spec]):
-        """One more user, who trains on new files and then warm-starts from that job, in turns."""
+        """Adds a user who alternates between training a new model and warm-starting from it."""
         for spec in specs:
-            self.client.catalogue.data(spec)
-            self.client.catalogue.data(spec.parent)
+            self.client.datasets.data(spec)
+            self.client.datasets.data(spec.parent)
         self._users.append(spawn(self._retrain, name, specs))
 
     def submit(self, spec: Spec, key: str, *options, client: Client | None = None) -> Job | None:
-        """Retries under one key, as a script would. None means refused."""
+        """Submits a job, and retries under one key as a script would. Returns None if it is
+        refused.
+        """
         while not self._stop.is_set():
             call = (client or self.client).submit(spec, key, *options)
             if call["exit"] == 0:
@@ -203,6 +209,7 @@ class Traffic:
             time.sleep(0.5)
 
     def follow(self, job: Job):
+        """Asks for the job's status until it has ended."""
         while job.state not in ENDED and not job.deleted and not self._stop.wait(0.3):
             self.client.status(job)
 
@@ -210,7 +217,7 @@ class Traffic:
         rng = random.Random(f"{self._seed} {user}")
         finished = []
         for serial in range(100_000):
-            # Few specs, so identical jobs store the same hashes while others delete them.
+            # There are few specs, so one job stores the same hashes that another is deleting.
             spec, key = _zipf(rng, specs), f"{user}/{serial}"
             options = (
                 ["--replicas-per-slice", rng.choice([1, 1, 2])]
@@ -230,21 +237,21 @@ class Traffic:
             if self._no_more_jobs.wait(0 if job else 1):
                 return
 
-    def _inherit(self, specs: list[Spec], shared_files: bool):
-        rng = random.Random(f"{self._seed} heir")
+    def _derive_jobs(self, specs: list[Spec], shared_files: bool):
+        rng = random.Random(f"{self._seed} child")
         for serial in range(100_000):
             spec = rng.choice(specs)
             shared = ["--shared"] if shared_files and rng.random() < 0.5 else []
-            if not (elder := self.submit(spec.parent, f"heir/{serial}-elder", *shared)):
+            if not (parent := self.submit(spec.parent, f"child/{serial}-parent", *shared)):
                 return
-            self.follow(elder)
+            self.follow(parent)
             if rng.random() < 0.5:
-                spec, options = replace(spec, warm=1), ["--warm-start", elder.number, *shared]
+                spec, options = replace(spec, warm=1), ["--warm-start", parent.number, *shared]
             else:
-                spec, options = replace(spec.parent, epochs=4), ["--data-of", elder.number]
-            if not (job := self.submit(spec, f"heir/{serial}", *options)):
+                spec, options = replace(spec.parent, epochs=4), ["--data-of", parent.number]
+            if not (job := self.submit(spec, f"child/{serial}", *options)):
                 return
-            self._delete(elder)
+            self._delete(parent)
             self.follow(job)
             if self._no_more_jobs.is_set():
                 return
@@ -286,7 +293,7 @@ class Traffic:
             elif draw < 0.7:
                 client.ask("predict", job, query)
             elif draw < 0.85:
-                # The next epoch too, which is being written and must not be seen.
+                # This may ask for the next epoch, which is being written and must not be seen.
                 client.ask("predict", job, query, max(1, job.epoch + rng.choice([-2, -1, 0, 1, 1])))
             elif draw < 0.96:
                 client.ask("evaluate", job, query)
@@ -294,7 +301,7 @@ class Traffic:
                 client.export(job)
 
     def finish(self):
-        """Call it once everything is healed. Lets the jobs end, then reads each one out."""
+        """Stops submitting jobs, and waits for the others to end. Heal every fault first."""
         self._no_more_jobs.set()
         followers = self._users + [spawn(self.follow, job) for job in self.jobs]
         ended = wait_for(lambda: not any(f.is_alive() for f in followers), FINISH_LIMIT_SECONDS)
@@ -304,6 +311,8 @@ class Traffic:
             observer.join()
 
     def read_out(self):
+        """Waits for the repair of lost copies, and then queries and exports every job."""
+
         def repaired():
             status = self.client.cluster_status()
             return status and status["leader"] and not status["copies_to_repair"]

@@ -26,25 +26,25 @@ def digest_of(name: str) -> str:
 
 
 def is_durable(name: str) -> bool:
-    """Whether the name is that of a copy that claims to have been fsynced."""
+    """Returns whether the name is that of a copy that claims to have been fsynced."""
     parts = name.split(".", 2)
     return len(parts) == 3 and (parts[2] == "saved" or parts[2].startswith("upload-"))
 
 
 def digest_in(content: bytes) -> str:
-    """The hash of the object in a copy's file."""
+    """Returns the hash of the object in a copy's file, which ends with a checksum for each page."""
     pages = -(-len(content) // (_PAGE_BYTES + _CRC_BYTES))
     return blake3(content[: len(content) - pages * _CRC_BYTES]).hexdigest()
 
 
 def pack_of(name: str) -> str | None:
-    """The number of the pack that a copy shares with others, if it is in one."""
+    """Returns the number of the pack that a copy shares with others, if it is in one."""
     numbers = name.split(".")[1].split("-") if "." in name else []
     return numbers[1] if len(numbers) == 4 else None
 
 
 def range_of(name: str, file_bytes: int) -> range:
-    """The part of a file of this size that holds the named copy, with its checksums."""
+    """Returns the part of a file of this size that holds the named copy, with its checksums."""
     if pack_of(name) is None:
         return range(file_bytes)
     offset, size = (int(number, 16) for number in name.split(".")[1].split("-")[2:])
@@ -52,7 +52,10 @@ def range_of(name: str, file_bytes: int) -> range:
 
 
 def stored_bytes(objects: Path) -> int:
-    """What the files hold. A pack counts for its copies, and for every other page that has data."""
+    """Returns the bytes that a node stores.
+
+    A pack counts for the size of its copies, and for every other page of it that is not a hole.
+    """
     sizes, packs = {}, {}  # By inode, because a pack keeps its temporary name while it gets others.
     for name in os.listdir(objects):
         if pack := pack_of(name):
@@ -85,7 +88,7 @@ def _bytes_in_pack(pack: int, copies: list[range]) -> int:
 
 
 def _read_intact(path: Path) -> os.stat_result | None:
-    """The file's status, or None if the copy's bytes are not those that its name promises."""
+    """Returns the file's status, or None if the copy's bytes do not have the hash in its name."""
     with open(path, "rb") as file:
         own = range_of(path.name, os.fstat(file.fileno()).st_size)
         content = os.pread(file.fileno(), len(own), own.start)
@@ -98,12 +101,12 @@ def _read_intact(path: Path) -> os.stat_result | None:
 
 
 def _last_change(status: os.stat_result) -> float:
-    """The ctime is when the file got its last name, unless it was removed while we read it."""
+    """Returns when the file got its last name. That is its ctime, unless it has been removed."""
     return status.st_ctime if status.st_nlink else status.st_mtime
 
 
 def _created_at(path: Path) -> float:
-    """When the file was created, or 0 if that is not known. Only `statx` tells it."""
+    """Returns when the file was created, or 0 if that is not known. Only `statx` reports it."""
     status, birth_time, birth_offset = ctypes.create_string_buffer(256), 0x800, 80
     _libc.statx(_AT_FDCWD, bytes(path), 0, birth_time, status)
     seconds, nanoseconds = struct.unpack_from("qI", status, birth_offset)
@@ -111,7 +114,7 @@ def _created_at(path: Path) -> float:
 
 
 class DiskWatcher:
-    """Uses inotify, because polling would miss the copies of a short epoch."""
+    """Follows one node's disk with inotify, because polling would miss a short epoch's copies."""
 
     def __init__(self, recorder: Recorder, node: str, objects: Path):
         self._recorder, self._node, self._objects = recorder, node, objects
@@ -129,7 +132,7 @@ class DiskWatcher:
         return self._copies.copy()
 
     def scan(self):
-        """Reads the whole disk again: after a fault, and at the end."""
+        """Reads the whole disk again. That is needed after a fault, and at the end of a run."""
         with self.lock:
             self.drain()
             self._objects.mkdir(parents=True, exist_ok=True)
@@ -141,7 +144,7 @@ class DiskWatcher:
             self._recorder.add("scan", node=self._node, copies=copies, damaged=damaged)
 
     def read(self) -> tuple[dict[str, float], list[str]]:
-        """The intact copies, each with its age, and the damaged ones."""
+        """Returns the intact copies with the time at which each was made, and the damaged ones."""
         copies, damaged = {}, []
         for name in filter(is_durable, os.listdir(self._objects)):
             try:
@@ -159,6 +162,7 @@ class DiskWatcher:
             self.drain()
 
     def drain(self):
+        """Records every change that inotify has queued."""
         with self.lock:
             while True:
                 now = time.time()
@@ -184,16 +188,16 @@ class DiskWatcher:
                     listener(self._node, name)
 
     def _arrival(self, mask: int, name: str) -> float | None:
-        """When a new copy got its name, or None if it is not intact."""
+        """Returns when a new copy got its name, or None if it is not intact."""
         pack = pack_of(name)
         try:
             status = _read_intact(self._objects / name)
         except FileNotFoundError:
-            # Written and removed while we were busy. It came after our last look. A new link is
-            # complete at once, but a file that was created under its name was not.
+            # It was written and removed since we last looked. A new link is complete at once, but a
+            # file that was created under its name may never have been.
             return None if mask & _CREATE and not pack else self._drained_at
         if status and pack and status.st_nlink < self._links[pack]:
-            # So was another copy in its pack, and that removal has changed the pack's times.
+            # Another copy in its pack has been removed, and that has changed the pack's times.
             return max(self._drained_at, _created_at(self._objects / name))
         return status and _last_change(status)
 

@@ -57,7 +57,7 @@ def _fields(message: bytes) -> dict[int, list]:
 
 
 def _change(event: bytes) -> tuple[int, list]:
-    """A revision and [key, value], where a deletion has no value."""
+    """Decodes an event of a watch into its revision and [key, value]. A deletion has no value."""
     fields = _fields(event)
     pair = _fields(fields[2][0])
     revision, key = pair[3][0], pair[1][0].decode()
@@ -80,7 +80,7 @@ def _records(state: dict) -> dict:
 
 
 class History:
-    """Also keeps the newest state, and calls `listeners` on each change, for aiming faults."""
+    """Records etcd's history. For triggers, it keeps the latest state and calls `listeners`."""
 
     def __init__(self, recorder: Recorder, members: list[str], credentials: Path):
         self._recorder = recorder
@@ -106,10 +106,10 @@ class History:
         return json.loads(self._state.get(LEADER, "{}")).get("name")
 
     def start_again(self):
-        """Call it while every member is down, after their data has been lost.
+        """Prepares for a recovery. Call it while every member is down, after losing their data.
 
-        The new revisions are recorded as empty until the recovery, which must bring back exactly
-        a recent state. So the other checks see one history, less the changes after that state.
+        The new revisions are recorded as empty until the recovery, which must bring back exactly a
+        recent state. So the other checks see one history, less the changes after that state.
         """
         with self._lock:
             self._losses += 1
@@ -143,7 +143,8 @@ class History:
             request = _field(1, keys + _field(3, start))
             try:
                 with self._connect(member) as channel:
-                    # The time-out is how we leave a connection whose other end lost power.
+                    # Without the timeout we would never leave a connection whose other end lost
+                    # power.
                     watch = channel.stream_stream("/etcdserverpb.Watch/Watch")
                     for response in watch(iter([request]), timeout=10):
                         changes = map(_change, _fields(response)[11])
@@ -172,7 +173,11 @@ class History:
                 listener(*change)
 
     def _tick(self, members: list[str]):
-        """A watch says only that a commit came before now. A write also says what came after."""
+        """Writes a key of our own ten times a second, so that every revision can be dated.
+
+        A watch shows only that a revision came before some time. Our write also shows which
+        revisions came after it was sent.
+        """
         for member in itertools.cycle(members):
             try:
                 with self._connect(member) as channel:

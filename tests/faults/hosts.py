@@ -1,6 +1,6 @@
-"""Machines on one machine: each has a network namespace, an ext4 disk and a supervised process.
+"""Simulates machines. Each has a network namespace, an ext4 disk and a supervised process.
 
-All of it lives in the namespaces that `runner` gives a scenario, and goes when that ends.
+They are all inside the namespaces that `runner` gives a scenario, and so vanish when it ends.
 """
 
 import fcntl
@@ -27,7 +27,7 @@ def run(*command, stdin: str | None = None) -> str:
 
 
 class Network:
-    """Our own namespace is the router. Clients run in it, so they reach both sides of a cut."""
+    """Routes between the hosts. Clients run in the router's namespace, so no cut affects them."""
 
     def __init__(self):
         run("ip", "link", "set", "lo", "up")
@@ -37,15 +37,16 @@ class Network:
         self._numbers = itertools.count(1)
         rules = """table ip faults {
             set cut { type ipv4_addr . ipv4_addr; }
-            set dark { type ipv4_addr; }
-            counter garbled { }
-            chain arriving { type filter hook prerouting priority 0; ip saddr @dark drop; }
+            set unpowered { type ipv4_addr; }
+            counter corrupted { }
+            chain arriving { type filter hook prerouting priority 0; ip saddr @unpowered drop; }
             chain crossing { type filter hook forward priority 0; ip saddr . ip daddr @cut drop; }
             chain noise { type filter hook postrouting priority 0; }
         }"""
         run("nft", "-f", "-", stdin=rules)
 
     def attach(self, name: str) -> str:
+        """Makes a namespace with a link to the router, and returns its address."""
         subnet = f"10.201.{next(self._numbers)}"
         outside = f"""netns add {name}
             link add {name} type veth peer name eth0 netns {name}
@@ -66,20 +67,25 @@ class Network:
     def heal(self):
         run("nft", "flush set ip faults cut; flush chain ip faults noise")
 
-    def darken(self, host, dark: bool):
-        run("nft", f"{'add' if dark else 'delete'} element ip faults dark {{ {host.address} }}")
+    def set_unpowered(self, host, unpowered: bool):
+        run(
+            "nft",
+            f"{'add' if unpowered else 'delete'} element ip faults unpowered {{ {host.address} }}",
+        )
 
-    def garble(self, host, one_in: int):
+    def corrupt(self, host, one_in: int):
         """Alters a bit of some large packets. A veth skips TCP's checksum, so they arrive."""
         for end in ("saddr", "daddr"):
             chosen = f"ip {end} {host.address} ip length > 400 numgen random mod {one_in} 0"
-            run("nft", f"add rule ip faults noise {chosen} counter name garbled @th,2055,1 set 1")
+            run("nft", f"add rule ip faults noise {chosen} counter name corrupted @th,2055,1 set 1")
 
-    def garbled_packets(self) -> int:
-        return int(re.search(r"packets (\d+)", run("nft", "list counter ip faults garbled"))[1])
+    def corrupted_packet_count(self) -> int:
+        return int(re.search(r"packets (\d+)", run("nft", "list counter ip faults corrupted"))[1])
 
 
 class Disk:
+    """An ext4 file system on a loop device."""
+
     def __init__(self, folder: Path, name: str):
         self.path, self._image = folder / name, folder / f"{name}.img"
         self.path.mkdir()
@@ -117,7 +123,7 @@ class Disk:
         self._mount()
 
     def snapshot(self) -> Path:
-        """A volume snapshot, taken under the file system."""
+        """Copies the device, as a snapshot of a cloud volume does."""
         copy = self._image.with_suffix(".old")
         run("fsfreeze", "--freeze", self.path)
         run("cp", "--sparse=always", self._image, copy)
@@ -130,20 +136,20 @@ class Disk:
         self._mount()
 
     def fill(self):
-        with open(self.path / "ballast", "ab") as ballast:
+        with open(self.path / "filler", "ab") as filler:
             for step in (1 << 26, 1 << 20, 1 << 12):
                 try:
                     while True:
-                        os.posix_fallocate(ballast.fileno(), ballast.seek(0, os.SEEK_END), step)
+                        os.posix_fallocate(filler.fileno(), filler.seek(0, os.SEEK_END), step)
                 except OSError:
                     pass
 
     def unfill(self):
-        (self.path / "ballast").unlink(missing_ok=True)
+        (self.path / "filler").unlink(missing_ok=True)
 
 
 class Host:
-    """Restarts its process a second after it ends by itself, like the documented systemd unit."""
+    """One machine. Like the documented systemd unit, it restarts a process that ends by itself."""
 
     def __init__(self, name: str, network: Network, disks: Path, logs: Path, recorder: Recorder):
         self.name, self.address = name, network.attach(name)
@@ -207,15 +213,15 @@ class Host:
         except (OSError, TypeError):
             return 0
 
-    def tamper_with_fsync(self, how: str) -> "Tampering":
-        return Tampering(self.pid, how, self.log.with_suffix(".strace"))
+    def inject_into_fsync(self, how: str) -> "FsyncFault":
+        return FsyncFault(self.pid, how, self.log.with_suffix(".strace"))
 
     def rejections(self) -> list[str]:
         return re.findall(r"\brejected\b.*", self.log.read_text(errors="replace"))
 
 
-class Tampering:
-    """Makes a process's fsyncs fail or wait. `how` is as in strace's `--inject`."""
+class FsyncFault:
+    """Makes a process's fsyncs fail or wait. `how` has the form of strace's `--inject`."""
 
     def __init__(self, pid: int, how: str, log: Path):
         calls = "fsync,fdatasync,syncfs"

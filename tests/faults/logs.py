@@ -1,4 +1,4 @@
-"""What a leader decides within an epoch, read from its log. The lines are in docs/records.md."""
+"""Reads a leader's decisions within an epoch from its log. docs/records.md lists the lines."""
 
 import re
 import threading
@@ -29,7 +29,7 @@ _POLL_SECONDS = 0.002
 
 
 def parse(node: str, line: str) -> dict | None:
-    """The event for one line of a node's log, if the line is one of a leader's steps."""
+    """Returns the event for one line of a node's log, or None if the line is not a decision."""
     if not (outer := _LINE.fullmatch(line)):
         return None
     when, job, text = outer.groups()
@@ -43,7 +43,7 @@ def parse(node: str, line: str) -> dict | None:
 
 
 def load(path: Path) -> list[dict]:
-    """The events of a whole log, which is named after its node."""
+    """Returns the events of a whole log, whose file is named after its node."""
     with open(path, errors="replace") as lines:
         steps = [step for line in lines if (step := parse(path.stem, line))]
     return [{"kind": "log", "t": path.stat().st_mtime, "node": path.stem}, *steps]

@@ -1,8 +1,8 @@
-"""The recorders alone, for a cluster of real machines whose faults come from elsewhere.
+"""Commands that record a run on separate machines, whose faults are injected by other means.
 
-Start each node and etcd member under `supervise`. Run `watch-disk` beside each node, from before
-its start, and `traffic` on a machine that is left in peace. Tell `note` of each fault. Then gather
-every `--out` below one folder, and `check` it. No `--out` may be on a disk that loses power.
+Start each node and etcd member under `supervise`. Start `watch-disk` beside each node before the
+node itself. Run `traffic` on a machine that has no faults, and record each fault with `note`. Then
+gather every `--out` below one folder, and `check` it. No `--out` may be on a disk that loses power.
 """
 
 import os
@@ -13,8 +13,8 @@ import time
 from pathlib import Path
 
 from . import record
-from .catalogue import Catalogue, Spec
 from .clients import Client, Traffic
+from .datasets import DataSets, Spec
 from .disks import DiskWatcher
 from .history import History
 from .logs import LOG_FILTER
@@ -25,7 +25,7 @@ _STATUS_SECONDS = 1
 
 
 def supervise(args):
-    """Keeps the process's log. If it ends by itself, records that and starts it again."""
+    """Runs a process and keeps its log. If it ends by itself, records that and restarts it."""
     recorder = Recorder(args.out, f"exits-{args.name}")
     environment = os.environ | {"ROTAMAX_LOG": LOG_FILTER}
     with open(args.out / f"{args.name}.log", "a") as log:
@@ -37,6 +37,7 @@ def supervise(args):
 
 
 def watch_disk(args):
+    """Records one node's disk until it is killed."""
     recorder = Recorder(args.out, f"disk-{args.node}-{time.time_ns()}")
     recorder.add("machine", node=args.node, host=args.host or args.node, memory_bytes=None)
     watcher = DiskWatcher(recorder, args.node, args.dir / "objects")
@@ -53,15 +54,16 @@ def _record_peak_memory(client: Client, stop: threading.Event):
 
 
 def traffic(args):
+    """Submits and queries jobs until `--until` exists, and then completes the record."""
     recorder = Recorder(args.out, "clients")
     History(recorder, args.etcd.split(","), args.credentials)
     scratch = Path(tempfile.mkdtemp())
-    catalogue = Catalogue(args.binary, scratch, args.seed)
-    client = Client(args.binary, args.credentials / "connection.toml", catalogue, recorder)
-    lone = [client.through(address, scratch) for address in args.through]
+    datasets = DataSets(args.binary, scratch, args.seed)
+    client = Client(args.binary, args.credentials / "connection.toml", datasets, recorder)
+    pinned = [client.through(address, scratch) for address in args.through]
     users = Traffic(client, args.seed)
     specs = list(map(Spec.named, args.spec))
-    users.start(specs, args.users, [client, client, *lone])
+    users.start(specs, args.users, [client, client, *pinned])
     users.add_child_job(specs[-1], shared_files=False)
     for number, name in enumerate(args.large):
         users.add_user(f"large-{number}", [Spec.named(name)])
@@ -75,11 +77,12 @@ def traffic(args):
     users.read_out()
     print("settled", flush=True)
     calls = [event for event in record.load(args.out) if event["kind"] == "call"]
-    catalogue.record_references(recorder, calls)
+    datasets.record_references(recorder, calls)
     print("done", flush=True)
 
 
 def note(args):
+    """Records one fault."""
     recorder = Recorder(args.out, "faults")
     recorder.add("fault", t=args.at, fault=args.fault, victims=args.nodes)
     for node in args.nodes if args.disk_destroyed else []:
@@ -105,7 +108,9 @@ def add_commands(commands, path):
     load.add_argument(
         "--large", nargs="*", default=[], help="specs too large for one node, each for its own user"
     )
-    load.add_argument("--through", nargs="*", default=[], help="a node for each lone observer")
+    load.add_argument(
+        "--through", nargs="*", default=[], help="a node for each observer that knows only one"
+    )
     load.add_argument("--users", type=int, default=3)
     load.add_argument("--seed", type=int, default=1)
     load.add_argument("--until", type=path, required=True, help="make this file once all is healed")

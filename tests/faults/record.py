@@ -36,6 +36,8 @@ REVISIONS_PER_RECOVERY = 1 << 40
 
 
 class Recorder:
+    """Appends events to one file of the record. Any thread may use it."""
+
     def __init__(self, folder: Path, name: str):
         folder.mkdir(parents=True, exist_ok=True)
         self._file = open(folder / f"{name}.jsonl", "a", buffering=1)
@@ -56,7 +58,7 @@ class Recorder:
 
 
 def load(folder: Path) -> list[dict]:
-    """Every event in or below the folder, by time."""
+    """Returns every event in or below the folder, in the order of their times."""
     events = []
     for path in sorted(folder.rglob("*.jsonl")):
         with open(path) as lines:
@@ -74,7 +76,7 @@ def spawn(target, *args) -> threading.Thread:
 
 
 def wait_for(condition, seconds: float, every: float = 0.05):
-    """The condition's first true value, or None once the time is up."""
+    """Returns the condition's first true value, or None once the time is up."""
     deadline = time.monotonic() + seconds
     while not (value := condition()):
         if time.monotonic() > deadline:

@@ -1,4 +1,4 @@
-"""Holds a record against the promises. It knows the user documents, and none of the code."""
+"""Compares a record with the promises. It relies on the user documents, and not on the code."""
 
 from collections import Counter
 
@@ -28,13 +28,13 @@ CHECKS = [
 
 
 def violations(run: Run) -> dict[str, list[str]]:
-    """What each check found, for those that found something."""
+    """Runs every check, and returns the findings of those that found something."""
     found = {check.__name__: list(check(run)) for check in CHECKS}
     return {name: each for name, each in found.items() if each}
 
 
-def extent(run: Run) -> Counter:
-    """How much the record holds, so that a pass can be weighed."""
+def totals(run: Run) -> Counter:
+    """Counts what the record holds, so that a reader can judge how much a pass shows."""
     return Counter(
         faults=len(run.of("fault")),
         jobs=len(run.jobs),

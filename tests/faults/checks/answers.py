@@ -1,6 +1,6 @@
 """Promises 2 and 4: every commit and answer is the reference's, at the epoch that it names."""
 
-from ..catalogue import REPORT_FIELDS
+from ..datasets import REPORT_FIELDS
 from .run import Run
 
 

@@ -1,4 +1,4 @@
-"""Promise 1, second half: the counter never goes backward. Promise 4: it is never ahead."""
+"""Checks that the counter never goes backward (promise 1) and is never ahead (promise 4)."""
 
 import heapq
 from collections import defaultdict
@@ -8,7 +8,7 @@ from .run import Run, job_key
 
 
 def etcd_has_one_history(run: Run):
-    """No member, with whatever disk it came back, shows a revision differently from another."""
+    """All members show the same changes at each revision, whatever disks they came back with."""
     shown = {}
     for event in run.of("revision"):
         first = shown.setdefault(event["revision"], event)
@@ -26,6 +26,7 @@ def etcd_has_one_history(run: Run):
 
 
 def counter_rises_by_whole_commits(run: Run):
+    """The counter rises by one at a time, and only in a transaction that commits that epoch."""
     counters = defaultdict(int)
     for revision in run.revisions:
         for key, value in revision.changes.items():
@@ -58,7 +59,7 @@ def commits_are_final(run: Run):
 
 
 def _sightings(run: Run):
-    """(job, start, end, epoch, whether it claims to be the latest, by whom)."""
+    """Yields (job, start, end, epoch, claims to be the latest, source) for each epoch shown."""
     for call, job, view in run.views():
         yield job, call["t"], call["end"], view["committed_epoch"], True, call["op"]
     for call in run.answers():

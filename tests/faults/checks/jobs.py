@@ -1,9 +1,9 @@
-"""A failure may cost time, but never a job, and never more memory than was given."""
+"""Checks that a failure costs only time: no job is lost, and no node passes its memory budget."""
 
 import math
 from collections import defaultdict
 
-from ..catalogue import Spec
+from ..datasets import Spec
 from .run import Run
 
 # These give up after 20 s without an answer. The rest of the limit is for a busy machine.
@@ -13,7 +13,10 @@ _LONGEST_DISK_FAULT_SECONDS = 100
 
 
 def _first_asked(run: Run, op: str) -> dict[int, float]:
-    """A request that got no answer may still have been carried out, at any time after it began."""
+    """Returns when each job was first the subject of such a request, whether or not it succeeded.
+
+    A request that got no answer may still have been carried out, at any time after it began.
+    """
     asked = {call["job"]: call["t"] for call in reversed(run.calls(op))}
     return defaultdict(lambda: math.inf, asked)
 
@@ -23,6 +26,7 @@ def _accepted(run: Run) -> dict[int, dict]:
 
 
 def accepted_jobs_are_never_lost(run: Run):
+    """An accepted job exists until it is deleted, and never comes back afterwards."""
     accepted, deleting = _accepted(run), _first_asked(run, "delete")
     deleted = {call["job"]: call["end"] for call in reversed(run.calls("delete")) if call["answer"]}
     for number in accepted:
@@ -47,7 +51,7 @@ def accepted_jobs_are_never_lost(run: Run):
 
 
 def one_key_gives_one_job(run: Run):
-    """Until that job is deleted, as one that is refused is."""
+    """A key names one job until that job is deleted. A job that is refused counts as deleted."""
     by_key, by_number = defaultdict(set), defaultdict(set)
     for call in run.calls("submit"):
         if call["answer"]:
@@ -61,6 +65,7 @@ def one_key_gives_one_job(run: Run):
 
 
 def jobs_finish_and_can_be_read(run: Run):
+    """No job fails or is cancelled unasked, and after healing each one ends and can be exported."""
     deleting, cancelling = _first_asked(run, "delete"), _first_asked(run, "cancel")
     doomed = {event.get("doomed_job") for event in run.of("fault")}
     refused = {job.number for job in run.jobs.values() if job.submit and job.submit["exit"] == 3}
@@ -105,6 +110,7 @@ def _had_a_bad_disk(run: Run, host: str, at: float) -> bool:
 
 
 def nothing_hangs_or_crashes(run: Run):
+    """Every command ends in time with a documented status, and no process ends by itself."""
     for call in run.of("call"):
         if call["exit"] not in (0, 1, 2, 3):
             yield f"{call['args']} at {call['t']:.3f} ended with {call['exit']}: {call['error']}"
@@ -118,6 +124,7 @@ def nothing_hangs_or_crashes(run: Run):
 
 
 def memory_stays_within_budget(run: Run):
+    """No node's peak memory passes its `--memory`."""
     budgets, peaks = {}, defaultdict(int)
     for event in sorted(run.of("machine") + run.of("exit"), key=lambda event: event["t"]):
         if event["kind"] == "machine":
@@ -135,6 +142,7 @@ def memory_stays_within_budget(run: Run):
 
 
 def expectations_were_met(run: Run):
+    """The scenario's own expectations were met, and it ran to its end."""
     for event in run.of("expect"):
         if not event["ok"]:
             yield f"not so at {event['t']:.3f}: {event['that']}"

@@ -1,4 +1,4 @@
-"""A record, arranged for the checks."""
+"""Indexes the events of a record, and replays etcd's history, for the checks to use."""
 
 import bisect
 import itertools
@@ -12,6 +12,8 @@ from ..record import HISTORY, LEADER, REVISIONS_PER_RECOVERY, STATE
 
 @dataclass
 class Revision:
+    """One transaction in etcd."""
+
     number: int
     term: int | None  # Of the leader whose key existed when the transaction began.
     leader: str | None  # That leader's name.
@@ -22,6 +24,8 @@ class Revision:
 
 @dataclass
 class Commit:
+    """One committed epoch of a job."""
+
     revision: int
     summary: dict
     blocks: list[dict]
@@ -30,6 +34,8 @@ class Commit:
 
 @dataclass
 class Job:
+    """What etcd's history shows about one job."""
+
     number: int
     submit: dict | None  # A call that asked for it.
     submission: dict
@@ -47,13 +53,13 @@ class Job:
 
 
 def job_key(key: str) -> tuple[int | None, str, list[str]]:
-    """`jobs/7/blocks/2/0` is (7, "blocks", ["2", "0"])."""
+    """Splits a record's key. For example, `jobs/7/blocks/2/0` gives (7, "blocks", ["2", "0"])."""
     parts = key.split("/")
     return (int(parts[1]), parts[2], parts[3:]) if parts[0] == "jobs" else (None, parts[0], [])
 
 
 class Run:
-    """`slack` is how far apart, in seconds, the clocks of the recorders may have been."""
+    """One run's record. `slack` is how many seconds apart the recorders' clocks may have been."""
 
     def __init__(self, events: list[dict], slack: float = 0.0):
         self.slack = slack
@@ -82,18 +88,18 @@ class Run:
         return [call for call in self.of("call") if call["op"] in ops]
 
     def earliest(self, revision: int | None) -> float:
-        """The transaction had not happened yet at this time. None stands for never."""
+        """Returns a time at which the transaction had not happened yet. None stands for never."""
         if revision is None:
             return math.inf
         before = bisect.bisect_left(self._ticks, (revision,))
         return self._ticks[before - 1][1] if before else 0.0
 
     def latest(self, revision: int) -> float:
-        """The transaction had happened by this time."""
+        """Returns a time by which the transaction had happened."""
         return self._sighted_at[bisect.bisect_left(self._sighted, revision)]
 
     def views(self):
-        """Every (call, job number, view of the job) that a client was given."""
+        """Yields (call, job number, status) for every status of a job that a client was given."""
         for call in self.calls("submit", "status", "cancel", "jobs", "wait"):
             if call["answer"]:
                 for view in call["answer"].get("jobs", [call["answer"]]):
@@ -109,7 +115,8 @@ class Run:
         first_shown = {event["revision"]: event for event in reversed(self.of("revision"))}
         for number, event in sorted(first_shown.items()):
             changes = dict(event["changes"])
-            # A recovery may undo changes. If a client had been shown one, another check says so.
+            # A recovery may undo changes. If a client had been shown one, another check reports
+            # that.
             if any(
                 to < number < to - to % REVISIONS_PER_RECOVERY + REVISIONS_PER_RECOVERY
                 for to in recovered_to

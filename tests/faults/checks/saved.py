@@ -11,6 +11,8 @@ from .run import Job, Run
 
 @dataclass
 class Copy:
+    """The time for which one intact copy was on a node's disk."""
+
     node: str
     name: str
     since: float
@@ -19,6 +21,8 @@ class Copy:
 
 @dataclass
 class Need:
+    """An object that a job needs, from the transaction `revision` until the one `released`."""
+
     job: Job
     what: str
     digest: str
@@ -35,7 +39,7 @@ class Need:
 
 
 def _inputs(run: Run, job: Job):
-    """What a job is made from cannot be made again, so it is needed from the submission on."""
+    """Yields a job's inputs. They cannot be made again, so they are needed from its submission."""
     since, deleted = job.submitted_revision, job.deleted_revision
     stored = min(filter(None, [job.data_revision, job.stopped_revision, deleted]), default=None)
     source = job.submission["source"]
@@ -80,7 +84,7 @@ def _needs(run: Run):
 
 
 def _copies(run: Run) -> dict[str, list[Copy]]:
-    """For each hash, when each intact copy of it was on a disk."""
+    """Returns, for each hash, when each intact copy of it was on a disk."""
     copies, present = defaultdict(list), defaultdict(dict)
     events = run.of("copy") + run.of("gone") + run.of("scan") + run.of("destroyed")
     for event in sorted(events, key=lambda event: event["t"]):
@@ -127,7 +131,10 @@ class _Disks:
                     self._joins[key.removeprefix("nodes/")].append(revision.number)
 
     def _excused(self, copy: Copy, need: Need) -> bool:
-        """We destroyed it. A commit may not count on it, though, once its node has said so."""
+        """Whether the copy still counts because we destroyed it.
+
+        It does not count towards a commit that came after its node had rejoined without it.
+        """
         event = self._destroyed.get((copy.node, copy.until))
         if event is None:
             return False
@@ -139,7 +146,7 @@ class _Disks:
         )
 
     def nodes(self, need: Need, start: float, end: float) -> set[str]:
-        """The machines that had a copy at some time in this interval, or would have but for us."""
+        """Returns the machines that had a copy at some time in this interval, or are excused."""
         return {
             self.host[copy.node]
             for copy in self.copies[need.digest]
@@ -148,14 +155,17 @@ class _Disks:
 
 
 def saved_means_two_machines(run: Run):
+    """Each object is on two machines, or `--replicas`, for as long as a job needs it."""
     disks = _Disks(run)
     for need in _needs(run):
         start, end = run.latest(need.revision), run.earliest(need.released) - run.slack
         # When an epoch is replaced within a tick or two, its commit is known only to within an
         # interval.
-        moments = [(start if start < end else run.earliest(need.revision), start)]
-        moments += [(c.until, c.until) for c in disks.copies[need.digest] if start < c.until < end]
-        for low, high in moments:
+        intervals = [(start if start < end else run.earliest(need.revision), start)]
+        intervals += [
+            (c.until, c.until) for c in disks.copies[need.digest] if start < c.until < end
+        ]
+        for low, high in intervals:
             nodes = disks.nodes(need, low - run.slack * (high == start), high + run.slack)
             if len(nodes) < need.replicas:
                 yield f"{need}, saved by {start:.3f}, was only on {sorted(nodes)} at {high:.3f}"
@@ -163,7 +173,10 @@ def saved_means_two_machines(run: Run):
 
 
 def lost_copies_are_made_again(run: Run):
-    """At the end there are no excuses, but for a flipped bit that nothing has read since."""
+    """At the end every needed object has all its copies, including those that we destroyed.
+
+    The only exception is a copy with a flipped bit that nothing has read since.
+    """
     disks = _Disks(run)
     flipped = {
         n for event in run.of("destroyed") if not event["by_restart"] for n in event["names"]

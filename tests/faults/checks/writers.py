@@ -1,4 +1,8 @@
-"""Promise 3. A stale owner computes the right bits, so only the acceptances can show fencing."""
+"""Checks promise 3, that each class block has one writer.
+
+A writer that was fenced off still computes the right bits, so no comparison of bits can show that
+its work was refused. These checks read what the leaders accepted instead.
+"""
 
 from collections import defaultdict
 
@@ -23,7 +27,7 @@ def only_the_leader_writes(run: Run):
                     yield f"{key} has another term's work, and was written in term {term}"
 
 
-class _Ledger:
+class _Acceptances:
     """The slice replicas that the leaders had, and what they accepted in each run of an epoch."""
 
     def __init__(self):
@@ -70,9 +74,9 @@ def one_writer_and_none_after_its_fence(run: Run):
 
     A commit in etcd is made of exactly the class blocks that one run of its epoch had accepted.
     """
-    ledger = _Ledger()
+    acceptances = _Acceptances()
     for step in run.of("step"):
-        yield from ledger.take(step)
+        yield from acceptances.take(step)
     leaders = {revision.number: revision.leader for revision in run.revisions}
     logged = {event["node"] for event in run.of("log")}
     if not logged:
@@ -83,7 +87,7 @@ def one_writer_and_none_after_its_fence(run: Run):
                 index: (block["object"]["digest"], "{term}.{serial}".format(**block["writer"]))
                 for index, block in enumerate(commit.blocks)
             }
-            runs = ledger.runs[leaders[commit.revision], job.number, epoch]
+            runs = acceptances.runs[leaders[commit.revision], job.number, epoch]
             whole = [{b: it for (b, part), it in each.items() if part is None} for each in runs]
             # A real machine that was destroyed took its log with it.
             if leaders[commit.revision] in logged and committed not in whole:

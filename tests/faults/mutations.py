@@ -1,14 +1,36 @@
-"""Ways to falsify a good record. Each must be noticed, by the check that it is filed under."""
+"""Shows that the checks can fail, by falsifying a good record.
 
+Each mutation changes a list of events in place, and the check that it names must notice.
+"""
+
+import pickle
+from pathlib import Path
+
+from . import checks, record
 from .checks import Run
 from .disks import digest_of
 from .record import HISTORY, STATE
 
-DOCTORINGS = []
+# The record of this scenario is mutated, because it has several terms and destroyed copies.
+MUTATED_SCENARIO = "nodes_return_with_empty_and_old_disks"
+MUTATIONS = []
+
+
+def uncaught_mutations(folder: Path) -> list[str]:
+    """Describes each mutation of this good record that its check does not notice."""
+    # Unpickling a copy of the record is many times faster than `deepcopy`.
+    pickled = pickle.dumps(record.load(folder))
+    missed = [check.__name__ for check in checks.CHECKS]
+    missed = [f"nothing tests {name}" for name in missed if name not in dict(MUTATIONS)]
+    for check, mutate in MUTATIONS:
+        mutate(mutated := pickle.loads(pickled))
+        if check not in checks.violations(checks.Run(mutated)):
+            missed.append(f"{check} missed that {mutate.__name__}")
+    return missed
 
 
 def caught_by(check: str):
-    return lambda doctor: DOCTORINGS.append((check, doctor))
+    return lambda mutate: MUTATIONS.append((check, mutate))
 
 
 def _calls(events, op: str, wanted=lambda answer: True) -> list[dict]:
@@ -17,7 +39,7 @@ def _calls(events, op: str, wanted=lambda answer: True) -> list[dict]:
 
 
 def _writes(events, part: str) -> list[tuple[dict, list]]:
-    """(revision event, [key, value]) for each put to such a key, as the first member showed it."""
+    """Returns (revision event, [key, value]) for each put to a key that contains `part`."""
     firsts = {e["revision"]: e for e in reversed(events) if e["kind"] == "revision"}
     changes = [
         (event, change) for _, event in sorted(firsts.items()) for change in event["changes"]

@@ -1,4 +1,4 @@
-"""The jobs and queries of a run, and what the single-process reference makes of them."""
+"""Makes the data and the queries of each job, and records what the reference gives for them."""
 
 import hashlib
 import json
@@ -20,7 +20,7 @@ PLAIN, TEXT, PRICED, DENSE, TABLE = FORMS = range(5)
 # the spec's `features` is its `--max-features`.
 LISTINGS = 5
 _SUFFIXES = {TEXT: "tsv", TABLE: "csv", LISTINGS: "csv"}
-# Rows that cannot be read. A job may skip exactly this many, so it fails if it counts one twice.
+# These rows cannot be read. A job may skip exactly this many, so it fails if it counts one twice.
 _BAD_LISTINGS = [
     "B1,Mug with no price,Acme,free,Mugs",
     "B2,Mug, with one field too many,Acme,1.00,Mugs",
@@ -28,7 +28,7 @@ _BAD_LISTINGS = [
     "B4,Mug with no label,Acme,1.00,",
     "B5,Mug with too few fields",
 ]
-# What `train` and `status` both say about the reading of the data.
+# The fields in which both `train` and `status` report on the reading of the data.
 REPORT_FIELDS = ("bad_rows", "first_bad_rows", "chosen_features", "warnings")
 _DENSE_COLUMNS = 24
 
@@ -51,6 +51,7 @@ class Spec:
 
     @property
     def parent(self) -> "Spec":
+        """The smaller job whose model a warm start begins from."""
         return replace(self, classes=self.classes * 3 // 4, epochs=2, warm=0)
 
     @property
@@ -59,6 +60,7 @@ class Spec:
 
     @property
     def name(self) -> str:
+        """All the fields joined by dashes, as the record and the command line name a job."""
         return "-".join(map(str, asdict(self).values()))
 
     @staticmethod
@@ -79,12 +81,13 @@ class Spec:
 
 
 def summarise(answer: dict) -> dict:
-    """An answer's epoch and fingerprint, and a hash that covers every digit of it."""
+    """Returns an answer's epoch and fingerprint, and a hash that covers every digit of it."""
     digest = hashlib.sha256(json.dumps(answer, sort_keys=True).encode()).hexdigest()
     return {"epoch": answer["epoch"], "fingerprint": answer["fingerprint"], "sha256": digest}
 
 
 def summarise_folder(model: Path) -> dict:
+    """Does the same for a model's folder, with a hash that covers every file."""
     files = sorted(path for path in model.rglob("*") if path.is_file())
     hashes = {str(f.relative_to(model)): hashlib.sha256(f.read_bytes()).hexdigest() for f in files}
     manifest = json.loads((model / "manifest.json").read_text())
@@ -92,7 +95,7 @@ def summarise_folder(model: Path) -> dict:
 
 
 def summarise_compact(made: dict) -> dict:
-    """From what `compact` prints. The file's own checksum covers every byte of it."""
+    """Does the same for what `compact` prints, whose checksum covers every byte of the file."""
     return {"epoch": made["epoch"], "fingerprint": made["fingerprint"], "sha256": made["checksum"]}
 
 
@@ -132,7 +135,7 @@ def _rewrite_as_table(folder: Path):
         path.unlink()
 
 
-def _spoil_listings(folder: Path):
+def _add_bad_listings(folder: Path):
     """Puts the bad rows into the parts, and makes the queries. The larger ones have a bad row."""
     rng, parts = random.Random(0), sorted((folder / "train").iterdir())
     for bad_row in _BAD_LISTINGS:
@@ -146,7 +149,9 @@ def _spoil_listings(folder: Path):
         (folder / f"query-{query}.csv").write_text(text)
 
 
-class Catalogue:
+class DataSets:
+    """The data sets of one run. Each is made when it is first needed."""
+
     def __init__(self, binary: Path, folder: Path, seed: int):
         self._binary, self._folder = binary, folder
         self._data_seed = seed - 1  # Runs count from 1, and `synth` from 0.
@@ -157,13 +162,13 @@ class Catalogue:
         return done.stdout
 
     def data(self, spec: Spec) -> Path:
-        """A folder with train/ and the queries."""
+        """Returns a folder that has the training files in train/, and the queries beside it."""
         name = f"data-{spec.rows}-{spec.features}-{spec.classes}-{spec.nnz}-{spec.form}"
         folder = self._folder / name
         if not folder.exists() and spec.form == LISTINGS:
             shape = ["--rows", spec.rows, "--classes", spec.classes, "--seed", self._data_seed]
             self._run("synth", "--listings", *shape, "--parts", 6, "--out", folder)
-            _spoil_listings(folder)
+            _add_bad_listings(folder)
         elif not folder.exists():
             shape = ["--rows", spec.rows, "--features", spec.features, "--classes", spec.classes]
             shape += ["--nnz", spec.nnz, "--seed", self._data_seed]

@@ -1,4 +1,4 @@
-"""A cluster to do harm to: six nodes and three etcd members, each a machine of its own."""
+"""The cluster under test: six nodes and three etcd members, each on a simulated machine."""
 
 import json
 import random
@@ -10,9 +10,9 @@ from dataclasses import replace
 from pathlib import Path
 
 from . import record
-from .catalogue import DENSE, TABLE, TEXT, Catalogue, Spec
 from .checks.run import job_key
 from .clients import Client, Traffic
+from .datasets import DENSE, TABLE, TEXT, DataSets, Spec
 from .disks import DiskWatcher, digest_of
 from .history import History
 from .hosts import Host, Network, run
@@ -20,9 +20,10 @@ from .logs import LOG_FILTER, LogWatcher
 from .record import STATE, Recorder, wait_for
 
 MIB = 1 << 20
-# Time enough to notice a fault, elect, load slices and train an epoch, many times over.
+# This is many times what it takes to notice a fault, elect a leader, load slices and train an
+# epoch.
 PROGRESS_LIMIT_SECONDS = 90
-# Links are slow, so that an epoch takes about a second and little arithmetic.
+# The links are slow, so that an epoch takes about a second without needing much arithmetic.
 LINK_RATE = "60Mbit"
 SPECS = [
     Spec(rows=12_000, features=3000, classes=256, epochs=8, part_rows=400),
@@ -34,12 +35,19 @@ SPECS = [
 ]
 # No node has room for this data (25 MB), but half of the nodes together do.
 _MEDIUM = Spec(rows=100_000, features=20_000, classes=256, epochs=8, block_width=8, nnz=40)
-# The leader gives a small job one slice, so its class blocks never travel. This one needs more.
-SPREAD = replace(_MEDIUM, features=3000, epochs=30, block_width=16, part_rows=4000)
+# The leader gives a small job one slice, so that its class blocks never travel between nodes. This
+# job needs several slices.
+MULTI_SLICE = replace(_MEDIUM, features=3000, epochs=30, block_width=16, part_rows=4000)
 MEDIUM_SPECS = [replace(_MEDIUM, part_rows=2000), replace(_MEDIUM, exact=1)]
 
 
-class Bed:
+class Cluster:
+    """The machines of one scenario, their recorders and their users.
+
+    The `expect` methods record what a scenario demands. The checker later reports each expectation
+    that was not met.
+    """
+
     def __init__(self, binary: Path, folder: Path, seed: int):
         self.binary, self.folder, self.rng = binary, folder, random.Random(seed)
         self.recorder = Recorder(folder, "record")
@@ -48,7 +56,7 @@ class Bed:
         logs.mkdir()
         run("mount", "-t", "tmpfs", "scratch", self.scratch)
         self.faults = 0
-        self._has_spread_jobs = False
+        self._has_multi_slice_jobs = False
         self.rollbacks: list[Host] = []
         self.filled: set[Host] = set()
         self.network = Network()
@@ -66,13 +74,13 @@ class Bed:
         }
         self.logs = LogWatcher([node.log for node in self.nodes])
         self.history = History(self.recorder, self._etcd.split(","), self._credentials)
-        self.catalogue = Catalogue(binary, self.scratch, seed)
+        self.datasets = DataSets(binary, self.scratch, seed)
         connection = self._credentials / "connection.toml"
-        self.client = Client(binary, connection, self.catalogue, self.recorder)
+        self.client = Client(binary, connection, self.datasets, self.recorder)
         self.traffic = Traffic(self.client, seed)
 
     def start(self, memory_bytes=64 * MIB, disk_bytes=600 * MIB, link_rate=LINK_RATE):
-        """Also restarts the nodes, if they are running, with these budgets."""
+        """Starts every process. Nodes that are running are restarted with these budgets."""
         for node in self.nodes:
             node.kill()
         for host in self.hosts:
@@ -93,26 +101,28 @@ class Bed:
         self.expect_all_up()
 
     def start_with_traffic(self, specs=SPECS):
+        """Starts the cluster, three users and three observers, and waits for some commits."""
         self.start()
-        lone = [self.client_of(node) for node in self.nodes[:2]]
-        self.traffic.start(specs, users=2, observers=[self.client, *lone])
-        self.traffic.add_user("spread", [SPREAD])
-        self._has_spread_jobs = True
+        pinned = [self.client_of(node) for node in self.nodes[:2]]
+        self.traffic.start(specs, users=2, observers=[self.client, *pinned])
+        self.traffic.add_user("spread", [MULTI_SLICE])
+        self._has_multi_slice_jobs = True
         self.expect_progress("at first")
 
     def start_with_replicated_slices(self):
-        """One user, so that each job has every node. The leader chooses how to place it."""
+        """Starts the cluster with only one user, so that each job has every node."""
         self.start(link_rate="300Mbit")
-        lone = [self.client_of(node) for node in self.nodes[:2]]
+        pinned = [self.client_of(node) for node in self.nodes[:2]]
         self.traffic.start(
-            MEDIUM_SPECS, 1, observers=[self.client, *lone], sets_replica_count=False
+            MEDIUM_SPECS, 1, observers=[self.client, *pinned], sets_replica_count=False
         )
         self.expect_progress("at first")
 
     def finish(self):
+        """Lets the jobs end, reads each one out, and stops the cluster. Heal every fault first."""
         self.expect_all_up()
         self.traffic.finish()
-        self.expect_no_litter(".saved")
+        self.expect_no_leaked_copies(".saved")
         self.traffic.read_out()
         for node in self.nodes:
             node.signal(signal.SIGSTOP)
@@ -124,7 +134,10 @@ class Bed:
             watcher.scan()
 
     def _unexplained_panics(self, host: Host) -> list[str]:
-        """A panic is how etcd refuses a full disk, and one that is behind what it acknowledged."""
+        """Returns the panics in a host's log, except those with which etcd refuses a bad disk.
+
+        etcd panics if its disk is full, and if its disk lacks writes that it had acknowledged.
+        """
         log = host.log.read_text(errors="replace")
         ours = re.findall(r"panicked at.*\n.*|.*\n.*crashed this node", log)
         etcd = re.findall(r"^.*\npanic:.*", log, re.M)
@@ -134,18 +147,20 @@ class Bed:
         return ours + others + behind[self.rollbacks.count(host) :]
 
     def record_references(self):
+        """Ends the record, and adds what the reference gives for each job and query in it."""
         for watcher in self.watchers.values():
             watcher.drain()
         self.recorder.close()
         calls = [event for event in record.load(self.folder) if event["kind"] == "call"]
-        self.catalogue.record_references(Recorder(self.folder, "references"), calls)
+        self.datasets.record_references(Recorder(self.folder, "references"), calls)
 
-    # What can be seen
+    # Queries of the cluster's state.
 
     def objects(self, node: Host) -> Path:
         return node.disk.path / "dir/objects"
 
     def client_of(self, node: Host, user: Client | None = None) -> Client:
+        """Returns a client that knows only this node."""
         return (user or self.client).through(f"{node.address}:7470", self.scratch)
 
     def node(self, name: str | None) -> Host | None:
@@ -160,26 +175,29 @@ class Bed:
         return [host for host in self.hosts if host not in hosts]
 
     def placements(self, job: int | None = None) -> list[list[list[Host]]]:
-        """The replicas of each slice, for this job or for every job that has nodes."""
+        """Returns the replicas of each slice, for this job or for every job that has nodes."""
         ending = f"/{job}/placement" if job else "/placement"
         records = [value for key, value in self.history.state().items() if key.endswith(ending)]
         return [[list(map(self.node, it["replicas"])) for it in each["slices"]] for each in records]
 
     def replicated_placements(self, job: int | None = None) -> list[list[list[Host]]]:
-        """Those with several slices, each of which has several replicas."""
+        """Returns the placements with several slices, each of which has several replicas."""
         return [slices for slices in self.multi_slice_placements(job) if min(map(len, slices)) > 1]
 
     def replicas(self) -> list[list[Host]]:
-        """Each job's replicas, slice after slice. One that has several slices is named once."""
+        """Returns each job's slice replicas in the order of their slices, with each node once."""
         replicas = [list(dict.fromkeys(sum(slices, []))) for slices in self.placements()]
         return [nodes for nodes in replicas if nodes]
 
     def multi_slice_placements(self, job: int | None = None) -> list[list[list[Host]]]:
-        """The placements with several slices, each of which has a replica."""
+        """Returns the placements with several slices, each of which has a replica."""
         return [slices for slices in self.placements(job) if len(slices) > 1 and all(slices)]
 
     def worker(self) -> Host:
-        """A node that does not lead. If possible it holds a slice, preferably one of several."""
+        """Picks a node that does not lead.
+
+        It prefers one that holds a slice of a job with several slices, and then one that holds any.
+        """
         leader = self.node(self.history.leader())
         idle = [node for node in self.nodes if node is not leader]
         in_several_slices = [
@@ -194,6 +212,7 @@ class Bed:
         return self.rng.choice(idle)
 
     def job_state(self, job: int, key: str):
+        """Returns one of the job's records in etcd, or None. docs/records.md lists the keys."""
         return self.history.state().get(f"{STATE}jobs/{job}/{key}")
 
     def copies_of(self, digest: str) -> list[tuple[Host, str]]:
@@ -205,18 +224,18 @@ class Bed:
         ]
 
     def rejections(self, owner: Host) -> int:
-        """How often the owner's work has been refused, or it has refused to pass its own on."""
+        """Counts how often the owner's work was refused, or the owner refused to pass it on."""
         named = (line for node in self.nodes for line in node.rejections())
         return len(owner.rejections()) + sum(f"work of {owner} " in line for line in named)
 
-    # What is demanded
+    # Expectations.
 
     def expect(self, that: str, ok) -> bool:
         self.recorder.add("expect", that=that, ok=bool(ok))
         return bool(ok)
 
     def expect_soon(self, that: str, condition, every: float = 0.05):
-        """Gives up on the scenario if it does not happen, since the rest would only wait too."""
+        """Waits for the condition and returns its value. If it never holds, the scenario ends."""
         value = wait_for(condition, PROGRESS_LIMIT_SECONDS, every)
         if not self.expect(f"within {PROGRESS_LIMIT_SECONDS} s, {that}", value):
             self.client.jobs()
@@ -225,7 +244,7 @@ class Bed:
         return value
 
     def expect_progress(self, when: str):
-        """Two commits, because one may have been on its way.
+        """Waits for two commits, because one may have been on its way before the fault.
 
         If one user's jobs always have several slices, only commits of such jobs count.
         """
@@ -236,7 +255,7 @@ class Bed:
             if (
                 kind == "epochs"
                 and value
-                and (self.multi_slice_placements(job) or not self._has_spread_jobs)
+                and (self.multi_slice_placements(job) or not self._has_multi_slice_jobs)
             ):
                 commits.append(key)
 
@@ -259,16 +278,16 @@ class Bed:
         )
 
     def expect_fresh_view(self):
-        """Afterwards the history has all that etcd had committed before this call."""
+        """Waits until our copy of etcd's state has everything that was committed before now."""
         history, now = self.history, time.time()
         self.expect_soon("etcd takes a write", lambda: history.last_tick[0] > now)
         _, revision = history.last_tick
         self.expect_soon("our watch shows it", lambda: history.revision >= revision)
 
-    def expect_no_litter(self, kind: str):
-        """What a deleted job or a replaced epoch had is collected, whatever came between."""
+    def expect_no_leaked_copies(self, kind: str):
+        """Expects every copy with `kind` in its name to be deleted unless etcd names it."""
 
-        def litter():
+        def leaked():
             named = json.dumps(self.history.state())
             copies = (name for watcher in self.watchers.values() for name in watcher.copies())
             return [name for name in copies if kind in name and digest_of(name) not in named]
@@ -276,8 +295,8 @@ class Bed:
         # Our view of etcd may be a moment behind a `delete` that has just returned.
         self.expect_fresh_view()
         self.expect_members_caught_up()
-        clean = wait_for(lambda: not litter(), PROGRESS_LIMIT_SECONDS, every=0.3)
-        left = [] if clean else litter()
+        clean = wait_for(lambda: not leaked(), PROGRESS_LIMIT_SECONDS, every=0.3)
+        left = [] if clean else leaked()
         self.expect(f"no copy stays that etcd does not name: {len(left)}, {left[:3]}", clean)
 
     @contextmanager
@@ -288,17 +307,22 @@ class Bed:
         finally:
             source.listeners.remove(listener)
 
-    # What is done
+    # What the faults use.
 
     def note(self, fault: str, victims=(), **more):
+        """Records a fault."""
         self.faults += 1
         self.recorder.add("fault", fault=fault, victims=[host.name for host in victims], **more)
 
     def note_destroyed(self, node: Host, names, by_restart: bool):
+        """Records that we destroyed these copies, so that the checker excuses their absence."""
         self.recorder.add("destroyed", node=node.name, names=names, by_restart=by_restart)
 
     @contextmanager
     def changing_disks(self, hosts: list[Host]):
+        """Holds the hosts' disk watchers still while the block runs, and then reads the disks
+        again.
+        """
         watchers = [self.watchers[host] for host in hosts if host in self.watchers]
         with ExitStack() as locks:
             for watcher in watchers:
