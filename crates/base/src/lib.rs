@@ -9,6 +9,7 @@ mod error;
 mod failpoint;
 mod job_scope;
 mod mapping;
+mod request;
 mod size;
 mod version;
 
@@ -21,5 +22,6 @@ pub use error::{Error, ErrorKind, Result};
 pub use failpoint::Failpoint;
 pub use job_scope::{JobScope, Panic};
 pub use mapping::keep_freed_mappings;
+pub use request::{Replies, RequestEnum, Variant};
 pub use size::ByteSize;
 pub use version::{FormatVersion, RELEASE};

@@ -9,10 +9,11 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_base::{Error, ErrorKind, Result, Variant};
 use rotamax_runtime::{Dialer, Network, Runtime};
 use rotamax_wire::{
-    ClientRequest, ClientResponse, RecoverOptions, Recovery, Request, versions::PROTOCOL,
+    Ask, ClientRequest, ClientResponse, ListJobs, Recover, RecoverOptions, Recovery,
+    versions::PROTOCOL,
 };
 
 use crate::hedge::{Backoff, first_response, is_passing};
@@ -57,21 +58,29 @@ impl Client {
     }
 
     /// Sends a request to the leader, through whichever node answers. It may arrive several times.
-    pub async fn ask(&self, client_request: ClientRequest) -> Result<ClientResponse> {
-        self.ask_within(ASK_LIMIT, client_request).await
+    pub async fn ask<R: Variant<Of = ClientRequest>>(&self, request: R) -> Result<R::Reply> {
+        self.ask_within(ASK_LIMIT, request).await
     }
 
-    pub(crate) async fn ask_within(
+    pub(crate) async fn ask_within<R: Variant<Of = ClientRequest>>(
+        &self,
+        limit: Duration,
+        request: R,
+    ) -> Result<R::Reply> {
+        R::unwrap(self.ask_any(limit, request.into()).await?)
+    }
+
+    async fn ask_any(
         &self,
         limit: Duration,
         client_request: ClientRequest,
     ) -> Result<ClientResponse> {
         // An answer that takes longer than this is a sign of trouble.
-        let hedge = match client_request {
-            ClientRequest::Wait { within, .. } => ASK_HEDGE + within,
+        let hedge = match &client_request {
+            ClientRequest::WaitForJob(wait) => ASK_HEDGE + wait.within,
             _ => ASK_HEDGE,
         };
-        let request = Request::Ask { client_request, passed_on_for: None };
+        let request = Ask { client_request, passed_on_for: None };
         let mut last_failure = None;
         let rounds = async {
             let mut backoff = Backoff::new();
@@ -100,12 +109,12 @@ impl Client {
     async fn ask_some_nodes(
         &self,
         first: usize,
-        request: &Request,
+        request: &Ask,
         hedge: Duration,
     ) -> Result<ClientResponse> {
         let count = self.nodes.len();
         let attempts = (first..first + count.min(NODES_PER_ROUND)).map(|turn| async move {
-            let response = self.dialer.call(&self.nodes[turn % count], request).await?;
+            let response = self.dialer.call(&self.nodes[turn % count], request.clone()).await?;
             self.favourite.store(turn % count, Ordering::Relaxed);
             Ok(response)
         });
@@ -116,10 +125,10 @@ impl Client {
     /// and then waits for a leader. It needs a node's credentials. It is tried for a while, because
     /// nodes may still be starting.
     pub async fn recover(&self, options: RecoverOptions) -> Result<Recovery> {
-        let (request, deadline) = (Request::Recover(options), self.runtime.now() + ASK_LIMIT);
+        let (request, deadline) = (Recover { options }, self.runtime.now() + ASK_LIMIT);
         let mut refusal = None;
         for address in self.nodes.iter().cycle() {
-            let error = match self.ask_to_recover(address, &request).await {
+            let error = match self.ask_to_recover(address, request.clone()).await {
                 Ok(Ok(recovery)) => return self.await_leader().await.map(|()| recovery),
                 Ok(Err(error)) => refusal.insert(error).clone(),
                 Err(error) => refusal.clone().unwrap_or(error.at(address)),
@@ -133,17 +142,15 @@ impl Client {
     }
 
     /// The outer error is the connection's, and the inner one is the node's response.
-    async fn ask_to_recover(&self, address: &str, request: &Request) -> Result<Result<Recovery>> {
-        let mut connection = self.dialer.connect(address).await?;
-        connection.sender.send(request).await?;
-        connection.await_reply().await
+    async fn ask_to_recover(&self, address: &str, request: Recover) -> Result<Result<Recovery>> {
+        self.dialer.connect(address).await?.ask(request).await
     }
 
     /// Nodes take a moment to see that a recovery has ended.
     async fn await_leader(&self) -> Result<()> {
         let deadline = self.runtime.now() + ASK_LIMIT;
         loop {
-            match self.ask(ClientRequest::Jobs).await {
+            match self.ask(ListJobs).await {
                 Err(error)
                     if error.kind == ErrorKind::NeedsRecovery && self.runtime.now() < deadline => {}
                 response => return response.map(drop),
@@ -163,9 +170,4 @@ impl Client {
         let since = self.suspects.lock().unwrap().get(address).copied();
         since.is_some_and(|since| self.runtime.now() < since + SUSPICION)
     }
-}
-
-/// For a response of the wrong kind, which only a different version of the program would give.
-pub(crate) fn unexpected<T>() -> Result<T> {
-    Err(Error::damaged("the cluster answered some other request; does it run this version?"))
 }

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
-    AdminChange, AuditEvent, ClientRequest, ClientResponse, ClusterView, JobId, JobState, JobView,
-    LONGEST_WAIT, Policy, Until, UserView, Validation,
+    AdminChange, AuditEvent, CancelJob, ClusterView, DeleteJob, GetCluster, GetJob, JobId,
+    JobState, JobView, KeepJob, LONGEST_WAIT, ListEvents, ListJobs, ListUsers, Policy, Until,
+    UserView, Validation, WaitForJob,
 };
 
-use crate::{Client, client::unexpected, hedge::is_passing};
+use crate::{Client, hedge::is_passing};
 
 /// A wait outlasts a restart of the whole cluster, but not its end.
 const LONGEST_OUTAGE: Duration = Duration::from_secs(15 * 60);
@@ -34,54 +35,45 @@ pub fn outcome(job: &JobView) -> Result<()> {
 
 impl Client {
     pub async fn job(&self, job: JobId) -> Result<JobView> {
-        job_in(self.ask(ClientRequest::Job(job)).await?)
+        self.ask(GetJob { job }).await
     }
 
     pub async fn jobs(&self) -> Result<Vec<JobView>> {
-        let ClientResponse::Jobs(jobs) = self.ask(ClientRequest::Jobs).await? else {
-            return unexpected();
-        };
-        Ok(jobs)
+        self.ask(ListJobs).await
     }
 
     pub async fn cluster(&self) -> Result<ClusterView> {
-        let ClientResponse::Cluster(view) = self.ask(ClientRequest::Cluster).await? else {
-            return unexpected();
-        };
-        Ok(*view)
+        self.ask(GetCluster).await
     }
 
     /// Stops a job. What it has committed stays.
     pub async fn cancel(&self, job: JobId) -> Result<JobView> {
-        job_in(self.ask(ClientRequest::Cancel(job)).await?)
+        self.ask(CancelJob { job }).await
     }
 
     /// Forgets a job, and frees whatever no other job uses. Doing it twice is no error.
     pub async fn delete(&self, job: JobId) -> Result<()> {
-        self.ask(ClientRequest::Delete(job)).await.map(drop)
+        self.ask(DeleteJob { job }).await
     }
 
     /// Marks a job to be kept for good, so that it never expires, or takes that mark off.
     pub async fn keep(&self, job: JobId, kept: bool) -> Result<JobView> {
-        job_in(self.ask(ClientRequest::Keep(job, kept)).await?)
+        self.ask(KeepJob { job, kept }).await
     }
 
     /// Every user, and the rules that apply to them all.
     pub async fn users(&self) -> Result<(Vec<UserView>, Policy)> {
-        users_in(self.ask(ClientRequest::Users).await?)
+        self.ask(ListUsers).await
     }
 
     /// Makes a change that only an admin may make, and returns what [`Self::users`] then would.
     pub async fn change(&self, change: AdminChange) -> Result<(Vec<UserView>, Policy)> {
-        users_in(self.ask(ClientRequest::Change(change)).await?)
+        self.ask(change).await
     }
 
     /// The record of who did what, oldest first.
     pub async fn events(&self) -> Result<Vec<AuditEvent>> {
-        let ClientResponse::Events(events) = self.ask(ClientRequest::Events).await? else {
-            return unexpected();
-        };
-        Ok(events)
+        self.ask(ListEvents).await
     }
 
     /// Follows a job through changes of leader and restarts, showing `watch` each view of it, or
@@ -95,8 +87,8 @@ impl Client {
         let started = self.runtime.now();
         let (mut answered, mut within) = (started, Duration::ZERO);
         loop {
-            let request = ClientRequest::Wait { job, until, within };
-            match self.ask_within(OUTAGE_NOTICE, request).await.and_then(job_in) {
+            let request = WaitForJob { job, until, within };
+            match self.ask_within(OUTAGE_NOTICE, request).await {
                 Ok(view) => {
                     watch(Ok(&view));
                     let is_validating = view.validation == Some(Validation::Pending);
@@ -118,14 +110,4 @@ impl Client {
                 .clamp(SHORTEST_WAIT, LONGEST_WAIT);
         }
     }
-}
-
-fn users_in(response: ClientResponse) -> Result<(Vec<UserView>, Policy)> {
-    let ClientResponse::Users(users, policy) = response else { return unexpected() };
-    Ok((users, policy))
-}
-
-fn job_in(response: ClientResponse) -> Result<JobView> {
-    let ClientResponse::Job(view) = response else { return unexpected() };
-    Ok(*view)
 }

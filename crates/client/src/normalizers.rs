@@ -4,10 +4,10 @@ use std::{ops::Range, sync::Mutex, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_wire::{ClientRequest, ClientResponse, Located, NormalizerShard};
+use rotamax_wire::{GetNormalizers, Located, NormalizerShard};
 
 use crate::{
-    client::{ASK_LIMIT, unexpected},
+    client::ASK_LIMIT,
     read_pin::{FETCH_LIMIT, REFRESH_LIMIT, ReadPin},
 };
 
@@ -72,11 +72,8 @@ async fn locate(
     epoch: u32,
     limit: Duration,
 ) -> Result<Vec<NormalizerShard<Located>>> {
-    let request = ClientRequest::Normalizers { job: read_pin.view().job, epoch };
-    match read_pin.client().ask_within(limit, request).await? {
-        ClientResponse::Normalizers(shards) => Ok(shards),
-        _ => unexpected(),
-    }
+    let request = GetNormalizers { job: read_pin.view().job, epoch };
+    read_pin.client().ask_within(limit, request).await
 }
 
 /// The shard that has the first example block of a run, and its sections that are in the run.

@@ -13,9 +13,7 @@ use futures::{
 };
 use rotamax_base::{Error, Result};
 use rotamax_model::{Partial, Query, row_bytes};
-use rotamax_wire::{
-    BATCH_BYTES, ModelView, NodeName, Peer, Request, ScoreRequest, ScoreWork, Scores,
-};
+use rotamax_wire::{BATCH_BYTES, ModelView, NodeName, Peer, Score, ScoreWork, Scores};
 
 use crate::{Client, Model, read_pin::blame};
 
@@ -160,10 +158,10 @@ impl Round<'_> {
 
     async fn ask(&self, peer: &Peer, share: &[usize]) -> Result<Scores> {
         let blocks = share.iter().map(|&block| self.view.blocks[block].object).collect();
-        let request = Request::Score(ScoreRequest { blocks, work: self.work });
-        let (mut call, ()) = self.client.dialer.open(&peer.address, &request).await?;
+        let request = Score { blocks, work: self.work };
+        let mut call = self.client.dialer.open_to_send(&peer.address, request).await?;
         call.sender.send_bytes(self.body).await?;
-        let scores = call.await_reply().await??;
+        let scores = call.next_reply().await?;
         call.end();
         Ok(scores)
     }

@@ -7,13 +7,10 @@ use std::{
 
 use rotamax_base::{Buffer, Digest, Error, Result};
 use rotamax_runtime::{PIECE_BYTES, Spawned};
-use rotamax_wire::{
-    ClientRequest, ClientResponse, Located, ModelView, Object, Peer, READ_PIN_TIME, Request,
-};
+use rotamax_wire::{GetModel, Located, ModelView, Object, Peer, READ_PIN_TIME, ReadRanges};
 
 use crate::{
     Client, ModelName,
-    client::unexpected,
     hedge::{Backoff, first_response, is_passing},
 };
 
@@ -39,28 +36,32 @@ impl Held {
     /// Renews the read pin, and learns where the copies are now.
     async fn refresh(&self, limit: Duration) -> Result<()> {
         let old = self.view.lock().unwrap().clone();
-        let request = ClientRequest::Model { job: old.job, epoch: Some(old.epoch) };
-        match self.client.ask_within(limit, request).await? {
-            ClientResponse::Model(mut new) if new.fingerprint == old.fingerprint => {
-                // A new leader may not have heard from the storage nodes yet, though they still
-                // serve.
-                for (new, old) in new.blocks.iter_mut().zip(&old.blocks) {
-                    if new.storage_nodes.is_empty() {
-                        new.storage_nodes.clone_from(&old.storage_nodes);
-                    }
-                }
-                *self.view.lock().unwrap() = new.into();
-                Ok(())
-            }
-            _ => unexpected(),
+        let request = GetModel { job: old.job, epoch: Some(old.epoch) };
+        let mut new = self.client.ask_within(limit, request).await?;
+        if new.fingerprint != old.fingerprint {
+            return Err(Error::damaged(format!(
+                "epoch {} of job {} has changed from model {} to model {} while it was being read",
+                old.epoch,
+                old.job,
+                old.fingerprint.short(),
+                new.fingerprint.short()
+            )));
         }
+        // A new leader may not have heard from the storage nodes yet, though they still serve.
+        for (new, old) in new.blocks.iter_mut().zip(&old.blocks) {
+            if new.storage_nodes.is_empty() {
+                new.storage_nodes.clone_from(&old.storage_nodes);
+            }
+        }
+        *self.view.lock().unwrap() = new.into();
+        Ok(())
     }
 }
 
 impl ReadPin {
     pub async fn take(client: &Client, name: ModelName) -> Result<Self> {
-        let request = ClientRequest::Model { job: name.job, epoch: name.epoch };
-        let ClientResponse::Model(view) = client.ask(request).await? else { return unexpected() };
+        let request = GetModel { job: name.job, epoch: name.epoch };
+        let view = client.ask(request).await?;
         let held = Arc::new(Held { client: client.clone(), view: Mutex::new(view.into()) });
         let renewed = held.clone();
         let renewal = client.runtime.spawn(async move {
@@ -143,11 +144,11 @@ impl Client {
 
     async fn read(&self, peer: &Peer, object: Object) -> Result<Buffer> {
         let read = async {
-            let request = Request::Read(vec![(object.digest, 0..object.bytes)]);
-            let (mut call, ()) = self.dialer.open(&peer.address, &request).await?;
+            let request = ReadRanges { ranges: vec![(object.digest, 0..object.bytes)] };
+            let (mut call, ()) = self.dialer.open(&peer.address, request).await?;
             let mut buffer = Buffer::zeroed(object.bytes as usize);
             for piece in buffer.chunks_mut(PIECE_BYTES) {
-                call.await_reply::<()>().await??;
+                call.next_reply().await?;
                 call.receiver.receive_bytes(piece).await?;
             }
             call.end();

@@ -11,13 +11,12 @@ use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
 use rotamax_data::{Bounds, LeastSize, ReadOptions, ReadingNeeds, number_lines};
 use rotamax_model::Folder;
 use rotamax_wire::{
-    ClientRequest, ClientResponse, Destination, JobView, Object, Peer, Pin, Priority, Request,
-    Source, Submission, record::ParentRecord,
+    AbandonUpload, CheckSize, Destination, JobView, Object, Peer, Pin, PlaceUpload, Priority,
+    Source, Submission, SubmitJob, Submitted, WriteObject, record::ParentRecord,
 };
 
 use crate::{
     Client, Input, ModelName,
-    client::unexpected,
     hedge::Backoff,
     input::{next_chunk, piece_error},
     read_pin::ReadPin,
@@ -112,10 +111,6 @@ impl NewJob {
         Err(Error::bad_input(format!("the job starts from model {named}, but {parent} is {found}")))
     }
 
-    fn request(&self, key: u64, nonce: u64, source: Source) -> ClientRequest {
-        ClientRequest::Submit(self.submission(key, nonce, source))
-    }
-
     fn submission(&self, key: u64, nonce: u64, source: Source) -> Box<Submission> {
         let Self {
             user,
@@ -179,7 +174,7 @@ impl Client {
     async fn check_size(&self, job: &NewJob, sampled: LeastSize, upload_bytes: u64) -> Result<()> {
         let key = job.key.unwrap_or_else(|| self.runtime.random());
         let submission = job.submission(key, 0, Source::Uploaded(Vec::new()));
-        self.ask(ClientRequest::CheckSize { submission, sampled, upload_bytes }).await.map(drop)
+        self.ask(CheckSize { submission, sampled, upload_bytes }).await
     }
 
     /// Fails if the sizes of the files, and a sample of them, show that the job cannot fit.
@@ -222,11 +217,13 @@ impl Client {
         let key = job.key.unwrap_or_else(|| self.runtime.random());
         match data {
             Data::InPlace(source) if job.validation.is_empty() && parent_inputs.is_empty() => {
-                let request = job.request(key, self.runtime.random(), source.clone());
-                let ClientResponse::Job(view) = self.ask(request).await? else {
-                    return unexpected();
+                let submission = job.submission(key, self.runtime.random(), source.clone());
+                return match self.ask(SubmitJob { submission }).await? {
+                    Submitted::Job(view) => Ok(*view),
+                    Submitted::UploadsMissing(_) => Err(Error::damaged(
+                        "the leader asks for the uploads of a job that has none",
+                    )),
                 };
-                return Ok(*view);
             }
             Data::InPlace(_) => {}
             Data::Streamed(inputs) => self.check_inputs(&job, inputs).await?,
@@ -239,7 +236,7 @@ impl Client {
         };
         if submitted.is_err() {
             // If this is not heard, the pin soon lapses by itself.
-            let _ = self.ask_within(ABANDON_LIMIT, ClientRequest::Abandon(key)).await;
+            let _ = self.ask_within(ABANDON_LIMIT, AbandonUpload { upload: key }).await;
         }
         submitted
     }
@@ -292,12 +289,11 @@ impl Upload<'_> {
                 most_block_rows: rows.max().unwrap_or(0),
             });
         }
-        let request = ClientRequest::Submit(submission);
+        let request = SubmitJob { submission };
         for round in 0..MOST_ROUNDS {
             let missing = match self.client.ask(request.clone()).await? {
-                ClientResponse::Job(view) => return Ok(*view),
-                ClientResponse::UploadsMissing(missing) => missing,
-                _ => return unexpected(),
+                Submitted::Job(view) => return Ok(*view),
+                Submitted::UploadsMissing(missing) => missing,
             };
             // The request may have overtaken the nodes' reports of the last pieces.
             if round % 2 == 0 {
@@ -335,10 +331,10 @@ impl Upload<'_> {
 
     async fn places(&self, count: usize, bytes: u64) -> Result<Vec<Destination>> {
         let (upload, replicas) = (self.key, self.job.replicas);
-        let request = ClientRequest::Place { upload, count: count as u32, bytes, replicas };
+        let request = PlaceUpload { upload, count: count as u32, bytes, replicas };
         match self.client.ask(request).await? {
-            ClientResponse::Places(places) if count == 0 || !places.is_empty() => Ok(places),
-            _ => unexpected(),
+            places if count == 0 || !places.is_empty() => Ok(places),
+            _ => Err(Error::damaged(format!("the leader gave no destination for {count} pieces"))),
         }
     }
 
@@ -426,13 +422,13 @@ impl Upload<'_> {
         let Client { runtime, dialer, .. } = self.client;
         let source = input.clone();
         let mut reader = runtime.blocking(move || source.open()).await?;
-        let request = Request::Write {
+        let request = WriteObject {
             object,
             durability: place.durability,
             pin: Pin::Upload(self.key),
             sender: None,
         };
-        let (mut call, ()) = dialer.open(&peer.address, &request).await?;
+        let mut call = dialer.open_to_send(&peer.address, request).await?;
         let mut left_bytes = object.bytes;
         while left_bytes > 0 {
             let chunk;
@@ -446,7 +442,7 @@ impl Upload<'_> {
             left_bytes -= chunk.len() as u64;
             call.sender.send_bytes(&chunk).await?;
         }
-        call.await_reply::<()>().await??;
+        call.next_reply().await?;
         call.end();
         Ok(())
     }

@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use rotamax_base::{ByteSize, Caller, Error, Result};
 use rotamax_wire::{
-    AdminChange, AuditAction, ClientRequest, ClientResponse, Command, JobId, NodeSpec, Priority,
-    Source, UserRecord, UserView, record::Key,
+    AdminChange, AuditAction, CancelJob, CheckSize, ClientRequest, Command, DeleteJob, JobId,
+    KeepJob, NodeSpec, Policy, Priority, Source, SubmitJob, UserRecord, UserView, record::Key,
 };
 
 use crate::{Action, Leader, job::Job};
@@ -31,12 +31,15 @@ impl Leader {
         }
         // There is no catch-all, so that whoever adds a request has to decide who may make it.
         let refused = match request {
-            ClientRequest::Cancel(id) | ClientRequest::Delete(id) | ClientRequest::Keep(id, _) => {
+            ClientRequest::CancelJob(CancelJob { job: id })
+            | ClientRequest::DeleteJob(DeleteJob { job: id })
+            | ClientRequest::KeepJob(KeepJob { job: id, .. }) => {
                 let owner = self.jobs.get(id).map(|job| &job.submission.user);
                 let other = owner.filter(|&owner| owner != name);
                 other.map(|owner| format!("change job {id}, which belongs to {owner}"))
             }
-            ClientRequest::Submit(submission) | ClientRequest::CheckSize { submission, .. } => {
+            ClientRequest::SubmitJob(SubmitJob { submission })
+            | ClientRequest::CheckSize(CheckSize { submission, .. }) => {
                 if submission.user != *name {
                     Some(format!("submit a job for {}", submission.user))
                 } else if self.needs_admins_data_roots(&submission.source) {
@@ -49,19 +52,19 @@ impl Leader {
                     (submission.priority == Priority::High).then(|| "use high priority".to_owned())
                 }
             }
-            ClientRequest::Change(_) => Some("change users or the policy".to_owned()),
-            ClientRequest::Forget(_) => Some("forget a node".to_owned()),
-            ClientRequest::Place { .. }
-            | ClientRequest::ChargeUpload { .. }
-            | ClientRequest::Abandon(_)
-            | ClientRequest::Job(_)
-            | ClientRequest::Wait { .. }
-            | ClientRequest::Jobs
-            | ClientRequest::Model { .. }
-            | ClientRequest::Normalizers { .. }
-            | ClientRequest::Cluster
-            | ClientRequest::Users
-            | ClientRequest::Events => None,
+            ClientRequest::AdminChange(_) => Some("change users or the policy".to_owned()),
+            ClientRequest::ForgetNode(_) => Some("forget a node".to_owned()),
+            ClientRequest::PlaceUpload(_)
+            | ClientRequest::ChargeUpload(_)
+            | ClientRequest::AbandonUpload(_)
+            | ClientRequest::GetJob(_)
+            | ClientRequest::WaitForJob(_)
+            | ClientRequest::ListJobs(_)
+            | ClientRequest::GetModel(_)
+            | ClientRequest::GetNormalizers(_)
+            | ClientRequest::GetCluster(_)
+            | ClientRequest::ListUsers(_)
+            | ClientRequest::ListEvents(_) => None,
         };
         refused.map_or(Ok(()), |what| {
             tracing::warn!("{name} was not allowed to {what}");
@@ -145,7 +148,7 @@ impl Leader {
         key
     }
 
-    pub(crate) fn list_users(&self) -> ClientResponse {
+    pub(crate) fn list_users(&self) -> (Vec<UserView>, Policy) {
         let view = |user: &UserRecord| UserView {
             name: user.certificate.name.clone(),
             admin: user.admin,
@@ -154,7 +157,7 @@ impl Leader {
             quota_bytes: self.quota_bytes(&user.certificate.name),
             used_bytes: self.used_bytes(&user.certificate.name, None),
         };
-        ClientResponse::Users(self.users.iter().map(view).collect(), self.policy)
+        (self.users.iter().map(view).collect(), self.policy)
     }
 
     /// Why a job that is not yet admitted must be refused, if it would take its owner over quota.

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use rotamax_base::{Failpoint, JobScope};
+use rotamax_base::{Failpoint, JobScope, Variant};
 use rotamax_wire::{
-    Command, Destination, Durability, JobId, Located, NodeName, NormalizerShard, Object, Peer,
-    StoredCopy, Task, Term, Timeouts, limits::MAX_MESSAGE_BYTES,
+    Command, Destination, Durability, JobId, Located, MakeCopy, NodeName, NormalizerShard, Object,
+    Peer, StoredCopy, Task, Term, Timeouts, limits::MAX_MESSAGE_BYTES,
 };
 
 use crate::{
@@ -94,18 +94,25 @@ impl Cluster {
     }
 
     /// Gives a task to a node that is up. The task belongs to the job of the current [`JobScope`].
-    pub fn start(&mut self, node: &NodeName, task: Task, memory_bytes: u64) -> TaskHandle {
+    pub fn start<T: Variant<Of = Task>>(
+        &mut self,
+        node: &NodeName,
+        task: T,
+        memory_bytes: u64,
+    ) -> TaskHandle<T> {
+        let task: Task = task.into();
         let session = self.members[node].session.expect("the node is up");
         // Releases go first, so that the node has freed their memory when it reads this.
         self.release_retired();
         self.tasks.release_postponed(session, &mut self.actions);
-        let is_ingest = matches!(task, Task::Ingest { .. });
+        let is_ingest = matches!(task, Task::Ingest(_));
         let has_mass = matches!(task, Task::Open(_));
         let assignment =
             TaskAssignment { node: node.clone(), session, memory_bytes, is_ingest, has_mass };
         self.tasks.assign(&assignment);
-        let handle = self.tokens.issue(Some(assignment));
-        tracing::debug!(target: "tasks", "{} starts on {node}: {}", handle.token, task.name());
+        let handle = self.tokens.issue(assignment);
+        let name = if let Task::Ingest(ingest) = &task { ingest.step.name() } else { T::NAME };
+        tracing::debug!(target: "tasks", "{} starts on {node}: {name}", handle.token);
         let job = JobScope::current().job();
         let command =
             Command::Start(handle.token, job, Box::new(oversized_task(job).unwrap_or(task)));
@@ -197,7 +204,7 @@ impl Cluster {
 
     /// Tells the node `to` to fetch a copy of the object.
     pub fn start_copy(&mut self, object: Object, to: &NodeName, durability: Durability) {
-        let task = Task::Copy { from: self.locate(object), durability };
+        let task = MakeCopy { from: self.locate(object), durability };
         let handle = self.start(to, task, 0);
         self.replicas.add_transfer(&object, to, handle);
     }
@@ -229,6 +236,6 @@ fn oversized_task(job: Option<JobId>) -> Option<Task> {
     (Failpoint::OversizedMessages.is_on() && job == Some(1)).then(|| {
         let storage_node = Peer { name: "x".repeat(MAX_MESSAGE_BYTES).into(), address: "".into() };
         let from = Located { object: Object::of(&[]), storage_nodes: vec![storage_node] };
-        Task::Copy { from, durability: Durability::Scratch }
+        MakeCopy { from, durability: Durability::Scratch }.into()
     })
 }

@@ -163,7 +163,9 @@ impl Leader {
             Event::Asked(_, _, request) => {
                 matches!(
                     request,
-                    ClientRequest::Submit(_) | ClientRequest::Cancel(_) | ClientRequest::Delete(_)
+                    ClientRequest::SubmitJob(_)
+                        | ClientRequest::CancelJob(_)
+                        | ClientRequest::DeleteJob(_)
                 )
             }
             _ => true,

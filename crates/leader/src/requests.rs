@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use rotamax_base::{Caller, Digest, Error, Result};
+use rotamax_base::{Caller, Digest, Error, Result, Variant};
 use rotamax_wire::{
-    AuditAction, ClientRequest, ClientResponse, Durability, JobId, LONGEST_WAIT, NodeName, Object,
-    Source, Submission, Until,
+    AbandonUpload, AuditAction, CancelJob, ChargeUpload, CheckSize, ClientRequest, ClientResponse,
+    DeleteJob, Destination, Durability, ForgetNode, GetModel, GetNormalizers, JobId, JobView,
+    KeepJob, LONGEST_WAIT, NodeName, Object, PlaceUpload, Source, Submission, Submitted,
+    WaitForJob,
     record::{DataRecord, JobKey, Key, ParentRecord, Progress},
 };
 
@@ -19,11 +21,10 @@ fn no_such_job(id: JobId) -> Error {
     Error::not_found(format!("there is no job {id}; `rotamax jobs` lists them"))
 }
 
-/// A [`ClientRequest::Wait`] that has not been answered yet.
+/// A [`WaitForJob`] that has not been answered yet.
 pub(crate) struct Waiter {
     request: RequestId,
-    job: JobId,
-    until: Until,
+    wait: WaitForJob,
     deadline: Duration,
 }
 
@@ -31,9 +32,9 @@ impl Leader {
     /// Answers a request now, or keeps it for [`answer_waiters`](Self::answer_waiters).
     pub(crate) fn take_request(&mut self, id: RequestId, caller: &Caller, request: ClientRequest) {
         let response = match (self.authorize(caller, &request), request) {
-            (Ok(()), ClientRequest::Wait { job, until, within }) => {
-                let deadline = self.cluster.now + within.min(LONGEST_WAIT);
-                return self.waiters.push(Waiter { request: id, job, until, deadline });
+            (Ok(()), ClientRequest::WaitForJob(wait)) => {
+                let deadline = self.cluster.now + wait.within.min(LONGEST_WAIT);
+                return self.waiters.push(Waiter { request: id, wait, deadline });
             }
             (allowed, request) => allowed.and_then(|()| self.response(caller, request)),
         };
@@ -46,118 +47,113 @@ impl Leader {
         let is_due = |waiter: &mut Waiter| {
             let has_got_there = |job: &Job| {
                 let Progress { shape, committed_epoch, .. } = job.progress;
-                waiter.until.holds(
+                waiter.wait.until.holds(
                     job.state(),
                     job.awaits_validation(),
                     shape.is_some(),
                     committed_epoch,
                 )
             };
-            now >= waiter.deadline || jobs.get(&waiter.job).is_none_or(has_got_there)
+            now >= waiter.deadline || jobs.get(&waiter.wait.job).is_none_or(has_got_there)
         };
-        for Waiter { request, job, .. } in Vec::from_iter(self.waiters.extract_if(.., is_due)) {
-            let response = self.response(&Caller::Node, ClientRequest::Job(job));
+        for Waiter { request, wait, .. } in Vec::from_iter(self.waiters.extract_if(.., is_due)) {
+            let response = self.response(&Caller::Node, wait.into());
             self.cluster.log.once_confirmed(Action::ClientResponse(request, response));
         }
     }
 
     fn response(&mut self, caller: &Caller, request: ClientRequest) -> Result<ClientResponse> {
-        let cluster = &mut self.cluster;
         let depends_on_copies = matches!(
             request,
-            ClientRequest::Place { .. }
-                | ClientRequest::CheckSize { .. }
-                | ClientRequest::Submit(_)
-                | ClientRequest::Model { .. }
-                | ClientRequest::Normalizers { .. }
+            ClientRequest::PlaceUpload(_)
+                | ClientRequest::CheckSize(_)
+                | ClientRequest::SubmitJob(_)
+                | ClientRequest::GetModel(_)
+                | ClientRequest::GetNormalizers(_)
         );
-        if depends_on_copies && !cluster.members.is_settled() {
+        if depends_on_copies && !self.cluster.members.is_settled() {
             return Err(Error::unavailable("a new leader is still hearing from the nodes"));
         }
-        let user = Some(caller.name());
-        let view = |job: &Job| ClientResponse::Job(Box::new(job.view()));
+        let user = caller.name();
         match request {
-            ClientRequest::Place { upload, count, bytes, replicas } => {
-                cluster.replicas.uploads_mut().renew(upload, caller.name(), 0, cluster.now)?;
-                self.place(count, bytes, replicas)
+            ClientRequest::PlaceUpload(it) => it.answer(|it| self.place(user, it)),
+            ClientRequest::ChargeUpload(it) => {
+                it.answer(|ChargeUpload { upload, bytes }| self.charge_upload(user, upload, bytes))
             }
-            ClientRequest::ChargeUpload { upload, bytes } => {
-                self.charge_upload(caller.name(), upload, bytes).map(|()| ClientResponse::Done)
-            }
-            ClientRequest::Abandon(upload) => {
+            ClientRequest::AbandonUpload(it) => it.answer(|AbandonUpload { upload }| {
                 // It is recorded before the response, or a leader that stopped next would forget it.
-                if cluster.replicas.uploads_mut().abandon(upload, caller.name(), cluster.now) {
+                if self.cluster.replicas.uploads_mut().abandon(upload, user, self.cluster.now) {
                     self.end_unfinished_uploads();
                 }
-                Ok(ClientResponse::Done)
+                Ok(())
+            }),
+            ClientRequest::CheckSize(it) => {
+                it.answer(|CheckSize { submission, sampled, upload_bytes }| {
+                    self.check_size(&submission, sampled, upload_bytes)
+                })
             }
-            ClientRequest::CheckSize { submission, sampled, upload_bytes } => {
-                self.check_size(&submission, sampled, upload_bytes).map(|()| ClientResponse::Done)
-            }
-            ClientRequest::Submit(submission) => self.submit(caller, *submission),
-            ClientRequest::Job(id) | ClientRequest::Wait { job: id, .. } => {
-                self.jobs.get(&id).map(view).ok_or_else(|| no_such_job(id))
-            }
-            ClientRequest::Jobs => Ok(ClientResponse::Jobs(self.job_list())),
-            ClientRequest::Cancel(id) => {
+            ClientRequest::SubmitJob(it) => it.answer(|it| self.submit(caller, *it.submission)),
+            ClientRequest::GetJob(it) => it.answer(|it| self.job_view(it.job)),
+            ClientRequest::WaitForJob(it) => it.answer(|it| self.job_view(it.job)),
+            ClientRequest::ListJobs(it) => it.answer(|_| Ok(self.job_list())),
+            ClientRequest::CancelJob(it) => it.answer(|CancelJob { job: id }| {
                 let job = self.jobs.get_mut(&id).ok_or_else(|| no_such_job(id))?;
                 if job.is_active() {
+                    let cluster = &mut self.cluster;
                     job.progress.cancelled = true;
                     job.save_progress(cluster);
                     job.stop(cluster);
                     let (key, detail) = (job.key(JobKey::Progress), job.description());
-                    self.audit.record(cluster, key, user, AuditAction::Cancel, detail);
+                    self.audit.record(cluster, key, Some(user), AuditAction::Cancel, detail);
                 }
-                Ok(view(job))
-            }
-            ClientRequest::Keep(id, kept) => {
+                Ok(job.view())
+            }),
+            ClientRequest::KeepJob(it) => it.answer(|KeepJob { job: id, kept }| {
                 let job = self.jobs.get_mut(&id).ok_or_else(|| no_such_job(id))?;
                 if std::mem::replace(&mut job.progress.kept, kept) != kept {
-                    job.save_progress(cluster);
+                    job.save_progress(&mut self.cluster);
                     let (key, detail) = (job.key(JobKey::Progress), job.description());
                     let action = if kept { AuditAction::Keep } else { AuditAction::Release };
-                    self.audit.record(cluster, key, user, action, detail);
+                    self.audit.record(&mut self.cluster, key, Some(user), action, detail);
                 }
-                Ok(view(job))
-            }
-            ClientRequest::Delete(id) => {
+                Ok(job.view())
+            }),
+            ClientRequest::DeleteJob(it) => it.answer(|DeleteJob { job: id }| {
                 // A job that has gone already is no error: an earlier response may have been lost.
                 if !(1..self.record.next_job).contains(&id) && !self.jobs.contains_key(&id) {
                     return Err(no_such_job(id));
                 }
-                self.delete(id, user, AuditAction::Delete);
-                Ok(ClientResponse::Done)
-            }
-            ClientRequest::Model { job: id, epoch } => {
+                self.delete(id, Some(user), AuditAction::Delete);
+                Ok(())
+            }),
+            ClientRequest::GetModel(it) => it.answer(|GetModel { job: id, epoch }| {
                 let job = self.jobs.get_mut(&id).ok_or_else(|| no_such_job(id))?;
-                Ok(ClientResponse::Model(Box::new(job.read_model(cluster, epoch)?)))
-            }
-            ClientRequest::Normalizers { job: id, epoch } => {
+                job.read_model(&mut self.cluster, epoch)
+            }),
+            ClientRequest::GetNormalizers(it) => it.answer(|GetNormalizers { job: id, epoch }| {
                 let job = self.jobs.get(&id).ok_or_else(|| no_such_job(id))?;
-                job.locate_normalizers(cluster, epoch).map(ClientResponse::Normalizers)
-            }
-            ClientRequest::Cluster => Ok(ClientResponse::Cluster(Box::new(self.cluster_view()))),
-            ClientRequest::Forget(node) => {
-                let was_known = cluster.members.contains(&node);
+                job.locate_normalizers(&mut self.cluster, epoch)
+            }),
+            ClientRequest::GetCluster(it) => it.answer(|_| Ok(self.cluster_view())),
+            ClientRequest::ForgetNode(it) => it.answer(|ForgetNode { node }| {
+                let was_known = self.cluster.members.contains(&node);
                 self.forget(&node)?;
                 if was_known {
-                    let (key, detail) = (Key::Node(node.clone()), node.to_string());
-                    self.audit.record(
-                        &mut self.cluster,
-                        key,
-                        user,
-                        AuditAction::ForgetNode,
-                        detail,
-                    );
+                    let (key, action) = (Key::Node(node.clone()), AuditAction::ForgetNode);
+                    self.audit.record(&mut self.cluster, key, Some(user), action, node.to_string());
                 }
-                Ok(ClientResponse::Done)
+                Ok(())
+            }),
+            ClientRequest::AdminChange(it) => {
+                it.answer(|change| self.change(caller, change).map(|()| self.list_users()))
             }
-            ClientRequest::Change(change) => {
-                self.change(caller, change).map(|()| self.list_users())
-            }
-            ClientRequest::Users => Ok(self.list_users()),
-            ClientRequest::Events => Ok(ClientResponse::Events(self.audit.events())),
+            ClientRequest::ListUsers(it) => it.answer(|_| Ok(self.list_users())),
+            ClientRequest::ListEvents(it) => it.answer(|_| Ok(self.audit.events())),
         }
+    }
+
+    fn job_view(&self, id: JobId) -> Result<JobView> {
+        self.jobs.get(&id).map(Job::view).ok_or_else(|| no_such_job(id))
     }
 
     /// Deletes a job if it exists, and records who did that and why.
@@ -181,8 +177,10 @@ impl Leader {
         Ok(())
     }
 
-    fn place(&mut self, count: u32, bytes: u64, replicas: u8) -> Result<ClientResponse> {
+    fn place(&mut self, user: &str, request: PlaceUpload) -> Result<Vec<Destination>> {
+        let PlaceUpload { upload, count, bytes, replicas } = request;
         let cluster = &mut self.cluster;
+        cluster.replicas.uploads_mut().renew(upload, user, 0, cluster.now)?;
         let mut places = Vec::new();
         let first = cluster.next_hashed_turn() as u32 as usize;
         for index in 0..count.min(MAX_PLACES) as usize {
@@ -201,13 +199,13 @@ impl Leader {
                 None => return Err(self.lack_of_capacity_for_upload(bytes, replicas)),
             }
         }
-        Ok(ClientResponse::Places(places))
+        Ok(places)
     }
 
-    fn submit(&mut self, caller: &Caller, mut submission: Submission) -> Result<ClientResponse> {
+    fn submit(&mut self, caller: &Caller, mut submission: Submission) -> Result<Submitted> {
         let is_same = |it: &Submission| it.key == submission.key && it.user == submission.user;
         if let Some(job) = self.jobs.values().find(|job| is_same(&job.submission)) {
-            return Ok(ClientResponse::Job(Box::new(job.view())));
+            return Ok(Submitted::Job(Box::new(job.view())));
         }
         if self.record.deleted.contains(&submission.nonce) {
             return Err(Error::not_found("the job was submitted, and has been deleted since"));
@@ -226,7 +224,7 @@ impl Leader {
             .filter(|it| !self.cluster.replicas.is_saved(it, submission.replicas));
         let missing: Vec<_> = unsaved.map(|object| object.digest).collect();
         if !missing.is_empty() {
-            return Ok(ClientResponse::UploadsMissing(missing));
+            return Ok(Submitted::UploadsMissing(missing));
         }
         let is_misstated = |object: &Object| {
             self.cluster.replicas.of(&object.digest).iter().any(|it| it.copy.object != *object)
@@ -268,7 +266,7 @@ impl Leader {
         self.audit.record(&mut self.cluster, key, user, AuditAction::Submit, job.description());
         let view = job.view();
         self.jobs.insert(job.id, job);
-        Ok(ClientResponse::Job(Box::new(view)))
+        Ok(Submitted::Job(Box::new(view)))
     }
 
     /// The model that a warm start begins from: another job's, or one that the client has uploaded.

@@ -5,14 +5,15 @@ mod timing;
 use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_algorithm::{Config, Layout, Shape};
-use rotamax_base::{Caller, Error, ErrorKind, Result};
+use rotamax_base::{Caller, Error, ErrorKind, Result, Variant};
 use rotamax_data::Part;
 use rotamax_leader::{Action, Event, Leader};
 use rotamax_wire::{
-    AuditAction, AuditEvent, ClientRequest, ClientResponse, Command, Durability, EpochTime,
-    EpochView, FencingToken, Hello, IngestStep, ListParts, NodeSpec, NormalizerShard, Object,
-    Outcome, Peer, Pin, ReadSchedule, Report, SavedBlock, Scheduled, Source, Step, StoredCopy,
-    Submission, Task, Timeouts,
+    AuditAction, AuditEvent, CancelJob, ClientRequest, ClientResponse, Command, DeleteJob,
+    Durability, EpochTime, EpochView, FencingToken, ForgetNode, GetCluster, GetJob, GetModel,
+    Hello, Ingest, IngestStep, KeepJob, ListEvents, ListJobs, ListParts, NodeSpec, NormalizerShard,
+    Object, Outcome, Peer, Pin, PlaceUpload, ReadSchedule, Report, SavedBlock, Scheduled, Source,
+    StoredCopy, Submission, SubmitJob, Submitted, Task, Timeouts,
     record::{ClusterRecord, DataRecord, JobKey, Key, Progress},
 };
 use serde::Serialize;
@@ -141,10 +142,10 @@ fn leader_of_two(records: BTreeMap<Key, Vec<u8>>) -> Leader {
 
 /// What a node would answer, if the task is to read the job's schedule.
 fn read_schedule(task: &Task) -> Option<Outcome> {
-    let Task::Ingest { step, .. } = task else { return None };
+    let Task::Ingest(ingest) = task else { return None };
     let layout = Layout::estimate(&submission(1).config, shape(4)).into();
-    matches!(step, IngestStep::ReadSchedule(_))
-        .then(|| Outcome::Step(ReadSchedule::wrap(Scheduled { schedule: object(), layout })))
+    matches!(*ingest.step, IngestStep::ReadSchedule(_))
+        .then(|| Ingest::wrap(ReadSchedule::wrap(Scheduled { schedule: object(), layout })))
 }
 
 /// The events come as one batch, and etcd accepts whatever follows. Returns the last answer.
@@ -193,8 +194,12 @@ fn tell_and_record(
     last
 }
 
-fn ask(leader: &mut Leader, request: ClientRequest) -> Result<ClientResponse> {
-    tell(leader, [Event::Asked(0, Caller::Node, request)]).expect("it is answered")
+fn asked(request: impl Into<ClientRequest>) -> Event {
+    Event::Asked(0, Caller::Node, request.into())
+}
+
+fn ask<R: Variant<Of = ClientRequest>>(leader: &mut Leader, request: R) -> Result<R::Reply> {
+    R::unwrap(tell(leader, [asked(request)]).expect("it is answered")?)
 }
 
 /// Lets the leader act on the events, and returns the steps that it starts.
@@ -205,8 +210,8 @@ fn started_steps(leader: &mut Leader, events: Vec<Event>) -> Vec<(u64, FencingTo
         match action {
             Action::Transact { .. } => steps.extend(started_steps(leader, vec![Event::Confirmed])),
             Action::Command(session, Command::Start(token, _, task)) => {
-                let Task::Ingest { step, .. } = *task else { continue };
-                steps.push((session, token, step));
+                let Task::Ingest(ingest) = *task else { continue };
+                steps.push((session, token, *ingest.step));
             }
             _ => {}
         }
@@ -233,7 +238,7 @@ fn chunks_are_large_on_idle_nodes_and_are_made_smaller_if_another_job_takes_the_
     let [scheduling, listing] = &steps[..] else { panic!("{steps:?}") };
 
     let mut chunk_sizes_after = |&(session, token, _): &(u64, FencingToken, _), output| {
-        let report = Event::Reported(session, Report::Finished(token, Ok(Outcome::Step(output))));
+        let report = Event::Reported(session, Report::Finished(token, Ok(Ingest::wrap(output))));
         let mut steps = started_steps(&mut leader, vec![report]);
         steps.extend(started_steps(&mut leader, vec![Event::Left(u64::MAX)]));
         Vec::from_iter(steps.into_iter().filter_map(|(.., step)| match step {
@@ -266,11 +271,9 @@ fn nodes_taken_beside(other: Shape) -> usize {
         Leader::new("node-0".into(), 1, records, Timeouts::default(), Duration::ZERO, 0).unwrap();
     let (session, token, _) = started_steps(&mut leader, (0..8).flat_map(joining).collect())[0];
     let layout = Layout::estimate(&submission.config, shape).into();
-    let output = Outcome::Step(ReadSchedule::wrap(Scheduled { schedule: object(), layout }));
+    let output = Ingest::wrap(ReadSchedule::wrap(Scheduled { schedule: object(), layout }));
     tell(&mut leader, [Event::Reported(session, Report::Finished(token, Ok(output)))]);
-    let Ok(ClientResponse::Cluster(view)) = ask(&mut leader, ClientRequest::Cluster) else {
-        panic!()
-    };
+    let view = ask(&mut leader, GetCluster).unwrap();
     view.nodes.iter().filter(|node| node.job == Some(1)).count()
 }
 
@@ -283,7 +286,7 @@ fn a_job_leaves_nodes_for_a_similar_job_that_is_loading_but_not_for_a_tiny_one()
 #[test]
 fn a_model_of_a_hundred_epochs_on_a_thousand_nodes_is_described_briefly() {
     let mut leader = leader_of_two(records(100, 1000));
-    let response = ask(&mut leader, ClientRequest::Model { job: 1, epoch: None }).unwrap();
+    let response = ask(&mut leader, GetModel { job: 1, epoch: None }).unwrap();
     let bytes = postcard::to_stdvec(&response).unwrap().len();
     assert!(bytes < 20_000, "every query would fetch {bytes} bytes, and a frame takes 8 MiB");
 }
@@ -291,23 +294,18 @@ fn a_model_of_a_hundred_epochs_on_a_thousand_nodes_is_described_briefly() {
 #[test]
 fn a_node_can_be_forgotten_before_its_slice_has_been_taken_away() {
     let mut leader = leader_of_two(records(0, 4));
-    let Ok(ClientResponse::Job(job)) = ask(&mut leader, ClientRequest::Job(1)) else {
-        panic!("no job")
-    };
+    let job = ask(&mut leader, GetJob { job: 1 }).unwrap();
     assert_eq!(job.slices[0].replicas.len(), 2);
-    let forget = Event::Asked(1, Caller::Node, ClientRequest::Forget("node-1".into()));
-    let response = tell(
-        &mut leader,
-        [Event::Left(1), forget, Event::Asked(2, Caller::Node, ClientRequest::Cluster)],
-    );
-    let Some(Ok(ClientResponse::Cluster(cluster))) = response else { panic!("no cluster") };
+    let forget = asked(ForgetNode { node: "node-1".into() });
+    let response = tell(&mut leader, [Event::Left(1), forget, asked(GetCluster)]);
+    let Some(Ok(ClientResponse::GetCluster(cluster))) = response else { panic!("no cluster") };
     assert_eq!(cluster.nodes.len(), 1);
 }
 
 #[test]
 fn there_is_no_place_for_a_piece_of_an_absurd_size() {
     let mut leader = leader_of_two(BTreeMap::new());
-    let request = ClientRequest::Place { upload: 0, count: 1, bytes: u64::MAX, replicas: 2 };
+    let request = PlaceUpload { upload: 0, count: 1, bytes: u64::MAX, replicas: 2 };
     assert_eq!(ask(&mut leader, request).unwrap_err().kind, rotamax_base::ErrorKind::NoCapacity);
 }
 
@@ -317,14 +315,11 @@ fn a_job_whose_records_no_leader_could_read_back_is_refused() {
     let mut submit = |key: u64, epochs| {
         let source = Source::SameAs(1);
         let submission = Submission { key, source, ..submission(epochs) };
-        let Ok(ClientResponse::Job(job)) =
-            ask(&mut leader, ClientRequest::Submit(submission.into()))
+        let Ok(Submitted::Job(job)) = ask(&mut leader, SubmitJob { submission: submission.into() })
         else {
             panic!("it was not recorded")
         };
-        let Ok(ClientResponse::Job(job)) = ask(&mut leader, ClientRequest::Job(job.job)) else {
-            panic!()
-        };
+        let job = ask(&mut leader, GetJob { job: job.job }).unwrap();
         job.error.map(|error| error.message)
     };
     assert_eq!(submit(1, 80_000), None);
@@ -344,7 +339,7 @@ fn no_task_is_started_for_a_job_that_is_not_yet_in_etcd() {
     assert!(!starts_a_task(Event::Asked(
         0,
         Caller::Node,
-        ClientRequest::Submit(submission(1).into())
+        ClientRequest::from(SubmitJob { submission: submission(1).into() })
     )));
     assert!(starts_a_task(Event::Confirmed));
 }
@@ -376,24 +371,22 @@ fn one_user_can_neither_overflow_the_list_of_jobs_nor_keep_others_from_submittin
         let source = Source::Shared(vec!["/".repeat(300); 5]);
         let name = Some("😀".repeat(100));
         let submission = Submission { key, user: user.into(), name, source, ..submission(1) };
-        let submit = Event::Asked(0, Caller::Node, ClientRequest::Submit(submission.into()));
-        let cancel = Event::Asked(0, Caller::Node, ClientRequest::Cancel(key.max(2)));
+        let submit = asked(SubmitJob { submission: submission.into() });
+        let cancel = asked(CancelJob { job: key.max(2) });
         tell(&mut leader, [cancel, submit]).expect("it is answered")
     };
     (1..=1000).for_each(|key| drop(submit("mallory", key).unwrap()));
     assert!(submit("mallory", 1001).unwrap_err().message.contains("delete some old jobs"));
     submit("ann", 1001).unwrap();
 
-    let Ok(ClientResponse::Jobs(jobs)) = ask(&mut leader, ClientRequest::Jobs) else {
-        panic!("no list")
-    };
+    let jobs = ask(&mut leader, ListJobs).unwrap();
     assert_eq!(jobs[0].epochs.last().unwrap().epoch, 20_000);
     let bytes = postcard::to_stdvec(&jobs).unwrap().len();
     assert!(bytes < 1 << 20, "{} jobs take {bytes} bytes, and a frame takes 8 MiB", jobs.len());
 }
 
 fn submit(submission: Submission) -> Event {
-    Event::Asked(0, Caller::Node, ClientRequest::Submit(submission.into()))
+    asked(SubmitJob { submission: submission.into() })
 }
 
 /// A billion rows make this many example blocks, whose list takes 2 MB.
@@ -410,15 +403,9 @@ fn a_long_record_is_written_within_the_limits_of_etcd_and_is_read_back_and_delet
     assert!(pages(&etcd) > 6);
 
     let mut successor = leader_of_two(etcd.clone());
-    let Ok(ClientResponse::Job(job)) = ask(&mut successor, ClientRequest::Job(2)) else {
-        panic!("no job")
-    };
+    let job = ask(&mut successor, GetJob { job: 2 }).unwrap();
     assert_eq!(job.shape, Some(shape(20_000)));
-    tell_and_record(
-        &mut successor,
-        [Event::Asked(0, Caller::Node, ClientRequest::Delete(2))],
-        &mut etcd,
-    );
+    tell_and_record(&mut successor, [asked(DeleteJob { job: 2 })], &mut etcd);
     assert_eq!(pages(&etcd), 0);
 }
 
@@ -456,8 +443,8 @@ fn fail_every_task(error: &Error, succeeds: bool) -> Option<Error> {
             _ => None,
         }));
     }
-    events.push(Event::Asked(0, Caller::Node, ClientRequest::Job(1)));
-    let Some(Ok(ClientResponse::Job(job))) = tell(&mut leader, events) else { panic!("no job") };
+    events.push(asked(GetJob { job: 1 }));
+    let Some(Ok(ClientResponse::GetJob(job))) = tell(&mut leader, events) else { panic!("no job") };
     job.error
 }
 
@@ -484,11 +471,9 @@ fn a_user_who_floods_the_audit_log_pushes_out_only_their_own_repeats() {
     }
     let mut leader = leader_of_two(records);
     for toggle in 0..20_100 {
-        ask(&mut leader, ClientRequest::Keep(1, toggle % 2 == 0)).unwrap();
+        ask(&mut leader, KeepJob { job: 1, kept: toggle % 2 == 0 }).unwrap();
     }
-    let Ok(ClientResponse::Events(events)) = ask(&mut leader, ClientRequest::Events) else {
-        panic!()
-    };
+    let events = ask(&mut leader, ListEvents).unwrap();
     let numbers = Vec::from_iter(events.iter().map(|event| event.number));
     assert_eq!(numbers, Vec::from_iter([1, 2].into_iter().chain(105..=20_102)));
 }

@@ -3,16 +3,19 @@
 
 use std::{
     collections::VecDeque,
+    marker::PhantomData,
     ops::{Deref, DerefMut},
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 use async_trait::async_trait;
-use rotamax_base::{FormatVersion, Result};
-use serde::{Serialize, de::DeserializeOwned};
+use rotamax_base::{FormatVersion, Replies, Result, Variant};
 
-use crate::{Connection, Runtime, Stream};
+use crate::{
+    Connection, Runtime, Stream,
+    call::{expect_go_ahead, expect_reply},
+};
 
 /// The default limit on idle connections. It keeps a node's connections from growing with the size
 /// of the cluster.
@@ -89,14 +92,36 @@ impl Dialer {
         self.runtime.within(self.timeout / 8, probe).await == Ok(true)
     }
 
-    /// Sends a request and waits for its first reply. The rest of the exchange uses the returned
-    /// [`Call`]. If an idle connection turns out to be closed, the request is sent again on a new
-    /// one, so it may arrive twice.
-    pub async fn open<T: DeserializeOwned>(
+    /// Makes a call that consists of one request and one reply. Here and below, if an idle connection
+    /// turns out to be closed, the request is sent again on a new one, so it may arrive twice.
+    pub async fn call<R: Variant>(&self, address: &str, request: R) -> Result<R::Reply> {
+        let (call, reply) = self.open(address, request).await?;
+        call.end();
+        Ok(reply)
+    }
+
+    /// Begins a call in which the peer has more to send after its first reply.
+    pub async fn open<R: Variant>(
         &self,
         address: &str,
-        request: &impl Serialize,
-    ) -> Result<(Call<'_>, T)> {
+        request: R,
+    ) -> Result<(Call<'_, R>, R::Reply)> {
+        let (call, received) = self.begin(address, request.into()).await?;
+        Ok((call, expect_reply::<R>(received)?))
+    }
+
+    /// Begins a call in which the caller has more to send, and waits for the peer's go-ahead.
+    pub async fn open_to_send<R: Variant>(&self, address: &str, request: R) -> Result<Call<'_, R>> {
+        let (call, received) = self.begin(address, request.into()).await?;
+        expect_go_ahead::<R>(received).map(|()| call)
+    }
+
+    /// Sends a request and waits for a reply or a go-ahead.
+    async fn begin<R: Variant>(
+        &self,
+        address: &str,
+        request: R::Of,
+    ) -> Result<(Call<'_, R>, Option<Replies<R>>)> {
         let mut reused = self.take_idle(address);
         loop {
             let was_idle = reused.is_some();
@@ -106,13 +131,16 @@ impl Dialer {
             };
             let started = self.runtime.now();
             let exchange = async {
-                connection.sender.send(request).await?;
+                connection.sender.send(&request).await?;
                 connection.await_reply().await
             };
             match exchange.await {
                 Ok(reply) => {
                     let address = address.to_owned();
-                    return Ok((Call { dialer: self, address, connection }, reply?));
+                    return Ok((
+                        Call { dialer: self, address, connection, request: PhantomData },
+                        reply?,
+                    ));
                 }
                 // The peer closed the idle connection, so try a new one. A peer that timed out is
                 // not tried again, because that would double the wait.
@@ -125,17 +153,6 @@ impl Dialer {
                 }
             }
         }
-    }
-
-    /// Makes a call that consists of one request and one reply. The request may arrive twice.
-    pub async fn call<T: DeserializeOwned>(
-        &self,
-        address: &str,
-        request: &impl Serialize,
-    ) -> Result<T> {
-        let (started, reply) = self.open(address, request).await?;
-        started.end();
-        Ok(reply)
     }
 
     /// Closes all idle connections. Use it when a peer may have lost power, because a connection to
@@ -158,16 +175,22 @@ impl Dialer {
 ///
 /// Dropping it closes the connection, which is right after an error, because the stream may be in
 /// the middle of a message. Call [`end`](Self::end) after a complete exchange.
-pub struct Call<'a> {
+pub struct Call<'a, R> {
     dialer: &'a Dialer,
     address: String,
     connection: Connection,
+    request: PhantomData<fn(R)>,
 }
 
-impl Call<'_> {
+impl<R: Variant> Call<'_, R> {
+    /// Waits for the peer's next reply.
+    pub async fn next_reply(&mut self) -> Result<R::Reply> {
+        expect_reply::<R>(self.connection.await_reply().await??)
+    }
+
     /// Gives the connection back to the dialer for reuse. The peer must have nothing more to send.
     pub fn end(self) {
-        let Self { dialer, address, connection } = self;
+        let Self { dialer, address, connection, .. } = self;
         let mut idle = dialer.idle.lock().unwrap();
         if idle.len() == dialer.most_idle {
             idle.pop_front();
@@ -176,7 +199,7 @@ impl Call<'_> {
     }
 }
 
-impl Deref for Call<'_> {
+impl<R> Deref for Call<'_, R> {
     type Target = Connection;
 
     fn deref(&self) -> &Connection {
@@ -184,7 +207,7 @@ impl Deref for Call<'_> {
     }
 }
 
-impl DerefMut for Call<'_> {
+impl<R> DerefMut for Call<'_, R> {
     fn deref_mut(&mut self) -> &mut Connection {
         &mut self.connection
     }

@@ -9,6 +9,7 @@
 
 #![warn(missing_docs)]
 
+mod call;
 mod dialer;
 mod disk;
 mod etcd;
@@ -16,6 +17,7 @@ mod framing;
 mod runtime;
 
 pub use async_trait::async_trait;
+pub use call::Responder;
 pub use dialer::{Call, Dialer, Network};
 pub use disk::{Disk, NewFile, OpenFile};
 pub use etcd::{Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict};

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_algorithm::{Config, Shape};
-use rotamax_base::{Digest, Error};
+use rotamax_base::{Digest, Error, request_enum};
 use rotamax_data::LeastSize;
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,7 @@ use crate::{
     UserView, Validation, Workload,
 };
 
-/// The longest that the leader holds back the answer to [`ClientRequest::Wait`].
+/// The longest that the leader holds back the answer to [`WaitForJob`].
 pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 /// How far a job must get for a wait to end.
@@ -46,84 +46,171 @@ impl Until {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ClientRequest {
-    /// Where to upload `count` pieces of about `bytes` each. Asking keeps the upload's pin alive.
-    /// If they are very many there are fewer places, to be used in turn.
-    Place {
-        upload: u64,
-        count: u32,
-        bytes: u64,
-        replicas: u8,
-    },
-    /// Counts `bytes` more against the quota of the upload's owner, or fails if they would pass it.
-    /// A node asks this on a client's behalf before it stores a piece.
-    ChargeUpload {
-        upload: u64,
-        bytes: u64,
-    },
-    /// The upload with this key will not be submitted, so its pieces can go.
-    Abandon(u64),
-    /// Fails if this submission is certain to be refused, so that its data need not be sent. Its
-    /// source is not looked at, and no job is made.
-    CheckSize {
-        submission: Box<Submission>,
-        /// What a sample of the files has shown.
-        sampled: LeastSize,
-        /// The least that the client would upload, for one copy.
-        upload_bytes: u64,
-    },
-    /// Answered with the job. It is `loading` and not yet `admitted` until its data has been sized.
-    Submit(Box<Submission>),
-    Job(JobId),
-    /// Answered with the job as soon as it has got as far as `until`, and otherwise after `within`,
-    /// which counts as [`LONGEST_WAIT`] if it is longer.
-    Wait {
-        job: JobId,
-        until: Until,
-        within: Duration,
-    },
-    Jobs,
-    Cancel(JobId),
-    Delete(JobId),
-    /// A committed model, by default the latest. Its weights are kept for `READ_PIN_TIME` from now.
-    Model {
-        job: JobId,
-        epoch: Option<u32>,
-    },
-    /// Apart from the model, because there is a shard for each node and epoch, and no query needs
-    /// any.
-    Normalizers {
-        job: JobId,
-        epoch: u32,
-    },
-    Cluster,
-    /// This node is gone for good: stop waiting for it.
-    Forget(NodeName),
-    /// Whether the job is to be kept for good, however old it gets. Answered with the job.
-    Keep(JobId, bool),
-    /// Answered like `Users`, once the change has been made.
-    Change(AdminChange),
-    /// Every user, and the policy.
-    Users,
-    /// The record of who did what, oldest first.
-    Events,
+request_enum! {
+    /// Anything that a client can ask of the leader. A request may arrive more than once.
+    ClientRequest -> ClientResponse {
+        PlaceUpload -> Vec<Destination>,
+        ChargeUpload -> (),
+        AbandonUpload -> (),
+        CheckSize -> (),
+        SubmitJob -> Submitted,
+        GetJob -> JobView,
+        WaitForJob -> JobView,
+        ListJobs -> Vec<JobView>,
+        CancelJob -> JobView,
+        DeleteJob -> (),
+        GetModel -> ModelView,
+        GetNormalizers -> Vec<NormalizerShard<Located>>,
+        GetCluster -> ClusterView,
+        ForgetNode -> (),
+        KeepJob -> JobView,
+        AdminChange -> (Vec<UserView>, Policy),
+        ListUsers -> (Vec<UserView>, Policy),
+        ListEvents -> Vec<AuditEvent>,
+    }
 }
 
+/// Asks where to upload some pieces, and keeps the upload's pin alive. If the pieces are very many,
+/// the reply has fewer destinations than pieces, and the client uses them in turn.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ClientResponse {
-    Done,
-    Places(Vec<Destination>),
-    /// The submission was not taken: these uploads lack copies. Send them again.
-    UploadsMissing(Vec<Digest>),
-    Job(Box<JobView>),
-    Jobs(Vec<JobView>),
-    Model(Box<ModelView>),
-    Normalizers(Vec<NormalizerShard<Located>>),
-    Cluster(Box<ClusterView>),
-    Users(Vec<UserView>, Policy),
-    Events(Vec<AuditEvent>),
+pub struct PlaceUpload {
+    /// The key of the submission that the pieces belong to.
+    pub upload: u64,
+    /// How many pieces there are.
+    pub count: u32,
+    /// The rough size of each piece.
+    pub bytes: u64,
+    /// How many copies each piece needs.
+    pub replicas: u8,
 }
+
+/// Counts a piece against the quota of the upload's owner, or fails if the piece would exceed it.
+/// A node sends this on a client's behalf before it stores the piece.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChargeUpload {
+    /// The key of the submission that the pieces belong to.
+    pub upload: u64,
+    /// The disk that one copy of the piece takes.
+    pub bytes: u64,
+}
+
+/// Says that an upload will never be submitted, so that its pieces can be deleted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AbandonUpload {
+    /// The key of the submission that the pieces belong to.
+    pub upload: u64,
+}
+
+/// Fails if a submission is certain to be refused, so that its data need not be sent. No job is made.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckSize {
+    /// The job that would be submitted. Its source is ignored.
+    pub submission: Box<Submission>,
+    /// What a sample of the files has shown.
+    pub sampled: LeastSize,
+    /// The least that the client would upload, counting one copy.
+    pub upload_bytes: u64,
+}
+
+/// Makes a job. Sending the same submission again gives the same job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SubmitJob {
+    /// What to train, and on which data.
+    pub submission: Box<Submission>,
+}
+
+/// The reply to [`SubmitJob`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Submitted {
+    /// The job exists. It is `loading`, and not yet `admitted`, until its data has been sized.
+    Job(Box<JobView>),
+    /// No job was made, because these uploads lack copies. The client should send them again.
+    UploadsMissing(Vec<Digest>),
+}
+
+/// Asks for a job's present state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetJob {
+    /// The job's number.
+    pub job: JobId,
+}
+
+/// Like [`GetJob`], but the leader holds the reply back until the job has got far enough.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WaitForJob {
+    /// The job's number.
+    pub job: JobId,
+    /// How far the job should get.
+    pub until: Until,
+    /// The leader replies after this long in any case, or after [`LONGEST_WAIT`] if that is shorter.
+    pub within: Duration,
+}
+
+/// Asks for a short view of every job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListJobs;
+
+/// Stops a job. The epochs that it has committed are kept.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CancelJob {
+    /// The job's number.
+    pub job: JobId,
+}
+
+/// Forgets a job, and frees the disk that no other job uses. Deleting it twice is not an error.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteJob {
+    /// The job's number.
+    pub job: JobId,
+}
+
+/// Asks where a committed model's objects are. The leader then keeps its weights for
+/// [`READ_PIN_TIME`](crate::READ_PIN_TIME).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetModel {
+    /// The job's number.
+    pub job: JobId,
+    /// The epoch, or `None` for the latest that is committed.
+    pub epoch: Option<u32>,
+}
+
+/// Asks where a committed epoch's normalizers are. They are not part of [`ModelView`], because
+/// there is a shard for each node and epoch, and no query needs any of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetNormalizers {
+    /// The job's number.
+    pub job: JobId,
+    /// The epoch that made them.
+    pub epoch: u32,
+}
+
+/// Asks for the state of the leader and of every node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCluster;
+
+/// Says that a node is gone for good, so that the cluster stops waiting for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForgetNode {
+    /// The node, which must be down.
+    pub node: NodeName,
+}
+
+/// Sets whether a job is exempt from expiry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepJob {
+    /// The job's number.
+    pub job: JobId,
+    /// True to keep the job however old it gets, and false to let it expire again.
+    pub kept: bool,
+}
+
+/// Asks for every user, and for the policy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListUsers;
+
+/// Asks for the record of who did what, oldest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListEvents;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

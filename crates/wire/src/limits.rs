@@ -7,11 +7,14 @@ use rotamax_base::{Error, Result, UserCertificate};
 use rotamax_data::{BadRow, BadRows};
 use serde_json::Value;
 
-use crate::{AdminChange, ClientRequest, Request, ScoreWork, Source, Submission};
+use crate::{
+    AdminChange, Ask, ChargeUpload, CheckSize, ClientRequest, ForgetNode, PlaceUpload, ReadRanges,
+    Request, ScoreWork, Source, Submission, SubmitJob, WriteBatch, WriteObject,
+};
 
 /// The most bytes in one message, other than the objects that follow it.
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
-/// The most objects in a [`Request::WriteBatch`].
+/// The most objects in a [`WriteBatch`].
 pub const MAX_BATCH_OBJECTS: usize = 64;
 /// The most bytes in one. Its receiver holds them all in memory.
 pub const MAX_BATCH_BYTES: u64 = 2 << 20;
@@ -39,13 +42,13 @@ impl Request {
     /// Refuses a request in which any field that a client can set is out of bounds.
     pub fn check(&self) -> Result<()> {
         match self {
-            Self::Ask { client_request, .. } => client_request.check(),
-            Self::Read(ranges) => {
+            Self::Ask(Ask { client_request, .. }) => client_request.check(),
+            Self::ReadRanges(ReadRanges { ranges }) => {
                 within("the number of ranges", ranges.len(), 0..=MAX_OBJECTS_PER_REQUEST)?;
                 ranges.iter().try_for_each(|(_, range)| check_byte_range(range.start, range.end))
             }
-            Self::Write { object, .. } => check_size(object.bytes),
-            Self::WriteBatch { objects, .. } => {
+            Self::WriteObject(WriteObject { object, .. }) => check_size(object.bytes),
+            Self::WriteBatch(WriteBatch { objects, .. }) => {
                 within("the number of objects", objects.len(), 1..=MAX_BATCH_OBJECTS)?;
                 let bytes = objects.iter().fold(0_u64, |sum, it| sum.saturating_add(it.bytes));
                 within("the size of a batch", bytes, 0..=MAX_BATCH_BYTES)
@@ -68,11 +71,11 @@ impl ClientRequest {
     /// Refuses a request in which any field is out of bounds.
     pub fn check(&self) -> Result<()> {
         match self {
-            Self::Place { bytes, replicas, .. } => {
+            Self::PlaceUpload(PlaceUpload { bytes, replicas, .. }) => {
                 check_size(*bytes)?;
                 within("--replicas", *replicas, REPLICAS)
             }
-            Self::CheckSize { submission, sampled, upload_bytes } => {
+            Self::CheckSize(CheckSize { submission, sampled, upload_bytes }) => {
                 submission.check()?;
                 let shape = sampled.shape(&submission.bounds);
                 within(
@@ -82,10 +85,12 @@ impl ClientRequest {
                 )?;
                 check_size(*upload_bytes)
             }
-            Self::ChargeUpload { bytes, .. } => check_size(*bytes),
-            Self::Submit(submission) => submission.check(),
-            Self::Forget(node) => check_text("the node's name", node, MAX_TEXT_CHARS),
-            Self::Change(
+            Self::ChargeUpload(ChargeUpload { bytes, .. }) => check_size(*bytes),
+            Self::SubmitJob(SubmitJob { submission }) => submission.check(),
+            Self::ForgetNode(ForgetNode { node }) => {
+                check_text("the node's name", node, MAX_TEXT_CHARS)
+            }
+            Self::AdminChange(
                 AdminChange::AddUser { certificate: UserCertificate { name, .. }, .. }
                 | AdminChange::RevokeUser(name)
                 | AdminChange::SetQuota(name, _),
@@ -282,7 +287,7 @@ mod tests {
         for (index, change) in changes.into_iter().enumerate() {
             let mut changed = submission();
             change(&mut changed);
-            let client_request = ClientRequest::Submit(Box::new(changed));
+            let client_request = ClientRequest::from(SubmitJob { submission: Box::new(changed) });
             let error = client_request.check().expect_err(&format!("change {index} is refused"));
             assert_eq!(error.message, printable(&error.message));
         }

@@ -1,53 +1,138 @@
-//! The first message of every call to a node.
+//! The first message of every call to a node, and the reply that each one gets.
+//!
+//! Some calls carry bulk bytes besides. A caller that has bytes to send first waits for the node's
+//! *go-ahead*, which says that the node has room for them.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
-use rotamax_base::{Caller, Digest};
+use rotamax_base::{Caller, Digest, request_enum};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientRequest, Durability, FencingToken, Hello, LogPosition, Object, Peer, Pin, RecoverOptions,
-    ScoreRequest,
+    ClientRequest, ClientResponse, DiskPositions, Durability, FencingToken, Hello, LogPosition,
+    NodeName, Object, Peer, Pin, RecoverOptions, Recovery, Score, Scores, Welcome,
 };
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Request {
-    /// Reply `Welcome`. The connection then carries a session.
-    Join(Box<Hello>),
-    /// Reply `ClientResponse`. A node that does not lead passes it on, once, and says who asked it in
-    /// `passed_on_for`. Only a node may set that field.
-    Ask { client_request: ClientRequest, passed_on_for: Option<Caller> },
-    /// Reply `()`, then the bytes of the ranges end to end, each piece after a reply `()` of its own.
-    Read(Vec<(Digest, Range<u64>)>),
-    /// Reply `()`, then the sender's bytes, then reply `()` once they are stored. A node names itself
-    /// in `sender`, so that it is not waited for if it falls silent.
-    Write { object: Object, durability: Durability, pin: Pin, sender: Option<Peer> },
-    /// Like `Write`, for several small objects that a task has made. Their bytes are sent end to end.
-    WriteBatch { objects: Vec<Object>, durability: Durability, token: FencingToken, sender: Peer },
-    /// Read from a slice replica's memory. Reply with the length of each byte string, and then send
-    /// their bytes. The caller sends `()` once it has them all.
-    Pull(Pull),
-    /// Reply `()` when there is room, then the sender's queries, then reply `Scores`.
-    Score(ScoreRequest),
-    /// Moves a replica of the records to `position`, from `after` or else from nothing. Reply `()`,
-    /// then the sender's pages, then reply whether the next update should have every record.
-    SaveRecords { incarnation: u64, after: Option<LogPosition>, position: LogPosition },
-    /// Reply with the node's name and its `DiskPositions`, after checking its replica.
-    ScanRecords,
-    /// Reply with each page of the replica in turn, and then with an empty page.
-    ReadRecords,
-    /// Write the latest replica back to etcd. Reply `Recovery`.
-    Recover(RecoverOptions),
+request_enum! {
+    /// Anything that a node or a client can ask of a node.
+    Request -> Response {
+        Join -> Welcome,
+        Ask -> ClientResponse,
+        ReadRanges -> (),
+        WriteObject -> (),
+        WriteBatch -> (),
+        Pull -> Vec<u64>,
+        Score -> Scores,
+        SaveRecords -> bool,
+        ScanRecords -> (NodeName, DiskPositions),
+        ReadRecords -> Vec<RecordChange>,
+        Recover -> Recovery,
+    }
 }
 
-/// Something in the memory of a node that holds a slice.
+/// Asks the leader for a session. After the reply, the connection carries that session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Join {
+    /// What the joining node says about itself.
+    pub hello: Box<Hello>,
+}
+
+/// Carries a client's request to the leader. A node that does not lead passes it on, once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ask {
+    /// What the client wants.
+    pub client_request: ClientRequest,
+    /// Who sent the request, if a node is passing it on. Only a node may set this.
+    pub passed_on_for: Option<Caller>,
+}
+
+/// Reads from the copies on a node's disk. The node replies once when it is ready. It then sends
+/// the ranges end to end in pieces, with a reply before each piece so that it can report an error.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRanges {
+    /// The objects, each with the range of its bytes that is wanted.
+    pub ranges: Vec<(Digest, Range<u64>)>,
+}
+
+/// Stores a copy on a node's disk. The caller sends the bytes after the go-ahead, and the node
+/// replies once they are stored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteObject {
+    /// The hash and the length of the bytes.
+    pub object: Object,
+    /// Whether the copy must survive a loss of power before the node replies.
+    pub durability: Durability,
+    /// What keeps the copy until a record mentions it.
+    pub pin: Pin,
+    /// The caller, if it is a node. The receiver stops waiting for a sender that is suspected.
+    pub sender: Option<Peer>,
+}
+
+/// Like [`WriteObject`], for several small objects that one task has made.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteBatch {
+    /// The objects, whose bytes are sent end to end in this order.
+    pub objects: Vec<Object>,
+    /// Whether the copies must survive a loss of power before the node replies.
+    pub durability: Durability,
+    /// The task that made the objects. It pins the copies.
+    pub token: FencingToken,
+    /// The caller. The receiver stops waiting for a sender that is suspected.
+    pub sender: Peer,
+}
+
+/// Reads some byte strings from a slice replica's memory. The reply gives their lengths, and their
+/// bytes follow it. The caller then sends `()`, so that the replica can time the link.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Pull {
     /// The class blocks that the stage with this fencing token has made.
     Output(FencingToken),
-    /// For each of these example blocks, two byte strings: which class blocks the accumulator has
+    /// Two byte strings for each of some example blocks: which class blocks an accumulator has
     /// counted, and their mass.
-    Mass { accumulator: FencingToken, blocks: Range<u32> },
-    /// One example block, as it has been indexed for this schedule and this number.
-    Examples { schedule: Digest, number: u32, example_block: Digest },
+    Mass {
+        /// The task that keeps the accumulator.
+        accumulator: FencingToken,
+        /// The example blocks.
+        blocks: Range<u32>,
+    },
+    /// One example block, in the indexed form that training uses.
+    Examples {
+        /// The schedule for which the block was indexed.
+        schedule: Digest,
+        /// The block's number in its data set.
+        number: u32,
+        /// The stored object from which the block was read.
+        example_block: Digest,
+    },
+}
+
+/// An etcd key with its new value, or with `None` if the key is deleted.
+pub type RecordChange = (String, Option<Arc<[u8]>>);
+
+/// Brings a node's replica of the records up to date. After the go-ahead, the leader sends pages of
+/// [`RecordChange`]s and then an empty page. The reply says whether the next update should carry
+/// every record, and not only the changes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SaveRecords {
+    /// The run of the node's process that the leader has checked. After a restart the node refuses.
+    pub incarnation: u64,
+    /// The position to which the changes apply, or `None` if the pages have every record.
+    pub after: Option<LogPosition>,
+    /// The position that the replica has reached once it has saved the pages.
+    pub position: LogPosition,
+}
+
+/// Asks a node to check its replica of the records, and to say how far its disk has got.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScanRecords;
+
+/// Reads a node's replica of the records. Each page is a reply, and an empty page is the last.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRecords;
+
+/// Asks a node to write the latest replica of the records back to etcd.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recover {
+    /// What the operator has allowed.
+    pub options: RecoverOptions,
 }

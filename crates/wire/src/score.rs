@@ -10,7 +10,7 @@ use crate::Object;
 pub const BATCH_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ScoreRequest {
+pub struct Score {
     /// Class blocks that the node holds. Their hashes fix the job and the epoch.
     pub blocks: Vec<Object>,
     pub work: ScoreWork,

@@ -6,89 +6,31 @@
 use std::{ops::Range, sync::Arc};
 
 use rotamax_algorithm::{Layout, Shape};
-use rotamax_base::Digest;
+use rotamax_base::{Digest, request_enum};
 use rotamax_data::{Bounds, Part, Piece, ReadOptions, ReadReport};
 use rotamax_model::Metrics;
 use serde::{Deserialize, Serialize};
 
 use crate::{Destination, Inherit, Located, MakeSchedule, Object, Peer, Validate};
 
-/// One kind of step. It names the type of its output, so that neither the node that runs a step nor
-/// the leader that waits for it can use another.
-pub trait Step: Into<IngestStep> {
-    /// What the log calls it.
-    const NAME: &str;
-
-    /// What the step gives back when it succeeds.
-    type Output;
-
-    /// Puts the output into the form in which it is sent.
-    fn wrap(output: Self::Output) -> StepOutput;
-
-    /// Undoes [`wrap`](Self::wrap). It is `None` for the output of another kind of step.
-    fn unwrap(output: StepOutput) -> Option<Self::Output>;
-}
-
-macro_rules! steps {
-    ($($step:ident -> $output:ty,)*) => {
-        /// Any [`Step`], in the form in which it is sent.
-        #[derive(Clone, Debug, Serialize, Deserialize)]
-        pub enum IngestStep {
-            $(#[doc = concat!("See [`", stringify!($step), "`].")] $step(Box<$step>),)*
-        }
-
-        /// The output of any [`Step`], in the form in which it is sent.
-        #[derive(Clone, Debug, Serialize, Deserialize)]
-        pub enum StepOutput {
-            $(#[doc = concat!("Of [`", stringify!($step), "`].")] $step(Box<$output>),)*
-        }
-
-        impl IngestStep {
-            /// What kind of step it is, for the log.
-            pub fn name(&self) -> &'static str {
-                match self {
-                    $(Self::$step(_) => $step::NAME,)*
-                }
-            }
-        }
-
-        $(impl From<$step> for IngestStep {
-            fn from(step: $step) -> Self {
-                Self::$step(Box::new(step))
-            }
-        }
-
-        impl Step for $step {
-            const NAME: &str = stringify!($step);
-            type Output = $output;
-
-            fn wrap(output: $output) -> StepOutput {
-                StepOutput::$step(Box::new(output))
-            }
-
-            fn unwrap(output: StepOutput) -> Option<$output> {
-                let StepOutput::$step(output) = output else { return None };
-                Some(*output)
-            }
-        })*
-    };
-}
-
-steps! {
-    ListParts -> Vec<Part>,
-    Parse -> Parsed,
-    MergeSummaries -> StoredSummary,
-    CountTerms -> Object,
-    NumberFeatures -> NumberingResult,
-    FindExcess -> Excess,
-    Scatter -> Vec<Object>,
-    Assemble -> Vec<Assembled>,
-    ProfileClasses -> Object,
-    OrderClasses -> Object,
-    MakeSchedule -> Scheduled,
-    ReadSchedule -> Scheduled,
-    Inherit -> Vec<Object>,
-    Validate -> Metrics,
+request_enum! {
+    /// Any step of ingest.
+    IngestStep -> StepOutput {
+        ListParts -> Vec<Part>,
+        Parse -> Parsed,
+        MergeSummaries -> StoredSummary,
+        CountTerms -> Object,
+        NumberFeatures -> NumberingResult,
+        FindExcess -> Excess,
+        Scatter -> Vec<Object>,
+        Assemble -> Vec<Assembled>,
+        ProfileClasses -> Object,
+        OrderClasses -> Object,
+        MakeSchedule -> Scheduled,
+        ReadSchedule -> Scheduled,
+        Inherit -> Vec<Object>,
+        Validate -> Metrics,
+    }
 }
 
 /// Objects that have sections, for a step that reads some sections of each.

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use rotamax_algorithm::{Config, LossSum};
-use rotamax_base::{Digest, Error};
+use rotamax_base::{Digest, Error, request_enum};
 use rotamax_data::Piece;
 use serde::{Deserialize, Serialize};
 
@@ -15,41 +15,28 @@ use crate::{
     Peer, StepOutput,
 };
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Task {
-    /// One step of ingest. It fails with `NoCapacity` if it needs more memory than this and finds
-    /// none.
-    Ingest { step: IngestStep, memory_bytes: u64 },
-    /// Load a slice, and hold it in memory until this task is released.
-    Hold(Box<Hold>),
-    /// Load an epoch's normalizers for a slice, and keep an accumulator of mass until released.
-    Open(Open),
-    /// Run some laps' tiles on a slice, and keep their class blocks in memory until released.
-    Stage(Stage),
-    /// Save the class blocks that this node's task `stage` has made, each as an object.
-    Save { stage: FencingToken, to: Destination },
-    /// Combine the parts of a split lap, and save the class block.
-    Combine(Box<Combine>),
-    /// Add up the slice replicas' mass for some example blocks, and save their next normalizers.
-    Merge(Merge),
-    /// Make a copy here.
-    Copy { from: Located, durability: Durability },
+request_enum! {
+    /// Any work that the leader gives to a node.
+    Task -> Outcome {
+        Ingest -> StepOutput,
+        Hold -> (),
+        Open -> (),
+        Stage -> StageEnd,
+        Save -> Vec<Object>,
+        Combine -> Object,
+        Merge -> MergeEnd,
+        MakeCopy -> (),
+    }
 }
 
-impl Task {
-    /// What kind of task it is, for the log.
-    pub fn name(&self) -> &'static str {
-        match self {
-            Self::Ingest { step, .. } => step.name(),
-            Self::Hold(_) => "Hold",
-            Self::Open(_) => "Open",
-            Self::Stage(_) => "Stage",
-            Self::Save { .. } => "Save",
-            Self::Combine(_) => "Combine",
-            Self::Merge(_) => "Merge",
-            Self::Copy { .. } => "Copy",
-        }
-    }
+/// Run one step of ingest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ingest {
+    /// The step.
+    pub step: Box<IngestStep>,
+    /// The memory that is set aside for it. If it needs more and the node has none to spare, it
+    /// fails with `NoCapacity`.
+    pub memory_bytes: u64,
 }
 
 /// Score a model on held-out rows.
@@ -106,7 +93,7 @@ pub struct Inherit {
     pub to: Destination,
 }
 
-/// See [`Task::Hold`].
+/// Load some slices, and keep them in memory until this task is released.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hold {
     pub job: JobId,
@@ -120,7 +107,8 @@ pub struct Hold {
     pub working_bytes: u64,
 }
 
-/// See [`Task::Open`]. The task's token names the accumulator.
+/// Load an epoch's normalizers for a node's slices, and keep an accumulator of mass until this task
+/// is released. The task's fencing token names the accumulator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Open {
     /// The task that holds the slice.
@@ -147,7 +135,7 @@ impl LapTiles {
     }
 }
 
-/// See [`Task::Stage`].
+/// Run some laps' tiles, and keep their class blocks in memory until this task is released.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stage {
     pub accumulator: FencingToken,
@@ -173,7 +161,30 @@ pub enum StageInput {
     Output { from: Peer, stage: FencingToken },
 }
 
-/// See [`Task::Combine`].
+/// How a [`Stage`] has ended. If the task fails instead, its accumulator may have some of its mass.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StageEnd {
+    /// The stage has run all its tiles, and has kept its class blocks if they had room.
+    Ran {
+        /// The size of those class blocks.
+        bytes: u64,
+        /// How long the tiles took on their thread.
+        seconds: f32,
+    },
+    /// The stage could not get its input. It has run no tile, so its accumulator is unchanged.
+    NotStarted(Failure),
+}
+
+/// Save the class blocks that a stage has made. The reply has an object for each, in their order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Save {
+    /// The stage, which ran on the same node.
+    pub stage: FencingToken,
+    /// Where to save the class blocks.
+    pub to: Destination,
+}
+
+/// Combine the parts of a split lap, and save the class block.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Combine {
     /// The task that holds a slice on this node, and with it the schedule.
@@ -186,7 +197,7 @@ pub struct Combine {
     pub to: Destination,
 }
 
-/// See [`Task::Merge`].
+/// Add up the slice replicas' mass for some example blocks, and save their next normalizers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Merge {
     /// This node's own, which has the old normalizers.
@@ -195,6 +206,30 @@ pub struct Merge {
     /// All the slice's accumulators, this node's among them.
     pub sources: Vec<(Peer, FencingToken)>,
     pub to: Destination,
+}
+
+/// How a [`Merge`] has ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MergeEnd {
+    /// The next normalizers are saved.
+    Merged {
+        /// The shard that has them.
+        normalizers: Object,
+        /// The running loss of the rows in those example blocks.
+        loss: LossSum,
+    },
+    /// The accumulators do not hold the mass of each class block exactly once, which only a bug can
+    /// cause. The text says which tile is wrong.
+    Miscounted(String),
+}
+
+/// Make a copy of an object on the node's own disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MakeCopy {
+    /// The object, and the nodes from which it can be read.
+    pub from: Located,
+    /// Whether the copy must survive a loss of power before the task ends.
+    pub durability: Durability,
 }
 
 /// An object with one section for each of a run of example blocks: their normalizers.
@@ -211,28 +246,6 @@ pub struct SavedBlock {
     pub object: Object,
     /// Promise 3: the fencing token of the one task whose result was accepted.
     pub writer: FencingToken,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Outcome {
-    Done,
-    /// What a step of ingest has made.
-    Step(StepOutput),
-    /// A stage has made class blocks of `bytes` in `seconds`, and has kept them if they had room.
-    Ran {
-        bytes: u64,
-        seconds: f32,
-    },
-    /// A stage could not get its input, so it has run no tile.
-    NotStarted(Failure),
-    /// Class blocks, in the order in which they were asked for.
-    Saved(Vec<Object>),
-    /// The accumulators do not hold the mass of each class block exactly once.
-    Miscounted(String),
-    Merged {
-        normalizers: Object,
-        loss: LossSum,
-    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -77,13 +77,12 @@ fn describe(item: &Item) -> Option<(String, Vec<String>)> {
             (&it.ident, &it.attrs, it.variants.iter().map(variant).collect())
         }
         Item::Type(it) => (&it.ident, &it.attrs, vec![format!("= {}", text(&it.ty))]),
-        // This macro defines the steps and their outputs, from a list of pairs of types.
-        Item::Macro(it) if it.mac.path.is_ident("steps") => {
-            let pairs = text(&it.mac.tokens);
-            return Some((
-                "IngestStep".into(),
-                pairs.split_terminator(',').map(|it| it.trim().into()).collect(),
-            ));
+        // This macro ends with `Requests -> Replies { Request -> Reply, ... }`.
+        Item::Macro(it) if it.mac.path.is_ident("request_enum") => {
+            let tokens = Vec::from_iter(it.mac.tokens.clone().into_iter().map(text));
+            let [.., name, _, _, _, pairs] = &tokens[..] else { return None };
+            let pairs = pairs.trim_matches(['{', '}', ' ']).split_terminator(',');
+            return Some((name.clone(), pairs.map(|it| it.trim().into()).collect()));
         }
         Item::Impl(it) => {
             let (name, implemented) = (text(&it.self_ty), text(&it.trait_.as_ref()?.1));
@@ -154,10 +153,7 @@ fn check(format: &str, version: FormatVersion, shape: &str) {
 
 #[test]
 fn messages_have_the_shape_of_their_version() {
-    let requests = ["Request", "Command", "Report", "Query"];
-    let replies =
-        ["Reply", "ClientResponse", "Welcome", "Scores", "Recovery", "DiskPositions", "Change"];
-    check("protocol", PROTOCOL, &shape(requests.into_iter().chain(replies)));
+    check("protocol", PROTOCOL, &shape(["Request", "Command", "Report", "Query", "Reply"]));
 }
 
 #[test]
@@ -170,7 +166,7 @@ fn records_have_the_shape_of_their_version() {
 /// Blocks and catalogues begin with versions of their own.
 #[test]
 fn objects_and_replicas_have_the_shape_of_their_version() {
-    check("node-folder", NODE_FOLDER, &shape(["DataStats", "Change", "LogPosition"]));
+    check("node-folder", NODE_FOLDER, &shape(["DataStats", "RecordChange", "LogPosition"]));
 }
 
 #[test]

@@ -8,9 +8,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_base::{Buffer, Result};
-use rotamax_runtime::{Connection, PIECE_BYTES};
+use rotamax_runtime::{PIECE_BYTES, Responder};
 use rotamax_wire::{
-    Destination, Durability, Failure, FencingToken, Located, NodeName, Object, Peer, Pin, Request,
+    Destination, Durability, Failure, FencingToken, Located, NodeName, Object, Peer, Pin,
+    WriteBatch,
     limits::{MAX_BATCH_BYTES, MAX_BATCH_OBJECTS},
 };
 
@@ -164,30 +165,29 @@ impl Node {
         }
         let send = async {
             let (objects, sender) = (batch.objects.clone(), self.spec.peer.clone());
-            let request =
-                Request::WriteBatch { objects, durability: batch.durability, token, sender };
-            let (mut call, ()) = self.dialer.open(&peer.address, &request).await?;
+            let request = WriteBatch { objects, durability: batch.durability, token, sender };
+            let mut call = self.dialer.open_to_send(&peer.address, request).await?;
             call.sender.send_bytes(&batch.bytes).await?;
-            call.await_reply::<()>().await??;
+            call.next_reply().await?;
             call.end();
             Ok(())
         };
         self.unless_suspected(peer, send).await.map_err(|error| blame(peer, error))
     }
 
-    /// The receiver's side of [`Request::WriteBatch`].
+    /// The receiver's side of [`WriteBatch`].
     pub(crate) async fn serve_write_batch(
         &self,
-        connection: &mut Connection,
+        mut connection: Responder<'_, WriteBatch>,
         objects: Vec<Object>,
         durability: Durability,
         token: FencingToken,
     ) -> Result<()> {
         if let Err(fenced) = self.check_writer(token) {
-            return connection.reply::<()>(Err(fenced)).await;
+            return connection.reply(Err(fenced)).await;
         }
         let _turn = connection.keep_waiting(self.store.permit(Traffic::PeerWrite)).await?;
-        connection.reply(Ok(())).await?;
+        connection.go_ahead().await?;
         let mut bytes = vec![0; Object::total_bytes(&objects) as usize];
         connection.receiver.receive_bytes(&mut bytes).await?;
         let (bytes, pin) = (Arc::new(bytes), Pin::FencingToken(token));

@@ -4,7 +4,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_runtime::{Connection, Receiver, Sender};
-use rotamax_wire::{BlockRun, Hello, JobId, Peer, Report, Request, Term, Users, Welcome};
+use rotamax_wire::{BlockRun, Hello, JobId, Join, Peer, Report, Term, Users};
 use tokio::sync::mpsc;
 
 use crate::{Node, election::Revision};
@@ -177,8 +177,7 @@ impl Node {
             }
         };
         let mut connection = self.dialer.connect(&leader.address).await?;
-        connection.sender.send(&Request::Join(Box::new(hello))).await?;
-        let welcome: Welcome = connection.await_reply().await??;
+        let welcome = connection.ask(Join { hello: Box::new(hello) }).await??;
         if self.store.cluster() != Some(welcome.cluster) {
             let (store, files, cluster) =
                 (self.store.clone(), self.record_files.clone(), welcome.cluster);

@@ -5,10 +5,10 @@ use std::{
     sync::Arc,
 };
 
-use rotamax_base::{Error, ErrorKind};
+use rotamax_base::{Error, ErrorKind, Variant};
 use rotamax_data::{Part, Summary, list_parts};
 use rotamax_wire::{
-    Destination, Failure, FencingToken, IngestStep, ListParts, Object, Sources, Step, StepOutput,
+    Destination, Failure, FencingToken, IngestStep, ListParts, Object, Sources, StepOutput,
     StoredSummary,
 };
 
@@ -69,9 +69,9 @@ pub(crate) fn unreadable(error: Error) -> Error {
 }
 
 /// Waits for a step's output, whose type must be the one that the step names.
-async fn output_of<S: Step>(
+async fn output_of<S: Variant<Of = IngestStep>>(
     _: &S,
-    work: impl Future<Output = Result<S::Output, Failure>>,
+    work: impl Future<Output = Result<S::Reply, Failure>>,
 ) -> Result<StepOutput, Failure> {
     Box::pin(work).await.map(S::wrap)
 }
@@ -91,40 +91,36 @@ impl Node {
             permit: Arc::new(permit.into()),
         };
         match &step {
-            IngestStep::ListParts(it) => output_of(&**it, list(context(permit), it)).await,
-            IngestStep::Parse(it) => output_of(&**it, self.parse(token, it, permit)).await,
+            IngestStep::ListParts(it) => output_of(it, list(context(permit), it)).await,
+            IngestStep::Parse(it) => output_of(it, self.parse(token, it, permit)).await,
             IngestStep::MergeSummaries(it) => {
-                output_of(&**it, numbering::merge_summaries(context(permit), it)).await
+                output_of(it, numbering::merge_summaries(context(permit), it)).await
             }
             IngestStep::CountTerms(it) => {
-                output_of(&**it, numbering::count(context(permit), it)).await
+                output_of(it, numbering::count(context(permit), it)).await
             }
             IngestStep::NumberFeatures(it) => {
-                output_of(&**it, numbering::number(context(permit), it)).await
+                output_of(it, numbering::number(context(permit), it)).await
             }
             IngestStep::FindExcess(it) => {
-                output_of(&**it, numbering::find_excess(context(permit), it)).await
+                output_of(it, numbering::find_excess(context(permit), it)).await
             }
-            IngestStep::Scatter(it) => {
-                output_of(&**it, shuffle::scatter(context(permit), it)).await
-            }
-            IngestStep::Assemble(it) => {
-                output_of(&**it, shuffle::assemble(context(permit), it)).await
-            }
+            IngestStep::Scatter(it) => output_of(it, shuffle::scatter(context(permit), it)).await,
+            IngestStep::Assemble(it) => output_of(it, shuffle::assemble(context(permit), it)).await,
             IngestStep::ProfileClasses(it) => {
-                output_of(&**it, shuffle::profile(context(permit), it)).await
+                output_of(it, shuffle::profile(context(permit), it)).await
             }
             IngestStep::OrderClasses(it) => {
-                output_of(&**it, shuffle::order(context(permit), it)).await
+                output_of(it, shuffle::order(context(permit), it)).await
             }
             IngestStep::MakeSchedule(it) => {
-                output_of(&**it, self.make_schedule(token, it, permit)).await
+                output_of(it, self.make_schedule(token, it, permit)).await
             }
             IngestStep::ReadSchedule(it) => {
-                output_of(&**it, self.describe_schedule(&it.schedule)).await
+                output_of(it, self.describe_schedule(&it.schedule)).await
             }
-            IngestStep::Inherit(it) => output_of(&**it, self.inherit(token, it, permit)).await,
-            IngestStep::Validate(it) => output_of(&**it, self.validate(it, permit)).await,
+            IngestStep::Inherit(it) => output_of(it, self.inherit(token, it, permit)).await,
+            IngestStep::Validate(it) => output_of(it, self.validate(it, permit)).await,
         }
     }
 

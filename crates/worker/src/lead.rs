@@ -12,10 +12,12 @@ use std::{
 use futures::{FutureExt, StreamExt, future::Fuse, stream::FuturesUnordered};
 use rotamax_base::{Caller, Error, ErrorKind, Result};
 use rotamax_leader::{Action, Event, Leader, MembershipSummary, RequestId, SessionId};
-use rotamax_runtime::{Connection, LeaseId, MAX_FRAME_BYTES, Receiver, Sender, check_message_size};
+use rotamax_runtime::{
+    Connection, LeaseId, MAX_FRAME_BYTES, Receiver, Responder, Sender, check_message_size,
+};
 use rotamax_wire::{
-    ClientRequest, ClientResponse, Command, Hello, LogPosition, RecordLineage, Report, Welcome,
-    limits::MAX_MESSAGE_BYTES,
+    ClientRequest, ClientResponse, Command, Hello, Join, LogPosition, RecordLineage, Report,
+    Welcome, limits::MAX_MESSAGE_BYTES,
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -114,7 +116,7 @@ impl LeaderDriver {
     /// Holds back whatever would be wrong or harmful if etcd then lost the records behind it.
     fn deliver_or_hold(&mut self, mut action: Action) {
         let must_wait = match &mut action {
-            Action::ClientResponse(_, Ok(ClientResponse::Cluster(view))) => {
+            Action::ClientResponse(_, Ok(ClientResponse::GetCluster(view))) => {
                 let safe = self.safe_position.lock().unwrap().unwrap_or(self.replicator.position());
                 view.record_replicas = self.replicator.replicas_at(safe) as u64;
                 false
@@ -342,11 +344,11 @@ impl Node {
 
     pub(crate) async fn serve_session(
         &self,
-        connection: &mut Connection,
+        mut connection: Responder<'_, Join>,
         hello: Box<Hello>,
     ) -> Result<()> {
         let Some(leader_handle) = self.leader_handle.lock().unwrap().clone() else {
-            return connection.reply::<Welcome>(Err(stepped_down(()))).await;
+            return connection.reply(Err(stepped_down(()))).await;
         };
         let (session, (welcome, welcomed), (commands, unsent)) =
             (leader_handle.new_id(), oneshot::channel(), mpsc::unbounded_channel());
@@ -357,10 +359,11 @@ impl Node {
             let welcome = connection.keep_waiting(welcomed).await?.map_err(stepped_down).flatten();
             connection.reply(welcome.clone()).await?;
             welcome?;
+            let Connection { sender, receiver } = &mut *connection;
             tokio::select! {
                 biased;
-                ended = self.send_commands(&mut connection.sender, unsent, &leader_handle) => ended,
-                ended = take_reports(&mut connection.receiver, &leader_handle, session) => ended,
+                ended = self.send_commands(sender, unsent, &leader_handle) => ended,
+                ended = take_reports(receiver, &leader_handle, session) => ended,
             }
         };
         let Err(why) = run.await;

@@ -9,7 +9,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use rotamax_algorithm::{LossSum, pack_normalizers};
 use rotamax_base::{Buffer, Error};
-use rotamax_wire::{Failure, FencingToken, Merge, Outcome, Peer, Pull};
+use rotamax_wire::{Failure, FencingToken, Merge, MergeEnd, Peer, Pull};
 
 use crate::{
     Node,
@@ -23,7 +23,7 @@ impl Node {
         &self,
         token: FencingToken,
         merge: Merge,
-    ) -> Result<Outcome, Failure> {
+    ) -> Result<MergeEnd, Failure> {
         let Merge { accumulator, blocks, sources, to } = merge;
         let own = self.tasks.accumulators.get(accumulator)?;
         let (held, run) = (own.clone(), blocks.clone());
@@ -52,11 +52,11 @@ impl Node {
                     packed.push(section);
                     loss.add(part);
                 }
-                Err(problem) => return Ok(Outcome::Miscounted(problem)),
+                Err(problem) => return Ok(MergeEnd::Miscounted(problem)),
             }
         }
         let shard = self.runtime.blocking(move || rotamax_data::sections::join(packed)).await;
-        Ok(Outcome::Merged { normalizers: self.save(Arc::new(shard), &to, token).await?, loss })
+        Ok(MergeEnd::Merged { normalizers: self.save(Arc::new(shard), &to, token).await?, loss })
     }
 
     /// Adds one other replica's sums to `totals`, which has an entry for each of `blocks`.

@@ -5,10 +5,11 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Caller, Error, ErrorKind, Failpoint, Result};
-use rotamax_runtime::{Connection, Dialer, Disk, Etcd, Network, Runtime, Stream};
+use rotamax_base::{Caller, Error, ErrorKind, Failpoint, Result, Variant};
+use rotamax_runtime::{Connection, Dialer, Disk, Etcd, Network, Responder, Runtime, Stream};
 use rotamax_wire::{
-    ClientRequest, ClientResponse, JobId, NodeSpec, Pin, Request, Timeouts, versions::PROTOCOL,
+    Ask, ChargeUpload, ClientRequest, ClientResponse, JobId, NodeSpec, Pin, Request, Timeouts,
+    WriteBatch, WriteObject, versions::PROTOCOL,
 };
 use tokio::sync::Semaphore;
 
@@ -144,13 +145,13 @@ impl Node {
         caller: Caller,
     ) -> Result<()> {
         let for_nodes_only = match &request {
-            Request::Join(_) | Request::Pull(_) | Request::WriteBatch { .. } => true,
-            Request::SaveRecords { .. }
-            | Request::ScanRecords
-            | Request::ReadRecords
+            Request::Join(_) | Request::Pull(_) | Request::WriteBatch(_) => true,
+            Request::SaveRecords(_)
+            | Request::ScanRecords(_)
+            | Request::ReadRecords(_)
             | Request::Recover(_) => true,
-            Request::Ask { passed_on_for, .. } => passed_on_for.is_some(),
-            Request::Write { pin, sender, .. } => {
+            Request::Ask(Ask { passed_on_for, .. }) => passed_on_for.is_some(),
+            Request::WriteObject(WriteObject { pin, sender, .. }) => {
                 sender.is_some() || !matches!(pin, Pin::Upload(_))
             }
             _ => false,
@@ -159,7 +160,7 @@ impl Node {
             return connection.reply::<()>(Err(Error::bad_input("only a node may ask that"))).await;
         }
         // The leader judges a request, since it has the latest list of users.
-        let is_client_request = matches!(request, Request::Ask { .. });
+        let is_client_request = matches!(request, Request::Ask(_));
         let admitted = if is_client_request { Ok(()) } else { self.admit(&caller) };
         if let Err(error) = admitted.and_then(|()| request.check()) {
             return connection.reply::<()>(Err(error)).await;
@@ -167,24 +168,30 @@ impl Node {
         let watchdog = self.store.watchdog();
         // Boxed, so that an idle connection does not carry the state of the largest call.
         match request {
-            Request::Join(hello) => Box::pin(self.serve_session(connection, hello)).await,
-            Request::Ask { client_request, passed_on_for } => {
-                let passed_on = passed_on_for.is_some();
+            Request::Join(it) => {
+                Box::pin(self.serve_session(Responder::new(connection, &it), it.hello)).await
+            }
+            Request::Ask(it) => {
+                let mut connection = Responder::new(connection, &it);
+                let passed_on = it.passed_on_for.is_some();
                 let response =
-                    self.response(passed_on_for.unwrap_or(caller), client_request, passed_on);
+                    self.response(it.passed_on_for.unwrap_or(caller), it.client_request, passed_on);
                 let response = Box::pin(connection.keep_waiting(response)).await?;
                 connection.reply(response).await
             }
-            Request::Read(ranges) => {
+            Request::ReadRanges(it) => {
                 let traffic =
                     if caller == Caller::Node { Traffic::PeerRead } else { Traffic::Download };
-                Box::pin(watchdog.guard(self.serve_read(connection, ranges, traffic))).await
+                let read = self.serve_read(Responder::new(connection, &it), it.ranges, traffic);
+                Box::pin(watchdog.guard(read)).await
             }
-            Request::Write { object, durability, pin, sender } => {
+            Request::WriteObject(it) => {
+                let mut connection = Responder::new(connection, &it);
+                let WriteObject { object, durability, pin, sender } = it;
                 if let Pin::Upload(upload) = pin {
                     let charge = self.charge_upload(caller, upload, object.file_bytes());
                     if let Err(refusal) = Box::pin(connection.keep_waiting(charge)).await? {
-                        return connection.reply::<()>(Err(refusal)).await;
+                        return connection.reply(Err(refusal)).await;
                     }
                 }
                 let write = self.serve_write(connection, object, durability, pin);
@@ -195,26 +202,35 @@ impl Node {
                     None => write.await,
                 }
             }
-            Request::WriteBatch { objects, durability, token, sender } => {
+            Request::WriteBatch(it) => {
+                let connection = Responder::new(connection, &it);
+                let WriteBatch { objects, durability, token, sender } = it;
                 let write = self.serve_write_batch(connection, objects, durability, token);
                 self.unless_suspected(&sender, Box::pin(watchdog.guard(write))).await
             }
-            Request::Pull(what) => Box::pin(self.serve_pull(connection, what)).await,
-            Request::SaveRecords { incarnation, after, position } => {
-                let save = self.serve_save_records(connection, incarnation, after, position);
+            Request::Pull(it) => {
+                Box::pin(self.serve_pull(Responder::new(connection, &it), it)).await
+            }
+            Request::SaveRecords(it) => {
+                let save = self.serve_save_records(Responder::new(connection, &it), it);
                 Box::pin(watchdog.guard(save)).await
             }
-            Request::ScanRecords => Box::pin(watchdog.guard(self.serve_scan(connection))).await,
-            Request::ReadRecords => {
-                Box::pin(watchdog.guard(self.serve_read_records(connection))).await
+            Request::ScanRecords(it) => {
+                Box::pin(watchdog.guard(self.serve_scan(Responder::new(connection, &it)))).await
             }
-            Request::Recover(options) => {
-                let recovery = Box::pin(connection.keep_waiting(self.recover(options))).await?;
+            Request::ReadRecords(it) => {
+                let read = self.serve_read_records(Responder::new(connection, &it));
+                Box::pin(watchdog.guard(read)).await
+            }
+            Request::Recover(it) => {
+                let mut connection = Responder::new(connection, &it);
+                let recovery = Box::pin(connection.keep_waiting(self.recover(it.options))).await?;
                 connection.reply(recovery).await
             }
-            Request::Score(request) => {
+            Request::Score(it) => {
                 assert!(!Failpoint::FaultyQueries.is_on(), "the failpoint of queries");
-                Box::pin(watchdog.guard(self.serve_score(connection, request))).await
+                let score = self.serve_score(Responder::new(connection, &it), it);
+                Box::pin(watchdog.guard(score)).await
             }
         }
     }
@@ -244,15 +260,16 @@ impl Node {
     /// Asks the leader whether the caller's quota allows `bytes` more. Uploads go on through an
     /// election: the next leader counts the copies that it finds, and refuses the pieces after them.
     async fn charge_upload(&self, caller: Caller, upload: u64, bytes: u64) -> Result<()> {
-        let response = self.response(caller, ClientRequest::ChargeUpload { upload, bytes }, false);
+        let response = self.response(caller, ChargeUpload { upload, bytes }.into(), false);
         match self.runtime.within(self.timeouts.failure_timeout, response).await {
             Err(error) if error.kind != ErrorKind::Unavailable => Err(error),
             _ => Ok(()),
         }
     }
 
-    pub async fn ask(&self, client_request: ClientRequest) -> Result<ClientResponse> {
-        self.response(Caller::Node, client_request, false).await
+    /// Sends a request to the leader, with a node's rights.
+    pub async fn ask<R: Variant<Of = ClientRequest>>(&self, request: R) -> Result<R::Reply> {
+        R::unwrap(self.response(Caller::Node, request.into(), false).await?)
     }
 
     async fn response(
@@ -266,9 +283,7 @@ impl Node {
         match (leader_handle, leader) {
             (Some(leader_handle), _) => leader_handle.ask(caller, client_request).await,
             (None, Some(leader)) if !passed_on => {
-                self.dialer
-                    .call(&leader, &Request::Ask { client_request, passed_on_for: Some(caller) })
-                    .await
+                self.dialer.call(&leader, Ask { client_request, passed_on_for: Some(caller) }).await
             }
             _ => Err(self.why_no_leader().await),
         }

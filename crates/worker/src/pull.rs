@@ -1,8 +1,8 @@
 //! Reading from another slice replica's memory, and that replica's side of it.
 
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_runtime::Connection;
-use rotamax_wire::{Failure, Peer, Pull, Request};
+use rotamax_runtime::Responder;
+use rotamax_wire::{Failure, Peer, Pull};
 
 use crate::{Node, memory::CachedBlockKey, metrics::Direction, store::Traffic, transfer::blame};
 
@@ -15,8 +15,7 @@ impl Node {
         mut take: impl FnMut(Buffer) -> Result<()>,
     ) -> Result<(), Failure> {
         let transfer = async {
-            let (mut call, lengths): (_, Vec<u64>) =
-                self.dialer.open(&peer.address, &Request::Pull(what)).await?;
+            let (mut call, lengths) = self.dialer.open(&peer.address, what).await?;
             let began = self.runtime.now();
             for &length in &lengths {
                 if length > self.spec.memory_bytes {
@@ -44,7 +43,11 @@ impl Node {
         Ok(all)
     }
 
-    pub(crate) async fn serve_pull(&self, connection: &mut Connection, what: Pull) -> Result<()> {
+    pub(crate) async fn serve_pull(
+        &self,
+        mut connection: Responder<'_, Pull>,
+        what: Pull,
+    ) -> Result<()> {
         let refusal = match what {
             Pull::Output(stage) => match self.tasks.outputs.get(stage) {
                 Ok(output) => {
@@ -75,21 +78,22 @@ impl Node {
                 }
             }
         };
-        connection.reply::<Vec<u64>>(Err(refusal)).await
+        connection.reply(Err(refusal)).await
     }
 
     /// The caller's last word shows when the bytes had arrived, which is how the link is timed.
     async fn send_pulled(
         &self,
-        connection: &mut Connection,
+        mut connection: Responder<'_, Pull>,
         strings: impl IntoIterator<Item = &[u8]>,
     ) -> Result<()> {
         let (began, strings) = (self.runtime.now(), Vec::from_iter(strings));
         let lengths = Vec::from_iter(strings.iter().map(|bytes| bytes.len() as u64));
-        connection.reply(Ok(&lengths)).await?;
+        let bytes = lengths.iter().sum();
+        connection.reply(Ok(lengths)).await?;
         connection.sender.send_byte_strings(&strings).await?;
         connection.receiver.receive::<()>().await?;
-        self.count_transfer(Direction::Out, lengths.iter().sum(), began);
+        self.count_transfer(Direction::Out, bytes, began);
         Ok(())
     }
 }

@@ -10,8 +10,8 @@ use rotamax_algorithm::BlockStream;
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_model::{Partial, Query, ReadAt, Selection, row_bytes, streamed_squared_norm};
 use rotamax_planner::side_bytes;
-use rotamax_runtime::Connection;
-use rotamax_wire::{Object, ScoreRequest, ScoreWork, Scores};
+use rotamax_runtime::Responder;
+use rotamax_wire::{Object, Score, ScoreWork, Scores};
 
 use crate::{Node, memory::MemoryPermit, store::ObjectStore};
 
@@ -37,21 +37,21 @@ struct Scoring {
 impl Node {
     pub(crate) async fn serve_score(
         self: &Arc<Self>,
-        connection: &mut Connection,
-        ScoreRequest { blocks, work }: ScoreRequest,
+        mut connection: Responder<'_, Score>,
+        Score { blocks, work }: Score,
     ) -> Result<()> {
         let mut scoring = match connection.keep_waiting(self.make_room(work)).await? {
             Ok(scoring) => scoring,
-            Err(error) => return connection.reply::<()>(Err(error)).await,
+            Err(error) => return connection.reply(Err(error)).await,
         };
-        connection.reply(Ok(())).await?;
+        connection.go_ahead().await?;
         if let ScoreWork::Queries { bytes, .. } = work {
             let sent = scoring.sent.insert(Buffer::zeroed(bytes as usize));
             connection.receiver.receive_bytes(sent).await?;
         }
         match connection.keep_waiting(self.score_blocks(scoring, &blocks)).await? {
-            Ok(scoring) => connection.reply(Ok(&scoring.scores)).await,
-            Err(error) => connection.reply::<()>(Err(error)).await,
+            Ok(mut scoring) => connection.reply(Ok(std::mem::take(&mut scoring.scores))).await,
+            Err(error) => connection.reply(Err(error)).await,
         }
     }
 

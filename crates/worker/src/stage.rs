@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use rotamax_algorithm::{ClassBlock, Combiner, LapPart, LapRunner, MassList};
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_wire::{
-    Combine, Destination, Failure, FencingToken, LapTiles, Object, Outcome, Pull, Stage, StageInput,
+    Combine, Destination, Failure, FencingToken, LapTiles, Object, Pull, Stage, StageEnd,
+    StageInput,
 };
 
 use crate::{Node, accumulator::Accumulator, metrics};
@@ -26,15 +27,15 @@ struct Made {
 }
 
 impl Node {
-    /// An error, unlike [`Outcome::NotStarted`], may leave some of its mass in the accumulator.
+    /// An error, unlike [`StageEnd::NotStarted`], may leave some of its mass in the accumulator.
     pub(crate) async fn run_stage(
         self: &Arc<Self>,
         stage: Stage,
-    ) -> Result<(Outcome, Output), Failure> {
+    ) -> Result<(StageEnd, Output), Failure> {
         let accumulator = self.tasks.accumulators.get(stage.accumulator)?;
         let inputs = match self.fetch_inputs(&stage.input).await {
             Ok(inputs) => inputs,
-            Err(failure) => return Ok((Outcome::NotStarted(failure), Output::new())),
+            Err(failure) => return Ok((StageEnd::NotStarted(failure), Output::new())),
         };
         let (node, priority) = (self.clone(), stage.priority);
         let work = move || -> Result<(Made, Duration)> {
@@ -46,7 +47,7 @@ impl Node {
         let (Made { output, bytes, rows_scored }, time) =
             self.cores.run_with_priority(priority, work).await?;
         self.counters.update(|totals| metrics::add(&mut totals.arithmetic, rows_scored, time));
-        Ok((Outcome::Ran { bytes, seconds: time.as_secs_f32() }, output))
+        Ok((StageEnd::Ran { bytes, seconds: time.as_secs_f32() }, output))
     }
 
     async fn fetch_inputs(&self, input: &StageInput) -> Result<Vec<Buffer>, Failure> {

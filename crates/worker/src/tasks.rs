@@ -5,9 +5,9 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use rotamax_base::{Error, Failpoint, JobScope};
+use rotamax_base::{Error, Failpoint, JobScope, Variant};
 use rotamax_runtime::{MAX_FRAME_BYTES, Spawned, check_message_size};
-use rotamax_wire::{Command, Failure, FencingToken, Object, Outcome, Report, Task};
+use rotamax_wire::{Command, Failure, FencingToken, Object, Outcome, Report, Save, Task};
 
 use crate::{
     Node, accumulator::Accumulator, exchange::MovedSources, follow::Reports, slice::HeldSlice,
@@ -112,50 +112,65 @@ impl Node {
         task: Task,
         reports: &Reports,
     ) -> Result<(), Failure> {
-        let finish = |mut outcome| {
-            if Failpoint::OversizedMessages.is_on() && JobScope::current().job() == Some(2) {
-                outcome = Outcome::Saved(vec![Object::of(&[]); MAX_FRAME_BYTES / 32]);
-            }
-            let report = Report::Finished(token, Ok(outcome));
-            // Trying to send it would end the session, and with it the work of every other job.
-            let fail = |error: Error| {
-                let failure = error.at("a task's result names too many files or blocks").into();
-                Report::Finished(token, Err(failure))
-            };
-            reports.send(check_message_size(&report).map_or_else(fail, |()| report))
-        };
+        let ending = Ending { token, reports };
+        // Boxed, so that a task that only holds memory does not keep the state of the largest.
         match task {
-            Task::Ingest { step, memory_bytes } => {
-                finish(Outcome::Step(Box::pin(self.run_step(token, step, memory_bytes)).await?))
+            Task::Ingest(it) => {
+                let send = ending.of(&it);
+                send(Box::pin(self.run_step(token, *it.step, it.memory_bytes)).await?);
             }
-            Task::Hold(hold) => {
-                let slice = Arc::new(Box::pin(self.load_slice(token, *hold)).await?);
-                self.tasks.slices.hold(token, slice, |_| {}, || finish(Outcome::Done)).await;
+            Task::Hold(it) => {
+                let send = ending.of(&it);
+                let slice = Arc::new(Box::pin(self.load_slice(token, it)).await?);
+                self.tasks.slices.hold(token, slice, |_| {}, || send(())).await;
             }
-            Task::Open(open) => {
-                let accumulator = Arc::new(Box::pin(self.open_epoch(token, open)).await?);
-                let announce = || finish(Outcome::Done);
-                self.tasks
-                    .accumulators
-                    .hold(token, accumulator, Accumulator::release, announce)
-                    .await;
+            Task::Open(it) => {
+                let send = ending.of(&it);
+                let accumulator = Arc::new(Box::pin(self.open_epoch(token, it)).await?);
+                let accumulators = &self.tasks.accumulators;
+                accumulators.hold(token, accumulator, Accumulator::release, || send(())).await;
             }
-            Task::Stage(stage) => {
-                let (outcome, output) = Box::pin(self.run_stage(stage)).await?;
-                self.tasks.outputs.hold(token, Arc::new(output), |_| {}, || finish(outcome)).await;
+            Task::Stage(it) => {
+                let send = ending.of(&it);
+                let (end, output) = Box::pin(self.run_stage(it)).await?;
+                self.tasks.outputs.hold(token, Arc::new(output), |_| {}, || send(end)).await;
             }
-            Task::Save { stage, to } => {
-                finish(Outcome::Saved(Box::pin(self.save_output(token, stage, &to)).await?))
+            Task::Save(it) => {
+                ending.of(&it)(Box::pin(self.save_output(token, it.stage, &it.to)).await?)
             }
-            Task::Combine(combine) => {
-                finish(Outcome::Saved(vec![Box::pin(self.combine(token, *combine)).await?]))
-            }
-            Task::Merge(merge) => finish(Box::pin(self.merge(token, merge)).await?),
-            Task::Copy { from, durability } => {
-                Box::pin(self.copy_here(&from, durability, token)).await?;
-                finish(Outcome::Done);
+            Task::Combine(it) => ending.of(&it)(Box::pin(self.combine(token, it)).await?),
+            Task::Merge(it) => ending.of(&it)(Box::pin(self.merge(token, it)).await?),
+            Task::MakeCopy(it) => {
+                ending.of(&it)(Box::pin(self.copy_here(&it.from, it.durability, token)).await?)
             }
         }
         Ok(())
+    }
+}
+
+/// Tells the leader that a task has succeeded.
+#[derive(Clone, Copy)]
+struct Ending<'a> {
+    token: FencingToken,
+    reports: &'a Reports,
+}
+
+impl<'a> Ending<'a> {
+    /// Returns the function that sends this task's reply. It accepts no other type of reply.
+    fn of<T: Variant<Of = Task>>(self, _: &T) -> impl FnOnce(T::Reply) + use<'a, T> {
+        move |reply| self.send(T::wrap(reply))
+    }
+
+    fn send(self, mut outcome: Outcome) {
+        if Failpoint::OversizedMessages.is_on() && JobScope::current().job() == Some(2) {
+            outcome = Save::wrap(vec![Object::of(&[]); MAX_FRAME_BYTES / 32]);
+        }
+        let report = Report::Finished(self.token, Ok(outcome));
+        // Trying to send it would end the session, and with it the work of every other job.
+        let fail = |error: Error| {
+            let failure = error.at("a task's result names too many files or blocks").into();
+            Report::Finished(self.token, Err(failure))
+        };
+        self.reports.send(check_message_size(&report).map_or_else(fail, |()| report))
     }
 }

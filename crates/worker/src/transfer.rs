@@ -7,9 +7,10 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use rotamax_base::{Buffer, Digest, Error, Result};
-use rotamax_runtime::{Connection, PIECE_BYTES};
+use rotamax_runtime::{Connection, PIECE_BYTES, Responder};
 use rotamax_wire::{
-    Destination, Durability, Failure, FencingToken, Located, Object, Peer, Pin, Request,
+    Destination, Durability, Failure, FencingToken, Located, Object, Peer, Pin, ReadRanges,
+    WriteObject,
 };
 
 use crate::{
@@ -116,10 +117,9 @@ impl Node {
         ranges: Ranges,
         into: &mut [u8],
     ) -> Result<()> {
-        let (mut call, ()) =
-            self.dialer.open(&storage_node.address, &Request::Read(ranges)).await?;
+        let (mut call, ()) = self.dialer.open(&storage_node.address, ReadRanges { ranges }).await?;
         for piece in into.chunks_mut(PIECE_BYTES) {
-            call.await_reply::<()>().await??;
+            call.next_reply().await?;
             call.receiver.receive_bytes(piece).await?;
         }
         call.end();
@@ -190,11 +190,11 @@ impl Node {
             let mut writer =
                 self.begin_write(from.object, durability, Pin::FencingToken(token)).await?;
             let copy = async {
-                let request = Request::Read(vec![(digest, 0..bytes)]);
-                let (mut call, ()) = self.dialer.open(&storage_node.address, &request).await?;
+                let request = ReadRanges { ranges: vec![(digest, 0..bytes)] };
+                let (mut call, ()) = self.dialer.open(&storage_node.address, request).await?;
                 let mut piece = Vec::new();
                 for offset in (0..bytes).step_by(PIECE_BYTES) {
-                    call.await_reply::<()>().await??;
+                    call.next_reply().await?;
                     (writer, piece) =
                         self.receive_piece(&mut call, bytes - offset, writer, piece).await?;
                 }
@@ -250,12 +250,10 @@ impl Node {
         }
         let send = async {
             let sender = Some(self.spec.peer.clone());
-            let (mut call, ()) = self
-                .dialer
-                .open(&peer.address, &Request::Write { object, durability, pin, sender })
-                .await?;
+            let request = WriteObject { object, durability, pin, sender };
+            let mut call = self.dialer.open_to_send(&peer.address, request).await?;
             call.sender.send_bytes(&bytes).await?;
-            call.await_reply::<()>().await??;
+            call.next_reply().await?;
             call.end();
             Ok(())
         };
@@ -264,7 +262,7 @@ impl Node {
 
     pub(crate) async fn serve_read(
         &self,
-        connection: &mut Connection,
+        mut connection: Responder<'_, ReadRanges>,
         ranges: Ranges,
         traffic: Traffic,
     ) -> Result<()> {
@@ -277,7 +275,7 @@ impl Node {
                 self.runtime.blocking(move || reader.fill(&mut piece).map(|()| (reader, piece)));
             (reader, piece) = match connection.keep_waiting(read).await? {
                 Ok(read) => read,
-                Err(error) => return connection.reply::<()>(Err(error)).await,
+                Err(error) => return connection.reply(Err(error)).await,
             };
             connection.reply(Ok(())).await?;
             connection.sender.send_bytes(&piece).await?;
@@ -287,7 +285,7 @@ impl Node {
 
     pub(crate) async fn serve_write(
         &self,
-        connection: &mut Connection,
+        mut connection: Responder<'_, WriteObject>,
         object: Object,
         durability: Durability,
         pin: Pin,
@@ -295,7 +293,7 @@ impl Node {
         if let Pin::FencingToken(token) = pin
             && let Err(fenced) = self.check_writer(token)
         {
-            return connection.reply::<()>(Err(fenced)).await;
+            return connection.reply(Err(fenced)).await;
         }
         let traffic =
             if matches!(pin, Pin::Upload(_)) { Traffic::Upload } else { Traffic::PeerWrite };
@@ -303,14 +301,14 @@ impl Node {
         let mut writer =
             match connection.keep_waiting(self.begin_write(object, durability, pin)).await? {
                 Ok(writer) => writer,
-                Err(error) => return connection.reply::<()>(Err(error)).await,
+                Err(error) => return connection.reply(Err(error)).await,
             };
-        connection.reply(Ok(())).await?;
+        connection.go_ahead().await?;
         let mut piece = Vec::new();
         for offset in (0..object.bytes).step_by(PIECE_BYTES) {
             // The sender is not listening now, so the only way to tell it of an error is to hang up.
             (writer, piece) =
-                self.receive_piece(connection, object.bytes - offset, writer, piece).await?;
+                self.receive_piece(&mut connection, object.bytes - offset, writer, piece).await?;
         }
         let finished =
             connection.keep_waiting(self.runtime.blocking(move || writer.finish())).await?;

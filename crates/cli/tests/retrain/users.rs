@@ -7,7 +7,8 @@ use rotamax_client::Blocking;
 use rotamax_runtime::Dialer;
 use rotamax_transport::{ConnectionFile, Credentials, TokioRuntime};
 use rotamax_wire::{
-    ClientRequest, ClientResponse, Durability, Object, Pin, Request, versions::PROTOCOL,
+    AbandonUpload, Ask, DeleteJob, Durability, Object, Pin, ReadRanges, WriteObject,
+    versions::PROTOCOL,
 };
 use serde_json::{Value, json};
 
@@ -90,21 +91,18 @@ fn a_worker_refuses_a_revoked_user_even_on_an_open_connection() {
         Ok(Dialer::new(file.network()?, TokioRuntime::current(), PROTOCOL, Duration::from_secs(5)))
     };
     let dialer = threads.run(dial).unwrap();
-    let nothing = Request::Read(vec![(Digest::of(b""), 0..0)]);
-    let read = |node: &String| -> Result<()> { threads.run(dialer.call(node, &nothing)) };
+    let nothing = ReadRanges { ranges: vec![(Digest::of(b""), 0..0)] };
+    let read = |node: &String| -> Result<()> { threads.run(dialer.call(node, nothing.clone())) };
 
     for node in &file.nodes {
         eventually(|| read(node).map_err(|error| error.message));
         // A user cannot claim to be passing on someone else's request.
-        let forged = Request::Ask {
-            client_request: ClientRequest::Delete(job),
-            passed_on_for: Some(Caller::Node),
-        };
-        let error = threads.run(dialer.call::<ClientResponse>(node, &forged)).unwrap_err();
+        let forged =
+            Ask { client_request: DeleteJob { job }.into(), passed_on_for: Some(Caller::Node) };
+        let error = threads.run(dialer.call(node, forged)).unwrap_err();
         assert!(error.message.contains("only a node"), "{error}");
-        let direct =
-            Request::Ask { client_request: ClientRequest::Delete(job), passed_on_for: None };
-        let error = threads.run(dialer.call::<ClientResponse>(node, &direct)).unwrap_err();
+        let direct = Ask { client_request: DeleteJob { job }.into(), passed_on_for: None };
+        let error = threads.run(dialer.call(node, direct)).unwrap_err();
         assert_eq!(error.kind, ErrorKind::Denied);
         read(node).unwrap();
     }
@@ -194,11 +192,11 @@ fn unfinished_uploads_count_against_the_quota_and_are_recorded() {
     let piece = vec![7; 400 << 10];
     let upload = |key: u64| {
         let (object, pin) = (Object::of(&piece), Pin::Upload(key));
-        let request = Request::Write { object, durability: Durability::Fsynced, pin, sender: None };
+        let request = WriteObject { object, durability: Durability::Fsynced, pin, sender: None };
         client.run(async {
-            let (mut call, ()) = dialer.open(&file.nodes[key as usize % 2], &request).await?;
+            let mut call = dialer.open_to_send(&file.nodes[key as usize % 2], request).await?;
             call.sender.send_bytes(&piece).await?;
-            call.await_reply::<()>().await?
+            call.next_reply().await
         })
     };
     for key in [1, 2] {
@@ -208,8 +206,8 @@ fn unfinished_uploads_count_against_the_quota_and_are_recorded() {
     assert!(refusal.message.contains("over the quota of mallory"), "{refusal}");
     assert!(cluster.json("user quota mallory 1MiB")["used_bytes"].as_u64().unwrap() >= 800 << 10);
 
-    let abandon = Request::Ask { client_request: ClientRequest::Abandon(1), passed_on_for: None };
-    client.run(dialer.call::<ClientResponse>(&file.nodes[0], &abandon)).unwrap();
+    let abandon = Ask { client_request: AbandonUpload { upload: 1 }.into(), passed_on_for: None };
+    client.run(dialer.call(&file.nodes[0], abandon)).unwrap();
     eventually(|| upload(3).map_err(|error| error.message));
     assert!(events(&cluster).contains(&json!(["mallory", "abandon_upload", null])));
 }

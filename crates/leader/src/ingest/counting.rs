@@ -9,7 +9,7 @@ use std::ops::Range;
 use rotamax_base::Result;
 use rotamax_data::{counting_memory_bytes, rank_bytes};
 use rotamax_planner::side_bytes;
-use rotamax_wire::{CountTerms, Durability, NumberFeatures, NumberingResult, Sources};
+use rotamax_wire::{CountTerms, Durability, Ingest, NumberFeatures, NumberingResult, Sources};
 
 use super::{
     Context,
@@ -102,7 +102,7 @@ impl Counting {
         &mut self,
         cx: &mut Context,
         parsing: &mut Parsing,
-        readers: impl IntoIterator<Item = &'a TaskHandle>,
+        readers: impl IntoIterator<Item = &'a TaskHandle<Ingest>>,
     ) -> Result<Option<Sources>> {
         let made = (0..).zip(&self.shards).filter_map(|(i, (_, slot))| Some((i, slot.output()?)));
         self.ranks.follow(cx.cluster, made, readers);

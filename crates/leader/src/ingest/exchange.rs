@@ -10,7 +10,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use rotamax_base::Digest;
-use rotamax_wire::{Command, Durability, NodeName, Object, Peer, Sources, SourcesAt};
+use rotamax_wire::{Command, Durability, Ingest, NodeName, Object, Peer, Sources, SourcesAt};
 
 use crate::{Action, cluster::Cluster, fencing::TaskHandle, membership::Member};
 
@@ -78,7 +78,7 @@ impl Exchange {
         &mut self,
         cluster: &mut Cluster,
         objects: impl IntoIterator<Item = (u32, &'a Object)>,
-        readers: impl IntoIterator<Item = &'b TaskHandle>,
+        readers: impl IntoIterator<Item = &'b TaskHandle<Ingest>>,
     ) {
         let (mut moved, mut stranded) = (Vec::new(), Vec::new());
         for (position, object) in objects {

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use rotamax_base::Result;
 use rotamax_wire::{
-    Durability, NodeName, NumberedData, Object, OrderClasses, ProfileClasses, Sources,
+    Durability, Ingest, NodeName, NumberedData, Object, OrderClasses, ProfileClasses, Sources,
 };
 
 use super::{Context, shuffle::STATS_MEMORY_FACTOR, steps::Slot};
@@ -105,7 +105,7 @@ impl ClassOrdering {
     }
 
     /// The running steps that read the runs.
-    pub fn readers(&self) -> impl Iterator<Item = &TaskHandle> {
+    pub fn readers(&self) -> impl Iterator<Item = &TaskHandle<Ingest>> {
         self.profiles.iter().flat_map(|(_, slot)| slot.task())
     }
 

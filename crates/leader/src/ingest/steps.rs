@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use rotamax_base::{Error, ErrorKind, JobScope, Result};
+use rotamax_base::{Error, ErrorKind, JobScope, Result, Variant};
 use rotamax_planner::task_budget_bytes;
-use rotamax_wire::{Destination, NodeName, Object, Outcome, Step, Task};
+use rotamax_wire::{Destination, Ingest, IngestStep, NodeName, Object};
 
 use crate::{
     cluster::Cluster,
@@ -21,35 +21,35 @@ const MAX_OWN_FAULTS: u32 = 40;
 const REPAIR_DELAYS_FOR_A_DISK: u32 = 20;
 
 /// One step: the task that is running it, if any, and its output once it has run.
-pub(super) struct Slot<S: Step> {
-    task: Option<TaskHandle>,
-    output: Option<S::Output>,
+pub(super) struct Slot<S: Variant<Of = IngestStep>> {
+    task: Option<TaskHandle<Ingest>>,
+    output: Option<S::Reply>,
 }
 
-impl<S: Step> Default for Slot<S> {
+impl<S: Variant<Of = IngestStep>> Default for Slot<S> {
     fn default() -> Self {
         Self { task: None, output: None }
     }
 }
 
-impl<S: Step> Slot<S> {
+impl<S: Variant<Of = IngestStep>> Slot<S> {
     /// The latest output. It stays while the step is run again.
-    pub fn output(&self) -> Option<&S::Output> {
+    pub fn output(&self) -> Option<&S::Reply> {
         self.output.as_ref()
     }
 
     /// Removes the output, so that the step counts as not yet run.
-    pub fn take_output(&mut self) -> Option<S::Output> {
+    pub fn take_output(&mut self) -> Option<S::Reply> {
         self.output.take()
     }
 
     /// Removes the output unless `is_kept` says that it can still be used.
-    pub fn keep_output_if(&mut self, is_kept: impl FnOnce(&S::Output) -> bool) {
+    pub fn keep_output_if(&mut self, is_kept: impl FnOnce(&S::Reply) -> bool) {
         self.output.take_if(|output| !is_kept(output));
     }
 
     /// The task that is running the step.
-    pub fn task(&self) -> Option<&TaskHandle> {
+    pub fn task(&self) -> Option<&TaskHandle<Ingest>> {
         self.task.as_ref()
     }
 
@@ -191,32 +191,38 @@ impl StepScheduler {
     }
 
     /// Starts a step on the node that was picked for it.
-    pub fn start<S: Step>(&self, cluster: &mut Cluster, slot: &mut Slot<S>, on: Picked, step: S) {
+    pub fn start<S: Variant<Of = IngestStep>>(
+        &self,
+        cluster: &mut Cluster,
+        slot: &mut Slot<S>,
+        on: Picked,
+        step: S,
+    ) {
         let memory_bytes = self.grant_bytes(cluster, on.memory_bytes);
         cluster.next_turn();
         if let Some(job) = JobScope::current().job() {
             // The fault tests aim at this line. `docs/records.md` describes it.
             tracing::debug!(target: "decisions", "job {job}: starting step {} on {}", S::NAME, on.node);
         }
-        let task = Task::Ingest { step: step.into(), memory_bytes };
+        let task = Ingest { step: Box::new(step.into()), memory_bytes };
         slot.task = Some(cluster.start(&on.node, task, memory_bytes));
     }
 
     /// If the slot's task has ended, this frees its core and its memory, and keeps its output in the
     /// slot. It returns whether there is a new output. An error means that no retry can help.
-    pub fn collect<S: Step>(&mut self, cluster: &mut Cluster, slot: &mut Slot<S>) -> Result<bool> {
+    pub fn collect<S: Variant<Of = IngestStep>>(
+        &mut self,
+        cluster: &mut Cluster,
+        slot: &mut Slot<S>,
+    ) -> Result<bool> {
         let Some(task) = &slot.task else { return Ok(false) };
         let Some(result) = cluster.tokens.poll(task).transpose() else { return Ok(false) };
-        let result = result.cloned();
         slot.task = None;
         cluster.release_retired();
-        let output = match result {
-            Ok(Outcome::Step(output)) => S::unwrap(output),
-            Ok(_) => None,
+        match result {
+            Ok(output) => slot.output = Some(S::unwrap(output)?),
             Err(fault) => return self.record_fault(cluster, &fault).map(|()| false),
-        };
-        slot.output =
-            Some(output.ok_or_else(|| Error::damaged("a node answered for another step"))?);
+        }
         (self.own_faults, self.last_fault) = (0, None);
         self.retries.reset();
         Ok(true)

@@ -14,7 +14,7 @@ use std::{
 };
 
 use rotamax_base::{Digest, Failpoint};
-use rotamax_wire::{Durability, NodeName, Object, StoredCopy};
+use rotamax_wire::{Durability, MakeCopy, NodeName, Object, StoredCopy};
 
 use self::uploads::Uploads;
 use crate::fencing::TaskHandle;
@@ -59,7 +59,7 @@ pub(crate) struct Replicas {
     /// The copies of the nodes that have joined but are not up yet.
     held_back: BTreeMap<NodeName, Vec<StoredCopy>>,
     /// The tasks that are making new copies, by object and by receiving node.
-    transfers: BTreeMap<Digest, BTreeMap<NodeName, TaskHandle>>,
+    transfers: BTreeMap<Digest, BTreeMap<NodeName, TaskHandle<MakeCopy>>>,
     /// The objects that had fewer copies than desired at the last review, and since when.
     short_since: BTreeMap<Digest, Duration>,
     losses: u64,
@@ -231,12 +231,12 @@ impl Replicas {
     // Copies that are being made.
 
     /// Records that the task with this handle is copying `object` to the node `to`.
-    pub fn add_transfer(&mut self, object: &Object, to: &NodeName, handle: TaskHandle) {
+    pub fn add_transfer(&mut self, object: &Object, to: &NodeName, handle: TaskHandle<MakeCopy>) {
         self.transfers.entry(object.digest).or_default().insert(to.clone(), handle);
     }
 
     /// Drops the handles of the transfers for which `keep` returns false.
-    pub fn retain_transfers(&mut self, mut keep: impl FnMut(&TaskHandle) -> bool) {
+    pub fn retain_transfers(&mut self, mut keep: impl FnMut(&TaskHandle<MakeCopy>) -> bool) {
         self.transfers.retain(|_, receivers| {
             receivers.retain(|_, handle| keep(handle));
             !receivers.is_empty()

@@ -15,7 +15,7 @@ use rotamax_base::{Failpoint, Result};
 use rotamax_planner::{SliceBudget, batch_count, hop_seconds_workload};
 use rotamax_wire::{
     BlockRun, Combine, Durability, FencingToken, JobId, Merge, NodeName, NormalizerShard, Object,
-    Open, Outcome, Peer, SavedBlock, Stage, StageInput, Task, Workload,
+    Open, Peer, Save, SavedBlock, Stage, StageEnd, StageInput, Workload,
 };
 
 use super::{
@@ -50,7 +50,7 @@ struct Accumulator {
     hold: FencingToken,
     run: BlockRun,
     capacity: Capacity,
-    handle: TaskHandle,
+    handle: TaskHandle<Open>,
     is_open: bool,
     /// Of its threads, where a usual one has 1.
     speed: f64,
@@ -58,7 +58,7 @@ struct Accumulator {
 
 /// A split lap whose parts are being combined.
 struct Combining {
-    handle: TaskHandle,
+    handle: TaskHandle<Combine>,
     replica: ReplicaId,
 }
 
@@ -77,9 +77,9 @@ pub(super) struct EpochDriver {
     layout: Arc<Layout>,
     cut: Vec<Range<u32>>,
     accumulators: BTreeMap<ReplicaId, Accumulator>,
-    stages: StageQueue<TaskHandle>,
+    stages: StageQueue<TaskHandle<Stage>>,
     /// By batch, with the replica that is doing the saving.
-    saves: BTreeMap<usize, (ReplicaId, TaskHandle)>,
+    saves: BTreeMap<usize, (ReplicaId, TaskHandle<Save>)>,
     /// By class block.
     combining: BTreeMap<u32, Combining>,
     results: Results,
@@ -299,7 +299,7 @@ impl EpochDriver {
             }
             match cluster.tokens.poll(&accumulator.handle) {
                 Ok(None) => {}
-                Ok(Some(_)) => {
+                Ok(Some(())) => {
                     accumulator.is_open = true;
                     self.stages.add_replica(id, accumulator.capacity);
                 }
@@ -325,18 +325,17 @@ impl EpochDriver {
             let Accumulator { peer: Peer { name: node, .. }, speed, .. } =
                 &self.accumulators[&replica];
             match outcome {
-                Ok(&Outcome::Ran { bytes, seconds }) => {
+                Ok(StageEnd::Ran { bytes, seconds }) => {
                     let steps = self.stages.steps_of(batch);
                     let laps = self.stages.batches()[batch].tiles_of(steps, &self.cut);
                     self.spent.add_stage(node, &laps, bytes, seconds);
                     self.timer.add_stage(&laps, f64::from(seconds) * speed);
                     self.stages.finished(batch, bytes);
                 }
-                Ok(Outcome::NotStarted(failure)) => {
-                    faults.push(Fault { node: node.clone(), failure: failure.clone() });
+                Ok(StageEnd::NotStarted(failure)) => {
+                    faults.push(Fault { node: node.clone(), failure });
                     self.stages.not_started(batch);
                 }
-                Ok(other) => panic!("a stage cannot end with {other:?}"),
                 // Some of the stage's mass may be in the accumulator, so all of it must go.
                 Err(fault) => {
                     faults.push(fault);
@@ -350,25 +349,25 @@ impl EpochDriver {
     fn poll_saves(&mut self, cluster: &Cluster, faults: &mut Vec<Fault>) {
         self.saves.retain(|&batch, (replica, handle)| {
             match cluster.tokens.poll(handle) {
-                Ok(Some(Outcome::Saved(objects))) => {
+                Ok(Some(objects)) => {
                     let writer =
                         Writer { task: handle.token, hold: self.accumulators[replica].hold };
-                    self.results.add_batch(&self.stages.batches()[batch], objects, writer);
+                    self.results.add_batch(&self.stages.batches()[batch], &objects, writer);
                     self.stages.saved(batch);
                 }
-                Ok(_) => return true,
+                Ok(None) => return true,
                 Err(fault) => faults.push(fault),
             }
             false
         });
         self.combining.retain(|&class_block, Combining { handle, replica }| {
             match cluster.tokens.poll(handle) {
-                Ok(Some(Outcome::Saved(objects))) => {
+                Ok(Some(object)) => {
                     let writer =
                         Writer { task: handle.token, hold: self.accumulators[replica].hold };
-                    self.results.add_block(class_block, objects[0], writer);
+                    self.results.add_block(class_block, object, writer);
                 }
-                Ok(_) => return true,
+                Ok(None) => return true,
                 Err(fault) => faults.push(fault),
             }
             self.stages.release(*replica, self.layout.combine_bytes(class_block));
@@ -440,7 +439,7 @@ impl EpochDriver {
                 continue;
             }
             let open = Open { hold: replica.token, epoch: self.goal.epoch, normalizers };
-            let handle = cluster.start(&replica.peer.name, Task::Open(open), 0);
+            let handle = cluster.start(&replica.peer.name, open, 0);
             let SliceBudget { threads, window, buffer_bytes, .. } = replica.slice_budget;
             let accumulator = Accumulator {
                 peer: replica.peer.clone(),
@@ -462,7 +461,7 @@ impl EpochDriver {
         let can_begin = |cluster: &Cluster, batch: &LapBatch| {
             batch.laps().iter().filter_map(start_block).all(|object| cluster.can_read(&object))
         };
-        let start = |cluster: &mut Cluster, assignment: Assignment<TaskHandle>| {
+        let start = |cluster: &mut Cluster, assignment: Assignment<TaskHandle<Stage>>| {
             let Assignment { batch, steps, replica, counts, capacity_bytes, priority, input } =
                 assignment;
             let input = match input {
@@ -477,14 +476,8 @@ impl EpochDriver {
                 }
             };
             let laps = batch.tiles_of(steps, cut);
-            let task = Task::Stage(Stage {
-                accumulator: replica,
-                laps,
-                counts,
-                capacity_bytes,
-                priority,
-                input,
-            });
+            let task =
+                Stage { accumulator: replica, laps, counts, capacity_bytes, priority, input };
             cluster.start(&accumulators[&replica].peer.name, task, 0)
         };
         self.stages.dispatch(cluster, can_begin, start);
@@ -501,7 +494,7 @@ impl EpochDriver {
                 false => (inputs.disk_replicas + inputs.spare_copies, Durability::Fsynced),
             };
             let to = cluster.destination(node, output.bytes, copies, durability);
-            let handle = cluster.start(node, Task::Save { stage: output.task.token, to }, 0);
+            let handle = cluster.start(node, Save { stage: output.task.token, to }, 0);
             self.saves.insert(index, (output.replica, handle));
         }
     }
@@ -529,7 +522,7 @@ impl EpochDriver {
                 parts: parts.values().map(|&part| cluster.locate(part)).collect(),
                 to: cluster.destination(&peer.name, bytes, copies, Durability::Fsynced),
             };
-            let handle = cluster.start(&peer.name, Task::Combine(Box::new(combine)), 0);
+            let handle = cluster.start(&peer.name, combine, 0);
             self.combining.insert(class_block, Combining { handle, replica });
         }
     }
@@ -576,7 +569,7 @@ impl EpochDriver {
                 let to = cluster.fixed_destination(near, bytes, inputs.normalizer_replicas);
                 let merge =
                     Merge { accumulator: *accumulator, blocks, sources: sources.clone(), to };
-                cluster.start(&peer.name, Task::Merge(merge), 0)
+                cluster.start(&peer.name, merge, 0)
             });
         }
     }

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use rotamax_algorithm::LossSum;
 use rotamax_base::{Error, Result};
-use rotamax_wire::{NormalizerShard, Object, Outcome};
+use rotamax_wire::{Merge, MergeEnd, NormalizerShard, Object};
 
 use crate::{
     cluster::Cluster,
@@ -17,7 +17,7 @@ use crate::{
 #[derive(Default)]
 struct Slice {
     example_blocks: Range<u32>,
-    running: Vec<(Range<u32>, TaskHandle)>,
+    running: Vec<(Range<u32>, TaskHandle<Merge>)>,
     merged: Vec<(NormalizerShard, LossSum)>,
 }
 
@@ -75,7 +75,7 @@ impl Merges {
         &mut self,
         slice: usize,
         shares: usize,
-        mut start: impl FnMut(Range<u32>) -> TaskHandle,
+        mut start: impl FnMut(Range<u32>) -> TaskHandle<Merge>,
     ) {
         let slice = &mut self.0[slice];
         let Range { start: mut next, end } = slice.example_blocks;
@@ -104,11 +104,11 @@ impl Merges {
         for slice in &mut self.0 {
             for (blocks, handle) in std::mem::take(&mut slice.running) {
                 match cluster.tokens.poll(&handle) {
-                    Ok(Some(&Outcome::Merged { normalizers: object, loss })) => {
+                    Ok(Some(MergeEnd::Merged { normalizers: object, loss })) => {
                         slice.merged.push((NormalizerShard { blocks, object }, loss));
                     }
-                    Ok(Some(Outcome::Miscounted(how))) => return Err(Error::damaged(how)),
-                    Ok(_) => slice.running.push((blocks, handle)),
+                    Ok(Some(MergeEnd::Miscounted(how))) => return Err(Error::damaged(how)),
+                    Ok(None) => slice.running.push((blocks, handle)),
                     Err(fault) => faults.push(fault),
                 }
             }

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use rotamax_planner::{Footprint, SliceBudget, Throughput};
 use rotamax_wire::{
-    BlockRun, FencingToken, Hold, JobId, NodeName, Object, Peer, SliceView, Task,
+    BlockRun, FencingToken, Hold, JobId, NodeName, Object, Peer, SliceView,
     record::{JobKey, Key, PlacementRecord},
 };
 
@@ -44,9 +44,9 @@ pub(super) struct Contents<'a> {
 enum Load {
     /// The node is being sent the schedule.
     NotBegun,
-    Loading(TaskHandle),
+    Loading(TaskHandle<Hold>),
     /// Dropping the task handle frees the slice.
-    Loaded(TaskHandle),
+    Loaded(TaskHandle<Hold>),
 }
 
 struct SliceReplica {
@@ -385,7 +385,7 @@ impl SlicePlacement {
             let Load::Loading(handle) = &replica.load else { continue };
             match cluster.tokens.poll(handle) {
                 Ok(None) => {}
-                Ok(Some(_)) => {
+                Ok(Some(())) => {
                     let (job, blocks, token) = (self.job, replica.run, handle.token);
                     let slice = self.cut.partition_point(|slice| slice.end <= blocks.first());
                     tracing::info!(
@@ -451,9 +451,9 @@ impl SlicePlacement {
                 slice,
             };
             changing.push((node, slice));
-            let task = Task::Hold(Box::new(hold));
+
             replica.load =
-                Load::Loading(cluster.start(node, task, replica.slice_budget.memory_bytes));
+                Load::Loading(cluster.start(node, hold, replica.slice_budget.memory_bytes));
         }
         // This comes last, because the nodes may copy their new slices from each other's old ones.
         for (node, next) in changing {

@@ -10,7 +10,7 @@ use rotamax_base::Error;
 use rotamax_leader::{Action, Event, Leader};
 use rotamax_wire::{
     BlockRun, Command, Durability, EpochView, Failure, FencingToken, Outcome, Pin, Report,
-    SliceView, Timeouts,
+    SliceView, StageEnd, Timeouts,
     record::{JobKey, Key, PlacementRecord, Progress},
 };
 
@@ -394,7 +394,7 @@ impl Cluster<'_> {
         let peer = peer.map(|peer| format!("node-{peer}").into());
         let failure = Failure { peer, ..Error::unavailable("no answer").into() };
         let result = match outcome {
-            Outcome::Ran { .. } => Ok(Outcome::NotStarted(failure)),
+            Outcome::Stage(_) => Ok(Outcome::Stage(StageEnd::NotStarted(failure).into())),
             _ => Err(failure),
         };
         self.nodes[me].reports.push(Report::Finished(token, result));

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use rotamax_base::Digest;
+use rotamax_base::{Digest, Variant};
 use rotamax_wire::{
-    BlockRun, Command, Destination, Durability, FencingToken, LapTiles, Located, NodeMetrics,
-    Object, Outcome, Peer, Pin, ReadSchedule, Report, Scheduled, StageInput, Step as _, StoredCopy,
-    Task,
+    BlockRun, Combine, Command, Destination, Durability, FencingToken, Hold, Ingest, LapTiles,
+    Located, MakeCopy, Merge, MergeEnd, NodeMetrics, Object, Open, Outcome, Peer, Pin,
+    ReadSchedule, Report, Save, Scheduled, Stage, StageEnd, StageInput, StoredCopy, Task,
 };
 
 use super::job::{Job, fraction, named};
@@ -115,7 +115,9 @@ impl Node {
     pub fn finish(&mut self, token: FencingToken) {
         let Running { mut outcome, tile_seconds, work_seconds, .. } =
             *self.running.remove(&token).unwrap();
-        if let Outcome::Ran { seconds, .. } = &mut outcome {
+        if let Outcome::Stage(end) = &mut outcome
+            && let StageEnd::Ran { seconds, .. } = &mut **end
+        {
             *seconds = tile_seconds as f32;
             self.metrics.arithmetic.amount += work_seconds * 1e6;
             self.metrics.arithmetic.seconds += tile_seconds;
@@ -134,9 +136,9 @@ impl Node {
         let (mut steps, mut work_seconds) = (Steps { me, list: VecDeque::new() }, 0.0);
         let priority = if let Task::Stage(stage) = &task { stage.priority } else { 0 };
         let outcome = match task {
-            Task::Ingest { .. } => {
+            Task::Ingest(_) => {
                 let layout = job.layout.clone();
-                Outcome::Step(ReadSchedule::wrap(Scheduled { schedule: object(), layout }))
+                Ingest::wrap(ReadSchedule::wrap(Scheduled { schedule: object(), layout }))
             }
             Task::Hold(hold) => {
                 let has = |block: &u32| self.slice.as_ref().is_some_and(|it| it.contains(*block));
@@ -155,7 +157,7 @@ impl Node {
                 // It makes room for them by dropping the example blocks that it no longer needs.
                 self.slice = self.slice.and_then(|held| hold.slice.shared_with(held));
                 self.holds.insert(token, hold.slice);
-                Outcome::Done
+                Hold::wrap(())
             }
             Task::Open(open) => {
                 let slice = &self.holds[&open.hold];
@@ -167,7 +169,7 @@ impl Node {
                 let rows = (u64::from(slice.count()) * block_rows) as f64;
                 steps.push(Kind::Other, rows * SECONDS_PER_OPENED_ROW / threads);
                 self.contents.insert(token, (open.epoch, Vec::new()));
-                Outcome::Done
+                Open::wrap(())
             }
             Task::Stage(stage) => {
                 let bytes = stage.laps.iter().map(|lap| job.block_bytes(lap.class_block)).sum();
@@ -180,9 +182,9 @@ impl Node {
                 work_seconds = tiles + bytes as f64 * SECONDS_PER_STAGED_BYTE + SECONDS_PER_STAGE;
                 steps.push(Kind::Tiles, work_seconds * (0.9 + 0.2 * fraction(token.serial)));
                 self.contents.insert(token, (self.contents[&stage.accumulator].0, stage.laps));
-                Outcome::Ran { bytes, seconds: 0.0 }
+                Stage::wrap(StageEnd::Ran { bytes, seconds: 0.0 })
             }
-            Task::Save { stage, to } => {
+            Task::Save(Save { stage, to }) => {
                 let (epoch, laps) = &self.contents[&stage];
                 let object = |&LapTiles { class_block, part, .. }: &LapTiles| {
                     let part = (job.layout.block(class_block).parts > 1).then_some(part);
@@ -190,7 +192,7 @@ impl Node {
                 };
                 let objects = Vec::from_iter(laps.iter().map(object));
                 objects.iter().for_each(|&object| steps.save(object, &to));
-                Outcome::Saved(objects)
+                Save::wrap(objects)
             }
             Task::Combine(combine) => {
                 let (block, bytes) = (combine.class_block, job.block_bytes(combine.class_block));
@@ -203,7 +205,7 @@ impl Node {
                 let epoch = (1..).find(is_first_part).unwrap();
                 let object = named((epoch, block, None::<u32>), bytes);
                 steps.save(object, &combine.to);
-                Outcome::Saved(vec![object])
+                Combine::wrap(object)
             }
             Task::Merge(merge) => {
                 let rows = merge.blocks.len() as u64 * block_rows;
@@ -215,12 +217,12 @@ impl Node {
                 let epoch = self.contents[&merge.accumulator].0;
                 let normalizers = named((epoch, &merge.blocks), rows * ROW_BYTES);
                 steps.save(normalizers, &merge.to);
-                Outcome::Merged { normalizers, loss: Default::default() }
+                Merge::wrap(MergeEnd::Merged { normalizers, loss: Default::default() })
             }
-            Task::Copy { from, durability } => {
+            Task::MakeCopy(MakeCopy { from, durability }) => {
                 steps.read(&from);
                 steps.push(Kind::Send(vec![me], from.object, durability), 0.0);
-                Outcome::Done
+                MakeCopy::wrap(())
             }
         };
         let steps = steps.list;

@@ -16,7 +16,7 @@ use hyper_util::rt::TokioIo;
 use rotamax_base::{Caller, Error, Result};
 use rotamax_runtime::Stream;
 use rotamax_transport::{Link, Listener, ServerTls};
-use rotamax_wire::{ClientRequest, ClientResponse, ClusterView, JobView};
+use rotamax_wire::{ClusterView, GetCluster, JobView, ListJobs};
 use rotamax_worker::Node;
 use serde::Serialize;
 use tokio::{
@@ -120,15 +120,8 @@ impl Site {
     }
 
     async fn ask_leader(&self) -> Result<Arc<Overview>> {
-        match tokio::try_join!(
-            self.node.ask(ClientRequest::Cluster),
-            self.node.ask(ClientRequest::Jobs)
-        )? {
-            (ClientResponse::Cluster(cluster), ClientResponse::Jobs(jobs)) => {
-                Ok(Arc::new(Overview { cluster: *cluster, jobs }))
-            }
-            _ => Err(Error::damaged("the leader answered some other request")),
-        }
+        let (cluster, jobs) = tokio::try_join!(self.node.ask(GetCluster), self.node.ask(ListJobs))?;
+        Ok(Arc::new(Overview { cluster, jobs }))
     }
 }
 

@@ -34,12 +34,15 @@ pub(super) fn see_command(command: Command) {
 
 /// Notes a report that a worker is sending to the node `leader`.
 pub(super) fn see_report(leader: usize, report: Report) {
-    if let Report::Finished(token, Ok(Outcome::Saved(objects))) = report {
-        CHECKER.with_borrow_mut(|checker| {
-            if !checker.writers.released.contains(&token) {
-                checker.writers.saved.insert(token, objects);
-            }
-        });
-        Trigger::BeforeAccept.fire(leader);
-    }
+    let (token, objects) = match report {
+        Report::Finished(token, Ok(Outcome::Save(objects))) => (token, *objects),
+        Report::Finished(token, Ok(Outcome::Combine(object))) => (token, vec![*object]),
+        _ => return,
+    };
+    CHECKER.with_borrow_mut(|checker| {
+        if !checker.writers.released.contains(&token) {
+            checker.writers.saved.insert(token, objects);
+        }
+    });
+    Trigger::BeforeAccept.fire(leader);
 }

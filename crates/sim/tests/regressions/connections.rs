@@ -4,7 +4,9 @@ use futures::future::join_all;
 use rotamax_base::FormatVersion;
 use rotamax_runtime::{LONGEST_WAIT, PIECE_BYTES};
 use rotamax_sim::{now, sleep};
-use rotamax_wire::{ClientRequest, Durability, Object, Pin, Request, versions::PROTOCOL};
+use rotamax_wire::{
+    Ask, Durability, ListJobs, Object, Pin, Request, WriteObject, versions::PROTOCOL,
+};
 
 use crate::*;
 
@@ -13,7 +15,7 @@ fn a_caller_with_another_version_is_told_both() {
     on_many_seeds(|| async {
         let cluster = Cluster::start(NodePlan::large(2)).await;
         let mut connection = cluster.dial(0, FormatVersion::new("", 77)).await.unwrap();
-        let request = Request::Ask { client_request: ClientRequest::Jobs, passed_on_for: None };
+        let request = Request::Ask(Ask { client_request: ListJobs.into(), passed_on_for: None });
         connection.sender.send(&request).await.unwrap();
         let refusal = connection.await_reply::<()>().await.unwrap().unwrap_err().message;
         assert!(refusal.contains("found version 77 of the network protocol"), "{refusal}");
@@ -24,12 +26,12 @@ fn a_caller_with_another_version_is_told_both() {
 /// Starts an upload, and sends it just fast enough not to be timed out.
 async fn upload_slowly(cluster: &Cluster, node: usize) -> rotamax_base::Result<()> {
     let object = Object { digest: Digest::default(), bytes: 400 * PIECE_BYTES as u64 };
-    let request = Request::Write {
+    let request = Request::WriteObject(WriteObject {
         object,
         durability: Durability::Fsynced,
         pin: Pin::Upload(1),
         sender: None,
-    };
+    });
     let mut connection = cluster.dial(node, PROTOCOL).await?;
     connection.sender.send(&request).await?;
     connection.await_reply::<()>().await??;

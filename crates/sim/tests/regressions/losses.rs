@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rotamax_base::ErrorKind;
 use rotamax_sim::{Trigger, count_of, sleep};
-use rotamax_wire::{ClientRequest, Durability, Pin};
+use rotamax_wire::{Durability, ForgetNode, Pin};
 
 use crate::*;
 
@@ -84,7 +84,7 @@ fn a_job_waits_for_the_machines_that_had_its_data_until_they_are_forgotten() {
         let view = cluster.status(job).await.unwrap();
         assert!(view.error.is_none() && view.waiting_for.unwrap().contains("node that is down"));
         for node in gone {
-            cluster.client.ask(ClientRequest::Forget(format!("node{node}").into())).await.unwrap();
+            cluster.client.ask(ForgetNode { node: format!("node{node}").into() }).await.unwrap();
         }
         cluster.settle().await;
         assert_eq!(cluster.status(job).await.unwrap().error.unwrap().kind, ErrorKind::NotFound);

@@ -1,7 +1,7 @@
 //! What the rest of a cluster can still do while some nodes are silent.
 
 use rotamax_sim::network;
-use rotamax_wire::{Durability, Object, Pin, Request};
+use rotamax_wire::{Durability, Object, Pin, Request, WriteObject};
 
 use crate::*;
 
@@ -9,7 +9,7 @@ use crate::*;
 async fn accepts_a_write(cluster: &Cluster, node: usize, sender: usize) -> bool {
     let sender = Some(NodePlan::large(1)[0].spec(sender).peer);
     let (object, durability) = (Object::of(b"never sent"), Durability::Scratch);
-    let request = Request::Write { object, durability, pin: Pin::None, sender };
+    let request = Request::WriteObject(WriteObject { object, durability, pin: Pin::None, sender });
     let mut connection = cluster.dial_as_a_node(node).await.unwrap();
     connection.sender.send(&request).await.unwrap();
     matches!(connection.await_reply::<()>().await, Ok(Ok(())))

@@ -3,7 +3,7 @@
 use futures::future::join;
 use rotamax_base::ErrorKind;
 use rotamax_sim::{FaultRates, Trigger, count_of, etcd, sleep};
-use rotamax_wire::{ClientRequest, RecoverOptions, StoredCopy, record::Key};
+use rotamax_wire::{ListJobs, RecoverOptions, StoredCopy, record::Key};
 
 use crate::*;
 
@@ -13,11 +13,7 @@ async fn recover(cluster: &Cluster) {
 
 async fn assert_stops(cluster: &Cluster, words: &str) {
     let says_so = async || {
-        let error = cluster
-            .client
-            .ask(ClientRequest::Jobs)
-            .await
-            .expect_err("it answered from old records");
+        let error = cluster.client.ask(ListJobs).await.expect_err("it answered from old records");
         error.kind == ErrorKind::NeedsRecovery && error.message.contains(words)
     };
     eventually("the cluster says that it needs a recovery", says_so).await;
@@ -256,7 +252,7 @@ fn records_of_another_version_are_refused_and_left_alone() {
         etcd::forge_lineage(br#"{"version": 77}"#);
         power_on(&cluster);
         sleep(seconds(30)).await;
-        let refusal = cluster.client.ask(ClientRequest::Jobs).await.unwrap_err().message;
+        let refusal = cluster.client.ask(ListJobs).await.unwrap_err().message;
         assert!(refusal.contains("found version 77 of the etcd records"), "{refusal}");
         assert_eq!((saved_files(), etcd::record_keys()), (files, keys));
     });

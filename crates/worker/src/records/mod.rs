@@ -20,6 +20,7 @@ pub(crate) use files::RecordFiles;
 pub(crate) use replicator::Replicator;
 use rotamax_base::{Error, Result};
 use rotamax_runtime::KeyValue;
+pub(crate) use rotamax_wire::RecordChange as Change;
 use rotamax_wire::{
     RecordLineage,
     record::{ClusterRecord, Key},
@@ -31,9 +32,6 @@ use crate::election::{LINEAGE_KEY, STATE_PREFIX};
 /// Below etcd's default limits of 128 operations and 1.5 MiB in one request.
 const PAGE_CHANGES: usize = 100;
 const PAGE_BYTES: usize = 1 << 20;
-
-/// An etcd key with its new value, or with `None` if it is deleted.
-pub(crate) type Change = (String, Option<Arc<[u8]>>);
 
 /// Cuts changes into pages that each fit in one message, and in one etcd transaction.
 fn into_pages(changes: impl IntoIterator<Item = Change>) -> Vec<Vec<Change>> {

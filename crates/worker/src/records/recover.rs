@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_runtime::{Operation, Transaction};
 use rotamax_wire::{
-    ClientRequest, DiskPositions, LogPosition, NodeName, NodeSpec, RecordLineage, RecoverOptions,
+    DiskPositions, ListJobs, LogPosition, NodeName, NodeSpec, RecordLineage, RecoverOptions,
     Recovery,
 };
 
@@ -104,7 +104,7 @@ impl Node {
     pub(crate) async fn recover(&self, options: RecoverOptions) -> Result<Recovery> {
         let Some((alarm, revision)) = self.find_alarm().await? else {
             // A response needs a transaction, which fails if etcd has gone back under the leader.
-            return match self.ask(ClientRequest::Jobs).await {
+            return match self.ask(ListJobs).await {
                 Ok(_) => Ok(Recovery::default()),
                 Err(error) if error.kind == ErrorKind::BadInput => Err(error),
                 Err(error) => Err(Error::unavailable(error)),

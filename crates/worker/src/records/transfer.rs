@@ -2,8 +2,8 @@
 //! ends them.
 
 use rotamax_base::{Error, Result};
-use rotamax_runtime::Connection;
-use rotamax_wire::{DiskPositions, LogPosition, NodeName, Request};
+use rotamax_runtime::Responder;
+use rotamax_wire::{DiskPositions, LogPosition, NodeName, ReadRecords, SaveRecords, ScanRecords};
 
 use super::{Change, Records, replicator::Update};
 use crate::Node;
@@ -26,27 +26,25 @@ impl Node {
     /// Returns whether the replica wants all the records next time.
     pub(crate) async fn send_update(&self, update: &Update) -> Result<bool> {
         let &Update { incarnation, after, position, .. } = update;
-        let request = Request::SaveRecords { incarnation, after, position };
-        let (mut call, ()) = self.dialer.open(&update.address, &request).await?;
+        let request = SaveRecords { incarnation, after, position };
+        let mut call = self.dialer.open_to_send(&update.address, request).await?;
         call.sender.send_all(&update.pages).await?;
         call.sender.send(&Vec::<Change>::new()).await?;
-        let wants_all = call.await_reply().await??;
+        let wants_all = call.next_reply().await?;
         call.end();
         Ok(wants_all)
     }
 
     pub(crate) async fn serve_save_records(
         &self,
-        connection: &mut Connection,
-        incarnation: u64,
-        after: Option<LogPosition>,
-        position: LogPosition,
+        mut connection: Responder<'_, SaveRecords>,
+        SaveRecords { incarnation, after, position }: SaveRecords,
     ) -> Result<()> {
         // After a restart the disk may be another one, which the leader has not checked.
         if incarnation != self.spec.incarnation {
-            return connection.reply::<()>(Err(Error::fenced("the node has restarted"))).await;
+            return connection.reply(Err(Error::fenced("the node has restarted"))).await;
         }
-        connection.reply(Ok(())).await?;
+        connection.go_ahead().await?;
         let files = self.record_files.clone();
         let mut writer = self.runtime.blocking(move || files.writer()).await;
         loop {
@@ -65,28 +63,33 @@ impl Node {
 
     /// Asks a node for its name, and to check what its disk holds.
     pub(super) async fn scan(&self, address: &str) -> Result<(NodeName, DiskPositions)> {
-        self.dialer.call(address, &Request::ScanRecords).await
+        self.dialer.call(address, ScanRecords).await
     }
 
-    pub(crate) async fn serve_scan(&self, connection: &mut Connection) -> Result<()> {
+    pub(crate) async fn serve_scan(
+        &self,
+        mut connection: Responder<'_, ScanRecords>,
+    ) -> Result<()> {
         let files = self.record_files.clone();
         let scan = connection.keep_waiting(self.runtime.blocking(move || files.scan())).await?;
-        connection.reply(scan.map(|()| (&self.spec.peer.name, self.disk_positions()))).await
+        connection.reply(scan.map(|()| (self.spec.peer.name.clone(), self.disk_positions()))).await
     }
 
     pub(super) async fn read_replica(&self, address: &str) -> Result<Records> {
-        let (mut call, mut page): (_, Vec<Change>) =
-            self.dialer.open(address, &Request::ReadRecords).await?;
+        let (mut call, mut page) = self.dialer.open(address, ReadRecords).await?;
         let mut records = Records::default();
         while !page.is_empty() {
             page.into_iter().for_each(|change| records.apply(change));
-            page = call.await_reply().await??;
+            page = call.next_reply().await?;
         }
         call.end();
         Ok(records)
     }
 
-    pub(crate) async fn serve_read_records(&self, connection: &mut Connection) -> Result<()> {
+    pub(crate) async fn serve_read_records(
+        &self,
+        mut connection: Responder<'_, ReadRecords>,
+    ) -> Result<()> {
         let files = self.record_files.clone();
         let mut pages =
             connection.keep_waiting(self.runtime.blocking(move || files.pages())).await?;

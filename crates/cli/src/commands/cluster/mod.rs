@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use rotamax_base::{Error, Result};
 use rotamax_client::Blocking;
 use rotamax_server::local_cluster::LocalCluster;
-use rotamax_wire::ClientRequest;
+use rotamax_wire::ForgetNode;
 use serde_json::json;
 
 use crate::Global;
@@ -54,7 +54,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         Action::Down => down(path, global),
         Action::Forget { node } => {
             let cluster = Blocking::connect(path)?;
-            cluster.run(cluster.ask(ClientRequest::Forget(node.as_str().into())))?;
+            cluster.run(cluster.ask(ForgetNode { node: node.as_str().into() }))?;
             global.report(&json!({ "forgotten": node }), |_| format!("{node} is forgotten"))
         }
     }
